@@ -1,0 +1,55 @@
+cmake_minimum_required(VERSION 3.25)
+project(nsrebuild VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict> $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(GTest REQUIRED)
+pkg_check_modules(SYSTEM_LIBRARIES REQUIRED IMPORTED_TARGET fuse3 liblz4 libxxhash libzstd)
+
+file(GLOB_RECURSE product_sources CONFIGURE_DEPENDS src/*.cc)
+list(FILTER product_sources EXCLUDE REGEX "/src/(cli|osd_class)/")
+add_library(nsrebuild_core STATIC ${product_sources})
+target_include_directories(nsrebuild_core PUBLIC src)
+target_compile_definitions(nsrebuild_core PUBLIC NSREBUILD_VERSION="${PROJECT_VERSION}")
+target_link_libraries(nsrebuild_core PUBLIC
+  absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings absl::time
+  fmt::fmt nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::SYSTEM_LIBRARIES rados Threads::Threads)
+
+# Adds the executable `name` from every source file below `directory`.
+function(add_program name directory library)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  if(sources)
+    add_executable(${name} ${sources})
+    target_link_libraries(${name} PRIVATE ${library} ${ARGN})
+  endif()
+endfunction()
+
+file(GLOB_RECURSE lab_sources CONFIGURE_DEPENDS lab/*.cc)
+list(FILTER lab_sources EXCLUDE REGEX "/lab/cli/")
+add_library(nsrebuild_lab STATIC ${lab_sources} src/base/error.h)
+set_target_properties(nsrebuild_lab PROPERTIES LINKER_LANGUAGE CXX)
+target_include_directories(nsrebuild_lab PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(nsrebuild_lab PUBLIC nsrebuild_core)
+
+add_program(nsrebuild src/cli nsrebuild_core)
+add_program(nsrebuild-lab lab/cli nsrebuild_lab)
+add_program(unit-tests tests/unit nsrebuild_lab GTest::gmock GTest::gtest_main)
+if(TARGET unit-tests)
+  target_compile_definitions(unit-tests PRIVATE NSREBUILD_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
+endif()

@@ -1,0 +1,97 @@
+// What a task function sees: its key range, its input datasets and its outputs.
+//
+// A dataset is a named multiset of records, stored as sorted runs in the state pool. A record is a 64-bit key
+// and a payload; records sort by key and then bytewise by payload. Any number of stages may append to one
+// dataset, and a stage reads what the stages before it committed.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/serialize.h"
+#include "store/object_store.h"
+
+namespace nsrebuild::engine {
+
+// An inclusive range of keys.
+struct KeyRange {
+  uint64_t first = 0;
+  uint64_t last = UINT64_MAX;
+  NSREBUILD_FIELDS(first, last)
+};
+
+// Streams records in sort order with bounded memory. Not thread-safe.
+class Cursor {
+ public:
+  virtual ~Cursor() = default;
+  virtual bool is_valid() const = 0;
+  virtual uint64_t get_key() const = 0;
+  virtual std::string_view get_payload() const = 0;  // Valid until the cursor moves.
+  virtual void advance() = 0;
+  // Moves forward to the first record whose key is at least `key`, without reading the blocks in between.
+  virtual void seek_forward(uint64_t key) = 0;
+};
+
+// Random access to a dataset, through a block cache of bounded size. Not thread-safe.
+class Table {
+ public:
+  virtual ~Table() = default;
+  // Calls `consume` for every record of `keys` (sorted, distinct), in sort order. Blocks are read in parallel.
+  virtual void lookup_keys(std::span<const uint64_t> keys,
+                           const std::function<void(uint64_t key, std::string_view payload)>& consume) = 0;
+};
+
+// Read access to committed datasets. A dataset that no stage has written is empty.
+class DatasetReader {
+ public:
+  virtual ~DatasetReader() = default;
+  virtual std::unique_ptr<Cursor> open_cursor(std::string_view dataset, KeyRange range) = 0;
+  virtual std::unique_ptr<Table> open_table(std::string_view dataset) = 0;
+};
+
+// Accepts records in any order, and spills sorted runs when the task's memory budget is used up.
+class Output {
+ public:
+  virtual ~Output() = default;
+  virtual void append_payload(uint64_t key, std::string_view payload) = 0;
+
+  template <class Record>
+  void append_record(uint64_t key, const Record& record) {
+    buffer_.clear();
+    append_serialized(buffer_, record);
+    append_payload(key, buffer_);
+  }
+
+ private:
+  std::string buffer_;
+};
+
+// One attempt at one key range. Used by a single thread. Outputs and counters take effect only when committed,
+// and exactly one attempt commits each key.
+class TaskContext : public DatasetReader {
+ public:
+  virtual std::string_view get_stage_parameters() const = 0;
+  virtual std::string_view get_task_parameters() const = 0;  // TaskSpec::parameters, or empty.
+  virtual KeyRange get_range() const = 0;
+  // Bytes that the task function may use for its own batches and caches.
+  virtual uint64_t get_memory_budget() const = 0;
+  virtual store::ObjectStore& get_store() = 0;
+
+  virtual Output& get_output(std::string_view dataset) = 0;
+  // Counters are summed, and maxima combined, over the committed attempts of the stage.
+  virtual void add_counter(std::string_view name, uint64_t amount) = 0;
+  virtual void raise_maximum(std::string_view name, uint64_t value) = 0;
+
+  // Declares that the outputs and counters so far are exactly those of the keys below `next_key`. The call is
+  // cheap; the engine decides whether to commit. If it returns false, the function must return at once without
+  // further output: another attempt owns the remaining keys. A function that never calls it is never split.
+  [[nodiscard]] virtual bool checkpoint(uint64_t next_key) = 0;
+};
+
+using TaskFunction = std::function<void(TaskContext&)>;
+
+}  // namespace nsrebuild::engine

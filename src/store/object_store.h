@@ -1,0 +1,151 @@
+// The storage interface: RADOS objects with data, xattrs and an omap. Every method is thread-safe.
+//
+// Absence and a failed guard are results. Everything else throws StoreError: unreadable is never absent.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/serialize.h"
+
+namespace nsrebuild::store {
+
+using PoolId = int64_t;
+
+struct ObjectId {
+  PoolId pool = -1;
+  std::string rados_namespace;
+  std::string name;
+  NSREBUILD_FIELDS(pool, rados_namespace, name)
+  auto operator<=>(const ObjectId&) const = default;
+};
+
+class StoreError : public Error {
+ public:
+  // `error_number` is a positive errno value. After ETIMEDOUT a write may or may not have been applied.
+  StoreError(const std::string& message, int error_number) : Error(message), error_number_(error_number) {}
+  int get_error_number() const { return error_number_; }
+
+ private:
+  int error_number_;
+};
+
+// An inclusive range of listing positions. A position is an object's bit-reversed placement hash, so each PG
+// is one contiguous range and [0, 2^32 - 1] is the whole pool.
+struct HashRange {
+  uint32_t first = 0;
+  uint32_t last = UINT32_MAX;
+  NSREBUILD_FIELDS(first, last)
+};
+
+struct ListPage {
+  std::vector<ObjectId> objects;
+  // Every object at a position below this one is in this page or an earlier one, and no other object is.
+  // It is range.last + 1 in the final page.
+  uint64_t next_position = 0;
+};
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;  // 0 reads to the end of the object.
+};
+
+struct OmapRange {
+  std::string start_after;
+  uint64_t max_entries = 1024;  // The OSD may return fewer: follow ReadResult::has_more_omap.
+};
+
+// One atomic read of an object.
+struct ReadRequest {
+  ObjectId object;
+  std::optional<ByteRange> data;
+  bool xattrs = false;
+  bool omap_header = false;
+  std::optional<OmapRange> omap_range;
+  std::vector<std::string> omap_keys;  // Exclusive with omap_range.
+};
+
+struct ReadResult {
+  bool exists = false;
+  uint64_t version = 0;
+  uint64_t size = 0;
+  uint64_t mtime_ns = 0;
+  std::string data;
+  std::map<std::string, std::string> xattrs;
+  std::string omap_header;
+  std::vector<std::pair<std::string, std::string>> omap;  // Sorted by key.
+  bool has_more_omap = false;
+};
+
+// One atomic write of an object. The guards are evaluated first, then the changes in field order.
+struct WriteRequest {
+  ObjectId object;
+
+  bool require_absent = false;
+  bool require_exists = false;
+  std::optional<uint64_t> require_version;
+  std::map<std::string, std::string> require_omap;  // An absent key compares equal to "".
+
+  bool remove = false;  // Exclusive with the changes below. Removing an absent object succeeds.
+  std::optional<std::string> replace_data;
+  std::vector<std::pair<uint64_t, std::string>> write_data;  // (offset, bytes)
+  std::optional<uint64_t> truncate_size;
+  std::vector<std::string> remove_xattrs;
+  std::map<std::string, std::string> set_xattrs;
+  bool clear_omap = false;  // Also clears the header.
+  std::optional<std::string> omap_header;
+  std::vector<std::string> remove_omap_keys;
+  std::map<std::string, std::string> set_omap;
+
+  std::optional<uint64_t> mtime_ns;  // Default: the current time. 0 leaves the object's mtime unchanged.
+};
+
+struct WriteResult {
+  bool applied = false;  // False if a guard failed.
+  uint64_t version = 0;  // The object's new version, if applied.
+};
+
+// Read-only access. Code that gathers evidence gets only this.
+class ObjectReader {
+ public:
+  virtual ~ObjectReader() = default;
+
+  // Lists `range` of `pool`, in all RADOS namespaces, in position order. Stops when `consume` returns false.
+  // A listed object may be a snapshot whiteout, which reads as absent.
+  virtual void list_objects(PoolId pool, HashRange range, const std::function<bool(ListPage&)>& consume) = 0;
+
+  // Runs the requests concurrently, with a bounded number in flight. Results are in request order.
+  virtual std::vector<ReadResult> read_batch(std::span<const ReadRequest> requests) = 0;
+
+  ReadResult read_object(const ReadRequest& request) { return std::move(read_batch({&request, 1}).front()); }
+};
+
+// Destroying a Watch ends it; its callback does not run afterwards.
+class Watch {
+ public:
+  virtual ~Watch() = default;
+};
+
+class ObjectStore : public ObjectReader {
+ public:
+  // Runs the requests concurrently and in no defined order. Results are in request order.
+  virtual std::vector<WriteResult> write_batch(std::span<const WriteRequest> requests) = 0;
+
+  WriteResult write_object(const WriteRequest& request) { return write_batch({&request, 1}).front(); }
+
+  // Notifications only reduce latency: they may be lost or repeated. `object` must exist.
+  virtual std::unique_ptr<Watch> watch_object(const ObjectId& object,
+                                              std::function<void(std::string_view)> on_notify) = 0;
+  // Does not wait for the watchers.
+  virtual void notify_watchers(const ObjectId& object, std::string_view payload) = 0;
+};
+
+}  // namespace nsrebuild::store
