@@ -40,7 +40,8 @@ class Cursor {
 class Table {
  public:
   virtual ~Table() = default;
-  // Calls `consume` for every record of `keys` (sorted, distinct), in sort order. Blocks are read in parallel.
+  // Calls `consume` for every record of `keys` (sorted, distinct), in sort order. Blocks are read in
+  // parallel.
   virtual void lookup_keys(std::span<const uint64_t> keys,
                            const std::function<void(uint64_t key, std::string_view payload)>& consume) = 0;
 };
@@ -70,8 +71,8 @@ class Output {
   std::string buffer_;
 };
 
-// One attempt at one key range. Used by a single thread. Outputs and counters take effect only when committed,
-// and exactly one attempt commits each key.
+// One attempt at one key range. Used by a single thread. Outputs and counters take effect only when
+// committed, and exactly one attempt commits each key.
 class TaskContext : public DatasetReader {
  public:
   virtual std::string_view get_stage_parameters() const = 0;
@@ -87,8 +88,9 @@ class TaskContext : public DatasetReader {
   virtual void raise_maximum(std::string_view name, uint64_t value) = 0;
 
   // Declares that the outputs and counters so far are exactly those of the keys below `next_key`. The call is
-  // cheap; the engine decides whether to commit. If it returns false, the function must return at once without
-  // further output: another attempt owns the remaining keys. A function that never calls it is never split.
+  // cheap; the engine decides whether to commit. If it returns false, the function must return at once
+  // without further output: another attempt owns the remaining keys. A function that never calls it is never
+  // split.
   [[nodiscard]] virtual bool checkpoint(uint64_t next_key) = 0;
 };
 

@@ -1,0 +1,45 @@
+// Threads, waits, clocks and randomness. The engine uses no other source of them, so a simulation can run it
+// deterministically. Never hold a mutex across a wait, a join or a store operation.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+namespace nsrebuild::engine {
+
+using Duration = std::chrono::microseconds;
+
+// The destructor joins the thread.
+class Thread {
+ public:
+  virtual ~Thread() = default;
+};
+
+// An auto-reset event for one waiting thread. A notification with no waiter satisfies the next wait.
+class Event {
+ public:
+  virtual ~Event() = default;
+  virtual void notify() = 0;
+  virtual void wait_for(Duration timeout) = 0;
+};
+
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+  // `body` must not throw.
+  virtual std::unique_ptr<Thread> start_thread(std::function<void()> body) = 0;
+  virtual std::unique_ptr<Event> create_event() = 0;
+  // For timeouts. Values of different processes are not comparable.
+  virtual Duration get_monotonic_time() = 0;
+  // Time since the Unix epoch, for display only.
+  virtual Duration get_wall_time() = 0;
+  virtual uint64_t generate_random() = 0;
+
+  void sleep_for(Duration duration) { create_event()->wait_for(duration); }
+};
+
+Runtime& get_system_runtime();
+
+}  // namespace nsrebuild::engine

@@ -1,0 +1,67 @@
+// A snapshot of a job's progress. Times are microseconds since the Unix epoch, on the coordinator's clock.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/serialize.h"
+
+namespace nsrebuild::engine {
+
+enum class RequestState {
+  kNone,  // No request has been submitted.
+  kRunning,
+  kPaused,
+  kFailed,
+  kSucceeded,
+};
+
+struct StageStatus {
+  std::string name;
+  std::string phase;
+  uint64_t start_time_us = 0;
+  uint64_t end_time_us = 0;  // 0 until the stage is complete.
+  uint64_t task_count = 0;
+  uint64_t completed_task_count = 0;
+  uint64_t progress_ppm = 0;  // Parts per million of the stage's key ranges that are committed.
+  uint64_t remaining_us = 0;  // An estimate; 0 if unknown.
+  uint64_t written_records = 0;
+  uint64_t written_bytes = 0;                // As stored, after compression.
+  std::map<std::string, uint64_t> counters;  // The committed counters so far.
+  NSREBUILD_FIELDS(name, phase, start_time_us, end_time_us, task_count, completed_task_count, progress_ppm,
+                   remaining_us, written_records, written_bytes, counters)
+};
+
+struct SlowTask {
+  std::string host;
+  std::string description;
+  uint64_t elapsed_us = 0;
+  NSREBUILD_FIELDS(host, description, elapsed_us)
+};
+
+struct Progress {
+  uint64_t update_time_us = 0;
+  std::string coordinator_host;
+  std::vector<StageStatus> stages;  // In start order, over all requests.
+  uint64_t agent_count = 0;         // Live workers, without the one in an operator's command.
+  uint64_t thread_count = 0;
+  std::vector<SlowTask> slowest_tasks;    // The longest-running attempts, at most 5.
+  std::vector<std::string> wait_reasons;  // What the job is waiting for. Empty if nothing blocks it.
+  uint64_t peak_agent_memory_bytes = 0;
+  uint64_t peak_coordinator_memory_bytes = 0;
+  uint64_t coordinator_store_operations = 0;
+  NSREBUILD_FIELDS(update_time_us, coordinator_host, stages, agent_count, thread_count, slowest_tasks,
+                   wait_reasons, peak_agent_memory_bytes, peak_coordinator_memory_bytes,
+                   coordinator_store_operations)
+};
+
+struct JobStatus {
+  RequestState state = RequestState::kNone;
+  std::string request;  // The latest request.
+  std::string outcome;  // The driver's return value if kSucceeded; the error message if kFailed.
+  Progress progress;
+};
+
+}  // namespace nsrebuild::engine
