@@ -85,14 +85,15 @@ struct ReadResult {
   bool has_more_omap = false;
 };
 
-// One atomic write of an object. The guards are evaluated first, then the changes in field order.
+// One atomic write of an object. The guards are evaluated first, then the changes in field order. Unless
+// it is a removal, a write creates an absent object, and raises the version even if it has no changes.
 struct WriteRequest {
   ObjectId object;
 
   bool require_absent = false;
   bool require_exists = false;
   std::optional<uint64_t> require_version;
-  std::map<std::string, std::string> require_omap;  // An absent key compares equal to "".
+  std::map<std::string, std::string> require_omap;  // An absent key equals "". Fails on an absent object.
 
   bool remove = false;  // Exclusive with the changes below. Removing an absent object succeeds.
   std::optional<std::string> replace_data;
@@ -110,7 +111,7 @@ struct WriteRequest {
 
 struct WriteResult {
   bool applied = false;  // False if a guard failed.
-  uint64_t version = 0;  // The object's new version, if applied.
+  uint64_t version = 0;  // The object's new version, if applied and not removed.
 };
 
 // Read-only access. Code that gathers evidence gets only this.

@@ -1,0 +1,61 @@
+// An in-memory Cluster with the monitors' state transitions.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "store/cluster.h"
+
+namespace nsrebuild::lab {
+
+struct MemoryClusterState {
+  std::vector<store::FilesystemInfo> filesystems;
+  std::vector<store::PoolInfo> pools;
+  std::map<store::PoolId, store::PoolUsage> pool_usage;
+  std::vector<std::string> osd_hosts{"localhost"};  // By OSD id. PG n has primary n % osd_hosts.size().
+  std::map<store::PoolId, std::vector<std::string>> inactive_pgs;
+  std::set<std::string> blocklist;
+  uint64_t osd_map_epoch = 1;
+  std::string client_address = "127.0.0.1:0/1";
+  bool has_standby_daemons =
+      true;  // If set, the failed ranks of a joinable filesystem become active at once.
+};
+
+// The state after `ceph fs fail` of filesystem "cephfs", with `rank_count` failed ranks, metadata pool 1 and
+// data pools 2, 3 and so on. Each pool has 8 PGs.
+MemoryClusterState make_failed_filesystem_state(int32_t rank_count = 1, int32_t data_pool_count = 1);
+
+class MemoryCluster : public store::Cluster {
+ public:
+  explicit MemoryCluster(MemoryClusterState state = make_failed_filesystem_state());
+
+  MemoryClusterState get_state() const;
+  void update_state(const std::function<void(MemoryClusterState&)>& update);
+
+  std::string get_fsid() override;
+  std::vector<store::FilesystemInfo> list_filesystems() override;
+  void set_joinable(const std::string& filesystem_name, bool joinable) override;
+  void mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) override;
+  std::vector<store::PoolInfo> list_pools() override;
+  std::optional<store::PoolUsage> get_pool_usage(store::PoolId pool) override;
+  store::PoolInfo create_pool_like(const std::string& name, const store::PoolInfo& model,
+                                   uint32_t pg_count) override;
+  std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override;
+  std::vector<std::string> list_inactive_pgs(store::PoolId pool) override;
+  uint32_t count_up_osds() override;
+  void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override;
+  uint64_t wait_for_latest_osd_map() override;
+  std::vector<std::string> get_client_addresses() override;
+
+ private:
+  // Applies `update`, which returns whether it changed the MDS map, then assigns standby daemons.
+  void update_filesystem(const std::string& name, const std::function<bool(store::FilesystemInfo&)>& update);
+
+  mutable std::mutex mutex_;
+  MemoryClusterState state_;
+};
+
+}  // namespace nsrebuild::lab

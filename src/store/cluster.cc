@@ -1,0 +1,42 @@
+#include "store/cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cerrno>
+
+namespace nsrebuild::store {
+
+bool FilesystemInfo::are_all_ranks_active() const {
+  return !in_ranks.empty() && std::all_of(in_ranks.begin(), in_ranks.end(), [this](Rank rank) {
+    const auto holder = up_ranks.find(rank);
+    return holder != up_ranks.end() && holder->second.state == "up:active";
+  });
+}
+
+FilesystemInfo Cluster::get_filesystem(const std::string& name) {
+  std::vector<std::string> existing_names;
+  for (FilesystemInfo& filesystem : list_filesystems()) {
+    if (filesystem.name == name) return std::move(filesystem);
+    existing_names.push_back(filesystem.name);
+  }
+  throw Error(fmt::format("filesystem '{}' does not exist; filesystems visible to this client: {}", name,
+                          existing_names.empty() ? "none" : fmt::to_string(fmt::join(existing_names, ", "))),
+              ExitCode::kRefused);
+}
+
+PoolInfo Cluster::get_pool(PoolId pool) {
+  for (PoolInfo& info : list_pools()) {
+    if (info.id == pool) return std::move(info);
+  }
+  throw StoreError(fmt::format("pool {} does not exist", pool), ENOENT);
+}
+
+std::optional<PoolInfo> Cluster::find_pool(const std::string& name) {
+  for (PoolInfo& info : list_pools()) {
+    if (info.name == name) return std::move(info);
+  }
+  return std::nullopt;
+}
+
+}  // namespace nsrebuild::store

@@ -1,0 +1,112 @@
+// The queries and commands that need the Ceph monitors. Every method is thread-safe and throws StoreError if
+// the monitors do not answer or refuse. No method needs ceph-mgr.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "store/object_store.h"
+
+namespace nsrebuild::store {
+
+using Rank = int32_t;
+
+// The MDS daemon that holds a rank.
+struct RankHolder {
+  std::string daemon_name;
+  uint64_t global_id = 0;
+  std::string state;  // For example "up:replay" or "up:active".
+};
+
+// One filesystem's MDS map.
+struct FilesystemInfo {
+  std::string name;
+  int64_t id = 0;
+  uint64_t epoch = 0;  // Rises with every change of this filesystem's MDS map.
+  PoolId metadata_pool = -1;
+  std::vector<PoolId> data_pools;  // The first is the default data pool.
+  int32_t max_mds = 1;
+  bool joinable = true;
+  std::set<Rank> in_ranks;  // Includes the failed and the damaged ranks.
+  std::map<Rank, RankHolder> up_ranks;
+  std::set<Rank> failed_ranks;
+  std::set<Rank> damaged_ranks;
+  std::set<Rank> stopped_ranks;
+  int32_t standby_count = 0;  // Standby daemons in the whole cluster.
+
+  // True if the filesystem has a rank and each rank in `in_ranks` is "up:active".
+  bool are_all_ranks_active() const;
+};
+
+struct PoolInfo {
+  PoolId id = -1;
+  std::string name;
+  int32_t size = 1;
+  int32_t min_size = 1;
+  int32_t crush_rule = 0;
+  bool erasure_coded = false;
+  uint64_t snap_seq = 0;
+  uint32_t pg_count = 1;
+};
+
+// Statistics that ceph-mgr reports to the monitors. They lag, so they are estimates.
+struct PoolUsage {
+  uint64_t object_count = 0;
+  uint64_t stored_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+// A locality hint only: a PG may move or split at any time.
+struct PgPlacement {
+  std::string pg_id;  // For example "2.1f".
+  HashRange range;
+  int32_t primary_osd = -1;  // -1 if the PG has no primary or the primary is unknown.
+  std::string host;          // The primary's CRUSH host bucket. Empty if unknown.
+};
+
+class Cluster {
+ public:
+  virtual ~Cluster() = default;
+
+  virtual std::string get_fsid() = 0;
+
+  virtual std::vector<FilesystemInfo> list_filesystems() = 0;
+  // Throws Error with ExitCode::kRefused, naming the existing filesystems, if there is none called `name`.
+  FilesystemInfo get_filesystem(const std::string& name);
+  virtual void set_joinable(const std::string& filesystem_name, bool joinable) = 0;
+  // `ceph mds repaired`. Succeeds if the rank is not damaged.
+  virtual void mark_rank_repaired(const std::string& filesystem_name, Rank rank) = 0;
+
+  virtual std::vector<PoolInfo> list_pools() = 0;
+  // Throws StoreError with ENOENT if the pool does not exist.
+  PoolInfo get_pool(PoolId pool);
+  std::optional<PoolInfo> find_pool(const std::string& name);
+  // nullopt if the monitors have no statistics for the pool, as when no ceph-mgr has run.
+  virtual std::optional<PoolUsage> get_pool_usage(PoolId pool) = 0;
+  // Creates a replicated pool with the size, min_size and CRUSH rule of `model`, tagged with the application
+  // "nsrebuild". Idempotent: an existing pool called `name` is returned, so concurrent callers get one pool.
+  virtual PoolInfo create_pool_like(const std::string& name, const PoolInfo& model, uint32_t pg_count) = 0;
+
+  // The pool's PGs in position order. Their ranges tile the hash space.
+  virtual std::vector<PgPlacement> list_pg_placements(PoolId pool) = 0;
+  // The ids of the PGs that the OSD map shows to be inactive: fewer than min_size of their OSDs are up. A PG
+  // that is inactive for another reason shows as a StoreError with ETIMEDOUT when it is accessed.
+  virtual std::vector<std::string> list_inactive_pgs(PoolId pool) = 0;
+  virtual uint32_t count_up_osds() = 0;
+
+  // Blocklists each of `addresses` ("ip:port/nonce") for `duration`, then calls wait_for_latest_osd_map.
+  virtual void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) = 0;
+  // On return, an OSD executes this process's later operations only under an OSD map at least as new as the
+  // monitors' map at the time of the call. Returns the epoch of that map.
+  virtual uint64_t wait_for_latest_osd_map() = 0;
+  // The addresses to blocklist in order to fence this process: one for each librados client instance.
+  virtual std::vector<std::string> get_client_addresses() = 0;
+};
+
+}  // namespace nsrebuild::store
