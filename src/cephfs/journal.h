@@ -1,0 +1,109 @@
+// The container format of MDS journals and purge queues: pointer, header and entry framing.
+//
+// A journal is a byte stream striped over the objects of its inode. Object 0 holds the header, and stream
+// offset p is at map_file_offset(header.layout, p).
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cephfs/journal_event.h"
+#include "cephfs/types.h"
+
+namespace nsrebuild::cephfs {
+
+struct JournalPointer {
+  InodeNumber front = 0;  // The inode of the current journal.
+  InodeNumber back = 0;   // Not 0 while the journal is being rewritten.
+  Envelope envelope{1, 1};
+
+  bool operator==(const JournalPointer&) const = default;
+};
+
+JournalPointer decode_journal_pointer(std::string_view bytes);
+std::string encode_journal_pointer(const JournalPointer& pointer);
+
+constexpr uint64_t kJournalObjectSize = 4 << 20;  // Unless the header's layout has another.
+
+struct JournalHeader {
+  uint64_t trimmed_position = 0;
+  uint64_t expire_position = 0;  // Entries before it have been written back to the dirfrags.
+  uint64_t unused_position = 0;
+  uint64_t write_position = 0;  // Saved lazily: valid entries may follow it.
+  FileLayout layout;
+  uint8_t stream_format = 1;
+  Envelope envelope{2, 2};
+
+  bool operator==(const JournalHeader&) const = default;
+};
+
+// Also rejects an invalid layout, and positions that are out of order.
+JournalHeader decode_journal_header(std::string_view bytes);
+std::string encode_journal_header(const JournalHeader& header);
+
+// Returns the header of an empty journal or purge queue. `position` is a positive multiple of the object
+// size.
+JournalHeader make_journal_header(int64_t metadata_pool, uint64_t position = kJournalObjectSize);
+
+constexpr size_t kJournalEntryOverhead = 20;
+// Returns `payload` framed as the entry that starts at stream offset `position`.
+std::string encode_journal_entry(uint64_t position, std::string_view payload);
+
+// Returns, by object name, the data of every object of the journal or purge queue `inode` that holds exactly
+// `payloads` from `position` on, header included. The objects that follow these must not exist. An MDS
+// journal also needs its pointer, and {encode_journal_event({ResetJournalEvent{}})} as the first payload.
+std::map<std::string, std::string> make_journal_objects(InodeNumber inode, int64_t metadata_pool,
+                                                        const std::vector<std::string>& payloads,
+                                                        uint64_t position = kJournalObjectSize);
+
+// The stream offsets from `begin` up to but excluding `end`.
+struct ByteRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  auto operator<=>(const ByteRange&) const = default;
+  NSREBUILD_FIELDS(begin, end)
+};
+
+// Extracts every intact entry from a stream that may be damaged anywhere, in time linear in its length. It
+// buffers at most one entry and one chunk. Not thread-safe.
+class JournalParser {
+ public:
+  // Receives each entry in stream order. If it throws DecodeError the entry is counted as lost; any other
+  // exception propagates.
+  using EntryHandler = std::function<void(uint64_t position, std::string_view payload)>;
+
+  // `start_position` is the header's expire_position or, without a header, the start of the first object.
+  JournalParser(uint64_t start_position, EntryHandler handler);
+
+  // Adds the stream's bytes at `position`. Chunks are in ascending order, and the offsets between two chunks
+  // are a gap: a missing or short object. Bytes before start_position are ignored.
+  void add_chunk(uint64_t position, std::string_view bytes);
+
+  // Ends the stream and returns the ascending, maximal ranges that held no valid entry. Pass the header's
+  // write_position, or 0 without a header. After the last entry, the stream is lost up to `write_position` or
+  // to its last byte that is not zero, whichever is later: a range that starts at or after `write_position`
+  // and get_end_position() is a torn tail.
+  std::vector<ByteRange> finish(uint64_t write_position);
+
+  uint64_t get_entry_count() const { return entry_count_; }
+  // Returns the offset after the last valid entry, or start_position.
+  uint64_t get_end_position() const { return valid_end_; }
+
+ private:
+  void parse_buffer(bool is_final);
+  void deliver_entry(uint64_t position, std::string_view payload);
+
+  EntryHandler handler_;
+  std::string buffer_;
+  uint64_t buffer_position_;
+  uint64_t valid_end_;
+  uint64_t nonzero_end_ = 0;
+  uint64_t entry_count_ = 0;
+  std::vector<ByteRange> lost_ranges_;
+};
+
+}  // namespace nsrebuild::cephfs
