@@ -1,0 +1,16 @@
+// The commands of nsrebuild-lab, one per source file.
+//
+// Each function adds a subcommand whose callback throws Error on failure. `connection` is filled in before
+// any callback runs. A command that connects to a cluster calls require_lab_cluster first.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "lab/cluster/monitor_client.h"
+
+namespace nsrebuild::lab {
+
+void add_start_command(CLI::App& app);
+void add_stop_command(CLI::App& app);
+
+}  // namespace nsrebuild::lab

@@ -1,0 +1,53 @@
+#include "lab/cluster/monitor_client.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "base/error.h"
+
+namespace nsrebuild::lab {
+namespace {
+
+constexpr const char* kMarkerKey = "nsrebuild/lab";
+
+const char* get_pointer_or_null(const std::string& text) { return text.empty() ? nullptr : text.c_str(); }
+
+void check_result(int result, std::string_view operation) {
+  if (result < 0) throw Error(fmt::format("cannot {}: {}", operation, std::strerror(-result)));
+}
+
+}  // namespace
+
+MonitorClient::MonitorClient(const ConnectionOptions& options) {
+  check_result(rados_.init(get_pointer_or_null(options.client_id)), "initialize librados");
+  check_result(rados_.conf_read_file(get_pointer_or_null(options.conf_path)), "read the Ceph configuration");
+  check_result(rados_.conf_parse_env(nullptr), "parse CEPH_ARGS");
+  if (!options.keyring_path.empty()) rados_.conf_set("keyring", options.keyring_path.c_str());
+  rados_.conf_set("client_mount_timeout", "20");
+  rados_.conf_set("rados_mon_op_timeout", "60");
+  check_result(rados_.connect(), "connect to the monitors");
+}
+
+nlohmann::json MonitorClient::run_command(nlohmann::json command) {
+  command["format"] = "json";
+  librados::bufferlist output;
+  std::string status;
+  const int result = rados_.mon_command(command.dump(), {}, &output, &status);
+  check_result(result, fmt::format("run the monitor command {} ({})", command.dump(), status));
+  return output.length() == 0 ? nlohmann::json() : nlohmann::json::parse(output.to_str());
+}
+
+void mark_lab_cluster(MonitorClient& monitor) {
+  monitor.run_command({{"prefix", "config-key set"}, {"key", kMarkerKey}, {"val", "1"}});
+}
+
+void require_lab_cluster(const ConnectionOptions& options) {
+  const auto keys = MonitorClient(options).run_command({{"prefix", "config-key dump"}, {"key", kMarkerKey}});
+  if (!keys.contains(kMarkerKey)) {
+    throw Error("this is not a lab cluster: nsrebuild-lab uses only clusters that it started",
+                ExitCode::kRefused);
+  }
+}
+
+}  // namespace nsrebuild::lab
