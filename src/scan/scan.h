@@ -1,0 +1,53 @@
+// The scan phase: reads all surviving metadata once and appends it to the datasets of merge/evidence.h.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "engine/stage.h"
+#include "merge/settings.h"
+#include "store/cluster.h"
+
+namespace nsrebuild::scan {
+
+constexpr char kScanStageName[] = "scan";
+
+// Where objects are decoded. Both paths give the same plan: see docs/scan-paths.md.
+enum class ScanPath : uint8_t {
+  kOsd,    // In each OSD that has loaded the object class `nsrebuild`; in the agent for the other OSDs.
+  kAgent,  // Always in the agent, through plain librados reads.
+};
+
+// The values of the option --scan-path.
+inline const std::map<std::string, ScanPath> kScanPathNames = {{"osd", ScanPath::kOsd},
+                                                               {"agent", ScanPath::kAgent}};
+
+struct ScanOptions {
+  ScanPath path = ScanPath::kOsd;
+  NSREBUILD_FIELDS(path)
+};
+
+// The counter, in StageStatus::counters, of the objects listed so far.
+constexpr char kListedObjectsCounter[] = "listed_objects";
+
+struct ScanTotals {
+  uint64_t listed_object_count = 0;
+  // Each listed object is in exactly one category, so the values sum to listed_object_count. The keys are
+  // snake_case and fit for display, such as "data_with_backtrace". Empty categories are omitted.
+  std::map<std::string, uint64_t> object_counts;
+  uint64_t dentry_count = 0;              // Omap entries of dirfrags, corrupt ones included.
+  uint64_t journal_entry_count = 0;       // Valid entries of all journals and purge queues.
+  uint64_t osd_decoded_object_count = 0;  // Listed objects that the object class decoded.
+  NSREBUILD_FIELDS(listed_object_count, object_counts, dentry_count, journal_entry_count,
+                   osd_decoded_object_count)
+};
+
+void register_tasks(engine::TaskRegistry& registry);
+
+// Runs the stage kScanStageName. Writes no object of the filesystem. Throws Error with ExitCode::kRefused,
+// naming the object, if a newer Ceph release wrote an encoding that this one cannot read.
+ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,
+                    const ScanOptions& options = {});
+
+}  // namespace nsrebuild::scan
