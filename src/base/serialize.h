@@ -51,9 +51,13 @@ template <template <class...> class Template, class... Arguments>
 constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
 
 template <class T>
-concept HasFields = requires(T value) { value.tie_fields(); };
+concept HasFields = requires(T value) {
+  value.tie_fields();
+};
 template <class T>
-concept IsMap = requires { typename T::mapped_type; };
+concept IsMap = requires {
+  typename T::mapped_type;
+};
 template <class T>
 concept IsString = std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>;
 
@@ -116,7 +120,8 @@ void consume_serialized(std::string_view& input, T& value) {
     if (index >= std::variant_size_v<T>) throw SerializationError("stored record has an unknown type");
     [&]<size_t... Indexes>(std::index_sequence<Indexes...>) {
       ((index == Indexes ? consume_serialized(input, value.template emplace<Indexes>()) : void()), ...);
-    }(std::make_index_sequence<std::variant_size_v<T>>());
+    }
+    (std::make_index_sequence<std::variant_size_v<T>>());
   } else if constexpr (kIsInstance<T, std::pair>) {
     consume_serialized(input, value.first);
     consume_serialized(input, value.second);

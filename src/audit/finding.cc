@@ -1,0 +1,132 @@
+#include "audit/finding.h"
+
+#include <algorithm>
+#include <array>
+
+namespace nsrebuild::audit {
+namespace {
+
+using enum Finding;
+constexpr Severity kRepaired = Severity::kRepaired;
+constexpr Severity kReview = Severity::kReview;
+constexpr Severity kLostFound = Severity::kLostFound;
+constexpr Severity kLost = Severity::kLost;
+
+constexpr auto kFindings = std::to_array<FindingInfo>({
+    {kDentryRestored, "dentry-restored", kRepaired, "No dirfrag holds the inode's primary dentry.",
+     "It is linked at its winning claim."},
+    {kMoved, "moved", kRepaired, "A stronger claim than the stored dentry names another location.",
+     "The inode is moved there."},
+    {kDuplicatePrimary, "duplicate-primary", kRepaired, "The inode has several primary dentries.",
+     "All but the winning one are removed."},
+    {kDescendantOverride, "descendant-override", kReview,
+     "Only descendants' backtraces contradict a dentry that the inode's own backtrace confirms.",
+     "The highest version wins, unless --prefer-dentries is given."},
+    {kJournalUpdate, "journal-update", kRepaired, "A journal holds newer attributes than the stored dentry.",
+     "The journal's attributes are stored."},
+    {kVersionBehind, "version-behind", kRepaired, "A backtrace has a higher version than the inode.",
+     "The inode's version is raised."},
+    {kAttributesLost, "attributes-lost", kLost,
+     "No dentry or journal holds the owner, mode, times, xattrs or symlink target.",
+     "The inode belongs to root with owner-only permissions, unless --infer-owners is given."},
+    {kNameCollision, "name-collision", kLostFound, "Another inode has a stronger claim to the same name.",
+     "The inode goes to lost+found."},
+    {kUnlinked, "unlinked", kLostFound, "A journal removed the inode's newest name and gives no other.",
+     "The inode goes to lost+found."},
+    {kCycle, "cycle", kLostFound, "The directory has the weakest link of a cycle.",
+     "It goes to lost+found with its subtree."},
+    {kUnknownParent, "unknown-parent", kLostFound, "No evidence gives the directory's location.",
+     "It is rebuilt in lost+found with its children."},
+    {kParentNotDirectory, "parent-not-directory", kLostFound,
+     "The inode's parent is not a directory, or is a deleted one that only snapshots use.",
+     "The inode goes to lost+found."},
+    {kDeleted, "deleted", kLostFound, "The inode was deleted, but objects or children remain.",
+     "It goes to lost+found and is not purged."},
+    {kNoBacktrace, "no-backtrace", kLostFound, "Data objects have no readable backtrace and no dentry.",
+     "The file goes to lost+found."},
+    {kInvalidName, "invalid-name", kLostFound, "Every claim has an invalid name or an invalid parent.",
+     "The inode goes to lost+found."},
+    {kDentryRemoved, "dentry-removed", kRepaired, "A dentry holds a deleted inode of which nothing remains.",
+     "The dentry is removed."},
+    {kLinkPromoted, "link-promoted", kRepaired,
+     "The primary dentry is in a stray directory or unknown, and a hard link survives.",
+     "That link becomes the primary dentry."},
+    {kLinkRestored, "link-restored", kRepaired, "Only a journal holds a hard link.", "The link is stored."},
+    {kLinkRemoved, "link-removed", kReview,
+     "A hard link was unlinked, lost its name to a stronger claim, or has no valid target.",
+     "The link is removed."},
+    {kLinkCount, "link-count", kLost, "nlink differs from the number of surviving names.",
+     "nlink is corrected. The names of lost hard links cannot be recovered."},
+    {kSizeGrown, "size-grown", kRepaired, "Data lies beyond the recorded size.", "The size is increased."},
+    {kTruncateInterrupted, "truncate-interrupted", kRepaired, "A truncation was in progress.",
+     "It is marked complete, and the data beyond the size stays hidden."},
+    {kTruncateSequence, "truncate-sequence", kRepaired,
+     "The data ends before the recorded size, and a lost journal may have truncated the file.",
+     "truncate_seq is raised so that later writes are stored."},
+    {kLayoutChanged, "layout-changed", kRepaired,
+     "A newer backtrace or the data objects contradict the recorded layout.", "The layout is corrected."},
+    {kDataMissing, "data-missing", kLost, "A file with a nonzero size has no object at all.",
+     "It keeps its name and size, and reads as zeros."},
+    {kDataUnreferenced, "data-unreferenced", kReview,
+     "Data objects carry the number of an inode that is not a regular file, or lie outside its layout.",
+     "The objects are left unchanged."},
+    {kBacktraceMissing, "backtrace-missing", kRepaired, "The inode has no backtrace in its own pool.",
+     "The backtrace is written."},
+    {kBacktraceCorrupt, "backtrace-corrupt", kRepaired, "The inode's backtrace cannot be decoded.",
+     "The backtrace is rewritten."},
+    {kBacktraceStale, "backtrace-stale", kRepaired, "The backtrace's first entry names an old location.",
+     "The backtrace is rewritten."},
+    {kFragmentMissing, "fragment-missing", kRepaired, "A dirfrag object of the directory is missing.",
+     "It is rebuilt from the claims that name the directory."},
+    {kFnodeCorrupt, "fnode-corrupt", kRepaired, "A dirfrag's header is missing or corrupt.",
+     "The fnode is rebuilt from the entries."},
+    {kFragTreeChanged, "fragtree-changed", kRepaired, "The fragtree does not match the dirfrag objects.",
+     "It is inferred from those objects."},
+    {kFragmentLeftover, "fragment-leftover", kRepaired, "A dirfrag object is not a leaf of a directory.",
+     "Its entries are moved and it is removed."},
+    {kDentryMisplaced, "dentry-misplaced", kRepaired,
+     "A dentry is in a fragment that its name does not hash to.", "It is moved to the correct fragment."},
+    {kDentryCorrupt, "dentry-corrupt", kLost, "A dirfrag key or value cannot be decoded.",
+     "It is removed. Its inode is restored from other evidence."},
+    {kStatistics, "statistics", kRepaired, "Statistics disagree with the entries.", "They are recomputed."},
+    {kFirstInvalid, "first-invalid", kRepaired, "A dentry's first snapshot id is invalid.", "It is reset."},
+    {kSnapshotDentryRestored, "snapshot-dentry-restored", kRepaired,
+     "Only a journal holds a snapshot dentry.", "The dentry is stored."},
+    {kSnapshotRestored, "snapshot-restored", kReview,
+     "Only the snap table holds a snapshot of the directory.",
+     "The snapshot is restored with the snapshot dentries that survive."},
+    {kSnapshotLost, "snapshot-lost", kLost, "The directory of a snapshot in the snap table does not exist.",
+     "The snapshot is dropped from the table, and its id is never reused."},
+    {kLostFoundCreated, "lost-found-created", kRepaired, "lost+found needs a directory.",
+     "It is created, accessible to root only."},
+    {kJournalDamaged, "journal-damaged", kLost, "Part or all of a journal is unreadable.",
+     "Every valid entry is used as evidence, and the journal is reset."},
+    {kPurgeQueueDamaged, "purge-queue-damaged", kRepaired, "Part or all of a purge queue is unreadable.",
+     "Every valid item is used as evidence, and the queue is reset."},
+    {kInodeTable, "inode-table", kRepaired, "An inode table is unreadable or lists an inode in use as free.",
+     "It is rebuilt."},
+    {kSnapTable, "snap-table", kRepaired, "The snap table is unreadable or behind the snapshots in use.",
+     "It is rebuilt."},
+});
+
+constexpr bool is_indexed_by_finding() {
+  for (size_t index = 0; index < kFindings.size(); ++index) {
+    if (static_cast<size_t>(kFindings[index].finding) != index) return false;
+  }
+  return true;
+}
+static_assert(is_indexed_by_finding());
+
+}  // namespace
+
+std::span<const FindingInfo> list_findings() { return kFindings; }
+
+const FindingInfo& get_finding_info(Finding finding) { return kFindings.at(static_cast<size_t>(finding)); }
+
+std::optional<Finding> parse_finding_code(std::string_view code) {
+  const auto* info = std::find_if(kFindings.begin(), kFindings.end(),
+                                  [&](const FindingInfo& candidate) { return candidate.code == code; });
+  return info == kFindings.end() ? std::nullopt : std::optional(info->finding);
+}
+
+}  // namespace nsrebuild::audit

@@ -1,0 +1,306 @@
+// The records that the scan emits. Each is appended to kEvidenceDataset under get_inode_key() of the inode
+// named in its comment. The scan applies no decision rule: it passes on invalid names and stale claims. It
+// does reject implausible bytes as corrupt: an unknown file type, an invalid layout or fragtree, an inode
+// number outside every valid range, a version of 2^62 or more, a backtrace of another inode.
+//
+// Every parent that a record names gets a record under its own key that marks it as a parent: an
+// AncestorClaim, a FragmentSummary or a ParentReference. Base inodes and stray directories need none.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/serialize.h"
+#include "cephfs/dirfrag.h"
+#include "cephfs/frag.h"
+#include "cephfs/snapshot.h"
+#include "cephfs/types.h"
+#include "merge/claim.h"
+#include "merge/inode_key.h"
+
+namespace nsrebuild::merge {
+
+constexpr std::string_view kEvidenceDataset = "evidence";
+constexpr std::string_view kSystemEvidenceDataset = "system_evidence";  // SystemEvidence, under key 0.
+
+// What an entry contributes to the statistics of its fragment, or the sum over several entries.
+struct Usage {
+  int64_t entry_files = 0;  // Direct entries: non-directories and remote links.
+  int64_t entry_directories = 0;
+  int64_t bytes = 0;  // Recursive, from accounted_rstat.
+  int64_t files = 0;
+  int64_t directories = 0;
+  int64_t snapshots = 0;
+  uint32_t ctime_ceiling = 0;  // The newest rctime, rounded up to a second. Sums take the maximum.
+  NSREBUILD_FIELDS(entry_files, entry_directories, bytes, files, directories, snapshots, ctime_ceiling)
+
+  Usage& operator+=(const Usage& other);
+  Usage& operator-=(const Usage& other);  // Leaves ctime_ceiling unchanged.
+};
+
+// A snapshot id at or above this limit is damage.
+constexpr cephfs::SnapId kSnapIdLimit = uint64_t{1} << 40;
+
+uint32_t round_up_seconds(cephfs::Time time);
+bool have_same_counts(const cephfs::NestStat& left, const cephfs::NestStat& right);
+
+// Returns the contribution of a primary or remote head dentry.
+Usage get_dentry_usage(const cephfs::Dentry& dentry);
+
+// A layout whose striping and namespace are omitted where they are the defaults.
+struct CompactLayout {
+  int64_t pool = -1;
+  std::optional<cephfs::FileLayout> custom;
+  NSREBUILD_FIELDS(pool, custom)
+};
+CompactLayout compact_layout(const cephfs::FileLayout& layout);
+cephfs::FileLayout expand_layout(const CompactLayout& layout);
+
+struct Ownership {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t permissions = 0;
+  NSREBUILD_FIELDS(uid, gid, permissions)
+  auto operator<=>(const Ownership&) const = default;
+};
+
+struct DirectorySummary {
+  uint8_t dir_hash = 0;
+  cephfs::FragTree frag_tree;
+  cephfs::FragStat dirstat;
+  cephfs::NestStat rstat;
+  Ownership ownership;
+  std::vector<cephfs::SnapInfo> snapshots;
+  NSREBUILD_FIELDS(dir_hash, frag_tree, dirstat, rstat, ownership, snapshots)
+};
+
+// The attributes that the decision rules need. The rest stay in the dentry until the plan copies them.
+struct InodeSummary {
+  enum Flag : uint32_t {
+    kTruncatePending = 1,    // truncate_pending != 0
+    kTruncateUntrimmed = 2,  // truncate_from != 0: data beyond `size` is truncated data.
+    kInlineData = 4,
+    kPendingStatistics = 8,   // rstat differs from accounted_rstat.
+    kWrongStatistics = 16,    // A non-directory whose rstat is not that of one file of `size` bytes.
+    kInvalidFirst = 32,       // The dentry's `first` is not a plausible snapshot id.
+    kNeededBySnapshots = 64,  // As a stray, the MDS keeps this inode for past snapshots.
+  };
+  uint64_t version = 0;
+  uint8_t file_type = 0;  // (mode & S_IFMT) >> 12, which equals d_type.
+  uint32_t flags = 0;
+  int32_t link_count = 0;
+  uint64_t size = 0;
+  CompactLayout layout;
+  uint32_t ctime_ceiling = 0;  // Of ctime, rstat and accounted_rstat.
+  // accounted_rstat, unless the inode is a non-directory that accounts for one file of `size` bytes.
+  std::optional<cephfs::NestStat> accounted_rstat;
+  uint64_t newest_snap_id = 0;  // The highest snapshot id that `first` or the snap realm implies; 0 for <= 1.
+  uint64_t realm_sequence = 0;  // The snap realm's seq, or 0.
+  std::optional<DirectorySummary> directory;
+  NSREBUILD_FIELDS(version, file_type, flags, link_count, size, layout, ctime_ceiling, accounted_rstat,
+                   newest_snap_id, realm_sequence, directory)
+};
+
+// `dentry` must be primary. Throws cephfs::DecodeError if its snap realm is corrupt.
+InodeSummary summarize_inode(const cephfs::Dentry& dentry);
+// Equals get_dentry_usage() of the summarized dentry, except that ctime_ceiling may be higher.
+Usage get_summary_usage(const InodeSummary& summary);
+
+// The position of a head dentry in the metadata pool.
+struct DentryAddress {
+  InodeNumber parent = 0;
+  cephfs::Frag frag;
+  std::string name;
+  NSREBUILD_FIELDS(parent, frag, name)
+  bool operator==(const DentryAddress&) const = default;
+};
+
+// Key: the embedded inode. A stored primary head dentry. A base inode's `.inode` object has parent 0.
+struct StoredPrimary {
+  DentryAddress address;
+  InodeSummary summary;
+  NSREBUILD_FIELDS(address, summary)
+};
+
+// Key: the embedded inode. A journal's fullbit with last == HEAD. Base inodes (`roots`) have parent 0. Peer
+// updates that were rolled back, or that a readable leader journal never committed, are not emitted. A
+// scanner may omit a record that a later one for the same inode, parent and name supersedes.
+struct JournalPrimary {
+  InodeNumber parent = 0;
+  std::string name;
+  InodeSummary summary;
+  bool is_dirty = false;
+  uint32_t rank = 0;
+  uint64_t journal_offset = 0;
+  std::string encoded_dentry;  // cephfs::encode_dentry()
+  NSREBUILD_FIELDS(parent, name, summary, is_dirty, rank, journal_offset, encoded_dentry)
+};
+
+// Key: the target inode. A stored remote head dentry.
+struct StoredRemote {
+  DentryAddress address;
+  uint64_t fnode_version = 0;  // 0 if the fnode is unreadable.
+  uint8_t file_type = 0;
+  NSREBUILD_FIELDS(address, fnode_version, file_type)
+};
+
+// Key: the target inode. A journal's dirty remotebit with last == HEAD.
+struct JournalRemote {
+  InodeNumber parent = 0;
+  std::string name;
+  uint64_t version = 0;
+  uint8_t file_type = 0;
+  uint32_t rank = 0;
+  std::string encoded_dentry;
+  NSREBUILD_FIELDS(parent, name, version, file_type, rank, encoded_dentry)
+};
+
+// Key: the object's inode. The `parent` xattr of `<inode>.00000000` in the default RADOS namespace, in a data
+// pool or the metadata pool. Emitted whenever the xattr exists.
+struct OwnBacktrace {
+  int64_t object_pool = -1;
+  bool is_corrupt = false;  // If set, only object_pool, layout and symlink_target are meaningful.
+  InodeNumber parent = 0;   // Entry 0; parent 0 if there are no entries.
+  std::string name;
+  uint64_t version = 0;
+  uint32_t depth = 0;                   // The number of entries.
+  std::optional<int64_t> inode_pool;    // The backtrace's `pool`, if it differs from object_pool.
+  std::optional<CompactLayout> layout;  // A valid `layout` xattr; for a directory, only if it sets a layout.
+  std::optional<std::string> symlink_target;
+  NSREBUILD_FIELDS(object_pool, is_corrupt, parent, name, version, depth, inode_pool, layout, symlink_target)
+};
+
+// Key: the ancestor. An entry above 0 of a descendant's backtrace. Within one attempt a scanner may omit a
+// claim if it has emitted one for the same ancestor, parent and name with a higher version, or with the same
+// version and a descendant that is not higher.
+struct AncestorClaim {
+  InodeNumber parent = 0;
+  std::string name;
+  uint64_t version = 0;
+  InodeNumber descendant = 0;
+  NSREBUILD_FIELDS(parent, name, version, descendant)
+};
+
+// Key: the parent. A journal's dirlump, or the parent in the last entry of a backtrace.
+struct ParentReference {
+  uint64_t fnode_version = 0;  // Of a dirlump, otherwise 0.
+  NSREBUILD_FIELDS(fnode_version)
+};
+
+struct ObjectStat {
+  uint64_t size = 0;
+  uint64_t mtime_ns = 0;
+  NSREBUILD_FIELDS(size, mtime_ns)
+};
+
+// Key: the object's inode. Every listed `<inode>.<index>` of a data pool, except known whiteouts. `stat` is
+// optional: the planner reads the few objects that can end a file, so a scanner should provide it only where
+// that costs no extra operation (index 0).
+struct DataObject {
+  int64_t pool = -1;
+  std::string rados_namespace;
+  uint64_t index = 0;
+  std::optional<ObjectStat> stat;
+  NSREBUILD_FIELDS(pool, rados_namespace, index, stat)
+};
+
+// Key: the directory. Every dirfrag object that has a header, a key or a `parent` xattr.
+struct FragmentSummary {
+  struct Fnode {
+    uint64_t version = 0;
+    cephfs::FragStat fragstat, accounted_fragstat;
+    cephfs::NestStat rstat, accounted_rstat;
+    NSREBUILD_FIELDS(version, fragstat, accounted_fragstat, rstat, accounted_rstat)
+  };
+  cephfs::Frag frag;
+  bool has_header = false;
+  std::optional<Fnode> fnode;  // Absent if the header is empty or corrupt, or its version is 0.
+  uint64_t key_count = 0;      // All omap keys: head, snapshot and corrupt.
+  Usage usage;                 // The sum of get_dentry_usage() over the StoredPrimary and StoredRemote.
+  uint64_t max_entry_version = 0;
+  uint64_t newest_snap_id = 0;  // The highest `last` of a snapshot dentry.
+  // Bit n is set if some valid key's name is outside `frag` under dir_hash n, for n = 1 and 2.
+  uint8_t misplaced_hashes = 0;
+  // The most common (uid, gid) of the primary head dentries, the lowest on a tie. Its permissions are 0.
+  std::optional<Ownership> common_owner;
+  uint64_t mtime_ns = 0;
+  NSREBUILD_FIELDS(frag, has_header, fnode, key_count, usage, max_entry_version, newest_snap_id,
+                   misplaced_hashes, common_owner, mtime_ns)
+};
+
+// Key: the directory. An omap key that is malformed or whose value is corrupt.
+struct CorruptEntry {
+  cephfs::Frag frag;
+  std::string omap_key;
+  NSREBUILD_FIELDS(frag, omap_key)
+};
+
+// Key: the directory. A journal's dirty nullbit with last == HEAD.
+struct JournalNull {
+  std::string name;
+  uint64_t version = 0;
+  uint32_t rank = 0;
+  NSREBUILD_FIELDS(name, version, rank)
+};
+
+// Key: the directory. A journal's dirty fullbit or remotebit with last != HEAD.
+struct JournalSnapshotDentry {
+  std::string name;
+  cephfs::SnapId last = 0;
+  uint64_t version = 0;  // The dentry's version.
+  std::string encoded_dentry;
+  NSREBUILD_FIELDS(name, last, version, encoded_dentry)
+};
+
+// Key: the embedded inode. A stored primary snapshot dentry: its inode number is in use.
+struct SnapshotReference {
+  NSREBUILD_FIELDS()
+};
+
+// Key: the inode. A purge queue has an unexpired item that deletes it (not one that only truncates it), or a
+// journal lists it as destroyed.
+struct Deletion {
+  bool is_in_purge_queue = false;
+  NSREBUILD_FIELDS(is_in_purge_queue)
+};
+
+// Key: the snapshot's directory. An entry of the snap table.
+struct TableSnapshot {
+  cephfs::SnapInfo snapshot;
+  NSREBUILD_FIELDS(snapshot)
+};
+
+using Evidence = std::variant<StoredPrimary, JournalPrimary, StoredRemote, JournalRemote, OwnBacktrace,
+                              AncestorClaim, ParentReference, DataObject, FragmentSummary, CorruptEntry,
+                              JournalNull, JournalSnapshotDentry, SnapshotReference, Deletion, TableSnapshot>;
+
+// One for the journal and one for the purge queue of each rank of the filesystem.
+struct JournalReport {
+  uint32_t rank = 0;
+  bool is_purge_queue = false;
+  bool is_header_lost = false;  // The pointer or the header is missing or corrupt.
+  uint64_t entry_count = 0;
+  std::vector<std::pair<uint64_t, uint64_t>> lost_ranges;  // Stream offsets, [begin, end).
+  NSREBUILD_FIELDS(rank, is_purge_queue, is_header_lost, entry_count, lost_ranges)
+};
+
+// One for each rank of the filesystem.
+struct InodeTableReport {
+  uint32_t rank = 0;
+  bool is_readable = false;
+  std::vector<std::pair<uint64_t, uint64_t>> free_ranges;  // (start, length)
+  NSREBUILD_FIELDS(rank, is_readable, free_ranges)
+};
+
+// Exactly one.
+struct SnapTableReport {
+  bool is_readable = false;
+  cephfs::SnapId last_snap_id = 0;
+  NSREBUILD_FIELDS(is_readable, last_snap_id)
+};
+
+using SystemEvidence = std::variant<JournalReport, InodeTableReport, SnapTableReport>;
+
+}  // namespace nsrebuild::merge
