@@ -66,7 +66,8 @@ struct FragTree {
 
   // Whether every split is reachable from the root and in range, with at most kMaxLeafCount leaves in total.
   bool is_valid() const;
-  // Returns the leaves in hash order. This and find_leaf treat an invalid tree as unsplit.
+  // Returns the leaves in hash order. This and find_leaf ignore splits that are unreachable or out of
+  // range. With more than kMaxLeafCount leaves, it returns only the root.
   std::vector<Frag> get_leaves() const;
   Frag find_leaf(uint32_t hash) const;
 

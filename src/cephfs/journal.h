@@ -49,6 +49,9 @@ std::string encode_journal_header(const JournalHeader& header);
 JournalHeader make_journal_header(int64_t metadata_pool, uint64_t position = kJournalObjectSize);
 
 constexpr size_t kJournalEntryOverhead = 20;
+// A larger length is treated as corrupt, which bounds the memory of JournalParser.
+constexpr size_t kMaxJournalPayloadLength = 256 << 20;
+
 // Returns `payload` framed as the entry that starts at stream offset `position`.
 std::string encode_journal_entry(uint64_t position, std::string_view payload);
 
@@ -99,7 +102,8 @@ class JournalParser {
 
   EntryHandler handler_;
   std::string buffer_;
-  uint64_t buffer_position_;
+  uint64_t buffer_position_;  // The stream offset of buffer_[0].
+  size_t cursor_ = 0;         // No further entry starts before this index of buffer_.
   uint64_t valid_end_;
   uint64_t nonzero_end_ = 0;
   uint64_t entry_count_ = 0;
