@@ -101,6 +101,7 @@ InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
                        .flags = get_inode_flags(inode),
                        .link_count = inode.nlink,
                        .size = inode.size,
+                       .truncate_sequence = inode.truncate_seq,
                        .layout = compact_layout(inode.layout),
                        .ctime_ceiling = round_up_seconds(
                            std::max({inode.ctime, inode.rstat.ctime, inode.accounted_rstat.ctime}))};

@@ -92,6 +92,7 @@ struct InodeSummary {
   uint32_t flags = 0;
   int32_t link_count = 0;
   uint64_t size = 0;
+  uint32_t truncate_sequence = 0;
   CompactLayout layout;
   uint32_t ctime_ceiling = 0;  // Of ctime, rstat and accounted_rstat.
   // accounted_rstat, unless the inode is a non-directory that accounts for one file of `size` bytes.
@@ -99,8 +100,8 @@ struct InodeSummary {
   uint64_t newest_snap_id = 0;  // The highest snapshot id that `first` or the snap realm implies; 0 for <= 1.
   uint64_t realm_sequence = 0;  // The snap realm's seq, or 0.
   std::optional<DirectorySummary> directory;
-  NSREBUILD_FIELDS(version, file_type, flags, link_count, size, layout, ctime_ceiling, accounted_rstat,
-                   newest_snap_id, realm_sequence, directory)
+  NSREBUILD_FIELDS(version, file_type, flags, link_count, size, truncate_sequence, layout, ctime_ceiling,
+                   accounted_rstat, newest_snap_id, realm_sequence, directory)
 };
 
 // `dentry` must be primary. Throws cephfs::DecodeError if its snap realm is corrupt.
@@ -192,7 +193,8 @@ struct ParentReference {
 struct ObjectStat {
   uint64_t size = 0;
   uint64_t mtime_ns = 0;
-  NSREBUILD_FIELDS(size, mtime_ns)
+  uint32_t truncate_sequence = 0;
+  NSREBUILD_FIELDS(size, mtime_ns, truncate_sequence)
 };
 
 // Key: the object's inode. Every listed `<inode>.<index>` of a data pool, except known whiteouts. `stat` is

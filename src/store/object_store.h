@@ -68,6 +68,7 @@ struct ReadRequest {
   ObjectId object;
   std::optional<ByteRange> data;
   bool xattrs = false;
+  bool truncate_sequence = false;
   bool omap_header = false;
   std::optional<OmapRange> omap_range;
   std::vector<std::string> omap_keys;  // Exclusive with omap_range.
@@ -78,6 +79,7 @@ struct ReadResult {
   uint64_t version = 0;
   uint64_t size = 0;
   uint64_t mtime_ns = 0;
+  uint32_t truncate_sequence = 0;  // The CephFS truncate_seq that the OSD recorded for the object, or 0.
   std::string data;
   std::map<std::string, std::string> xattrs;
   std::string omap_header;
