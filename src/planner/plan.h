@@ -31,8 +31,8 @@ constexpr std::string_view kSnapshotsDataset = "plan_snapshots";
 // DirectoryRow, under merge::get_inode_key(inode): see planner/ancestry.h.
 constexpr std::string_view kDirectoryRowsDataset = "directory_rows";
 
-constexpr std::array kPlanDatasets = {kObjectChangesDataset, kPlannedDirectoriesDataset, kSnapshotsDataset,
-                                      audit::kAuditDataset};
+inline constexpr std::array kPlanDatasets = {kObjectChangesDataset, kPlannedDirectoriesDataset,
+                                             kSnapshotsDataset, audit::kAuditDataset};
 
 // A value before and after publication; std::nullopt is absence. The two differ.
 struct ValueChange {

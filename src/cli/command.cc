@@ -1,0 +1,74 @@
+#include "cli/command.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <boost/asio/ip/host_name.hpp>
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+namespace nsrebuild::cli {
+namespace {
+
+constexpr uint64_t kMinMemoryLimitBytes = uint64_t{16} << 20;
+
+std::atomic<bool> is_interrupted = false;
+
+void handle_stop_signal(int signal_number) {
+  is_interrupted = true;
+  std::signal(signal_number, SIG_DFL);
+}
+
+}  // namespace
+
+CLI::App& add_command(CLI::App& app, CommonOptions& options, const std::string& name,
+                      const std::string& description) {
+  CLI::App& command = *app.add_subcommand(name, description);
+  command.add_option("--fs", options.selector.filesystem_name, "Name of the filesystem")->required();
+  command.add_option("--state-pool", options.selector.state_pool_name,
+                     "Pool that holds the job's state (default: nsrebuild.<fs>)");
+  command.add_option("-c,--conf", options.connection.conf_path,
+                     "Ceph configuration file (default: $CEPH_CONF, then Ceph's default paths)");
+  command.add_option("--id", options.connection.client_id, "Ceph client id (default: admin)");
+  command.add_option("-k,--keyring", options.connection.keyring_path, "Ceph keyring file");
+  command.add_option("--format", options.format, "Format of stdout")->check(CLI::IsMember({"text", "json"}));
+  return command;
+}
+
+void add_job_option(CLI::App& command, CommonOptions& options) {
+  command.add_option("--job", options.selector.job_number, "Job number (default: the latest job)")
+      ->check(CLI::PositiveNumber);
+}
+
+void add_worker_options(CLI::App& command, CommonOptions& options) {
+  const std::string host_name = boost::asio::ip::host_name();
+  options.worker.host = host_name.substr(0, host_name.find('.'));
+  options.worker.thread_count = std::max(2U, std::thread::hardware_concurrency());
+  command.add_option("--threads", options.worker.thread_count, "Concurrent tasks (default: the CPU count)")
+      ->check(CLI::Range(1, 1024));
+  command
+      .add_option("--memory-limit", options.worker.memory_limit_bytes,
+                  "Memory for all tasks of this process, for example 512MiB (default: 1GiB)")
+      ->check(CLI::Range(kMinMemoryLimitBytes, UINT64_MAX).description(""))
+      ->transform(CLI::AsSizeValue(false).description(""))
+      ->type_name("SIZE");
+  command.add_option("--host", options.worker.host,
+                     "CRUSH host whose PGs this process prefers (default: the short host name)");
+  command.add_option("--max-ops", options.connection.max_operations_per_second,
+                     "Limit on this process's RADOS operations per second (default: none)");
+}
+
+engine::WorkerOptions make_interruptible_worker(const CommonOptions& options) {
+  std::signal(SIGINT, handle_stop_signal);
+  std::signal(SIGTERM, handle_stop_signal);
+  engine::WorkerOptions worker = options.worker;
+  worker.should_stop = [] { return is_interrupted.load(); };
+  return worker;
+}
+
+void print_json(const nlohmann::ordered_json& document) {
+  fmt::print("{}\n", document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+}  // namespace nsrebuild::cli

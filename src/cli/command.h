@@ -1,0 +1,47 @@
+// What every command shares: the common options, the cluster connection, signals and output.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "job/recovery_job.h"
+#include "store/rados.h"
+
+namespace nsrebuild::cli {
+
+struct CommonOptions {
+  store::ConnectionOptions connection;
+  job::JobSelector selector;
+  engine::WorkerOptions worker;
+  std::string format = "text";
+
+  bool is_json() const { return format == "json"; }
+};
+
+// Adds a command with --fs, --state-pool, --conf, --id, --keyring and --format. Its callback ends the process
+// with a code other than 0 by throwing Error.
+CLI::App& add_command(CLI::App& app, CommonOptions& options, const std::string& name,
+                      const std::string& description);
+// Adds --job, for a command that can act on an earlier job.
+void add_job_option(CLI::App& command, CommonOptions& options);
+// Adds --threads, --memory-limit, --host and --max-ops, for a command that runs tasks.
+void add_worker_options(CLI::App& command, CommonOptions& options);
+
+class Connection {
+ public:
+  explicit Connection(const CommonOptions& options) : rados_(store::connect_to_rados(options.connection)) {}
+  job::Backend get_backend() const { return {*rados_.store, *rados_.cluster}; }
+
+ private:
+  store::RadosConnection rados_;
+};
+
+// Returns `options.worker` with a should_stop that is true after SIGINT or SIGTERM, whose handlers it
+// installs. A second signal ends the process at once.
+engine::WorkerOptions make_interruptible_worker(const CommonOptions& options);
+
+// Writes `document` to stdout.
+void print_json(const nlohmann::ordered_json& document);
+
+}  // namespace nsrebuild::cli

@@ -1,0 +1,51 @@
+#include <fmt/format.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/commands.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+constexpr char kExitCodeHelp[] = R"(Exit codes:
+  0  success
+  1  an operation failed; repeating the command resumes the job
+  2  the command line is invalid
+  3  refused: a precondition does not hold
+  4  a check found a violation
+  5  interrupted or declined; repeating the command resumes the job)";
+
+void register_commands([[maybe_unused]] CLI::App& app, [[maybe_unused]] CommonOptions& options) {}
+
+int run_command_line(int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("nsrebuild"));
+  spdlog::set_pattern("%H:%M:%S %^%l%$: %v");
+  spdlog::cfg::load_env_levels();
+
+  CLI::App app("Rebuilds the directory tree of a damaged CephFS filesystem from backtraces.", "nsrebuild");
+  app.footer(kExitCodeHelp);
+  app.set_version_flag("--version", NSREBUILD_VERSION);
+  app.require_subcommand(1);
+  CommonOptions options;
+  register_commands(app, options);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    if (app.exit(error) != 0) return static_cast<int>(ExitCode::kUsage);
+  }
+  return static_cast<int>(ExitCode::kSuccess);
+}
+
+}  // namespace
+}  // namespace nsrebuild::cli
+
+int main(int argc, char** argv) {
+  try {
+    return nsrebuild::cli::run_command_line(argc, argv);
+  } catch (const std::exception& exception) {
+    std::fprintf(stderr, "nsrebuild: %s\n", exception.what());
+    const auto* error = dynamic_cast<const nsrebuild::Error*>(&exception);
+    return static_cast<int>(error != nullptr ? error->get_exit_code() : nsrebuild::ExitCode::kFailure);
+  }
+}

@@ -1,0 +1,84 @@
+// The control object of a job: who may write to the filesystem now. It changes only by compare-and-swap, so
+// that phase changes and the mount lease exclude each other.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/job.h"
+
+namespace nsrebuild::job {
+
+// Stored. A job's phase only increases.
+enum class Phase : uint8_t {
+  kPlanning,    // Includes a committed plan that awaits publication.
+  kPublishing,  // Planned objects may be written.
+  kReopening,   // Every directory is published. The mount lease is revoked.
+  kRepaired,    // All writes are complete, and the filesystem is still not joinable.
+  kActivating,  // MDS daemons may take the ranks.
+  kFinished,
+  kUndoing,
+  kUndone,
+  kAbandoned,  // A later job replaces this one, or this one is being deleted.
+};
+
+std::string_view get_phase_name(Phase phase);
+
+// Directories of consecutive depths whose commits share `shard_count` objects: see publish/commit_table.h.
+struct CommitBand {
+  uint32_t min_depth = 0;
+  uint32_t max_depth = 0;
+  uint32_t shard_count = 1;
+  NSREBUILD_FIELDS(min_depth, max_depth, shard_count)
+};
+
+struct MountHolder {
+  uint64_t lease_id = 0;
+  std::string host;
+  std::vector<std::string> client_addresses;
+  uint64_t renewal_count = 0;
+  NSREBUILD_FIELDS(lease_id, host, client_addresses, renewal_count)
+};
+
+struct Control {
+  Phase phase = Phase::kPlanning;
+  std::vector<CommitBand> commit_bands;  // Deepest first. Set together with Phase::kPublishing.
+  std::optional<MountHolder> mount;
+  bool has_client_writes = false;  // Set before a mount's first write, and never cleared.
+  NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes)
+
+  // A holder loses the lease as soon as the phase is past Phase::kPublishing.
+  bool is_lease_holder(uint64_t lease_id) const {
+    return phase <= Phase::kPublishing && mount && mount->lease_id == lease_id;
+  }
+};
+
+class ControlObject {
+ public:
+  ControlObject(store::ObjectStore& store, const engine::JobLocation& location);
+
+  void create_if_absent() const;
+  // The control object of a deleted job reads as Phase::kAbandoned.
+  Control read_control() const;
+  // Applies `modify` atomically and returns the result. `modify` must be idempotent: it runs again after a
+  // concurrent update or a lost reply. It may throw.
+  Control update_control(const std::function<void(Control&)>& modify) const;
+  // Returns the control if its phase is in [first, last]. Otherwise throws Error(kRefused).
+  Control require_phase(Phase first, Phase last) const;
+
+  // The mount keeps omap keys of its own in this object. They must not start with "control".
+  const store::ObjectId& get_object_id() const { return object_; }
+  // Returns a write to this object, with no changes yet, that applies only while `lease_id` holds the lease.
+  store::WriteRequest make_lease_guarded_write(uint64_t lease_id) const;
+
+ private:
+  store::ObjectStore* store_;
+  store::ObjectId object_;
+};
+
+// Throws Error(kRefused) unless `control.phase` is in [first, last].
+void require_phase(const Control& control, Phase first, Phase last);
+
+}  // namespace nsrebuild::job

@@ -1,0 +1,95 @@
+// Finds, creates and deletes the jobs of a filesystem.
+//
+// Jobs are numbered from 1, and each has its own RADOS namespace in the state pool. A number is never reused,
+// so a process that outlives its job cannot affect a later one.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/job.h"
+#include "job/control.h"
+#include "merge/settings.h"
+#include "planner/plan.h"
+#include "scan/scan.h"
+#include "store/cluster.h"
+
+namespace nsrebuild::job {
+
+// Covers the job index, JobParameters and Control.
+constexpr uint32_t kJobFormatVersion = 1;
+// The engine value that holds the PlanSummary. Setting it commits the plan.
+constexpr std::string_view kPlanValue = "plan";
+
+// The external services of one process. They must outlive every object that is given this struct.
+struct Backend {
+  store::ObjectStore& store;
+  store::Cluster& cluster;
+  engine::Runtime& runtime = engine::get_system_runtime();
+};
+
+struct JobSelector {
+  std::string filesystem_name;
+  std::string state_pool_name;  // Empty: "nsrebuild.<filesystem_name>".
+  uint64_t job_number = 0;      // 0: the latest job.
+
+  std::string get_state_pool_name() const;
+};
+
+// Fixed when the job is created.
+struct JobParameters {
+  std::string filesystem_name;
+  int64_t filesystem_id = 0;
+  // From the MDS map. It changes whenever an MDS that held a rank stops.
+  uint64_t last_failure_osd_epoch = 0;
+  merge::Settings settings;
+  scan::ScanOptions scan_options;
+  NSREBUILD_FIELDS(filesystem_name, filesystem_id, last_failure_osd_epoch, settings, scan_options)
+};
+
+// A copyable handle. Every method is thread-safe.
+class RecoveryJob {
+ public:
+  // Returns nullopt if the job does not exist. Throws Error(kRefused) if the filesystem does not.
+  static std::optional<RecoveryJob> find(const Backend& backend, const JobSelector& selector);
+  // Like find, but throws Error(kRefused) if the job does not exist.
+  static RecoveryJob open(const Backend& backend, const JobSelector& selector);
+  // Creates the job after `previous_number` (0 if there is no job), or joins it if a concurrent caller has.
+  static RecoveryJob create_or_join(const Backend& backend, store::PoolId state_pool,
+                                    const JobParameters& parameters, uint64_t previous_number);
+  // The numbers of the filesystem's existing jobs, ascending.
+  static std::vector<uint64_t> list_numbers(const Backend& backend, const JobSelector& selector);
+
+  uint64_t get_number() const { return number_; }
+  const Backend& get_backend() const { return backend_; }
+  const engine::JobLocation& get_location() const { return location_; }
+  const JobParameters& get_parameters() const { return parameters_; }
+  // Its open_datasets() reads planner::kPlanDatasets, if it is called after the plan is committed.
+  const engine::Job& get_engine_job() const { return engine_job_; }
+  ControlObject get_control_object() const { return {backend_.store, location_}; }
+
+  // Returns nullopt until the plan is committed.
+  std::optional<planner::PlanSummary> read_plan_summary() const;
+
+  // Returns why the job's evidence no longer describes `filesystem`: an MDS holds or has held a rank since
+  // the job was created, or the pools or ranks differ. Returns nullopt if it still does.
+  std::optional<std::string> find_stale_reason(const store::FilesystemInfo& filesystem) const;
+
+  // Deletes all of the job's objects. An interrupted deletion can be repeated.
+  void delete_state() const;
+
+ private:
+  RecoveryJob(const Backend& backend, uint64_t number, engine::JobLocation location, engine::Job engine_job);
+
+  Backend backend_;
+  uint64_t number_;
+  engine::JobLocation location_;
+  engine::Job engine_job_;
+  JobParameters parameters_;
+};
+
+// Throws Error(kRefused) if `bytes` has another format version.
+planner::PlanSummary decode_plan_summary(std::string_view bytes);
+
+}  // namespace nsrebuild::job
