@@ -183,6 +183,10 @@ std::vector<store::ReadResult> MemoryStore::read_batch(std::span<const store::Re
   std::vector<store::ReadResult> results;
   results.reserve(requests.size());
   for (const store::ReadRequest& request : requests) {
+    if (request.class_call) {
+      results.push_back({.class_error = EOPNOTSUPP});
+      continue;
+    }
     const Key key = make_key(request.object);
     const std::lock_guard lock(mutex_);
     const auto entry = contents_.objects.find(key);

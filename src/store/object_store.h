@@ -63,6 +63,13 @@ struct OmapRange {
   uint64_t max_entries = 1024;  // The OSD may return fewer: follow ReadResult::has_more_omap.
 };
 
+// A read-only method of an object class, which runs inside the OSD.
+struct ClassCall {
+  std::string class_name;
+  std::string method;
+  std::string input;
+};
+
 // One atomic read of an object.
 struct ReadRequest {
   ObjectId object;
@@ -72,6 +79,7 @@ struct ReadRequest {
   bool omap_header = false;
   std::optional<OmapRange> omap_range;
   std::vector<std::string> omap_keys;  // Exclusive with omap_range.
+  std::optional<ClassCall> class_call;
 };
 
 struct ReadResult {
@@ -85,6 +93,11 @@ struct ReadResult {
   std::string omap_header;
   std::vector<std::pair<std::string, std::string>> omap;  // Sorted by key.
   bool has_more_omap = false;
+  std::string class_output;
+  // A positive errno value if class_call failed; then no other field is meaningful. ENOENT: the object is
+  // absent. EOPNOTSUPP, EPERM or EIO: the OSD lacks or refuses the class. Any other value comes from the
+  // method.
+  int class_error = 0;
 };
 
 // One atomic write of an object. The guards are evaluated first, then the changes in field order. Unless

@@ -33,7 +33,7 @@ struct ConnectionOptions {
 //   ENOSPC     the pool or cluster is full; EDQUOT: the pool's quota is reached
 //   EPERM      the client lacks a capability
 //   ENOENT     the pool does not exist
-//   ESHUTDOWN  this client is blocklisted; every later operation on this connection fails too
+//   ESHUTDOWN  this client is blocklisted; every later read and write on this connection fails too
 //
 // `store` and `cluster` share their librados clients. Each keeps the clients alive.
 struct RadosConnection {

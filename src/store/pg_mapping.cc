@@ -1,0 +1,61 @@
+#include "store/pg_mapping.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace nsrebuild::store {
+namespace {
+
+std::optional<std::string> run_osdmaptool(std::string_view encoded_osd_map, PoolId pool) {
+  const int map_file = memfd_create("osdmap", 0);
+  if (map_file < 0) return std::nullopt;
+  const absl::Cleanup close_map_file = [map_file] { close(map_file); };
+  if (write(map_file, encoded_osd_map.data(), encoded_osd_map.size()) != std::ssize(encoded_osd_map)) {
+    return std::nullopt;
+  }
+  const std::string command = fmt::format(
+      "unset CEPH_ARGS CEPH_CONF; exec osdmaptool /proc/self/fd/{} --test-map-pgs-dump --pool {} 2>/dev/null",
+      map_file, pool);
+  FILE* const pipe = popen(command.c_str(), "re");
+  if (pipe == nullptr) return std::nullopt;
+  std::string output;
+  std::array<char, 65536> buffer;
+  while (const size_t size = fread(buffer.data(), 1, buffer.size(), pipe)) output.append(buffer.data(), size);
+  return pclose(pipe) == 0 ? std::optional(std::move(output)) : std::nullopt;
+}
+
+}  // namespace
+
+std::map<uint32_t, PgMapping> compute_pg_mappings(std::string_view encoded_osd_map, PoolId pool) {
+  const std::optional<std::string> output = run_osdmaptool(encoded_osd_map, pool);
+  if (!output) {
+    spdlog::warn("osdmaptool (package ceph-base) is missing or failed; the OSDs of pool {} are unknown",
+                 pool);
+    return {};
+  }
+  // A PG's line is "<pool>.<index, hex>\t[<osd>,...]\t<primary>". A missing erasure-coded shard is kNoOsd.
+  constexpr std::string_view kNoOsd = "2147483647";
+  const std::string prefix = fmt::format("{}.", pool);
+  std::map<uint32_t, PgMapping> mappings;
+  for (const absl::string_view line : absl::StrSplit(*output, '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::ByAnyChar("\t[],"), absl::SkipEmpty());
+    if (fields.size() < 2 || !fields.front().starts_with(prefix)) continue;
+    PgMapping& mapping = mappings[std::stoul(fields.front().substr(prefix.size()), nullptr, 16)];
+    mapping.primary_osd = std::stoi(fields.back());
+    mapping.acting_osd_count = std::count_if(fields.begin() + 1, fields.end() - 1,
+                                             [kNoOsd](const std::string& osd) { return osd != kNoOsd; });
+  }
+  return mappings;
+}
+
+}  // namespace nsrebuild::store

@@ -1,0 +1,23 @@
+// The mapping of PGs to OSDs, computed from an OSD map by Ceph's osdmaptool.
+//
+// librados has no call for it. `pg dump` needs ceph-mgr, and `pg map` costs the monitors one audited command
+// for each PG.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string_view>
+
+#include "store/object_store.h"
+
+namespace nsrebuild::store {
+
+struct PgMapping {
+  int32_t primary_osd = -1;
+  int32_t acting_osd_count = 0;
+};
+
+// By PG index. Logs a warning and returns no mappings if osdmaptool is missing or fails.
+std::map<uint32_t, PgMapping> compute_pg_mappings(std::string_view encoded_osd_map, PoolId pool);
+
+}  // namespace nsrebuild::store

@@ -1,0 +1,238 @@
+#include "store/rados_client.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <future>
+#include <system_error>
+
+#include "store/placement.h"
+
+namespace nsrebuild::store {
+namespace {
+
+constexpr int kMonitorCommandTimeoutFactor = 6;
+
+std::string describe_errno(int error_number) { return std::generic_category().message(error_number); }
+
+[[noreturn]] void refuse_connection(const std::string& message) { throw Error(message, ExitCode::kRefused); }
+
+// librados ignores the arguments in $CEPH_ARGS that select the client name and the configuration file.
+std::string find_ceph_argument(std::initializer_list<std::string_view> flags) {
+  const char* const ceph_args = std::getenv("CEPH_ARGS");
+  const std::vector<std::string> words =
+      absl::StrSplit(ceph_args == nullptr ? "" : ceph_args, absl::ByAnyChar(" \t="), absl::SkipEmpty());
+  const auto flag = std::find_first_of(words.begin(), words.end(), flags.begin(), flags.end());
+  return words.end() - flag >= 2 ? *std::next(flag) : "";
+}
+
+std::string resolve_client_name(const ConnectionOptions& options) {
+  if (!options.client_id.empty()) {
+    return options.client_id.starts_with("client.") ? options.client_id : "client." + options.client_id;
+  }
+  if (std::string name = find_ceph_argument({"--name", "-n"}); !name.empty()) return name;
+  const std::string client_id = find_ceph_argument({"--id", "--user"});
+  return "client." + (client_id.empty() ? "admin" : client_id);
+}
+
+std::string get_config(librados::Rados& rados, const char* name) {
+  std::string value;
+  rados.conf_get(name, value);
+  return value;
+}
+
+void read_config_file(librados::Rados& rados, const ConnectionOptions& options) {
+  std::string path = options.conf_path.empty() ? find_ceph_argument({"--conf", "-c"}) : options.conf_path;
+  if (const char* const ceph_conf = std::getenv("CEPH_CONF"); path.empty() && ceph_conf != nullptr)
+    path = ceph_conf;
+  const int result = rados.conf_read_file(path.empty() ? nullptr : path.c_str());
+  // Without a file at a default path, $CEPH_ARGS may still name the monitors.
+  if (result < 0 && !(path.empty() && result == -ENOENT)) {
+    refuse_connection(fmt::format("cannot read the Ceph configuration file {}: {}",
+                                  path.empty() ? "at the default path" : path, describe_errno(-result)));
+  }
+}
+
+std::map<std::string, std::string> build_config_overrides(const ConnectionOptions& options) {
+  std::map<std::string, std::string> overrides = options.config_overrides;
+  overrides.insert({
+      {"client_mount_timeout", std::to_string(options.monitor_timeout.count())},
+      {"rados_mon_op_timeout",
+       std::to_string(options.monitor_timeout.count() * kMonitorCommandTimeoutFactor)},
+      {"rados_osd_op_timeout", std::to_string(options.operation_timeout.count())},
+      // Each batch bounds its own operations. A shared throttle would let one stalled OSD block lease
+      // renewals.
+      {"objecter_inflight_ops", "0"},
+      {"objecter_inflight_op_bytes", "0"},
+  });
+  if (!options.keyring_path.empty()) overrides["keyring"] = options.keyring_path;
+  return overrides;
+}
+
+void configure_client(librados::Rados& rados, const ConnectionOptions& options) {
+  if (!options.keyring_path.empty() && access(options.keyring_path.c_str(), R_OK) != 0) {
+    refuse_connection(
+        fmt::format("cannot read the keyring {}: {}", options.keyring_path, describe_errno(errno)));
+  }
+  // Errors reach the operator as exceptions, so librados need not print them too.
+  rados.conf_set("log_to_stderr", "false");
+  rados.conf_set("err_to_stderr", "false");
+  read_config_file(rados, options);
+  if (const int result = rados.conf_parse_env(nullptr); result < 0) {
+    refuse_connection(fmt::format("cannot parse $CEPH_ARGS: {}", describe_errno(-result)));
+  }
+  for (const auto& [name, value] : build_config_overrides(options)) {
+    if (const int result = rados.conf_set(name.c_str(), value.c_str()); result < 0) {
+      refuse_connection(
+          fmt::format("cannot set Ceph option {}={}: {}", name, value, describe_errno(-result)));
+    }
+  }
+}
+
+std::string describe_connect_error(librados::Rados& rados, int error_number, const std::string& client_name,
+                                   const ConnectionOptions& options) {
+  const std::string monitors = get_config(rados, "mon_host");
+  if (error_number == ETIMEDOUT) {
+    return fmt::format(
+        "no Ceph monitor answered within {} s (mon_host = {}); check the address and the quorum",
+        options.monitor_timeout.count(), monitors);
+  }
+  if (monitors.empty()) {
+    return "no Ceph monitor is configured (mon_host is empty); pass --conf or set CEPH_CONF";
+  }
+  if (error_number == EINVAL)
+    return fmt::format("cannot resolve the Ceph monitors (mon_host = {})", monitors);
+  return fmt::format(
+      "cannot authenticate to the Ceph monitors as {} with keyring {}: {}; check --id and --keyring",
+      client_name, get_config(rados, "keyring"), describe_errno(error_number));
+}
+
+uint32_t choose_client_count() {
+  constexpr int kCpusPerClient = 4;
+  constexpr int kMaxClientCount = 8;
+  cpu_set_t cpus;
+  const int cpu_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+  return std::clamp(cpu_count / kCpusPerClient, 1, kMaxClientCount);
+}
+
+}  // namespace
+
+RadosClient::RadosClient(const ConnectionOptions& options)
+    : client_name_(resolve_client_name(options)), operation_timeout_(options.operation_timeout) {
+  if (rados_.init2(client_name_.c_str(), "ceph", 0) < 0) {
+    refuse_connection(fmt::format("'{}' is not a valid Ceph client name", client_name_));
+  }
+  configure_client(rados_, options);
+  if (const int result = rados_.connect(); result < 0) {
+    refuse_connection(describe_connect_error(rados_, -result, client_name_, options));
+  }
+}
+
+// Pending notifications refer to `io_contexts_`, so the client stops first.
+RadosClient::~RadosClient() { rados_.shutdown(); }
+
+librados::IoCtx& RadosClient::get_io_context(PoolId pool, const std::string& rados_namespace) {
+  const std::lock_guard lock(mutex_);
+  librados::IoCtx& io_context = io_contexts_[{pool, rados_namespace}];
+  if (!io_context.is_valid()) {
+    if (const int result = rados_.ioctx_create2(pool, io_context); result < 0) {
+      throw StoreError(fmt::format("cannot open pool {}: {}", pool, describe_errno(-result)), -result);
+    }
+    io_context.set_namespace(rados_namespace);
+  }
+  return io_context;
+}
+
+std::string RadosClient::run_monitor_command(const nlohmann::json& command) {
+  librados::bufferlist output;
+  std::string status;
+  const int error_number = -rados_.mon_command(command.dump(), {}, &output, &status);
+  if (error_number <= 0) return output.to_str();
+  if (error_number == EACCES || error_number == EPERM) {
+    status = fmt::format("{} lacks a monitor capability for it, or the monitors forbid it ({})", client_name_,
+                         status);
+  } else if (error_number == ETIMEDOUT) {
+    status = "no monitor quorum answered";
+  }
+  throw StoreError(fmt::format("monitor command '{}' failed: {}", command.at("prefix").get<std::string>(),
+                               status.empty() ? describe_errno(error_number) : status),
+                   error_number == EACCES ? EPERM : error_number);
+}
+
+void RadosClient::check_pool_exists(PoolId pool) {
+  std::string pool_name;
+  if (rados_.pool_reverse_lookup(pool, &pool_name) == 0) return;
+  rados_.wait_for_latest_osdmap();
+  if (const int result = rados_.pool_reverse_lookup(pool, &pool_name); result < 0) {
+    throw StoreError(fmt::format("pool {} does not exist", pool), -result);
+  }
+}
+
+std::string RadosClient::describe_pg(PoolId pool, uint32_t position) {
+  try {
+    // The monitor reduces a raw placement hash to its PG.
+    const nlohmann::json mapping = nlohmann::json::parse(run_monitor_command(
+        {{"prefix", "pg map"}, {"pgid", format_pg_id(pool, reverse_bits(position))}, {"format", "json"}}));
+    return fmt::format("PG {} (acting OSDs {})", mapping.at("pgid").get<std::string>(),
+                       mapping.at("acting").dump());
+  } catch (const StoreError& error) {
+    return fmt::format("the PG at position {:08x} ({})", position, error.what());
+  }
+}
+
+void RadosClient::throw_osd_error(int error_number, std::string_view action, std::string_view subject,
+                                  PoolId pool, uint32_t position) {
+  std::string cause;
+  switch (error_number) {
+    case ETIMEDOUT:
+      cause = fmt::format("{} did not answer within {} s", describe_pg(pool, position),
+                          operation_timeout_.count());
+      break;
+    case EPERM:
+    case EACCES:
+      error_number = EPERM;
+      cause = fmt::format("{} lacks an OSD capability for this pool", client_name_);
+      break;
+    case ENOSPC:
+      cause = "the pool or one of its OSDs is full";
+      break;
+    case EDQUOT:
+      cause = "the pool is full: its quota is reached";
+      break;
+    case ESHUTDOWN:
+      cause = fmt::format("this client ({}) is blocklisted", rados_.get_addrs());
+      break;
+    default:
+      cause = fmt::format("{} in {}", describe_errno(error_number), describe_pg(pool, position));
+  }
+  std::string pool_name = std::to_string(pool);
+  rados_.pool_reverse_lookup(pool, &pool_name);
+  throw StoreError(fmt::format("cannot {} {} in pool {}: {}", action, subject, pool_name, cause),
+                   error_number);
+}
+
+RadosClientPool::RadosClientPool(const ConnectionOptions& options) {
+  // The first client connects alone: it initializes librados's global state, and a failure is reported once.
+  clients_.push_back(std::make_unique<RadosClient>(options));
+  std::vector<std::future<std::unique_ptr<RadosClient>>> pending_clients(
+      (options.client_count == 0 ? choose_client_count() : options.client_count) - 1);
+  for (auto& pending_client : pending_clients) {
+    pending_client =
+        std::async(std::launch::async, [&options] { return std::make_unique<RadosClient>(options); });
+  }
+  for (auto& pending_client : pending_clients) clients_.push_back(pending_client.get());
+}
+
+librados::bufferlist make_buffer(std::string_view bytes) {
+  librados::bufferlist buffer;
+  // append() would round the allocation up to a page.
+  if (!bytes.empty()) buffer.push_back(ceph::buffer::copy(bytes.data(), bytes.size()));
+  return buffer;
+}
+
+}  // namespace nsrebuild::store

@@ -1,0 +1,65 @@
+// librados client instances. Only the RADOS implementations of the store interfaces include this header.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <rados/librados.hpp>
+#include <string>
+#include <vector>
+
+#include "store/rados.h"
+
+namespace nsrebuild::store {
+
+// One connected librados instance, with its own messenger threads and locks. Thread-safe.
+class RadosClient {
+ public:
+  explicit RadosClient(const ConnectionOptions& options);
+  ~RadosClient();
+
+  librados::Rados& get_rados() { return rados_; }
+
+  // The result is valid as long as this client, and must not be reconfigured.
+  librados::IoCtx& get_io_context(PoolId pool, const std::string& rados_namespace);
+
+  // Returns the command's output. Throws StoreError if it fails.
+  std::string run_monitor_command(const nlohmann::json& command);
+
+  // librados reports a missing pool and a missing object alike, as ENOENT.
+  void check_pool_exists(PoolId pool);
+
+  // Throws the StoreError for a failed `action` ("read", "list") on `subject`, which is at `position`.
+  [[noreturn]] void throw_osd_error(int error_number, std::string_view action, std::string_view subject,
+                                    PoolId pool, uint32_t position);
+
+ private:
+  std::string describe_pg(PoolId pool, uint32_t position);
+
+  std::string client_name_;
+  std::chrono::seconds operation_timeout_;
+  librados::Rados rados_;
+  std::mutex mutex_;
+  std::map<std::pair<PoolId, std::string>, librados::IoCtx> io_contexts_;
+};
+
+class RadosClientPool {
+ public:
+  explicit RadosClientPool(const ConnectionOptions& options);
+
+  const std::vector<std::unique_ptr<RadosClient>>& get_clients() const { return clients_; }
+  // For monitor commands and watches.
+  RadosClient& get_first_client() const { return *clients_.front(); }
+  // Round robin.
+  RadosClient& select_client() { return *clients_[next_index_++ % clients_.size()]; }
+
+ private:
+  std::vector<std::unique_ptr<RadosClient>> clients_;
+  std::atomic<size_t> next_index_ = 0;
+};
+
+librados::bufferlist make_buffer(std::string_view bytes);
+
+}  // namespace nsrebuild::store

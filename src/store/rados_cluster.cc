@@ -1,0 +1,225 @@
+#include "store/rados_cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <future>
+
+#include "store/pg_mapping.h"
+#include "store/placement.h"
+
+namespace nsrebuild::store {
+namespace {
+
+using Json = nlohmann::json;
+
+FilesystemInfo parse_filesystem(const Json& filesystem) {
+  constexpr int kNotJoinableFlag = 1;
+  const Json& map = filesystem.at("mdsmap");
+  FilesystemInfo info{.name = map.at("fs_name"),
+                      .id = filesystem.at("id"),
+                      .epoch = map.at("epoch"),
+                      .metadata_pool = map.at("metadata_pool"),
+                      .data_pools = map.at("data_pools"),
+                      .max_mds = map.at("max_mds"),
+                      .joinable = (map.at("flags").get<int>() & kNotJoinableFlag) == 0,
+                      .in_ranks = map.at("in"),
+                      .failed_ranks = map.at("failed"),
+                      .damaged_ranks = map.at("damaged"),
+                      .stopped_ranks = map.at("stopped")};
+  // "info" also lists standby-replay daemons, under the rank that they follow.
+  for (const Json& global_id : map.at("up")) {
+    const Json& daemon = map.at("info").at("gid_" + global_id.dump());
+    info.up_ranks[daemon.at("rank")] = {daemon.at("name"), global_id, daemon.at("state")};
+  }
+  return info;
+}
+
+PoolInfo parse_pool(const Json& pool) {
+  constexpr int kErasureCodedType = 3;
+  return {.id = pool.at("pool_id"),
+          .name = pool.at("pool_name"),
+          .size = pool.at("size"),
+          .min_size = pool.at("min_size"),
+          .crush_rule = pool.at("crush_rule"),
+          .erasure_coded = pool.at("type") == kErasureCodedType,
+          .snap_seq = pool.at("snap_seq"),
+          .pg_count = pool.at("pg_num")};
+}
+
+// Returns the element of `array` whose `key` equals `value`, or null.
+Json find_element(const Json& array, const char* key, const Json& value) {
+  const auto element = std::find_if(array.begin(), array.end(),
+                                    [&](const Json& candidate) { return candidate.at(key) == value; });
+  return element == array.end() ? Json() : *element;
+}
+
+class RadosCluster : public Cluster {
+ public:
+  explicit RadosCluster(std::shared_ptr<RadosClientPool> clients) : clients_(std::move(clients)) {}
+
+  std::string get_fsid() override {
+    std::string fsid;
+    clients_->get_first_client().get_rados().cluster_fsid(&fsid);
+    return fsid;
+  }
+
+  std::vector<FilesystemInfo> list_filesystems() override {
+    const Json dump = run_query({{"prefix", "fs dump"}});
+    std::vector<FilesystemInfo> filesystems;
+    for (const Json& filesystem : dump.at("filesystems")) {
+      filesystems.push_back(parse_filesystem(filesystem));
+      filesystems.back().standby_count = dump.at("standbys").size();
+    }
+    return filesystems;
+  }
+
+  void set_joinable(const std::string& filesystem_name, bool joinable) override {
+    run_command({{"prefix", "fs set"},
+                 {"fs_name", filesystem_name},
+                 {"var", "joinable"},
+                 {"val", joinable ? "true" : "false"}});
+  }
+
+  void mark_rank_repaired(const std::string& filesystem_name, Rank rank) override {
+    run_command({{"prefix", "mds repaired"}, {"role", fmt::format("{}:{}", filesystem_name, rank)}});
+  }
+
+  std::vector<PoolInfo> list_pools() override {
+    std::vector<PoolInfo> pools;
+    for (const Json& pool : query_pools()) pools.push_back(parse_pool(pool));
+    return pools;
+  }
+
+  std::optional<PoolUsage> get_pool_usage(PoolId pool) override {
+    const Json usage = find_element(run_query({{"prefix", "df"}}).at("pools"), "id", pool);
+    if (usage.is_null()) return std::nullopt;
+    const Json& stats = usage.at("stats");
+    return PoolUsage{stats.at("objects"), stats.at("stored"), stats.at("max_avail")};
+  }
+
+  PoolInfo create_pool_like(const std::string& name, const PoolInfo& model, uint32_t pg_count) override {
+    Json pool = find_element(query_pools(), "pool_name", name);
+    if (pool.is_null()) {
+      const Json rule =
+          find_element(run_query({{"prefix", "osd crush rule dump"}}), "rule_id", model.crush_rule);
+      run_command({{"prefix", "osd pool create"},
+                   {"pool", name},
+                   {"pg_num", pg_count},
+                   {"pgp_num", pg_count},
+                   {"pool_type", "replicated"},
+                   {"rule", rule.at("rule_name")},
+                   {"size", model.size},
+                   {"autoscale_mode", "off"}});
+      pool = find_element(query_pools(), "pool_name", name);
+    }
+    PoolInfo info = parse_pool(pool);
+    // The application tag is set last, so a pool without one is completed after an interrupted call.
+    if (pool.at("application_metadata").empty()) {
+      if (info.min_size != model.min_size && info.size == model.size) {
+        info.min_size = model.min_size;
+        run_command({{"prefix", "osd pool set"},
+                     {"pool", name},
+                     {"var", "min_size"},
+                     {"val", std::to_string(info.min_size)}});
+      }
+      run_command({{"prefix", "osd pool application enable"}, {"pool", name}, {"app", "nsrebuild"}});
+    }
+    return info;
+  }
+
+  std::vector<PgPlacement> list_pg_placements(PoolId pool) override {
+    const uint32_t pg_count = get_pool(pool).pg_count;
+    std::map<uint32_t, PgMapping> mappings = map_pgs(pool);
+    std::map<int32_t, std::string> hosts = query_osd_hosts();
+    std::vector<PgPlacement> placements;
+    for (const uint32_t pg_index : list_pg_indices_by_position(pg_count)) {
+      const int32_t osd = mappings[pg_index].primary_osd;
+      placements.push_back({format_pg_id(pool, pg_index), compute_pg_range(pg_index, pg_count), osd,
+                            osd < 0 ? "" : hosts[osd]});
+    }
+    return placements;
+  }
+
+  std::vector<std::string> list_inactive_pgs(PoolId pool) override {
+    const int32_t min_size = get_pool(pool).min_size;
+    std::vector<std::string> pg_ids;
+    for (const auto& [pg_index, mapping] : map_pgs(pool)) {
+      if (mapping.acting_osd_count < min_size) pg_ids.push_back(format_pg_id(pool, pg_index));
+    }
+    return pg_ids;
+  }
+
+  uint32_t count_up_osds() override { return run_query({{"prefix", "osd stat"}}).at("num_up_osds"); }
+
+  void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override {
+    // A command takes one address and waits for a Paxos round. Concurrent commands share a round.
+    constexpr size_t kMaxConcurrentCommands = 512;
+    std::atomic<size_t> next_index = 0;
+    const auto run_commands = [&] {
+      for (size_t index = next_index++; index < addresses.size(); index = next_index++) {
+        run_command({{"prefix", "osd blocklist"},
+                     {"blocklistop", "add"},
+                     {"addr", addresses[index]},
+                     {"expire", static_cast<double>(duration.count())}});
+      }
+    };
+    std::vector<std::future<void>> workers(std::min(kMaxConcurrentCommands, addresses.size()));
+    for (std::future<void>& worker : workers) worker = std::async(std::launch::async, run_commands);
+    for (std::future<void>& worker : workers) worker.get();
+    wait_for_latest_osd_map();
+  }
+
+  uint64_t wait_for_latest_osd_map() override {
+    const uint64_t epoch = run_query({{"prefix", "osd stat"}}).at("epoch");
+    for (const auto& client : clients_->get_clients()) {
+      if (const int result = client->get_rados().wait_for_latest_osdmap(); result < 0) {
+        throw StoreError("cannot get the latest OSD map from the monitors", -result);
+      }
+    }
+    return epoch;
+  }
+
+  std::vector<std::string> get_client_addresses() override {
+    std::vector<std::string> addresses;
+    for (const auto& client : clients_->get_clients()) addresses.push_back(client->get_rados().get_addrs());
+    return addresses;
+  }
+
+ private:
+  std::string run_command(const Json& command) {
+    return clients_->get_first_client().run_monitor_command(command);
+  }
+
+  Json run_query(Json command) {
+    command["format"] = "json";
+    return Json::parse(run_command(command));
+  }
+
+  Json query_pools() { return run_query({{"prefix", "osd pool ls"}, {"detail", "detail"}}); }
+
+  std::map<int32_t, std::string> query_osd_hosts() {
+    const Json tree = run_query({{"prefix", "osd tree"}});
+    std::map<int32_t, std::string> hosts;
+    for (const Json& node : tree.at("nodes")) {
+      if (node.at("type") != "host") continue;
+      for (const Json& osd : node.at("children")) hosts[osd] = node.at("name");
+    }
+    return hosts;
+  }
+
+  std::map<uint32_t, PgMapping> map_pgs(PoolId pool) {
+    return compute_pg_mappings(run_command({{"prefix", "osd getmap"}}), pool);
+  }
+
+  const std::shared_ptr<RadosClientPool> clients_;
+};
+
+}  // namespace
+
+std::unique_ptr<Cluster> make_rados_cluster(std::shared_ptr<RadosClientPool> clients) {
+  return std::make_unique<RadosCluster>(std::move(clients));
+}
+
+}  // namespace nsrebuild::store

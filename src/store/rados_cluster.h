@@ -1,0 +1,12 @@
+// The Cluster on RADOS, implemented with monitor commands.
+#pragma once
+
+#include <memory>
+
+#include "store/rados_client.h"
+
+namespace nsrebuild::store {
+
+std::unique_ptr<Cluster> make_rados_cluster(std::shared_ptr<RadosClientPool> clients);
+
+}  // namespace nsrebuild::store

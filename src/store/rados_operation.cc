@@ -1,0 +1,153 @@
+#include "store/rados_operation.h"
+
+#include <cerrno>
+#include <ratio>
+#include <set>
+
+namespace nsrebuild::store {
+namespace {
+
+void add_guards(const WriteRequest& request, librados::ObjectWriteOperation& operation) {
+  if (request.require_exists || request.require_version) operation.assert_exists();
+  // No object has version 0, and the OSD rejects it as an argument.
+  if (request.require_version) {
+    operation.assert_version(*request.require_version == 0 ? UINT64_MAX : *request.require_version);
+  }
+  if (!request.require_omap.empty()) {
+    std::map<std::string, std::pair<librados::bufferlist, int>> assertions;
+    for (const auto& [key, value] : request.require_omap) {
+      assertions[key] = {make_buffer(value), LIBRADOS_CMPXATTR_OP_EQ};
+    }
+    operation.omap_cmp(assertions, nullptr);
+  }
+  if (request.require_absent) operation.create(/*exclusive=*/true);
+}
+
+void add_changes(const WriteRequest& request, librados::ObjectWriteOperation& operation) {
+  if (!request.require_absent) operation.create(/*exclusive=*/false);
+  if (request.replace_data) operation.write_full(make_buffer(*request.replace_data));
+  for (const auto& [offset, bytes] : request.write_data) operation.write(offset, make_buffer(bytes));
+  if (request.truncate_size) operation.truncate(*request.truncate_size);
+  for (const std::string& name : request.remove_xattrs) operation.rmxattr(name.c_str());
+  for (const auto& [name, value] : request.set_xattrs) operation.setxattr(name.c_str(), make_buffer(value));
+  if (request.clear_omap) operation.omap_clear();
+  if (request.omap_header) operation.omap_set_header(make_buffer(*request.omap_header));
+  if (!request.remove_omap_keys.empty()) {
+    operation.omap_rm_keys({request.remove_omap_keys.begin(), request.remove_omap_keys.end()});
+  }
+  if (!request.set_omap.empty()) {
+    std::map<std::string, librados::bufferlist> entries;
+    for (const auto& [key, value] : request.set_omap)
+      entries.emplace_hint(entries.end(), key, make_buffer(value));
+    operation.omap_set(entries);
+  }
+}
+
+}  // namespace
+
+AsyncCompletion::~AsyncCompletion() {
+  if (io_context_ == nullptr) return;
+  io_context_->aio_cancel(completion_.get());
+  completion_->wait_for_complete();
+}
+
+int AsyncCompletion::wait_for_result() {
+  if (submit_error_number_ != 0) return submit_error_number_;
+  completion_->wait_for_complete();
+  io_context_ = nullptr;
+  return std::max(0, -completion_->get_return_value());
+}
+
+uint64_t ReadOperation::estimate_data_size(const ReadRequest& request) {
+  constexpr uint64_t kDefaultObjectSize = 4 << 20;
+  if (!request.data) return 0;
+  return request.data->length == 0 ? kDefaultObjectSize : request.data->length;
+}
+
+ReadOperation::ReadOperation(librados::IoCtx& io_context, const ReadRequest& request) {
+  librados::ObjectReadOperation operation;
+  operation.stat2(&size_, &mtime_, nullptr);
+  if (request.data) operation.read(request.data->offset, request.data->length, &data_, nullptr);
+  if (request.xattrs) operation.getxattrs(&xattrs_, nullptr);
+  if (request.omap_header) operation.omap_get_header(&omap_header_, nullptr);
+  if (request.omap_range) {
+    operation.omap_get_vals2(request.omap_range->start_after, request.omap_range->max_entries, &omap_,
+                             &has_more_omap_, nullptr);
+  } else if (!request.omap_keys.empty()) {
+    operation.omap_get_vals_by_keys({request.omap_keys.begin(), request.omap_keys.end()}, &omap_, nullptr);
+  }
+  if (const std::optional<ClassCall>& call = request.class_call) {
+    librados::bufferlist input = make_buffer(call->input);
+    operation.exec(call->class_name.c_str(), call->method.c_str(), input, &class_output_, nullptr);
+  }
+  completion_.start_operation(io_context, [&](librados::AioCompletion* completion) {
+    return io_context.aio_operate(request.object.name, completion, &operation, 0, nullptr);
+  });
+}
+
+std::optional<ReadResult> ReadOperation::take_result(const ReadRequest& request, int error_number) {
+  if (request.class_call && error_number != 0 && error_number != ETIMEDOUT && error_number != ESHUTDOWN) {
+    return ReadResult{.class_error = error_number};
+  }
+  if (error_number == ENOENT) return ReadResult{};
+  if (error_number != 0) return std::nullopt;
+  ReadResult result{.exists = true,
+                    .version = completion_.get_object_version(),
+                    .size = size_,
+                    .mtime_ns = static_cast<uint64_t>(mtime_.tv_sec) * std::nano::den + mtime_.tv_nsec,
+                    .data = data_.to_str(),
+                    .omap_header = omap_header_.to_str(),
+                    .has_more_omap = has_more_omap_,
+                    .class_output = class_output_.to_str()};
+  for (const auto& [name, value] : xattrs_)
+    result.xattrs.emplace_hint(result.xattrs.end(), name, value.to_str());
+  result.omap.reserve(omap_.size());
+  for (const auto& [key, value] : omap_) result.omap.emplace_back(key, value.to_str());
+  return result;
+}
+
+uint64_t WriteOperation::estimate_data_size(const WriteRequest& request) {
+  uint64_t size = request.replace_data ? request.replace_data->size() : 0;
+  for (const auto& [offset, bytes] : request.write_data) size += bytes.size();
+  for (const auto& [key, value] : request.set_omap) size += key.size() + value.size();
+  return size;
+}
+
+WriteOperation::WriteOperation(librados::IoCtx& io_context, const WriteRequest& request) {
+  librados::ObjectWriteOperation operation;
+  add_guards(request, operation);
+  if (request.remove) {
+    operation.remove();
+  } else {
+    add_changes(request, operation);
+  }
+  if (request.mtime_ns) {
+    timespec mtime{.tv_sec = static_cast<time_t>(*request.mtime_ns / std::nano::den),
+                   .tv_nsec = static_cast<long>(*request.mtime_ns % std::nano::den)};
+    operation.mtime2(&mtime);
+  }
+  completion_.start_operation(io_context, [&](librados::AioCompletion* completion) {
+    // Without FULL_TRY, librados holds a write to a full pool back until the timeout.
+    return io_context.aio_operate(request.object.name, completion, &operation, librados::OPERATION_FULL_TRY);
+  });
+}
+
+std::optional<WriteResult> WriteOperation::take_result(const WriteRequest& request, int error_number) {
+  switch (error_number) {
+    case 0:
+      return WriteResult{.applied = true, .version = request.remove ? 0 : completion_.get_object_version()};
+    case ENOENT:
+      if (request.require_exists || request.require_version || !request.require_omap.empty())
+        return WriteResult{};
+      return request.remove ? std::optional(WriteResult{.applied = true}) : std::nullopt;
+    case EEXIST:     // require_absent
+    case ERANGE:     // require_version is lower than the object's version
+    case EOVERFLOW:  // require_version is higher
+    case ECANCELED:  // require_omap
+      return WriteResult{};
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace nsrebuild::store

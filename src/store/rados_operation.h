@@ -1,0 +1,82 @@
+// The translation of ReadRequest and WriteRequest into asynchronous librados operations.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "store/rados_client.h"
+
+namespace nsrebuild::store {
+
+// librados writes into an operation until it completes, so the destructor waits for that.
+class AsyncCompletion {
+ public:
+  AsyncCompletion() = default;
+  AsyncCompletion(const AsyncCompletion&) = delete;
+  AsyncCompletion& operator=(const AsyncCompletion&) = delete;
+  ~AsyncCompletion();
+
+  // Calls `submit` with the librados completion. `submit` returns 0 or a negative errno value.
+  template <typename Submit>
+  void start_operation(librados::IoCtx& io_context, const Submit& submit) {
+    submit_error_number_ = -submit(completion_.get());
+    if (submit_error_number_ == 0) io_context_ = &io_context;
+  }
+
+  // Returns 0 or a positive errno value.
+  int wait_for_result();
+  uint64_t get_object_version() const { return completion_->get_version64(); }
+
+ private:
+  // No callback is set: it would cost a hop through librados's finisher thread for each operation.
+  std::unique_ptr<librados::AioCompletion> completion_{librados::Rados::aio_create_completion()};
+  librados::IoCtx* io_context_ = nullptr;  // Set while the operation is pending.
+  int submit_error_number_ = 0;
+};
+
+class ReadOperation {
+ public:
+  using Request = ReadRequest;
+  using Result = ReadResult;
+
+  // The size of the object data that the request transfers, as far as it is known beforehand.
+  static uint64_t estimate_data_size(const ReadRequest& request);
+
+  // Submits the operation.
+  ReadOperation(librados::IoCtx& io_context, const ReadRequest& request);
+
+  int wait_for_result() { return completion_.wait_for_result(); }
+  // nullopt if `error_number` is a failure rather than a result.
+  std::optional<ReadResult> take_result(const ReadRequest& request, int error_number);
+
+ private:
+  uint64_t size_ = 0;
+  timespec mtime_{};
+  librados::bufferlist data_;
+  std::map<std::string, librados::bufferlist> xattrs_;
+  librados::bufferlist omap_header_;
+  std::map<std::string, librados::bufferlist> omap_;
+  bool has_more_omap_ = false;
+  librados::bufferlist class_output_;
+  AsyncCompletion completion_;  // Declared last, to be destroyed before the output buffers.
+};
+
+class WriteOperation {
+ public:
+  using Request = WriteRequest;
+  using Result = WriteResult;
+
+  static uint64_t estimate_data_size(const WriteRequest& request);
+
+  WriteOperation(librados::IoCtx& io_context, const WriteRequest& request);
+
+  int wait_for_result() { return completion_.wait_for_result(); }
+  std::optional<WriteResult> take_result(const WriteRequest& request, int error_number);
+
+ private:
+  AsyncCompletion completion_;
+};
+
+}  // namespace nsrebuild::store

@@ -1,0 +1,18 @@
+// Watch and notify on RADOS.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "store/rados_client.h"
+
+namespace nsrebuild::store {
+
+// The watch registers itself again whenever the OSD drops it, as it does after a pause or a partition.
+std::unique_ptr<Watch> start_rados_watch(std::shared_ptr<RadosClientPool> clients, const ObjectId& object,
+                                         std::function<void(std::string_view)> on_notify);
+
+void send_rados_notification(RadosClient& client, const ObjectId& object, std::string_view payload);
+
+}  // namespace nsrebuild::store

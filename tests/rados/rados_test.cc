@@ -1,0 +1,257 @@
+// Tests of the RADOS store and cluster. They create pools and pause OSD traffic, so tests/e2e/test_store.py
+// runs them on a cluster of their own, which has a filesystem and is named by $NSREBUILD_TEST_CEPH_CONF.
+
+#include "store/rados.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <set>
+#include <thread>
+
+#include "store/placement.h"
+#include "store/rados_client.h"
+#include "tests/unit/store/conformance.h"
+
+namespace nsrebuild::store {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ContainsRegex;
+using namespace std::chrono_literals;
+
+ConnectionOptions make_options() {
+  const char* const conf_path = std::getenv("NSREBUILD_TEST_CEPH_CONF");
+  if (conf_path == nullptr) throw Error("NSREBUILD_TEST_CEPH_CONF is not set; run tests/e2e/test_store.py");
+  return {.conf_path = conf_path, .client_count = 2};
+}
+
+std::string make_pool_name() {
+  static int pool_count = 0;
+  return fmt::format("test-{}-{}", getpid(), pool_count++);
+}
+
+PoolInfo create_pool(Cluster& cluster, uint32_t pg_count) {
+  const PoolInfo model = cluster.get_pool(cluster.list_filesystems().at(0).metadata_pool);
+  return cluster.create_pool_like(make_pool_name(), model, pg_count);
+}
+
+auto throws_store_error(int error_number, const std::string& message_pattern) {
+  return testing::Throws<StoreError>(
+      testing::AllOf(testing::Property(&StoreError::get_error_number, error_number),
+                     testing::Property(&StoreError::what, ContainsRegex(message_pattern))));
+}
+
+void wait_until(const std::function<bool()>& is_done) {
+  const auto deadline = std::chrono::steady_clock::now() + 120s;
+  while (!is_done()) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+std::vector<ObjectId> list_range(ObjectStore& store, PoolId pool, HashRange range = {}) {
+  std::vector<ObjectId> objects;
+  store.list_objects(pool, range, [&](ListPage& page) {
+    objects.insert(objects.end(), page.objects.begin(), page.objects.end());
+    return true;
+  });
+  return objects;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Rados, StoreConformanceTest, testing::Values([] {
+      RadosConnection connection = connect_to_rados(make_options());
+      return StoreUnderTest{std::move(connection.store), create_pool(*connection.cluster, 3).id};
+    }));
+
+class RadosTest : public testing::Test {
+ protected:
+  Json run_command(Json command) {
+    command["format"] = "json";
+    return Json::parse(admin_.run_monitor_command(command), nullptr, /*allow_exceptions=*/false);
+  }
+
+  RadosClient admin_{make_options()};
+  RadosConnection connection_ = connect_to_rados(make_options());
+  ObjectStore& store_ = *connection_.store;
+  Cluster& cluster_ = *connection_.cluster;
+};
+
+TEST_F(RadosTest, PlacementAgreesWithTheMonitors) {
+  const PoolInfo pool = create_pool(cluster_, 11);
+  const std::vector<PgPlacement> placements = cluster_.list_pg_placements(pool.id);
+  ASSERT_EQ(placements.size(), 11);
+  for (int index = 0; index < 100; ++index) {
+    const std::string name = fmt::format("{:x}.00000000", 0x10000000000 + index);
+    const Json expected = run_command({{"prefix", "osd map"}, {"pool", pool.name}, {"object", name}});
+    const auto placement = std::find_if(
+        placements.begin(), placements.end(),
+        [&](const PgPlacement& candidate) { return candidate.range.last >= compute_position("", name); });
+    EXPECT_EQ(placement->pg_id, expected.at("pgid"));
+    EXPECT_EQ(placement->primary_osd, expected.at("acting_primary"));
+    EXPECT_EQ(placement->host, run_command({{"prefix", "osd find"}, {"id", placement->primary_osd}})
+                                   .at("crush_location")
+                                   .at("host"));
+  }
+  EXPECT_THAT(cluster_.list_inactive_pgs(pool.id), testing::IsEmpty());
+}
+
+TEST_F(RadosTest, ConcurrentCallersCreateOnePoolLikeTheModel) {
+  const PoolInfo model{.size = 2, .min_size = 2};
+  const std::string name = make_pool_name();
+  PoolInfo other_pool;
+  std::jthread other(
+      [&] { other_pool = connect_to_rados(make_options()).cluster->create_pool_like(name, model, 4); });
+  const PoolId pool_id = cluster_.create_pool_like(name, model, 4).id;
+  other.join();
+  EXPECT_EQ(other_pool.id, pool_id);
+  const PoolInfo pool = cluster_.get_pool(pool_id);
+  EXPECT_EQ(std::tuple(pool.name, pool.size, pool.min_size, pool.pg_count), std::tuple(name, 2, 2, 4));
+}
+
+TEST_F(RadosTest, TracksJoinableFlagAndRanks) {
+  const std::string name = cluster_.list_filesystems().at(0).name;
+  wait_until([&] { return cluster_.get_filesystem(name).are_all_ranks_active(); });
+  run_command({{"prefix", "fs fail"}, {"fs_name", name}});
+  const FilesystemInfo failed = cluster_.get_filesystem(name);
+  EXPECT_FALSE(failed.joinable);
+  EXPECT_THAT(failed.up_ranks, testing::IsEmpty());
+  EXPECT_EQ(failed.failed_ranks, failed.in_ranks);
+  cluster_.mark_rank_repaired(name, 0);
+  cluster_.set_joinable(name, true);
+  wait_until([&] { return cluster_.get_filesystem(name).are_all_ranks_active(); });
+  EXPECT_GT(cluster_.get_filesystem(name).epoch, failed.epoch);
+}
+
+TEST_F(RadosTest, MissingPoolIsAnErrorAndNotAbsence) {
+  const ObjectId object{9999, "", "object"};
+  const auto is_missing_pool = throws_store_error(ENOENT, "pool 9999");
+  EXPECT_THAT([&] { store_.read_object({.object = object}); }, is_missing_pool);
+  EXPECT_THAT([&] { store_.write_object({.object = object, .remove = true}); }, is_missing_pool);
+  EXPECT_THAT([&] { list_range(store_, object.pool); }, is_missing_pool);
+}
+
+TEST_F(RadosTest, InactivePgTimesOutAndIsNamed) {
+  // A pool with more required replicas than the cluster has OSDs.
+  const auto size = static_cast<int32_t>(cluster_.count_up_osds()) + 1;
+  const PoolInfo pool = cluster_.create_pool_like(make_pool_name(), {.size = size, .min_size = size}, 1);
+  const std::string pg_id = format_pg_id(pool.id, 0);
+  EXPECT_THAT(cluster_.list_inactive_pgs(pool.id), testing::ElementsAre(pg_id));
+
+  ConnectionOptions options = make_options();
+  options.operation_timeout = 1s;
+  const std::unique_ptr<ObjectStore> store = connect_to_rados(options).store;
+  const ObjectId object{pool.id, "", "object"};
+  const auto names_the_pg = throws_store_error(ETIMEDOUT, "PG " + pg_id);
+  EXPECT_THAT([&] { store->read_batch(std::vector<ReadRequest>(1000, {.object = object})); }, names_the_pg);
+  EXPECT_THAT([&] { store->write_batch(std::vector<WriteRequest>(1000, {.object = object})); }, names_the_pg);
+  EXPECT_THAT([&] { list_range(*store, pool.id); }, names_the_pg);
+  EXPECT_THAT([&] { store->watch_object(object, [](std::string_view) {}); }, names_the_pg);
+  store->notify_watchers(object, "pending at shutdown");
+}
+
+TEST_F(RadosTest, FullPoolFailsWritesUntilSpaceIsAvailable) {
+  const PoolInfo pool = create_pool(cluster_, 1);
+  const auto set_quota = [&](const char* object_count) {
+    run_command({{"prefix", "osd pool set-quota"},
+                 {"pool", pool.name},
+                 {"field", "max_objects"},
+                 {"val", object_count}});
+  };
+  int object_count = 0;
+  int error_number = 0;
+  const auto try_create_object = [&] {
+    try {
+      return store_
+          .write_object({.object = {pool.id, "", std::to_string(object_count++)}, .replace_data = "x"})
+          .applied;
+    } catch (const StoreError& error) {
+      error_number = error.get_error_number();
+      return false;
+    }
+  };
+  set_quota("1");
+  wait_until([&] { return !try_create_object(); });
+  EXPECT_EQ(error_number, EDQUOT);
+  EXPECT_GT(cluster_.get_pool_usage(pool.id).value_or(PoolUsage{}).object_count, 0);
+  EXPECT_TRUE(store_.write_object({.object = {pool.id, "", "0"}, .remove = true}).applied);
+  set_quota("0");
+  wait_until(try_create_object);
+}
+
+TEST_F(RadosTest, BlocklistedClientGetsARecognizableError) {
+  const ObjectId object{create_pool(cluster_, 1).id, "", "object"};
+  const RadosConnection victim = connect_to_rados(make_options());
+  victim.store->write_object({.object = object});
+  std::vector<std::string> addresses = victim.cluster->get_client_addresses();
+  for (int nonce = 1; nonce <= 1000; ++nonce) addresses.push_back(fmt::format("127.0.0.1:0/{}", nonce));
+  cluster_.blocklist_addresses(addresses, 600s);
+  EXPECT_GE(run_command({{"prefix", "osd dump"}}).at("blocklist").size(), addresses.size());
+
+  // This write makes the OSD catch up with the map that has the blocklist entries.
+  store_.write_object({.object = object});
+  const auto is_blocklisted = throws_store_error(ESHUTDOWN, "blocklisted");
+  EXPECT_THAT([&] { victim.store->write_object({.object = object}); }, is_blocklisted);
+  EXPECT_THAT([&] { victim.store->read_object({.object = object}); }, is_blocklisted);
+}
+
+TEST_F(RadosTest, ReadsAndListsErasureCodedPool) {
+  const std::string name = make_pool_name();
+  run_command({{"prefix", "osd erasure-code-profile set"},
+               {"name", name},
+               {"profile", {"k=2", "m=1", "crush-failure-domain=osd"}}});
+  run_command({{"prefix", "osd pool create"},
+               {"pool", name},
+               {"pg_num", 2},
+               {"pool_type", "erasure"},
+               {"erasure_code_profile", name}});
+  const PoolInfo pool = cluster_.find_pool(name).value_or(PoolInfo{});
+  ASSERT_TRUE(pool.erasure_coded);
+  const ObjectId object{pool.id, "namespace", "object"};
+  store_.write_object({.object = object, .replace_data = "data", .set_xattrs = {{"parent", "backtrace"}}});
+  const ReadResult result = store_.read_object({.object = object, .xattrs = true, .omap_header = true});
+  EXPECT_EQ(result.size, 4);
+  EXPECT_THAT(result.xattrs, testing::ElementsAre(testing::Pair("parent", "backtrace")));
+  EXPECT_THAT(list_range(store_, pool.id), testing::ElementsAre(object));
+  EXPECT_THAT(cluster_.list_inactive_pgs(pool.id), testing::IsEmpty());
+}
+
+TEST_F(RadosTest, WhiteoutReadsAsAbsent) {
+  const ObjectId object{create_pool(cluster_, 1).id, "", "object"};
+  store_.write_object({.object = object, .replace_data = "kept by a snapshot"});
+  admin_.check_pool_exists(object.pool);
+  ASSERT_EQ(admin_.get_io_context(object.pool, "").snap_create("snapshot"), 0);
+  cluster_.wait_for_latest_osd_map();
+  EXPECT_EQ(cluster_.get_pool(object.pool).snap_seq, 1);
+  store_.write_object({.object = object, .remove = true});
+  EXPECT_THAT(list_range(store_, object.pool), testing::ElementsAre(object));
+  EXPECT_FALSE(store_.read_object({.object = object, .xattrs = true}).exists);
+  EXPECT_FALSE(store_.write_object({.object = object, .require_exists = true}).applied);
+  EXPECT_TRUE(store_.write_object({.object = object, .require_absent = true}).applied);
+}
+
+TEST_F(RadosTest, CallsClassMethod) {
+  const ObjectId object{create_pool(cluster_, 1).id, "", "object"};
+  store_.write_object({.object = object});
+  EXPECT_EQ(store_.read_object({.object = object, .class_call = ClassCall{"hello", "say_hello", "OSD"}})
+                .class_output,
+            "Hello, OSD!");
+}
+
+TEST(RadosConnectionTest, NamesTheCauseOfAFailure) {
+  const auto expect_refusal = [](const ConnectionOptions& options, const std::string& message_pattern) {
+    EXPECT_THAT([&] { connect_to_rados(options); },
+                testing::ThrowsMessage<Error>(ContainsRegex(message_pattern)));
+  };
+  const std::string conf_path = make_options().conf_path;
+  expect_refusal({.conf_path = conf_path + ".absent"}, "cannot read the Ceph configuration file .*absent");
+  expect_refusal({.conf_path = conf_path, .keyring_path = conf_path + ".absent"},
+                 "cannot read the keyring .*absent");
+}
+
+}  // namespace
+}  // namespace nsrebuild::store

@@ -1,0 +1,42 @@
+#include "store/flow_control.h"
+
+#include <gtest/gtest.h>
+
+namespace nsrebuild::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::chrono::steady_clock::time_point kStart{1h};
+
+TEST(AdaptiveWindowTest, OneStallHalvesTheWindowOnce) {
+  AdaptiveWindow window(100ms);
+  for (int batch = 0; batch < 8; ++batch) window.record_latency(kStart, kStart + 5s);
+  EXPECT_EQ(window.get_size(), AdaptiveWindow::kMaxSize / 2);
+}
+
+TEST(AdaptiveWindowTest, ShrinksWhileLatencyIsHighAndRecovers) {
+  AdaptiveWindow window(100ms);
+  auto now = kStart;
+  for (int sample = 0; sample < 20; ++sample, now += 200ms) window.record_latency(now, now + 200ms);
+  EXPECT_EQ(window.get_size(), AdaptiveWindow::kMinSize);
+  for (int sample = 0; sample < 1000; ++sample, now += 1ms) window.record_latency(now, now + 1ms);
+  EXPECT_EQ(window.get_size(), AdaptiveWindow::kMaxSize);
+}
+
+TEST(AdaptiveWindowTest, TargetOfZeroDisablesBackoff) {
+  AdaptiveWindow window(0ms);
+  window.record_latency(kStart, kStart + 5s);
+  EXPECT_EQ(window.get_size(), AdaptiveWindow::kMaxSize);
+}
+
+TEST(RateLimiterTest, SpacesOperationsAndSavesUpOnlyAShortBurst) {
+  RateLimiter limiter(1000);
+  for (const auto now : {kStart, kStart + 1h}) {
+    for (int operation = 0; operation < 2010; ++operation) limiter.reserve_slot(now);
+    EXPECT_EQ(limiter.reserve_slot(now), now + 2s);
+  }
+}
+
+}  // namespace
+}  // namespace nsrebuild::store
