@@ -1,0 +1,67 @@
+"""Fixtures and command-line options of the end-to-end tests."""
+
+import re
+import shutil
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness.cluster import Cluster  # noqa: E402
+from harness.process import BUILD_DIRECTORY  # noqa: E402
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--keep-failed",
+        action="store_true",
+        help="keep the directory of a failed test's cluster, for `nsrebuild-lab start`",
+    )
+    parser.addoption(
+        "--seeds",
+        default="0:3",
+        metavar="FIRST:END",
+        help="the seeds of the randomized tests, excluding END (default: %(default)s)",
+    )
+
+
+def pytest_generate_tests(metafunc):
+    if "workload_seed" in metafunc.fixturenames:
+        metafunc.parametrize("workload_seed", range(*map(int, metafunc.config.getoption("seeds").split(":"))))
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    if (yield).get_result().failed:
+        item.has_failed = True
+
+
+@pytest.fixture
+def start_cluster(request):
+    """A function with the parameters of Cluster. The logs of a failed test are saved in build/e2e-logs."""
+
+    def destroy_cluster(cluster):
+        has_failed = getattr(request.node, "has_failed", False)
+        keep_directory = has_failed and request.config.getoption("keep_failed")
+        try:
+            if has_failed:
+                log_directory = (
+                    BUILD_DIRECTORY / "e2e-logs" / re.sub(r"\W+", "-", request.node.name).strip("-")
+                )
+                shutil.copytree(cluster.directory / "log", log_directory, dirs_exist_ok=True)
+        finally:
+            cluster.destroy_cluster(keep_directory)
+
+    def create_cluster(**parameters):
+        cluster = Cluster(**parameters)
+        print(f"cluster directory: {cluster.directory}")
+        request.addfinalizer(lambda: destroy_cluster(cluster))
+        return cluster
+
+    return create_cluster
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A new cluster with one OSD, one active MDS rank and one standby."""
+    return start_cluster()

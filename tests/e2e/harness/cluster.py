@@ -1,0 +1,291 @@
+"""One lab cluster with one filesystem, and the operator's actions on it."""
+
+import json
+import os
+import re
+import shutil
+import socket
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+
+import rados
+
+from harness.client import Client
+from harness.process import NSREBUILD, NSREBUILD_LAB, run_program, wait_until
+
+RADOS_CONF = {"client_mount_timeout": "30", "rados_mon_op_timeout": "60", "rados_osd_op_timeout": "120"}
+MDS_PROBLEM_PATTERN = re.compile(r"log \[(ERR|WRN)\]|FAILED ceph_assert|\*\*\* Caught signal")
+# Warnings about a loaded host or a killed client, not about the filesystem.
+MDS_BENIGN_PATTERN = re.compile(r"slow request|evicting unresponsive client|isn't responding to mclientcaps")
+
+
+class Cluster:
+    """`conf` is a dictionary of additional ceph.conf options."""
+
+    filesystem_name = "cephfs"
+    metadata_pool = "cephfs_metadata"
+    data_pool = "cephfs_data"
+
+    def __init__(self, ranks=1, standbys=1, osds=1, replicas=1, pgs=8, cephx=False, manager=False, conf=None):
+        self.rank_count = ranks
+        self.directory = Path(tempfile.mkdtemp(prefix="nsrebuild-")).resolve()
+        self.conf_path = self.directory / "ceph.conf"
+        self.environment = {**os.environ, "CEPH_CONF": str(self.conf_path), "CEPH_ARGS": ""}
+        self._clients = []
+        self._processes = []
+        self._pools = {}
+        self._connection = None
+        self._log_offsets = {}
+        self.run_lab(
+            "start",
+            self.directory,
+            "--ranks",
+            ranks,
+            "--standbys",
+            standbys,
+            "--osds",
+            osds,
+            "--replicas",
+            replicas,
+            "--pgs",
+            pgs,
+            *["--cephx"] * cephx,
+            *["--manager"] * manager,
+            *(f"--set={option}={value}" for option, value in (conf or {}).items()),
+        )
+
+    def destroy_cluster(self, keep_directory=False):
+        for process in self._processes:
+            process.kill()
+            process.wait()
+        self.stop_daemons()
+        if not keep_directory:
+            shutil.rmtree(self.directory)
+
+    # Programs. The options are those of run_program.
+
+    def run_tool(self, *arguments, **options):
+        """Runs any program, such as `ceph` or `cephfs-data-scan`, with CEPH_CONF set."""
+        return run_program(*arguments, env=self.environment, **options)
+
+    def run_lab(self, *arguments, **options):
+        return self.run_tool(NSREBUILD_LAB, *arguments, **options)
+
+    def run_nsrebuild(self, command, *arguments, **options):
+        return self.run_tool(NSREBUILD, command, "--fs", self.filesystem_name, *arguments, **options)
+
+    def query_nsrebuild(self, command, *arguments, **options):
+        """Returns the parsed output of the command with `--format json`."""
+        return json.loads(self.run_nsrebuild(command, "--format", "json", *arguments, **options).stdout)
+
+    def start_nsrebuild(self, command, *arguments):
+        """Returns a Popen that ends with the cluster at the latest. Its output goes to its `log_path`."""
+        log_path = self.directory / "log" / f"{command}-{len(self._processes)}.log"
+        with log_path.open("wb") as log_file:
+            process = subprocess.Popen(
+                [NSREBUILD, command, "--fs", self.filesystem_name, *map(str, arguments)],
+                env=self.environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+            )
+        process.log_path = log_path
+        self._processes.append(process)
+        return process
+
+    def recover_filesystem(self, *arguments, **options):
+        """Runs `nsrebuild recover --yes`. The checks ignore what MDS daemons logged before it."""
+        self.skip_mds_logs()
+        return self.run_nsrebuild("recover", "--yes", *arguments, **options)
+
+    def read_audit_log(self):
+        return [json.loads(line) for line in self.run_nsrebuild("audit").stdout.split("\n") if line]
+
+    # Daemons. Each name is a type (mon, mgr, osd, mds, agent) or a daemon (osd.1); none selects all.
+
+    def start_daemons(self, *names):
+        self.run_lab("start", self.directory, *(f"--daemon={name}" for name in names))
+
+    def stop_daemons(self, *names):
+        """Kills daemons with SIGKILL."""
+        if not names:
+            self._kill_clients()
+            self._disconnect_rados()
+        self.run_lab("stop", self.directory, *(f"--daemon={name}" for name in names))
+
+    def start_agents(self, agent_count):
+        self.run_lab("start", self.directory, "--daemon=agent", "--agents", agent_count)
+
+    def get_daemon_pid(self, name):
+        return int((self.directory / "run" / f"{name}.pid").read_text())
+
+    def save_checkpoint(self):
+        """Copies the state of the monitor and the OSDs. Kills all daemons, and restarts only those."""
+        self.stop_daemons()
+        (self.directory / "checkpoint").mkdir(exist_ok=True)
+        self._copy_state(self.directory, self.directory / "checkpoint")
+
+    def restore_checkpoint(self):
+        """Returns to the state at save_checkpoint, with only the monitor and the OSDs running."""
+        self.stop_daemons()
+        self._copy_state(self.directory / "checkpoint", self.directory)
+
+    def _copy_state(self, source, destination):
+        for path in [*source.glob("mon.*"), *source.glob("osd.*")]:
+            shutil.rmtree(destination / path.name, ignore_errors=True)
+            run_program("cp", "--archive", "--sparse=always", path, destination)
+        self.start_daemons("mon", "osd")
+
+    # RADOS and the monitor.
+
+    def connect_rados(self):
+        if self._connection is None:
+            connection = rados.Rados(conffile=str(self.conf_path), conf=RADOS_CONF)
+            connection.connect()
+            self._connection = connection
+        return self._connection
+
+    def open_pool(self, name, namespace=""):
+        """Returns a rados.Ioctx that the cluster owns."""
+        if (name, namespace) not in self._pools:
+            self.connect_rados().wait_for_latest_osdmap()
+            self._pools[name, namespace] = self.connect_rados().open_ioctx(name)
+            self._pools[name, namespace].set_namespace(namespace)
+        return self._pools[name, namespace]
+
+    def list_objects(self, pool, namespace=""):
+        return sorted(entry.key for entry in self.open_pool(pool, namespace).list_objects())
+
+    def list_data_pools(self):
+        return [self.connect_rados().pool_reverse_lookup(pool) for pool in self.get_mds_map()["data_pools"]]
+
+    def run_monitor_command(self, prefix, **arguments):
+        """Returns the command's JSON output, or None if it has none."""
+        command = json.dumps({"prefix": prefix, "format": "json", **arguments})
+        code, output, message = self.connect_rados().mon_command(command, b"")
+        assert code == 0, f"{command} failed with {code}: {message}"
+        return json.loads(output) if output else None
+
+    def _disconnect_rados(self):
+        for pool in self._pools.values():
+            pool.close()
+        self._pools.clear()
+        if self._connection is not None:
+            self._connection.shutdown()
+            self._connection = None
+
+    # The filesystem.
+
+    def mount_client(self, conf=None):
+        """Returns a Client. As a context manager it unmounts cleanly."""
+        self._clients.append(Client(self.conf_path, self.filesystem_name, conf))
+        return self._clients[-1]
+
+    def snapshot_tree(self, root="/"):
+        """Reads the tree through a new client, whose cache is empty."""
+        with self.mount_client() as client:
+            return client.snapshot_tree(root)
+
+    def get_mds_map(self):
+        return self.run_monitor_command("fs get", fs_name=self.filesystem_name)["mdsmap"]
+
+    def get_active_daemons(self):
+        """Returns the name of the daemon of each active rank."""
+        return {
+            info["rank"]: "mds." + info["name"]
+            for info in self.get_mds_map()["info"].values()
+            if info["state"] == "up:active"
+        }
+
+    def wait_until_active(self):
+        wait_until(lambda: len(self.get_active_daemons()) == self.rank_count, "all MDS ranks are active")
+
+    def run_mds_command(self, rank, prefix, **arguments):
+        """Runs an admin socket command on an active rank. Returns its JSON output, or None if it has none."""
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(240)
+            connection.connect(str(self.directory / "run" / f"{self.get_active_daemons()[rank]}.asok"))
+            connection.sendall(json.dumps({"prefix": prefix, "format": "json", **arguments}).encode() + b"\0")
+            reply = connection.makefile("rb")
+            output = reply.read(struct.unpack(">I", reply.read(4))[0]).decode(errors="surrogateescape")
+        assert not output.startswith("ERROR"), f"{prefix} {arguments} on rank {rank}: {output}"
+        return json.loads(output, strict=False) if output else None
+
+    def pin_directory(self, client, path, rank):
+        """Pins `path` to `rank` and waits for the export. An MDS exports only a directory with an entry."""
+        client.setxattr(path, "ceph.dir.pin", str(rank).encode(), 0)
+        wait_until(
+            lambda: any(
+                subtree["dir"]["path"] == path and subtree["is_auth"] and subtree["auth_second"] < 0
+                for subtree in self.run_mds_command(rank, "get subtrees")
+            ),
+            f"rank {rank} is authoritative for {path}",
+        )
+
+    def flush_journals(self, ranks=None):
+        """Writes dirfrags and backtraces, and trims the journals. Call client.sync_fs() first."""
+        # Flushing propagates statistics, which journals new events.
+        for _ in range(2):
+            for rank in range(self.rank_count) if ranks is None else ranks:
+                result = self.run_mds_command(rank, "flush journal")
+                assert result["return_code"] == 0, f"flush journal on rank {rank}: {result}"
+
+    def wait_until_purged(self):
+        """Flushes the journals until no rank has a stray or a queued purge. No client may be mounted."""
+
+        def is_purged():
+            self.flush_journals()
+            counters = [self.run_mds_command(rank, "perf dump") for rank in range(self.rank_count)]
+            return not any(
+                rank["mds_cache"]["num_strays"]
+                or rank["purge_queue"]["pq_executing"]
+                or rank["purge_queue"]["pq_item_in_journal"]
+                for rank in counters
+            )
+
+        wait_until(is_purged, "all strays are purged", interval=0.3)
+        self.flush_journals()
+
+    def crash_mds_daemons(self):
+        """Kills every MDS daemon and then every client. Only what client.sync_fs() confirmed is durable."""
+        self.stop_daemons("mds")
+        self._kill_clients()
+
+    def fail_filesystem(self):
+        """Runs `ceph fs fail`, and starts the MDS daemons that are not running, which become standbys."""
+        self.run_monitor_command("fs fail", fs_name=self.filesystem_name)
+        self.start_daemons("mds")
+
+    def replay_journals(self):
+        """Recovers from a crash as Ceph itself does: MDS daemons take the ranks and replay their journals."""
+        self.fail_filesystem()
+        # An MDS would wait 45 s for each killed client to reconnect.
+        for client in self._clients:
+            self.run_monitor_command("osd blocklist", blocklistop="add", addr=client.address)
+        self.run_monitor_command("fs set", fs_name=self.filesystem_name, var="joinable", val="true")
+        self.wait_until_active()
+
+    def _kill_clients(self):
+        for client in self._clients:
+            client.kill_process()
+
+    # The MDS logs, which include everything that MDS daemons send to the cluster log.
+
+    def skip_mds_logs(self):
+        self._log_offsets = {path: path.stat().st_size for path in self.directory.glob("log/mds.*.log")}
+
+    def list_mds_problems(self):
+        """Returns the errors, warnings and crashes that were logged since skip_mds_logs."""
+        for rank in self.get_active_daemons():
+            self.run_mds_command(rank, "log flush")
+        lines = []
+        for path in sorted(self.directory.glob("log/mds.*.log")):
+            text = path.read_bytes()[self._log_offsets.get(path, 0) :].decode(errors="backslashreplace")
+            lines += [
+                f"{path.stem}: {line:.600}"
+                for line in text.split("\n")
+                if MDS_PROBLEM_PATTERN.search(line) and not MDS_BENIGN_PATTERN.search(line)
+            ]
+        return lines

@@ -1,0 +1,39 @@
+"""Running the built programs and Ceph's tools, and polling, always with a timeout."""
+
+import os
+import subprocess
+import time
+from pathlib import Path
+
+E2E_DIRECTORY = Path(__file__).resolve().parents[1]
+BUILD_DIRECTORY = Path(os.environ.get("NSREBUILD_BUILD_DIR", E2E_DIRECTORY.parents[1] / "build")).resolve()
+NSREBUILD = BUILD_DIRECTORY / "nsrebuild"
+NSREBUILD_LAB = BUILD_DIRECTORY / "nsrebuild-lab"
+
+
+def run_program(*arguments, expected_code=0, timeout=300, stdin_text="", **options):
+    """Returns the CompletedProcess, with text output. An `expected_code` of None accepts every exit code."""
+    command_line = [str(argument) for argument in arguments]
+    result = subprocess.run(
+        command_line,
+        input=stdin_text,
+        capture_output=True,
+        timeout=timeout,
+        errors="surrogateescape",
+        **options,
+    )
+    assert expected_code in (None, result.returncode), (
+        f"{' '.join(command_line)} exited with {result.returncode}, expected {expected_code}:\n"
+        f"{result.stdout[-4000:]}\n{result.stderr[-4000:]}"
+    )
+    return result
+
+
+def wait_until(predicate, description, timeout=120, interval=0.05):
+    """Returns the first true result of `predicate`."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out after {timeout} s waiting until {description}")
+        time.sleep(interval)
+    return result
