@@ -1,6 +1,40 @@
-.PHONY: all
-all: build/build.ninja
-	ninja -C build
+# make       builds build/nsrebuild and build/nsrebuild-lab
+# make test  runs the unit tests and the end-to-end tests
+# make demo  damages and recovers a throwaway Ceph cluster
+# make lint  runs the formatter check and the linters
+# Each first installs the missing packages of packaging/packages.txt.
 
-build/build.ninja:
+# A compiler process takes up to 1 GiB.
+JOBS ?= $(shell packaging/count-jobs 1024)
+
+.PHONY: all packages test unit-test e2e-test demo lint clean
+.NOTPARALLEL:
+
+all: build/build.ninja
+	ninja -C build -j$(JOBS) nsrebuild nsrebuild-lab
+
+packages:
+	@packaging/install-packages
+
+build/build.ninja: | packages
 	cmake -S . -B build -G Ninja
+
+test: unit-test e2e-test
+
+unit-test: build/build.ninja
+	ninja -C build -j$(JOBS)
+	tests/run-unit
+
+e2e-test: build/build.ninja
+	ninja -C build -j$(JOBS)
+	tests/run-e2e
+
+demo: all
+	/usr/bin/python3 tests/e2e/demo.py
+
+lint: build/build.ninja
+	ninja -C build build.ninja
+	.ci/lint
+
+clean:
+	rm -rf build
