@@ -45,7 +45,7 @@ struct ScanTotals {
 
 void register_tasks(engine::TaskRegistry& registry);
 
-// Runs the stage kScanStageName. Writes no object of the filesystem. Throws Error with ExitCode::kRefused,
+// Runs the stages of the scan. Writes no object of the filesystem. Throws Error with ExitCode::kRefused,
 // naming the object, if a newer Ceph release wrote an encoding that this one cannot read.
 ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,
                     const ScanOptions& options = {});

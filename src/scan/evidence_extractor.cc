@@ -1,0 +1,191 @@
+#include "scan/evidence_extractor.h"
+
+#include <algorithm>
+#include <map>
+
+#include "scan/plausibility.h"
+
+namespace nsrebuild::scan {
+namespace {
+
+std::optional<merge::CompactLayout> extract_layout(std::optional<std::string_view> bytes) {
+  cephfs::FileLayout layout;
+  if (!bytes || !try_decode([&] { layout = cephfs::decode_layout(*bytes); })) return std::nullopt;
+  if (!cephfs::is_valid_layout(layout)) return std::nullopt;
+  return merge::compact_layout(layout);
+}
+
+std::optional<std::string> extract_symlink_target(std::optional<std::string_view> bytes) {
+  std::optional<std::string> target;
+  if (bytes) try_decode([&] { target = cephfs::decode_symlink_target(*bytes); });
+  return target;
+}
+
+}  // namespace
+
+class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
+ public:
+  DirfragExtractor(EvidenceExtractor& owner, cephfs::DirfragId dirfrag, const ObjectAttributes& attributes,
+                   std::string_view header)
+      : owner_(owner), directory_(dirfrag.inode), has_backtrace_(attributes.backtrace.has_value()) {
+    summary_.frag = dirfrag.frag;
+    summary_.has_header = !header.empty();
+    summary_.mtime_ns = attributes.mtime_ns;
+    if (const auto fnode = try_decode_fnode(header)) {
+      summary_.fnode = {fnode->version, fnode->fragstat, fnode->accounted_fragstat, fnode->rstat,
+                        fnode->accounted_rstat};
+    }
+  }
+
+  void visit_entry(std::string_view omap_key, std::string_view value) override {
+    ++summary_.key_count;
+    const auto key = cephfs::parse_dentry_key(omap_key);
+    const cephfs::Dentry& dentry = owner_.dentry_;
+    if (!key || !try_decode_dentry(value, key->last, owner_.dentry_)) {
+      owner_.writer_.write_record(directory_, merge::CorruptEntry{summary_.frag, std::string(omap_key)});
+      return;
+    }
+    check_placement(key->name);
+    if (!key->is_head()) {
+      summary_.newest_snap_id = std::max(summary_.newest_snap_id, key->last);
+      if (dentry.is_primary())
+        owner_.writer_.write_record(dentry.get_inode_number(), merge::SnapshotReference{});
+    } else if (dentry.is_primary()) {
+      extract_primary(key->name, dentry);
+    } else if (dentry.is_remote()) {
+      extract_remote(key->name, dentry);
+    }
+  }
+
+  void finish_dirfrag() override {
+    const bool is_empty = !summary_.has_header && summary_.key_count == 0 && !has_backtrace_;
+    owner_.tally_.counts.count_object(is_empty ? Category::kEmptyDirfrag : Category::kDirfrag);
+    owner_.tally_.counts.dentry_count += summary_.key_count;
+    if (is_empty) return;
+    const auto most_common =
+        std::max_element(owner_counts_.begin(), owner_counts_.end(),
+                         [](const auto& left, const auto& right) { return left.second < right.second; });
+    if (most_common != owner_counts_.end()) summary_.common_owner = most_common->first;
+    owner_.writer_.write_record(directory_, summary_);
+  }
+
+ private:
+  void check_placement(std::string_view name) {
+    if (summary_.frag.is_root()) return;
+    for (const uint8_t dir_hash : {cephfs::kLinuxDirHash, cephfs::kJenkinsDirHash}) {
+      const uint8_t bit = 1U << dir_hash;
+      if ((summary_.misplaced_hashes & bit) != 0) continue;
+      if (!summary_.frag.contains(cephfs::hash_dentry_name(dir_hash, name))) summary_.misplaced_hashes |= bit;
+    }
+  }
+
+  void extract_primary(std::string_view name, const cephfs::Dentry& dentry) {
+    const cephfs::Inode& inode = dentry.store.inode;
+    merge::StoredPrimary& record = owner_.stored_primary_;
+    record.address.parent = directory_;
+    record.address.frag = summary_.frag;
+    record.address.name = name;
+    record.summary = merge::summarize_inode(dentry);
+    owner_.writer_.write_record(inode.number, record);
+    summary_.usage += merge::get_dentry_usage(dentry);
+    summary_.max_entry_version = std::max(summary_.max_entry_version, inode.version);
+    ++owner_counts_[{inode.uid, inode.gid}];
+  }
+
+  void extract_remote(std::string_view name, const cephfs::Dentry& dentry) {
+    const merge::StoredRemote record{{directory_, summary_.frag, std::string(name)},
+                                     summary_.fnode ? summary_.fnode->version : 0,
+                                     dentry.remote_type};
+    owner_.writer_.write_record(dentry.remote_inode, record);
+    summary_.usage += merge::get_dentry_usage(dentry);
+  }
+
+  EvidenceExtractor& owner_;
+  cephfs::InodeNumber directory_;
+  bool has_backtrace_;
+  merge::FragmentSummary summary_;
+  std::map<merge::Ownership, uint64_t> owner_counts_;
+};
+
+void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
+                                          const ObjectAttributes* attributes) {
+  data_object_.pool = pool_;
+  data_object_.rados_namespace = rados_namespace;
+  data_object_.index = id.index;
+  data_object_.stat.reset();
+  Category category = Category::kDataBeyondFirstObject;
+  if (attributes != nullptr) {
+    data_object_.stat = {attributes->size, attributes->mtime_ns};
+    category = Category::kDataWithoutBacktrace;
+    if (attributes->backtrace) {
+      category = extract_backtrace(id.inode, *attributes, *attributes->backtrace)
+                     ? Category::kDataWithBacktrace
+                     : Category::kDataWithCorruptBacktrace;
+    }
+  }
+  writer_.write_record(id.inode, data_object_);
+  tally_.counts.count_object(category);
+}
+
+bool EvidenceExtractor::extract_backtrace(cephfs::InodeNumber inode, const ObjectAttributes& attributes,
+                                          std::string_view bytes) {
+  merge::OwnBacktrace& record = own_backtrace_;
+  record.object_pool = pool_;
+  record.layout = extract_layout(attributes.layout);
+  record.symlink_target = extract_symlink_target(attributes.symlink);
+  record.is_corrupt = !try_decode_backtrace(bytes, inode, backtrace_);
+  if (record.is_corrupt) backtrace_ = {.pool = pool_};
+
+  const std::vector<cephfs::BackpointerView>& entries = backtrace_.ancestors;
+  const cephfs::BackpointerView link = entries.empty() ? cephfs::BackpointerView{} : entries.front();
+  record.parent = link.parent;
+  record.name = link.name;
+  record.version = link.version;
+  record.depth = entries.size();
+  record.inode_pool = backtrace_.pool == pool_ ? std::nullopt : std::optional(backtrace_.pool);
+  writer_.write_record(inode, record);
+
+  for (size_t index = 1; index < entries.size(); ++index) {
+    ancestors_.add_claim(entries[index - 1].parent, entries[index], inode);
+  }
+  if (!entries.empty() && !is_tree_root(entries.back().parent)) {
+    writer_.write_record(entries.back().parent, merge::ParentReference{});
+  }
+  return !record.is_corrupt;
+}
+
+std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::DirfragId dirfrag,
+                                                                 const ObjectAttributes& attributes,
+                                                                 std::string_view header) {
+  if (attributes.backtrace) extract_backtrace(dirfrag.inode, attributes, *attributes.backtrace);
+  return std::make_unique<DirfragExtractor>(*this, dirfrag, attributes, header);
+}
+
+void EvidenceExtractor::visit_base_inode(cephfs::InodeNumber inode, std::string_view data) {
+  auto store = try_decode_base_inode(inode, data);
+  tally_.counts.count_object(store ? Category::kBaseInode : Category::kCorruptBaseInode);
+  if (!store) return;
+  const cephfs::Dentry dentry = cephfs::make_primary_dentry(std::move(*store));
+  writer_.write_record(inode, merge::StoredPrimary{{}, merge::summarize_inode(dentry)});
+}
+
+void EvidenceExtractor::visit_other_object(const ClassifiedObject& object) {
+  switch (object.kind) {
+    case ObjectKind::kLog:
+      tally_.log_objects.push_back(object.id);
+      return tally_.counts.count_object(Category::kJournalOrPurgeQueue);
+    case ObjectKind::kTable:
+      return tally_.counts.count_object(Category::kTable);
+    case ObjectKind::kWhiteout:
+      return tally_.counts.count_object(Category::kSnapshotWhiteout);
+    default:
+      return tally_.counts.count_object(Category::kUnrecognized);
+  }
+}
+
+EvidenceExtractor::Tally EvidenceExtractor::flush_evidence() {
+  ancestors_.flush_claims();
+  return std::exchange(tally_, {});
+}
+
+}  // namespace nsrebuild::scan

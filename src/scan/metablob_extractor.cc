@@ -1,0 +1,111 @@
+#include "scan/metablob_extractor.h"
+
+#include "scan/plausibility.h"
+
+namespace nsrebuild::scan {
+namespace {
+
+// Fixed, so that the records do not depend on the memory limit. An entry takes about 1.2 KB.
+constexpr size_t kMaxDeferredCount = 8192;
+
+void check_lump(const cephfs::Dirlump& lump) {
+  check_version(lump.fnode.version);
+  for (const cephfs::FullBit& bit : lump.full_bits) {
+    check_version(bit.version);
+    if (bit.last != cephfs::kHeadSnapId) check_snap_range(bit.first, bit.last);
+    check_linked_inode(bit.store);
+  }
+  for (const cephfs::RemoteBit& bit : lump.remote_bits) {
+    check_version(bit.version);
+    check_snap_range(bit.first, bit.last);
+    check_remote_link(bit.inode, bit.dentry_type);
+  }
+  for (const cephfs::NullBit& bit : lump.null_bits) check_version(bit.version);
+}
+
+}  // namespace
+
+void check_metablob(const cephfs::MetaBlob& metablob) {
+  for (const cephfs::FullBit& root : metablob.roots) check_base_inode(root.store);
+  for (const auto& [dirfrag, lump] : metablob.lumps) {
+    require_plausible(is_tree_inode(dirfrag.inode) && dirfrag.frag.is_valid(), "dirfrag");
+    check_lump(lump);
+  }
+  for (const cephfs::InodeNumber inode : metablob.destroyed_inodes) {
+    require_plausible(is_linkable_inode(inode), "destroyed inode");
+  }
+}
+
+void MetablobExtractor::extract_metablob(const cephfs::MetaBlob& metablob, uint64_t position) {
+  for (const cephfs::FullBit& root : metablob.roots) defer_primary(0, root, position);
+  for (const auto& [dirfrag, lump] : metablob.lumps) extract_lump(dirfrag.inode, lump, position);
+  for (const cephfs::InodeNumber inode : metablob.destroyed_inodes) {
+    writer_.write_record(inode, merge::Deletion{.is_in_purge_queue = false});
+  }
+  if (primaries_.size() + fnode_versions_.size() > kMaxDeferredCount) flush_evidence();
+}
+
+template <class Bit>
+void MetablobExtractor::write_snapshot_dentry(cephfs::InodeNumber directory, const Bit& bit) {
+  writer_.write_record(directory,
+                       merge::JournalSnapshotDentry{bit.name, bit.last, bit.version,
+                                                    cephfs::encode_dentry(cephfs::make_dentry(bit))});
+}
+
+void MetablobExtractor::extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump,
+                                     uint64_t position) {
+  uint64_t& fnode_version = fnode_versions_[directory];
+  fnode_version = std::max(fnode_version, lump.fnode.version);
+  for (const cephfs::FullBit& bit : lump.full_bits) {
+    if (bit.last == cephfs::kHeadSnapId) {
+      defer_primary(directory, bit, position);
+    } else if (bit.is_dirty()) {
+      write_snapshot_dentry(directory, bit);
+      writer_.write_record(bit.store.inode.number, merge::SnapshotReference{});
+    }
+  }
+  for (const cephfs::RemoteBit& bit : lump.remote_bits) {
+    if (!bit.dirty) continue;
+    if (bit.last == cephfs::kHeadSnapId) {
+      writer_.write_record(bit.inode,
+                           merge::JournalRemote{directory, bit.name, bit.version, bit.dentry_type, rank_,
+                                                cephfs::encode_dentry(cephfs::make_dentry(bit))});
+    } else {
+      write_snapshot_dentry(directory, bit);
+    }
+  }
+  for (const cephfs::NullBit& bit : lump.null_bits) {
+    if (bit.dirty && bit.last == cephfs::kHeadSnapId) {
+      writer_.write_record(directory, merge::JournalNull{bit.name, bit.version, rank_});
+    }
+  }
+}
+
+void MetablobExtractor::defer_primary(cephfs::InodeNumber parent, const cephfs::FullBit& bit,
+                                      uint64_t position) {
+  auto& deferred = primaries_[{bit.store.inode.number, parent, bit.name, bit.is_dirty()}];
+  if (!deferred)
+    deferred = std::make_unique<DeferredPrimary>();
+  else if (std::pair(bit.store.inode.version, position) <
+           std::pair(deferred->bit.store.inode.version, deferred->position))
+    return;
+  deferred->bit = bit;
+  deferred->position = position;
+}
+
+void MetablobExtractor::flush_evidence() {
+  for (const auto& [key, deferred] : primaries_) {
+    const auto& [inode, parent, name, is_dirty] = key;
+    const cephfs::Dentry dentry = cephfs::make_dentry(deferred->bit);
+    writer_.write_record(inode,
+                         merge::JournalPrimary{parent, name, merge::summarize_inode(dentry), is_dirty, rank_,
+                                               deferred->position, cephfs::encode_dentry(dentry)});
+  }
+  for (const auto& [directory, version] : fnode_versions_) {
+    writer_.write_record(directory, merge::ParentReference{version});
+  }
+  primaries_.clear();
+  fnode_versions_.clear();
+}
+
+}  // namespace nsrebuild::scan

@@ -1,0 +1,45 @@
+// Turns the metablobs of one rank's journal into evidence records. It does no I/O.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <tuple>
+
+#include "cephfs/metablob.h"
+#include "scan/evidence_writer.h"
+
+namespace nsrebuild::scan {
+
+// Throws cephfs::DecodeError if any part of `metablob` is implausible.
+void check_metablob(const cephfs::MetaBlob& metablob);
+
+class MetablobExtractor {
+ public:
+  MetablobExtractor(cephfs::Rank rank, engine::Output& output) : rank_(rank), writer_(output) {}
+
+  // `metablob` has passed check_metablob, and is from the entry at stream offset `position`.
+  void extract_metablob(const cephfs::MetaBlob& metablob, uint64_t position);
+  // Writes the deferred records.
+  void flush_evidence();
+
+ private:
+  struct DeferredPrimary {
+    cephfs::FullBit bit;
+    uint64_t position = 0;
+  };
+  // Inode, parent, name and dirtiness.
+  using PrimaryKey = std::tuple<cephfs::InodeNumber, cephfs::InodeNumber, std::string, bool>;
+
+  void extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump, uint64_t position);
+  void defer_primary(cephfs::InodeNumber parent, const cephfs::FullBit& bit, uint64_t position);
+  template <class Bit>
+  void write_snapshot_dentry(cephfs::InodeNumber directory, const Bit& bit);
+
+  cephfs::Rank rank_;
+  EvidenceWriter writer_;
+  // Each event repeats its ancestors, so only the newest record of each is written.
+  absl::flat_hash_map<PrimaryKey, std::unique_ptr<DeferredPrimary>> primaries_;
+  absl::flat_hash_map<cephfs::InodeNumber, uint64_t> fnode_versions_;
+};
+
+}  // namespace nsrebuild::scan

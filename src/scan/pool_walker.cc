@@ -1,0 +1,193 @@
+#include "scan/pool_walker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "scan/encoding_refusal.h"
+#include "store/placement.h"
+
+namespace nsrebuild::scan {
+namespace {
+
+constexpr uint64_t kPositionCount = uint64_t{1} << 32;
+// A dirfrag holds up to 10,000 entries, so the metadata pool is read and checkpointed in smaller batches.
+constexpr size_t kMetadataBatchSize = 128;
+constexpr uint64_t kEstimatedDentryBytes = 1024;
+constexpr uint64_t kMinOmapPageSize = 16;
+constexpr uint64_t kMaxOmapPageSize = 1024;
+
+void append_pool_tasks(store::Cluster& cluster, PoolTask pool, std::vector<engine::TaskSpec>& tasks) {
+  uint64_t next_position = 0;
+  for (const store::PgPlacement& pg : cluster.list_pg_placements(pool.pool)) {
+    if (pg.range.first != next_position) break;
+    tasks.push_back({serialize(pool), {pg.range.first, pg.range.last}, pg.host, "PG " + pg.pg_id});
+    next_position = uint64_t{pg.range.last} + 1;
+  }
+  if (next_position != kPositionCount) {
+    throw Error(fmt::format("the PGs of pool {} do not tile its hash space at position {:#x}", pool.pool,
+                            next_position));
+  }
+}
+
+std::optional<std::string_view> find_xattr(const store::ReadResult& result, std::string_view name) {
+  for (const auto& [key, value] : result.xattrs) {
+    if (key == name) return value;
+  }
+  return std::nullopt;
+}
+
+ObjectAttributes get_attributes(const store::ReadResult& result) {
+  return {result.size, result.mtime_ns, find_xattr(result, cephfs::kBacktraceXattr),
+          find_xattr(result, cephfs::kLayoutXattr), find_xattr(result, cephfs::kSymlinkXattr)};
+}
+
+// Returns the position of each object, or nothing if a foreign object's locator key makes them unknown.
+std::vector<uint32_t> compute_positions(const store::ListPage& page, uint64_t first_position) {
+  std::vector<uint32_t> positions;
+  for (const store::ObjectId& object : page.objects) {
+    const uint32_t position = store::compute_position(object.rados_namespace, object.name);
+    if (position < first_position || position >= page.next_position) return {};
+    positions.push_back(position);
+    first_position = position;
+  }
+  return positions;
+}
+
+}  // namespace
+
+std::vector<engine::TaskSpec> make_pool_tasks(store::Cluster& cluster, const merge::Settings& settings) {
+  std::vector<engine::TaskSpec> tasks;
+  append_pool_tasks(cluster, {settings.metadata_pool, true}, tasks);
+  for (const store::PoolId pool : settings.data_pools) append_pool_tasks(cluster, {pool, false}, tasks);
+  return tasks;
+}
+
+PoolWalker::PoolWalker(engine::TaskContext& context, ObjectVisitor& visitor,
+                       std::function<void(uint64_t)> flush)
+    : context_(context),
+      reader_(context.get_store()),
+      task_(deserialize<PoolTask>(context.get_task_parameters())),
+      visitor_(visitor),
+      flush_(std::move(flush)),
+      omap_entry_limit_(context.get_memory_budget() / 2 / kEstimatedDentryBytes) {}
+
+bool PoolWalker::walk_range(store::HashRange range) {
+  uint64_t position = range.first;
+  bool is_owner = true;
+  reader_.list_objects(task_.pool, range, [&](store::ListPage& page) {
+    is_owner = visit_page(page, std::exchange(position, page.next_position));
+    return is_owner;
+  });
+  if (is_owner && position != uint64_t{range.last} + 1) {
+    throw Error(fmt::format("the listing of pool {} ended at position {:#x}, before {:#x}", task_.pool,
+                            position, range.last));
+  }
+  return is_owner;
+}
+
+bool PoolWalker::visit_page(store::ListPage& page, uint64_t first_position) {
+  const std::span objects(page.objects);
+  size_t begin = 0;
+  if (task_.is_metadata_pool) {
+    const std::vector<uint32_t> positions = compute_positions(page, first_position);
+    for (size_t end = kMetadataBatchSize; end < positions.size(); ++end) {
+      if (end - begin < kMetadataBatchSize || positions[end] == positions[end - 1]) continue;
+      visit_objects(objects.subspan(begin, end - begin));
+      if (!checkpoint_position(positions[end], end - begin)) return false;
+      begin = end;
+    }
+  }
+  visit_objects(objects.subspan(begin));
+  return checkpoint_position(page.next_position, objects.size() - begin);
+}
+
+bool PoolWalker::checkpoint_position(uint64_t next_position, uint64_t listed_count) {
+  flush_(listed_count);
+  return next_position > context_.get_range().last || context_.checkpoint(next_position);
+}
+
+void PoolWalker::visit_objects(std::span<store::ObjectId> objects) {
+  if (objects.empty()) return;
+  const uint64_t page_size =
+      std::clamp(omap_entry_limit_ / objects.size(), kMinOmapPageSize, kMaxOmapPageSize);
+  requests_.clear();
+  requested_objects_.clear();
+  for (store::ObjectId& id : objects) {
+    const ClassifiedObject object = classify_object(task_.is_metadata_pool, id.rados_namespace, id.name);
+    if (object.kind == ObjectKind::kLaterDataObject) {
+      visitor_.visit_data_object(object.id, id.rados_namespace, nullptr);
+      continue;
+    }
+    if (object.kind > ObjectKind::kBaseInode) {
+      visitor_.visit_other_object(object);
+      continue;
+    }
+    store::ReadRequest& request = requests_.emplace_back();
+    request.xattrs = object.id.index == 0 && id.rados_namespace.empty();
+    request.object = std::move(id);
+    if (object.kind == ObjectKind::kBaseInode) request.data.emplace();
+    if (object.kind == ObjectKind::kDirfrag) {
+      request.omap_header = true;
+      request.omap_range = {"", page_size};
+    }
+    requested_objects_.push_back(object);
+  }
+  const std::vector<store::ReadResult> results = reader_.read_batch(requests_);
+  for (size_t index = 0; index < results.size(); ++index) {
+    visit_result(requested_objects_[index], requests_[index], results[index]);
+  }
+  drain_open_dirfrags();
+}
+
+void PoolWalker::visit_result(const ClassifiedObject& object, const store::ReadRequest& request,
+                              const store::ReadResult& result) {
+  if (!result.exists) return visitor_.visit_other_object({ObjectKind::kWhiteout, object.id});
+  try {
+    const ObjectAttributes attributes = get_attributes(result);
+    if (object.kind == ObjectKind::kFirstDataObject) {
+      visitor_.visit_data_object(object.id, request.object.rados_namespace, &attributes);
+    } else if (object.kind == ObjectKind::kBaseInode) {
+      visitor_.visit_base_inode(object.id.inode, result.data);
+    } else {
+      visit_omap_page(
+          {request.object, visitor_.begin_dirfrag(object.get_dirfrag(), attributes, result.omap_header)},
+          result);
+    }
+  } catch (const cephfs::IncompatibleEncodingError& error) {
+    refuse_encoding(request.object, error);
+  }
+}
+
+void PoolWalker::visit_omap_page(OpenDirfrag dirfrag, const store::ReadResult& result) {
+  try {
+    for (const auto& [key, value] : result.omap) dirfrag.visitor->visit_entry(key, value);
+  } catch (const cephfs::IncompatibleEncodingError& error) {
+    refuse_encoding(dirfrag.object, error);
+  }
+  if (!result.has_more_omap || result.omap.empty()) return dirfrag.visitor->finish_dirfrag();
+  dirfrag.last_key = result.omap.back().first;
+  open_dirfrags_.push_back(std::move(dirfrag));
+}
+
+void PoolWalker::drain_open_dirfrags() {
+  while (!open_dirfrags_.empty()) {
+    std::vector<OpenDirfrag> dirfrags = std::exchange(open_dirfrags_, {});
+    const uint64_t page_size =
+        std::clamp(omap_entry_limit_ / dirfrags.size(), kMinOmapPageSize, kMaxOmapPageSize);
+    requests_.clear();
+    for (const OpenDirfrag& dirfrag : dirfrags) {
+      requests_.push_back({.object = dirfrag.object, .omap_range = {{dirfrag.last_key, page_size}}});
+    }
+    const std::vector<store::ReadResult> results = reader_.read_batch(requests_);
+    for (size_t index = 0; index < results.size(); ++index) {
+      if (!results[index].exists) {
+        throw Error(
+            fmt::format("dirfrag object {} was deleted during the scan", dirfrags[index].object.name));
+      }
+      visit_omap_page(std::move(dirfrags[index]), results[index]);
+    }
+  }
+}
+
+}  // namespace nsrebuild::scan

@@ -1,0 +1,68 @@
+// Reads every object of a filesystem's pools through librados, as tasks over hash ranges.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "engine/stage.h"
+#include "merge/settings.h"
+#include "scan/object_visitor.h"
+#include "store/cluster.h"
+
+namespace nsrebuild::scan {
+
+// The parameters of a task whose keys are the listing positions of one pool.
+struct PoolTask {
+  store::PoolId pool = -1;
+  bool is_metadata_pool = false;
+  NSREBUILD_FIELDS(pool, is_metadata_pool)
+};
+
+// Returns one task for each PG. Throws Error unless the tasks of each pool tile its hash space.
+std::vector<engine::TaskSpec> make_pool_tasks(store::Cluster& cluster, const merge::Settings& settings);
+
+// Returns the listing positions of a task of make_pool_tasks.
+inline store::HashRange get_hash_range(const engine::TaskContext& context) {
+  return {static_cast<uint32_t>(context.get_range().first), static_cast<uint32_t>(context.get_range().last)};
+}
+
+class PoolWalker {
+ public:
+  // `flush` is called before each checkpoint and at the end of a walk, with the number of objects listed
+  // since its previous call. It must write all the output of the objects visited so far.
+  PoolWalker(engine::TaskContext& context, ObjectVisitor& visitor, std::function<void(uint64_t)> flush);
+
+  // Lists and visits `range`, which continues the positions walked so far. Returns false if another attempt
+  // owns the remaining positions.
+  bool walk_range(store::HashRange range);
+  // Reads `objects` and visits each. It may move from them.
+  void visit_objects(std::span<store::ObjectId> objects);
+  // Declares that every object below `next_position` has been visited. Returns false like walk_range.
+  bool checkpoint_position(uint64_t next_position, uint64_t listed_count);
+
+ private:
+  struct OpenDirfrag {
+    store::ObjectId object;
+    std::unique_ptr<DirfragVisitor> visitor;
+    std::string last_key;
+  };
+
+  bool visit_page(store::ListPage& page, uint64_t first_position);
+  void visit_result(const ClassifiedObject& object, const store::ReadRequest& request,
+                    const store::ReadResult& result);
+  void visit_omap_page(OpenDirfrag dirfrag, const store::ReadResult& result);
+  void drain_open_dirfrags();
+
+  engine::TaskContext& context_;
+  store::ObjectReader& reader_;
+  PoolTask task_;
+  ObjectVisitor& visitor_;
+  std::function<void(uint64_t)> flush_;
+  uint64_t omap_entry_limit_;  // Over all reads of one batch.
+  std::vector<store::ReadRequest> requests_;
+  std::vector<ClassifiedObject> requested_objects_;
+  std::vector<OpenDirfrag> open_dirfrags_;
+};
+
+}  // namespace nsrebuild::scan

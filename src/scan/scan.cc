@@ -1,0 +1,78 @@
+// The scan has two stages. The first lists and reads every pool. The second reads the journals, purge queues
+// and tables; it follows the first because only a listing finds the objects of a log whose header is lost.
+#include "scan/scan.h"
+
+#include <fmt/format.h>
+
+#include "scan/evidence_extractor.h"
+#include "scan/log_reader.h"
+#include "scan/pool_walker.h"
+#include "scan/system_scan.h"
+
+namespace nsrebuild::scan {
+namespace {
+
+constexpr char kPhase[] = "scan";
+constexpr char kSystemStageName[] = "scan_journals";
+constexpr char kDentriesCounter[] = "dentries";
+
+void write_tally(engine::TaskContext& context, const EvidenceExtractor::Tally& tally) {
+  for (size_t index = 0; index < kCategoryNames.size(); ++index) {
+    const uint64_t count = tally.counts.by_category[index];
+    if (count > 0) context.add_counter(kCategoryNames[index], count);
+  }
+  context.add_counter(kDentriesCounter, tally.counts.dentry_count);
+  for (const cephfs::ObjectId& object : tally.log_objects) {
+    context.get_output(kLogObjectsDataset).append_record(merge::get_inode_key(object.inode), object.index);
+  }
+}
+
+void run_pool_task(engine::TaskContext& context) {
+  const auto task = deserialize<PoolTask>(context.get_task_parameters());
+  EvidenceExtractor extractor(task.pool, context.get_output(merge::kEvidenceDataset),
+                              context.get_memory_budget() / 2);
+  PoolWalker walker(context, extractor, [&](uint64_t listed_count) {
+    context.add_counter(kListedObjectsCounter, listed_count);
+    write_tally(context, extractor.flush_evidence());
+  });
+  walker.walk_range(get_hash_range(context));
+}
+
+}  // namespace
+
+void register_tasks(engine::TaskRegistry& registry) {
+  registry[kScanStageName] = run_pool_task;
+  registry[kSystemStageName] = run_system_task;
+}
+
+ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,
+                    const ScanOptions& options) {
+  engine::StageResult pools = runner.run_stage({.name = kScanStageName,
+                                                .function = kScanStageName,
+                                                .phase = kPhase,
+                                                .parameters = serialize(options),
+                                                .tasks = make_pool_tasks(cluster, settings)});
+  ScanTotals totals{.listed_object_count = pools.counters[kListedObjectsCounter],
+                    .dentry_count = pools.counters[kDentriesCounter]};
+  uint64_t categorized_count = 0;
+  for (const std::string_view category : kCategoryNames) {
+    const uint64_t count = pools.counters[std::string(category)];
+    if (count > 0) totals.object_counts.emplace(category, count);
+    categorized_count += count;
+  }
+  if (categorized_count != totals.listed_object_count) {
+    throw Error(fmt::format("the scan listed {} objects but accounted for {}", totals.listed_object_count,
+                            categorized_count));
+  }
+
+  engine::StageResult system = runner.run_stage({.name = kSystemStageName,
+                                                 .function = kSystemStageName,
+                                                 .phase = kPhase,
+                                                 .parameters = serialize(settings),
+                                                 .side_inputs = {kLogObjectsDataset},
+                                                 .tasks = make_system_tasks(settings)});
+  totals.journal_entry_count = system.counters[kJournalEntriesCounter];
+  return totals;
+}
+
+}  // namespace nsrebuild::scan

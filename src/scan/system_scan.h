@@ -1,0 +1,17 @@
+// The second stage of the scan: journals, purge queues and tables.
+#pragma once
+
+#include "engine/stage.h"
+#include "merge/settings.h"
+
+namespace nsrebuild::scan {
+
+constexpr char kJournalEntriesCounter[] = "journal_entries";
+
+// Returns one task for each journal and each purge queue, and one for the tables.
+std::vector<engine::TaskSpec> make_system_tasks(const merge::Settings& settings);
+
+// The stage's parameters are the serialized merge::Settings. It reads kLogObjectsDataset.
+void run_system_task(engine::TaskContext& context);
+
+}  // namespace nsrebuild::scan
