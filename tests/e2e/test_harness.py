@@ -49,10 +49,11 @@ def test_checks_detect_damage_on_any_rank(start_cluster, fault):
     with cluster.mount_client() as client:
         client.make_directories("/pinned/directory")
         cluster.pin_directory(client, "/pinned", 1)
-        for name in "abc":
+        for name in "abcd":
             client.write_file(f"/pinned/directory/{name}", b"data")
         client.mkdir("/pinned/.snap/snapshot", 0o755)
         client.unlink("/pinned/directory/c")
+        client.unlink("/pinned/directory/d")
         tree = client.snapshot_tree()
         stray_inode = client.get_inode("/pinned/.snap/snapshot/directory/c")
     cluster.flush_journals()

@@ -17,8 +17,10 @@ from harness.process import NSREBUILD, NSREBUILD_LAB, run_program, wait_until
 
 RADOS_CONF = {"client_mount_timeout": "30", "rados_mon_op_timeout": "60", "rados_osd_op_timeout": "120"}
 MDS_PROBLEM_PATTERN = re.compile(r"log \[(ERR|WRN)\]|FAILED ceph_assert|\*\*\* Caught signal")
-# Warnings about a loaded host or a killed client, not about the filesystem.
-MDS_BENIGN_PATTERN = re.compile(r"slow request|evicting unresponsive client|isn't responding to mclientcaps")
+# Warnings about a loaded host or a killed client, and the old lines that an MDS repeats when it respawns.
+MDS_BENIGN_PATTERN = re.compile(
+    r"slow request|evicting unresponsive|isn't responding to mclientcaps|^ *-?\d+> "
+)
 
 
 class Cluster:
