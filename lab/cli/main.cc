@@ -25,6 +25,9 @@ ExitCode run_command_line(int argc, char** argv) {
 
   add_start_command(app);
   add_stop_command(app);
+  add_generate_command(app, connection);
+  add_damage_command(app, connection);
+  add_check_command(app, connection);
 
   try {
     app.parse(argc, argv);

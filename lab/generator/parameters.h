@@ -1,0 +1,34 @@
+// The inputs from which a generated namespace is computed.
+#pragma once
+
+#include <cstdint>
+
+#include "base/serialize.h"
+#include "store/object_store.h"
+
+namespace nsrebuild::lab {
+
+struct NamespaceParameters {
+  uint64_t seed = 1;
+  uint64_t file_count = 1000;
+  uint32_t objects_per_100_files = 125;  // Data objects; at least 100.
+  uint32_t directory_percent = 6;        // Directories as a share of all inodes; at most 50.
+  // Files in the largest directory. Four more directories have 1/4, 1/16, 1/64 and 1/256 as many.
+  uint64_t largest_directory = 200;
+  uint32_t chain_depth = 100;     // Depth of the deepest chain. It uses at most 1/8 of the directories.
+  uint32_t fragment_size = 8000;  // A directory is split until its dirfrags have at most this mean size.
+  uint32_t rank_count = 1;
+  store::PoolId metadata_pool = 1;
+  store::PoolId data_pool = 2;
+  NSREBUILD_FIELDS(seed, file_count, objects_per_100_files, directory_percent, largest_directory, chain_depth,
+                   fragment_size, rank_count, metadata_pool, data_pool)
+};
+
+// One process's share of a generate, damage or check operation. The shards of one `count` cover everything.
+struct Shard {
+  uint32_t index = 0;
+  uint32_t count = 1;
+  uint32_t thread_count = 1;
+};
+
+}  // namespace nsrebuild::lab

@@ -1,0 +1,124 @@
+// Each test makes one mistake in a correct filesystem, and expects the checker to name it.
+#include "lab/checker/checker.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "lab/damage/filesystem_image.h"
+#include "lab/damage/injector.h"
+#include "lab/generator/metadata.h"
+#include "lab/memory/memory_store.h"
+
+namespace nsrebuild::lab {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Key;
+using testing::Pair;
+
+constexpr NamespaceParameters kNamespace{.seed = 3, .file_count = 3000, .rank_count = 2};
+
+class CheckerTest : public testing::Test {
+ protected:
+  CheckerTest() { write_filesystem(store_, kNamespace); }
+
+  // Sums three shards.
+  std::map<Violation, uint64_t> count_violations(const DamageParameters& damage = {}) {
+    CheckReport report;
+    for (uint32_t index = 0; index < 3; ++index) {
+      report.add_report(check_filesystem(store_, kNamespace, damage, {index, 3, 1}));
+    }
+    return report.violation_counts;
+  }
+
+  static store::ObjectId get_dirfrag_id(cephfs::InodeNumber directory) {
+    return {kNamespace.metadata_pool, "", cephfs::format_object_name(directory, 0)};
+  }
+
+  void link_inode(cephfs::InodeNumber parent, const std::string& name, const cephfs::InodeStore& inode) {
+    store_.write_object({.object = get_dirfrag_id(parent),
+                         .set_omap = {{cephfs::format_dentry_key(name),
+                                       cephfs::encode_dentry(cephfs::make_primary_dentry(inode))}}});
+  }
+
+  void unlink_node(const Node& node) {
+    store_.write_object({.object = get_dirfrag_id(get_inode_number(node.get_parent())),
+                         .remove_omap_keys = {cephfs::format_dentry_key(tree_.get_name(node))}});
+  }
+
+  MemoryStore store_;
+  const FilesystemImage image_{kNamespace};
+  const NamespaceTree& tree_ = image_.get_tree();
+  const Node file_ = tree_.locate_file(2000);
+  const Node last_directory_ = tree_.locate_directory(tree_.count_directories() - 1);
+};
+
+TEST_F(CheckerTest, AcceptsTheHealthyFilesystem) { EXPECT_THAT(count_violations(), testing::IsEmpty()); }
+
+TEST_F(CheckerTest, FailsOnADroppedFile) {
+  unlink_node(file_);
+  EXPECT_THAT(count_violations(), Contains(Pair(Violation::kMissingEntry, 1)));
+}
+
+TEST_F(CheckerTest, FailsOnADuplicatePrimary) {
+  link_inode(get_inode_number(last_directory_), "duplicate", build_inode(tree_, file_));
+  EXPECT_THAT(count_violations(), Contains(Pair(Violation::kUnexpectedEntry, 1)));
+}
+
+TEST_F(CheckerTest, FailsOnADuplicatePrimaryInAStrayDirectory) {
+  link_inode(cephfs::get_stray_inode(1, 4), "duplicate", build_inode(tree_, file_));
+  EXPECT_THAT(count_violations(), ElementsAre(Pair(Violation::kUnexpectedEntry, 1)));
+}
+
+TEST_F(CheckerTest, FailsOnACycleOfIntactDentries) {
+  const Node parent = last_directory_.get_parent();
+  unlink_node(parent);
+  link_inode(get_inode_number(last_directory_), tree_.get_name(parent), build_inode(tree_, parent));
+  EXPECT_THAT(count_violations(), Contains(Pair(Violation::kMissingEntry, 1)));
+}
+
+TEST_F(CheckerTest, FailsOnAFileNeedlesslySentToLostAndFound) {
+  const cephfs::InodeNumber reason_directory = get_first_inode_number(0) + tree_.count_nodes();
+  link_inode(cephfs::kRootInode, "lost+found",
+             {cephfs::make_inode(cephfs::kLostAndFoundInode, S_IFDIR | 0700, kGenerationTime)});
+  link_inode(cephfs::kLostAndFoundInode, "reason",
+             {cephfs::make_inode(reason_directory, S_IFDIR | 0700, kGenerationTime)});
+  link_inode(reason_directory, fmt::format("{:x}.{}", get_inode_number(file_), tree_.get_name(file_)),
+             build_inode(tree_, file_));
+  unlink_node(file_);
+  EXPECT_THAT(count_violations(), Contains(Pair(Violation::kNeedlessLostAndFound, 1)));
+}
+
+TEST_F(CheckerTest, FailsOnAChangedOwner) {
+  cephfs::InodeStore inode = build_inode(tree_, file_);
+  inode.inode.uid = 0;
+  link_inode(get_inode_number(file_.get_parent()), tree_.get_name(file_), inode);
+  EXPECT_THAT(count_violations(), ElementsAre(Pair(Violation::kWrongAttributes, 1)));
+}
+
+TEST_F(CheckerTest, FailsOnStaleStatistics) {
+  cephfs::InodeStore inode = build_inode(tree_, last_directory_);
+  ++inode.inode.dirstat.file_count;
+  link_inode(get_inode_number(last_directory_.get_parent()), tree_.get_name(last_directory_), inode);
+  EXPECT_THAT(count_violations(), ElementsAre(Pair(Violation::kWrongStatistics, 1)));
+}
+
+TEST_F(CheckerTest, FailsOnARemovedDataObjectAndItsBacktrace) {
+  store_.write_object({.object = image_.get_data_object_id(file_, 0), .remove = true});
+  EXPECT_THAT(count_violations(),
+              ElementsAre(Pair(Violation::kWrongBacktrace, 1), Pair(Violation::kWrongDataObject, 1)));
+}
+
+TEST_F(CheckerTest, FailsOnDamageThatWasNotRecovered) {
+  const DamageParameters damage{
+      .lost_dirfrag_count = 5, .rename_count = 100, .cycle_count = 1, .destroyed_journal_count = 2};
+  inject_damage(store_, kNamespace, damage);
+  EXPECT_THAT(count_violations(damage),
+              testing::IsSupersetOf({Key(Violation::kMissingEntry), Key(Violation::kUnexpectedEntry),
+                                     Key(Violation::kDamagedDirfrag), Key(Violation::kFreeInode)}));
+}
+
+}  // namespace
+}  // namespace nsrebuild::lab
