@@ -115,7 +115,7 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
   data_object_.stat.reset();
   Category category = Category::kDataBeyondFirstObject;
   if (attributes != nullptr) {
-    data_object_.stat = {attributes->size, attributes->mtime_ns};
+    data_object_.stat = {attributes->size, attributes->mtime_ns, attributes->truncate_sequence};
     category = Category::kDataWithoutBacktrace;
     if (attributes->backtrace) {
       category = extract_backtrace(id.inode, *attributes, *attributes->backtrace)
@@ -169,12 +169,13 @@ void EvidenceExtractor::visit_base_inode(cephfs::InodeNumber inode, std::string_
   writer_.write_record(inode, merge::StoredPrimary{{}, merge::summarize_inode(dentry)});
 }
 
-void EvidenceExtractor::visit_other_object(const ClassifiedObject& object) {
-  switch (object.kind) {
+void EvidenceExtractor::visit_other_object(ObjectKind kind, std::string_view name) {
+  switch (kind) {
     case ObjectKind::kLog:
-      tally_.log_objects.push_back(object.id);
+      tally_.system_object_names.emplace_back(name);
       return tally_.counts.count_object(Category::kJournalOrPurgeQueue);
     case ObjectKind::kTable:
+      if (name.find("_openfiles.") != std::string_view::npos) tally_.system_object_names.emplace_back(name);
       return tally_.counts.count_object(Category::kTable);
     case ObjectKind::kWhiteout:
       return tally_.counts.count_object(Category::kSnapshotWhiteout);

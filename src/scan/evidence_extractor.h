@@ -16,7 +16,7 @@ class EvidenceExtractor : public ObjectVisitor {
   // What the visited objects yield besides evidence records.
   struct Tally {
     ObjectCounts counts;
-    std::vector<cephfs::ObjectId> log_objects;
+    std::vector<std::string> system_object_names;  // For kSystemObjectsDataset.
   };
 
   EvidenceExtractor(int64_t pool, engine::Output& output, uint64_t cache_limit_bytes)
@@ -27,7 +27,7 @@ class EvidenceExtractor : public ObjectVisitor {
   std::unique_ptr<DirfragVisitor> begin_dirfrag(cephfs::DirfragId dirfrag, const ObjectAttributes& attributes,
                                                 std::string_view header) override;
   void visit_base_inode(cephfs::InodeNumber inode, std::string_view data) override;
-  void visit_other_object(const ClassifiedObject& object) override;
+  void visit_other_object(ObjectKind kind, std::string_view name) override;
 
   // Writes the deferred records, and returns the tally since the previous call. No dirfrag may be open.
   Tally flush_evidence();

@@ -4,6 +4,7 @@
 
 #include "cephfs/purge_queue.h"
 #include "scan/encoding_refusal.h"
+#include "scan/scan.h"
 
 namespace nsrebuild::scan {
 namespace {
@@ -36,12 +37,14 @@ EntryFacts get_entry_facts(std::string_view payload, bool is_purge_queue) {
 class StreamSurvey {
  public:
   // With a header, `write_position` is known to be within the live stream.
-  explicit StreamSurvey(std::optional<uint64_t> write_position)
-      : has_header_(write_position.has_value()), live_end_(write_position.value_or(0)) {}
+  StreamSurvey(uint64_t object_size, std::optional<uint64_t> write_position)
+      : object_size_(object_size),
+        has_header_(write_position.has_value()),
+        live_end_(write_position.value_or(0)) {}
 
   void add_entry(cephfs::ByteRange entry, const EntryFacts& facts) {
     if (has_ended_) return;
-    if (entry.begin > live_end_ && is_leftover(facts)) {
+    if (entry.begin / object_size_ > live_end_ / object_size_ && is_leftover(facts)) {
       has_ended_ = true;
       return;
     }
@@ -54,7 +57,6 @@ class StreamSurvey {
 
   uint64_t get_live_begin() const { return live_begin_; }
   uint64_t get_live_end() const { return live_end_; }
-  bool has_leftovers() const { return has_ended_; }
 
  private:
   // A forced reset restarts the stream at a low offset, and leaves the old objects at higher offsets.
@@ -64,6 +66,7 @@ class StreamSurvey {
     return is_previous_reset_ || (facts.stamp && *facts.stamp < *previous_stamp_);
   }
 
+  uint64_t object_size_;
   bool has_header_;
   uint64_t live_begin_ = 0;
   uint64_t live_end_;
@@ -114,9 +117,10 @@ void LogReader::select_log(engine::DatasetReader& datasets, cephfs::InodeNumber 
   inode_ = inode;
   header_ = read_header(inode);
   const uint64_t key = merge::get_inode_key(inode);
-  for (auto cursor = datasets.open_cursor(kLogObjectsDataset, {key, key}); cursor->is_valid();
+  for (auto cursor = datasets.open_cursor(kSystemObjectsDataset, {key, key}); cursor->is_valid();
        cursor->advance()) {
-    const auto index = deserialize<uint64_t>(cursor->get_payload());
+    const uint64_t index =
+        cephfs::parse_object_name(cursor->get_payload()).value_or(cephfs::ObjectId{}).index;
     if (index != 0 && index < UINT64_MAX / get_object_size() / 2) object_indexes_.push_back(index);
   }
   std::sort(object_indexes_.begin(), object_indexes_.end());
@@ -130,50 +134,36 @@ void LogReader::delimit_live_entries() {
   // The entries just before write_position date the live stream.
   uint64_t survey_begin = live_range_.begin;
   if (header_) survey_begin = std::max(survey_begin + object_size, header_->write_position) - object_size;
-  StreamSurvey survey(header_ ? std::optional(header_->write_position) : std::nullopt);
-  cephfs::JournalParser parser(survey_begin, guard_handler([&](uint64_t position, std::string_view payload) {
-                                 survey.add_entry(
-                                     {position, position + payload.size() + cephfs::kJournalEntryOverhead},
-                                     get_entry_facts(payload, is_purge_queue_));
-                               }));
-  feed_parser(parser, {survey_begin, UINT64_MAX});
-  parser.finish(0);
+  StreamSurvey survey(object_size, header_ ? std::optional(header_->write_position) : std::nullopt);
+  parse_stream(survey_begin, [&](uint64_t position, std::string_view payload) {
+    survey.add_entry({position, position + payload.size() + cephfs::kJournalEntryOverhead},
+                     get_entry_facts(payload, is_purge_queue_));
+  });
   if (!header_) live_range_.begin = std::max(live_range_.begin, survey.get_live_begin());
-  if (survey.has_leftovers()) live_range_.end = survey.get_live_end();
-  committed_end_ = survey.get_live_end();
+  live_range_.end = survey.get_live_end();
 }
 
-void LogReader::feed_parser(cephfs::JournalParser& parser, cephfs::ByteRange range) const {
+merge::JournalReport LogReader::parse_stream(uint64_t start_position, const EntryHandler& handler) const {
   const uint64_t object_size = get_object_size();
-  auto next = std::lower_bound(object_indexes_.begin(), object_indexes_.end(), range.begin / object_size);
-  const auto end = std::upper_bound(next, object_indexes_.end(), (range.end - 1) / object_size);
-  while (next != end) {
-    std::vector<store::ReadRequest> requests;
-    std::vector<uint64_t> positions;
-    for (; next != end && requests.size() < kObjectsPerRead; ++next) {
-      positions.push_back(*next * object_size);
-      requests.push_back({get_object(inode_, *next),
-                          store::ByteRange{0, std::min(object_size, range.end - positions.back())}});
-    }
-    const std::vector<store::ReadResult> results = reader_.read_batch(requests);
-    for (size_t index = 0; index < results.size(); ++index)
-      parser.add_chunk(positions[index], results[index].data);
-  }
-}
-
-LogReader::EntryHandler LogReader::guard_handler(const EntryHandler& handler) const {
-  return [this, handler](uint64_t position, std::string_view payload) {
+  cephfs::JournalParser parser(start_position, [&](uint64_t position, std::string_view payload) {
     try {
       handler(position, payload);
     } catch (const cephfs::IncompatibleEncodingError& error) {
-      refuse_encoding(get_object(inode_, position / get_object_size()), error);
+      refuse_encoding(get_object(inode_, position / object_size), error);
     }
-  };
-}
-
-merge::JournalReport LogReader::read_entries(const EntryHandler& handler) const {
-  cephfs::JournalParser parser(live_range_.begin, guard_handler(handler));
-  feed_parser(parser, live_range_);
+  });
+  const auto first =
+      std::lower_bound(object_indexes_.begin(), object_indexes_.end(), start_position / object_size);
+  for (std::span indexes(first, object_indexes_.end()); !indexes.empty();) {
+    std::vector<store::ReadRequest> requests;
+    for (const uint64_t index : indexes.first(std::min(indexes.size(), kObjectsPerRead))) {
+      requests.push_back({get_object(inode_, index), store::ByteRange{0, object_size}});
+    }
+    for (const store::ReadResult& result : reader_.read_batch(requests)) {
+      parser.add_chunk(indexes.front() * object_size, result.data);
+      indexes = indexes.subspan(1);
+    }
+  }
   merge::JournalReport report{rank_, is_purge_queue_, is_pointer_lost_ || !header_};
   for (const cephfs::ByteRange& range : parser.finish(header_ ? header_->write_position : 0)) {
     report.lost_ranges.emplace_back(range.begin, range.end);
@@ -182,22 +172,24 @@ merge::JournalReport LogReader::read_entries(const EntryHandler& handler) const 
   return report;
 }
 
+merge::JournalReport LogReader::read_entries(const EntryHandler& handler) const {
+  return parse_stream(live_range_.begin, [&](uint64_t position, std::string_view payload) {
+    require_plausible(position < live_range_.end, "entry after the live stream");
+    handler(position, payload);
+  });
+}
+
 void LogReader::reread_entries(const std::vector<uint64_t>& positions, const EntryHandler& handler) const {
   if (positions.empty()) return;
-  cephfs::JournalParser parser(positions.front(),
-                               guard_handler([&](uint64_t position, std::string_view payload) {
-                                 if (std::binary_search(positions.begin(), positions.end(), position)) {
-                                   handler(position, payload);
-                                 }
-                               }));
-  feed_parser(parser, {positions.front(), live_range_.end});
-  parser.finish(0);
+  parse_stream(positions.front(), [&](uint64_t position, std::string_view payload) {
+    if (std::binary_search(positions.begin(), positions.end(), position)) handler(position, payload);
+  });
 }
 
 bool LogReader::has_loss_from(const merge::JournalReport& report, uint64_t position) const {
   if (!header_) return true;
   return std::any_of(report.lost_ranges.begin(), report.lost_ranges.end(), [&](const auto& range) {
-    return range.second > position && range.first < committed_end_;
+    return range.second > position && range.first < live_range_.end;
   });
 }
 

@@ -11,14 +11,12 @@
 
 namespace nsrebuild::scan {
 
-// Key: get_inode_key() of a journal or purge queue. The index of one of its listed objects.
-constexpr char kLogObjectsDataset[] = "log_objects";
-
 class LogReader {
  public:
   using EntryHandler = cephfs::JournalParser::EntryHandler;
 
-  // Reads the pointer and the header and, where they do not delimit the live entries, the entries as well.
+  // Reads the pointer, the header, and the entries that the header does not vouch for. `datasets` provides
+  // kSystemObjectsDataset.
   LogReader(store::ObjectReader& reader, engine::DatasetReader& datasets, store::PoolId metadata_pool,
             cephfs::Rank rank, bool is_purge_queue);
 
@@ -36,10 +34,8 @@ class LogReader {
   std::optional<cephfs::JournalHeader> read_header(cephfs::InodeNumber inode) const;
   void select_log(engine::DatasetReader& datasets, cephfs::InodeNumber inode);
   void delimit_live_entries();
-  // Feeds the stream's bytes in `range` to `parser`.
-  void feed_parser(cephfs::JournalParser& parser, cephfs::ByteRange range) const;
-  // Returns `handler`, with an incompatible encoding reported as a refusal that names its object.
-  EntryHandler guard_handler(const EntryHandler& handler) const;
+  // Passes the entries from `start_position` on to `handler`.
+  merge::JournalReport parse_stream(uint64_t start_position, const EntryHandler& handler) const;
   store::ObjectId get_object(cephfs::InodeNumber inode, uint64_t index) const;
   uint64_t get_object_size() const {
     return header_ ? header_->layout.object_size : cephfs::kJournalObjectSize;
@@ -53,8 +49,8 @@ class LogReader {
   cephfs::InodeNumber inode_ = 0;
   std::optional<cephfs::JournalHeader> header_;
   std::vector<uint64_t> object_indexes_;  // Ascending, without the header's.
-  cephfs::ByteRange live_range_{0, UINT64_MAX};
-  uint64_t committed_end_ = 0;  // Bytes from here on, if any, are a torn tail.
+  // Earlier bytes are expired or precede a reset. Later bytes are a torn tail or leftovers of an old stream.
+  cephfs::ByteRange live_range_;
 };
 
 }  // namespace nsrebuild::scan

@@ -36,6 +36,7 @@ ClassifiedObject classify_object(bool is_metadata_pool, std::string_view rados_n
 struct ObjectAttributes {
   uint64_t size = 0;
   uint64_t mtime_ns = 0;
+  uint32_t truncate_sequence = 0;
   std::optional<std::string_view> backtrace;
   std::optional<std::string_view> layout;
   std::optional<std::string_view> symlink;
@@ -62,7 +63,7 @@ class ObjectVisitor {
                                                         std::string_view header) = 0;
   virtual void visit_base_inode(cephfs::InodeNumber inode, std::string_view data) = 0;
   // An object of kind kLog, kTable, kUnrecognized or kWhiteout.
-  virtual void visit_other_object(const ClassifiedObject& object) = 0;
+  virtual void visit_other_object(ObjectKind kind, std::string_view name) = 0;
 };
 
 }  // namespace nsrebuild::scan

@@ -38,8 +38,12 @@ std::optional<std::string_view> find_xattr(const store::ReadResult& result, std:
 }
 
 ObjectAttributes get_attributes(const store::ReadResult& result) {
-  return {result.size, result.mtime_ns, find_xattr(result, cephfs::kBacktraceXattr),
-          find_xattr(result, cephfs::kLayoutXattr), find_xattr(result, cephfs::kSymlinkXattr)};
+  return {result.size,
+          result.mtime_ns,
+          result.truncate_sequence,
+          find_xattr(result, cephfs::kBacktraceXattr),
+          find_xattr(result, cephfs::kLayoutXattr),
+          find_xattr(result, cephfs::kSymlinkXattr)};
 }
 
 // Returns the position of each object, or nothing if a foreign object's locator key makes them unknown.
@@ -120,11 +124,12 @@ void PoolWalker::visit_objects(std::span<store::ObjectId> objects) {
       continue;
     }
     if (object.kind > ObjectKind::kBaseInode) {
-      visitor_.visit_other_object(object);
+      visitor_.visit_other_object(object.kind, id.name);
       continue;
     }
     store::ReadRequest& request = requests_.emplace_back();
     request.xattrs = object.id.index == 0 && id.rados_namespace.empty();
+    request.truncate_sequence = object.kind == ObjectKind::kFirstDataObject;
     request.object = std::move(id);
     if (object.kind == ObjectKind::kBaseInode) request.data.emplace();
     if (object.kind == ObjectKind::kDirfrag) {
@@ -142,7 +147,7 @@ void PoolWalker::visit_objects(std::span<store::ObjectId> objects) {
 
 void PoolWalker::visit_result(const ClassifiedObject& object, const store::ReadRequest& request,
                               const store::ReadResult& result) {
-  if (!result.exists) return visitor_.visit_other_object({ObjectKind::kWhiteout, object.id});
+  if (!result.exists) return visitor_.visit_other_object(ObjectKind::kWhiteout, request.object.name);
   try {
     const ObjectAttributes attributes = get_attributes(result);
     if (object.kind == ObjectKind::kFirstDataObject) {

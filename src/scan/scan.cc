@@ -5,7 +5,6 @@
 #include <fmt/format.h>
 
 #include "scan/evidence_extractor.h"
-#include "scan/log_reader.h"
 #include "scan/pool_walker.h"
 #include "scan/system_scan.h"
 
@@ -22,8 +21,9 @@ void write_tally(engine::TaskContext& context, const EvidenceExtractor::Tally& t
     if (count > 0) context.add_counter(kCategoryNames[index], count);
   }
   context.add_counter(kDentriesCounter, tally.counts.dentry_count);
-  for (const cephfs::ObjectId& object : tally.log_objects) {
-    context.get_output(kLogObjectsDataset).append_record(merge::get_inode_key(object.inode), object.index);
+  for (const std::string& name : tally.system_object_names) {
+    const cephfs::InodeNumber inode = cephfs::parse_object_name(name).value_or(cephfs::ObjectId{}).inode;
+    context.get_output(kSystemObjectsDataset).append_payload(merge::get_inode_key(inode), name);
   }
 }
 
@@ -69,7 +69,7 @@ ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const 
                                                  .function = kSystemStageName,
                                                  .phase = kPhase,
                                                  .parameters = serialize(settings),
-                                                 .side_inputs = {kLogObjectsDataset},
+                                                 .side_inputs = {kSystemObjectsDataset},
                                                  .tasks = make_system_tasks(settings)});
   totals.journal_entry_count = system.counters[kJournalEntriesCounter];
   return totals;

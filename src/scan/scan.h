@@ -12,6 +12,11 @@
 namespace nsrebuild::scan {
 
 constexpr char kScanStageName[] = "scan";
+// The name of each object of a journal, journal pointer, purge queue or open file table. Key: get_inode_key()
+// of the inode in the name, or 0.
+constexpr char kSystemObjectsDataset[] = "system_objects";
+// Key 0. The address of each client whose session a journal opens, as `osd blocklist add` takes it.
+constexpr char kClientAddressesDataset[] = "client_addresses";
 
 // Where objects are decoded. Both paths give the same plan: see docs/scan-paths.md.
 enum class ScanPath : uint8_t {

@@ -8,6 +8,7 @@
 #include "scan/encoding_refusal.h"
 #include "scan/log_reader.h"
 #include "scan/metablob_extractor.h"
+#include "scan/scan.h"
 
 namespace nsrebuild::scan {
 namespace {
@@ -38,6 +39,7 @@ class SystemScanner {
     const merge::JournalReport report =
         journal.read_entries([&](uint64_t position, std::string_view payload) {
           const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+          write_client_addresses(event);
           const cephfs::MetaBlob* metablob = event.get_metablob();
           if (metablob == nullptr) return;
           check_metablob(*metablob);
@@ -83,6 +85,19 @@ class SystemScanner {
  private:
   LogReader open_log(cephfs::Rank rank, bool is_purge_queue) {
     return {reader_, context_, settings_.metadata_pool, rank, is_purge_queue};
+  }
+
+  void write_client_addresses(const cephfs::JournalEvent& event) {
+    const auto write_address = [&](const cephfs::EntityInstance& client) {
+      if (const auto address = cephfs::format_entity_address(client.address)) {
+        context_.get_output(kClientAddressesDataset).append_payload(0, *address);
+      }
+    };
+    if (const auto* session = std::get_if<cephfs::SessionEvent>(&event.body)) {
+      if (session->is_open) write_address(session->client);
+    } else if (const auto* sessions = std::get_if<cephfs::SessionsEvent>(&event.body)) {
+      for (const auto& [id, client] : sessions->clients) write_address(client);
+    }
   }
 
   void track_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position) {

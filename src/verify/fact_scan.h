@@ -1,0 +1,16 @@
+// The first stage of a verification: reads every object into kFactsDataset, and computes the digest.
+#pragma once
+
+#include "engine/task.h"
+
+namespace nsrebuild::verify {
+
+constexpr char kObjectsCounter[] = "objects";
+// The digest is the pair of sums, modulo 2^64, of the halves of a 128-bit hash of each covered item.
+constexpr char kDigestHighCounter[] = "digest_high";
+constexpr char kDigestLowCounter[] = "digest_low";
+
+// Runs a task of scan::make_pool_tasks.
+void scan_facts(engine::TaskContext& context);
+
+}  // namespace nsrebuild::verify

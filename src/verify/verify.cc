@@ -1,0 +1,76 @@
+#include "verify/verify.h"
+
+#include <fmt/format.h>
+
+#include "merge/inode_key.h"
+#include "scan/pool_walker.h"
+#include "verify/cycle_check.h"
+#include "verify/fact_scan.h"
+#include "verify/inode_check.h"
+
+namespace nsrebuild::verify {
+namespace {
+
+constexpr char kPhase[] = "verify";
+constexpr char kScanFunction[] = "verify_scan";
+constexpr char kInodeFunction[] = "verify_inodes";
+
+void add_violation_counts(const engine::StageResult& result, Report& report) {
+  const std::string_view prefix = kViolationCounterPrefix;
+  for (const auto& [name, count] : result.counters) {
+    if (name.starts_with(prefix)) report.violation_counts[name.substr(prefix.size())] += count;
+  }
+}
+
+void check_base_inodes(engine::DatasetReader& datasets, const merge::Settings& settings, Report& report) {
+  std::vector<InodeNumber> inodes{cephfs::kRootInode};
+  for (const cephfs::Rank rank : settings.ranks) inodes.push_back(cephfs::get_mdsdir_inode(rank));
+  const std::unique_ptr<engine::Table> facts = datasets.open_table(kFactsDataset);
+  for (const InodeNumber inode : inodes) {
+    const uint64_t key = merge::get_inode_key(inode);
+    bool is_present = false;
+    facts->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
+      is_present |= std::holds_alternative<PrimaryLink>(deserialize<Fact>(payload));
+    });
+    if (is_present) continue;
+    report.violations.push_back({"missing_base_inode", inode,
+                                 cephfs::format_base_inode_object_name(inode) + " is absent or corrupt"});
+    ++report.violation_counts[report.violations.back().code];
+  }
+}
+
+}  // namespace
+
+void register_tasks(engine::TaskRegistry& registry) {
+  registry[kScanFunction] = scan_facts;
+  registry[kInodeFunction] = check_inodes;
+  register_cycle_tasks(registry);
+}
+
+Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings) {
+  engine::StageResult scanned = runner.run_stage({.name = kScanFunction,
+                                                  .function = kScanFunction,
+                                                  .phase = kPhase,
+                                                  .tasks = scan::make_pool_tasks(cluster, settings)});
+  engine::StageResult checked = runner.run_stage({.name = kInodeFunction,
+                                                  .function = kInodeFunction,
+                                                  .phase = kPhase,
+                                                  .parameters = serialize(settings),
+                                                  .inputs = {kFactsDataset}});
+  Report report{.digest = fmt::format("{:016x}{:016x}", scanned.counters[kDigestHighCounter],
+                                      scanned.counters[kDigestLowCounter]),
+                .object_count = scanned.counters[kObjectsCounter],
+                .directory_count = checked.counters[kDirectoriesCounter],
+                .file_count = checked.counters[kFilesCounter]};
+  check_base_inodes(runner, settings, report);
+  add_violation_counts(scanned, report);
+  add_violation_counts(checked, report);
+  add_violation_counts(check_cycles(runner, checked.record_counts[get_pointer_dataset(0)]), report);
+  for (auto cursor = runner.open_cursor(kViolationsDataset, {});
+       cursor->is_valid() && report.violations.size() < kMaxListedViolationCount; cursor->advance()) {
+    report.violations.push_back(deserialize<Violation>(cursor->get_payload()));
+  }
+  return report;
+}
+
+}  // namespace nsrebuild::verify
