@@ -42,7 +42,7 @@ void report_cycles(engine::TaskContext& context) {
     const auto pointer = deserialize<Pointer>(cursor->get_payload());
     if (pointer.is_descendant) continue;
     report_violation(context, "cycle", merge::get_key_inode(cursor->get_key()),
-                     fmt::format("the directory is on or below a cycle through {:#x}", pointer.other));
+                     "the directory is on or below a cycle");
   }
 }
 
@@ -63,18 +63,15 @@ void register_cycle_tasks(engine::TaskRegistry& registry) {
 }
 
 engine::StageResult check_cycles(engine::StageRunner& runner, uint64_t record_count) {
-  // While a finite chain remains, each round removes a directory. After as many further rounds as the count
-  // of remaining directories has bits, every pointer has reached its cycle.
+  // While a finite chain remains, each round removes a directory.
   uint32_t round_index = 0;
-  for (uint64_t jump_length = 1; record_count > 0; jump_length *= 2) {
+  for (uint64_t previous_count = 0; record_count != 0 && record_count != previous_count;) {
     engine::StageResult result = runner.run_stage({.name = fmt::format("{}_{}", kJumpFunction, round_index),
                                                    .function = kJumpFunction,
                                                    .phase = "verify",
                                                    .parameters = serialize(round_index),
                                                    .inputs = {get_pointer_dataset(round_index)}});
-    const uint64_t previous_count =
-        std::exchange(record_count, result.record_counts[get_pointer_dataset(++round_index)]);
-    if (record_count == previous_count && jump_length >= record_count / 2) break;
+    previous_count = std::exchange(record_count, result.record_counts[get_pointer_dataset(++round_index)]);
   }
   if (record_count == 0) return {};
   return runner.run_stage({.name = kReportFunction,
