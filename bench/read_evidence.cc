@@ -49,7 +49,10 @@ void read_page(store::ObjectReader& reader, store::ListPage& page, bool has_omap
   requests.reserve(page.objects.size());
   for (store::ObjectId& object : page.objects) {
     const bool is_first_object = object.name.ends_with(".00000000");
-    requests.push_back({.object = std::move(object), .xattrs = is_first_object, .omap_header = has_omap});
+    requests.push_back({.object = std::move(object),
+                        .xattrs = is_first_object,
+                        .truncate_sequence = !has_omap,
+                        .omap_header = has_omap});
     if (has_omap) requests.back().omap_range.emplace();
   }
   totals.object_count += requests.size();
@@ -60,13 +63,15 @@ void read_page(store::ObjectReader& reader, store::ListPage& page, bool has_omap
       const store::ReadResult& result = results[index];
       if (has_omap) totals.dentry_count += result.omap.size();
       if (!result.has_more_omap) continue;
-      continuations.push_back({.object = requests[index].object, .omap_range = store::OmapRange{result.omap.back().first}});
+      continuations.push_back(
+          {.object = requests[index].object, .omap_range = store::OmapRange{result.omap.back().first}});
     }
     requests = std::move(continuations);
   }
 }
 
-void read_evidence(const store::ConnectionOptions& options, const std::string& filesystem_name, size_t thread_count) {
+void read_evidence(const store::ConnectionOptions& options, const std::string& filesystem_name,
+                   size_t thread_count) {
   const store::RadosConnection connection = store::connect_to_rados(options);
   const std::vector<Slice> slices = list_slices(*connection.cluster, filesystem_name);
   Totals totals;
@@ -82,7 +87,8 @@ void read_evidence(const store::ConnectionOptions& options, const std::string& f
   std::vector<std::future<void>> workers(thread_count);
   for (std::future<void>& worker : workers) worker = std::async(std::launch::async, read_slices);
   for (std::future<void>& worker : workers) worker.get();
-  fmt::print("{{\"object_count\": {}, \"dentry_count\": {}}}\n", totals.object_count.load(), totals.dentry_count.load());
+  fmt::print("{{\"object_count\": {}, \"dentry_count\": {}}}\n", totals.object_count.load(),
+             totals.dentry_count.load());
 }
 
 int run_command(int argc, char** argv) {

@@ -72,6 +72,7 @@ store::ReadResult read_contents(const store::ReadRequest& request, const MemoryO
     const uint64_t length = request.data->length;
     result.data = object.data.substr(request.data->offset, length == 0 ? std::string::npos : length);
   }
+  if (request.truncate_sequence) result.truncate_sequence = object.truncate_sequence;
   if (request.xattrs) result.xattrs = object.xattrs;
   if (request.omap_header) result.omap_header = object.omap_header;
   if (request.omap_range) {
@@ -235,6 +236,13 @@ std::unique_ptr<store::Watch> MemoryStore::watch_object(const store::ObjectId& o
 
 void MemoryStore::notify_watchers(const store::ObjectId& object, std::string_view payload) {
   watches_->notify_watchers(object, payload);
+}
+
+void MemoryStore::set_truncate_sequence(const store::ObjectId& object, uint32_t truncate_sequence) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<MemoryObject>& contents = contents_.objects.at(make_key(object));
+  contents = std::make_shared<MemoryObject>(*contents);
+  contents->truncate_sequence = truncate_sequence;
 }
 
 std::map<store::ObjectId, MemoryObject> MemoryStore::dump_pool(store::PoolId pool) const {

@@ -14,6 +14,7 @@ namespace nsrebuild::lab {
 struct MemoryObject {
   uint64_t version = 0;
   uint64_t mtime_ns = 0;
+  uint32_t truncate_sequence = 0;
   std::string data;
   std::map<std::string, std::string> xattrs;
   std::string omap_header;
@@ -44,6 +45,9 @@ class MemoryStore : public store::ObjectStore {
   std::unique_ptr<store::Watch> watch_object(const store::ObjectId& object,
                                              std::function<void(std::string_view)> on_notify) override;
   void notify_watchers(const store::ObjectId& object, std::string_view payload) override;
+
+  // Records a CephFS truncate on an existing object, which only a CephFS client or an MDS can do on RADOS.
+  void set_truncate_sequence(const store::ObjectId& object, uint32_t truncate_sequence);
 
   // A deep copy of one pool, for comparisons in tests.
   std::map<store::ObjectId, MemoryObject> dump_pool(store::PoolId pool) const;

@@ -4,6 +4,9 @@
 #include <ratio>
 #include <set>
 
+#include "base/text.h"
+#include "store/object_info.h"
+
 namespace nsrebuild::store {
 namespace {
 
@@ -67,6 +70,7 @@ uint64_t ReadOperation::estimate_data_size(const ReadRequest& request) {
 ReadOperation::ReadOperation(librados::IoCtx& io_context, const ReadRequest& request) {
   librados::ObjectReadOperation operation;
   operation.stat2(&size_, &mtime_, nullptr);
+  if (request.truncate_sequence) operation.getxattr("", &object_info_, nullptr);
   if (request.data) operation.read(request.data->offset, request.data->length, &data_, nullptr);
   if (request.xattrs) operation.getxattrs(&xattrs_, nullptr);
   if (request.omap_header) operation.omap_get_header(&omap_header_, nullptr);
@@ -99,6 +103,14 @@ std::optional<ReadResult> ReadOperation::take_result(const ReadRequest& request,
                     .omap_header = omap_header_.to_str(),
                     .has_more_omap = has_more_omap_,
                     .class_output = class_output_.to_str()};
+  if (request.truncate_sequence) {
+    const std::optional<ObjectInfo> info = decode_object_info({object_info_.c_str(), object_info_.length()});
+    if (!info || info->size != size_) {
+      throw StoreError("cannot decode the OSD's object_info_t of " + escape_name(request.object.name),
+                       EPROTO);
+    }
+    result.truncate_sequence = info->truncate_sequence;
+  }
   for (const auto& [name, value] : xattrs_)
     result.xattrs.emplace_hint(result.xattrs.end(), name, value.to_str());
   result.omap.reserve(omap_.size());

@@ -54,6 +54,7 @@ class ReadOperation {
  private:
   uint64_t size_ = 0;
   timespec mtime_{};
+  librados::bufferlist object_info_;
   librados::bufferlist data_;
   std::map<std::string, librados::bufferlist> xattrs_;
   librados::bufferlist omap_header_;

@@ -3,6 +3,8 @@
 
 #include "store/rados.h"
 
+#include <cephfs/libcephfs.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
@@ -127,6 +129,28 @@ TEST_F(RadosTest, TracksJoinableFlagAndRanks) {
   EXPECT_GT(cluster_.get_filesystem(name).epoch, failed.epoch);
 }
 
+TEST_F(RadosTest, ReadsTheTruncateSequenceOfACephfsFile) {
+  ceph_mount_info* mount = nullptr;
+  ASSERT_EQ(ceph_create(&mount, nullptr), 0);
+  const std::unique_ptr<ceph_mount_info, decltype(&ceph_shutdown)> mount_owner(mount, ceph_shutdown);
+  ASSERT_EQ(ceph_conf_read_file(mount, make_options().conf_path.c_str()), 0);
+  ASSERT_EQ(ceph_conf_set(mount, "client_permissions", "false"), 0);
+  ASSERT_EQ(ceph_mount(mount, "/"), 0);
+  const int file = ceph_open(mount, make_pool_name().c_str(), O_CREAT | O_WRONLY, 0600);
+  ASSERT_EQ(ceph_write(mount, file, "content", 7, 0), 7);
+  ASSERT_EQ(ceph_fsync(mount, file, 0), 0);
+  ASSERT_EQ(ceph_ftruncate(mount, file, 5), 0);
+  ASSERT_EQ(ceph_ftruncate(mount, file, 3), 0);
+  struct ceph_statx status {};
+  ASSERT_EQ(ceph_fstatx(mount, file, &status, CEPH_STATX_INO, 0), 0);
+
+  const PoolId pool = cluster_.list_filesystems().at(0).data_pools.at(0);
+  const ReadRequest request{.object = {pool, "", fmt::format("{:x}.00000000", status.stx_ino)},
+                            .truncate_sequence = true};
+  wait_until([&] { return store_.read_object(request).size == 3; });
+  EXPECT_EQ(store_.read_object(request).truncate_sequence, 3);
+}
+
 TEST_F(RadosTest, MissingPoolIsAnErrorAndNotAbsence) {
   const ObjectId object{9999, "", "object"};
   const auto is_missing_pool = throws_store_error(ENOENT, "pool 9999");
@@ -213,7 +237,8 @@ TEST_F(RadosTest, ReadsAndListsErasureCodedPool) {
   ASSERT_TRUE(pool.erasure_coded);
   const ObjectId object{pool.id, "namespace", "object"};
   store_.write_object({.object = object, .replace_data = "data", .set_xattrs = {{"parent", "backtrace"}}});
-  const ReadResult result = store_.read_object({.object = object, .xattrs = true, .omap_header = true});
+  const ReadResult result =
+      store_.read_object({.object = object, .xattrs = true, .truncate_sequence = true, .omap_header = true});
   EXPECT_EQ(result.size, 4);
   EXPECT_THAT(result.xattrs, testing::ElementsAre(testing::Pair("parent", "backtrace")));
   EXPECT_THAT(list_range(store_, pool.id), testing::ElementsAre(object));

@@ -1,0 +1,65 @@
+#include "store/object_info.h"
+
+#include <algorithm>
+#include <ratio>
+
+namespace nsrebuild::store {
+namespace {
+
+// Reads little-endian fields. Reading past the end gives zeros and sets a flag.
+class FieldReader {
+ public:
+  explicit FieldReader(std::string_view bytes) : remaining_(bytes) {}
+
+  bool is_truncated() const { return is_truncated_; }
+
+  void skip_bytes(size_t count) {
+    is_truncated_ |= count > remaining_.size();
+    remaining_.remove_prefix(std::min(count, remaining_.size()));
+  }
+
+  template <typename Integer>
+  Integer read_integer() {
+    Integer value = 0;
+    remaining_.copy(reinterpret_cast<char*>(&value), sizeof(value));
+    skip_bytes(sizeof(value));
+    return value;
+  }
+
+  void skip_string() { skip_bytes(read_integer<uint32_t>()); }
+
+  // A version, the oldest compatible version, and a payload with its length.
+  void skip_structure() {
+    skip_bytes(2);
+    skip_string();
+  }
+
+ private:
+  std::string_view remaining_;
+  bool is_truncated_ = false;
+};
+
+}  // namespace
+
+std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
+  constexpr uint8_t kOldestVersion = 8;
+  constexpr uint8_t kKnownVersion = 17;
+  constexpr size_t kEversionSize = 12;
+  FieldReader reader(bytes);
+  if (reader.read_integer<uint8_t>() < kOldestVersion) return std::nullopt;
+  if (reader.read_integer<uint8_t>() > kKnownVersion) return std::nullopt;
+  reader.read_integer<uint32_t>();       // payload length
+  reader.skip_structure();               // soid
+  reader.skip_structure();               // locator
+  reader.skip_string();                  // category
+  reader.skip_bytes(2 * kEversionSize);  // version, prior_version
+  reader.skip_structure();               // last_reqid
+  ObjectInfo info{.size = reader.read_integer<uint64_t>()};
+  info.mtime_ns = uint64_t{reader.read_integer<uint32_t>()} * std::nano::den;
+  info.mtime_ns += reader.read_integer<uint32_t>();
+  reader.skip_structure();  // wrlock_by
+  info.truncate_sequence = reader.read_integer<uint64_t>();
+  return reader.is_truncated() ? std::nullopt : std::optional(info);
+}
+
+}  // namespace nsrebuild::store

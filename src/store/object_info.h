@@ -1,0 +1,20 @@
+// The leading fields of object_info_t, the OSD's own record of an object. It is stored in the attribute "_",
+// which librados reads as the xattr with the empty name.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+namespace nsrebuild::store {
+
+struct ObjectInfo {
+  uint64_t size = 0;
+  uint64_t mtime_ns = 0;
+  uint32_t truncate_sequence = 0;
+};
+
+// nullopt if `bytes` is truncated or has an incompatible encoding. Does not allocate or throw.
+std::optional<ObjectInfo> decode_object_info(std::string_view bytes);
+
+}  // namespace nsrebuild::store

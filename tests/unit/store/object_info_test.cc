@@ -1,0 +1,26 @@
+#include "store/object_info.h"
+
+#include <absl/strings/escaping.h>
+#include <gtest/gtest.h>
+
+namespace nsrebuild::store {
+namespace {
+
+// The leading fields of the record that a 16.2.15 OSD wrote for a 5-byte object.
+constexpr const char* kRecordHex =
+    "1108fa000000040322000000000000000100000078feffffffffffffff33afd9d6000000000002000000000000000603"
+    "1c0000000200000000000000ffffffff0000000000000000ffffffffffffffff000000002f1900000000000013000000"
+    "00000000000000000000000002021500000008a3110000000000000100000000000000000000000500000000000000f5"
+    "703e6bd004bb0c0202150000000000000000000000000000000000000000000000000000000000000000";
+
+TEST(ObjectInfoTest, DecodesARealRecordAndRejectsEveryPrefix) {
+  const std::string record = absl::HexStringToBytes(kRecordHex);
+  const ObjectInfo info = decode_object_info(record).value_or(ObjectInfo{});
+  EXPECT_EQ(info.size, 5);
+  EXPECT_EQ(info.mtime_ns, 0x6b3e70f5 * uint64_t{1'000'000'000} + 0x0cbb04d0);
+  for (size_t size = 0; size < record.size(); ++size)
+    EXPECT_FALSE(decode_object_info(record.substr(0, size))) << size;
+}
+
+}  // namespace
+}  // namespace nsrebuild::store
