@@ -29,7 +29,7 @@ struct Interrupted {};
 // The driver's handle. Every method may throw Interrupted. Used by the driver's thread only.
 class Coordinator : public StageRunner {
  public:
-  // Retries transient errors for as long as the lease is held. Its writes are not fenced by the lease.
+  // Its operations throw Interrupted once the lease is known to be lost, but the lease does not guard them.
   virtual store::ObjectStore& get_store() = 0;
 
   // Values are small (below 1 MiB). A write is applied only while this process holds the lease.

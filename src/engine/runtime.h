@@ -1,5 +1,5 @@
 // Threads, waits, clocks and randomness. The engine uses no other source of them, so a simulation can run it
-// deterministically. Never hold a mutex across a wait, a join or a store operation.
+// deterministically. Never hold a std::mutex across a wait, a join or a store operation.
 #pragma once
 
 #include <chrono>
@@ -25,12 +25,21 @@ class Event {
   virtual void wait_for(Duration timeout) = 0;
 };
 
+// A mutex that may be held across waits and store operations.
+class Mutex {
+ public:
+  virtual ~Mutex() = default;
+  virtual void lock() = 0;
+  virtual void unlock() = 0;
+};
+
 class Runtime {
  public:
   virtual ~Runtime() = default;
   // `body` must not throw.
   virtual std::unique_ptr<Thread> start_thread(std::function<void()> body) = 0;
   virtual std::unique_ptr<Event> create_event() = 0;
+  virtual std::unique_ptr<Mutex> create_mutex() = 0;
   // For timeouts. Values of different processes are not comparable.
   virtual Duration get_monotonic_time() = 0;
   // Time since the Unix epoch, for display only.

@@ -1,0 +1,37 @@
+// What every part of the engine needs to reach a job's objects, and the timeouts that they share.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+
+#include "engine/job.h"
+
+namespace nsrebuild::engine {
+
+// Timeouts decide only when work is repeated, never whether a result is accepted.
+constexpr Duration kLeaseRenewalInterval = std::chrono::milliseconds(500);
+constexpr Duration kLeaseTimeout = std::chrono::seconds(5);
+constexpr Duration kHeartbeatInterval = std::chrono::seconds(1);
+constexpr Duration kWorkerTimeout = std::chrono::seconds(5);
+constexpr Duration kCheckpointInterval = std::chrono::seconds(7);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+
+struct JobContext {
+  store::ObjectStore& store;
+  Runtime& runtime;
+  JobLocation location;
+  uint64_t job_id = 0;
+
+  store::ObjectId get_object_id(std::string name) const {
+    return {location.pool, location.rados_namespace, std::move(name)};
+  }
+  store::ObjectId get_object_id(std::string_view kind, uint64_t id) const {
+    return get_object_id(fmt::format("{}.{:016x}", kind, id));
+  }
+  JobContext replace_store(store::ObjectStore& other_store) const {
+    return {other_store, runtime, location, job_id};
+  }
+};
+
+}  // namespace nsrebuild::engine

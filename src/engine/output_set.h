@@ -1,0 +1,35 @@
+// The outputs of one attempt: in-memory buffers that are sorted and spilled as runs.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "engine/run.h"
+
+namespace nsrebuild::engine {
+
+class OutputSet {
+ public:
+  // `memory_bytes` bounds all buffers together, and the runs that are being written.
+  OutputSet(const JobContext& context, uint64_t memory_bytes);
+  ~OutputSet();
+
+  Output& get_output(std::string_view dataset);
+  // Makes every record durable, and returns the runs that were written since the last call.
+  RunsByDataset flush_outputs();
+
+ private:
+  class Buffer;
+
+  // Accounts for an allocation of `bytes`, after spilling buffers until it fits.
+  void reserve_memory(size_t bytes);
+  void spill_buffer(const std::string& dataset, Buffer& buffer);
+
+  const uint64_t buffer_limit_bytes_;
+  uint64_t buffer_bytes_ = 0;
+  RunWriter writer_;
+  std::map<std::string, std::unique_ptr<Buffer>, std::less<>> buffers_;
+  RunsByDataset runs_;
+};
+
+}  // namespace nsrebuild::engine

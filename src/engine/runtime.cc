@@ -1,0 +1,75 @@
+#include "engine/runtime.h"
+
+#include <condition_variable>
+#include <mutex>
+#include <random>
+#include <thread>
+#include <utility>
+
+namespace nsrebuild::engine {
+namespace {
+
+class SystemThread : public Thread {
+ public:
+  explicit SystemThread(std::function<void()> body) : thread_(std::move(body)) {}
+
+ private:
+  std::jthread thread_;
+};
+
+class SystemEvent : public Event {
+ public:
+  void notify() override {
+    const std::lock_guard lock(mutex_);
+    is_set_ = true;
+    condition_.notify_one();
+  }
+
+  void wait_for(Duration timeout) override {
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, timeout, [this] { return is_set_; });
+    is_set_ = false;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  bool is_set_ = false;
+};
+
+class SystemMutex : public Mutex {
+ public:
+  void lock() override { mutex_.lock(); }
+  void unlock() override { mutex_.unlock(); }
+
+ private:
+  std::mutex mutex_;
+};
+
+class SystemRuntime : public Runtime {
+ public:
+  std::unique_ptr<Thread> start_thread(std::function<void()> body) override {
+    return std::make_unique<SystemThread>(std::move(body));
+  }
+  std::unique_ptr<Event> create_event() override { return std::make_unique<SystemEvent>(); }
+  std::unique_ptr<Mutex> create_mutex() override { return std::make_unique<SystemMutex>(); }
+  Duration get_monotonic_time() override {
+    return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+  }
+  Duration get_wall_time() override {
+    return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+  }
+  uint64_t generate_random() override {
+    thread_local std::random_device device("/dev/urandom");
+    return std::uniform_int_distribution<uint64_t>()(device);
+  }
+};
+
+}  // namespace
+
+Runtime& get_system_runtime() {
+  static SystemRuntime runtime;
+  return runtime;
+}
+
+}  // namespace nsrebuild::engine
