@@ -42,7 +42,8 @@ class BlockCache {
   static constexpr size_t kEntryOverheadBytes = 192;
 
   static size_t get_value_bytes(const Value& value) {
-    return kEntryOverheadBytes + (value.block ? value.block->size() : value.index->capacity() * sizeof(BlockInfo));
+    return kEntryOverheadBytes +
+           (value.block ? value.block->size() : value.index->capacity() * sizeof(BlockInfo));
   }
 
   const uint64_t capacity_bytes_;

@@ -11,25 +11,42 @@ namespace {
 // Transferring this many unneeded bytes costs less than one more read operation.
 constexpr uint64_t kMaxGapBytes = 48 << 10;
 
+// Joins consecutive runs of one sequence that share their boundary key. Only the ids give their order.
+std::vector<Chain> join_continued_runs(std::vector<const RunInfo*> runs) {
+  std::sort(runs.begin(), runs.end(),
+            [](const RunInfo* left, const RunInfo* right) { return left->id < right->id; });
+  std::vector<Chain> segments;
+  const RunInfo* previous = nullptr;
+  for (const RunInfo* run : runs) {
+    if (previous == nullptr || previous->id + 1 != run->id || previous->keys.last != run->keys.first) {
+      segments.emplace_back();
+    }
+    segments.back().push_back(run);
+    previous = run;
+  }
+  return segments;
+}
+
 }  // namespace
 
 std::vector<Chain> build_chains(std::vector<const RunInfo*> runs, size_t min_chain_count) {
-  std::sort(runs.begin(), runs.end(), [](const RunInfo* left, const RunInfo* right) {
-    return std::tie(left->keys.first, left->id) < std::tie(right->keys.first, right->id);
+  std::vector<Chain> segments = join_continued_runs(std::move(runs));
+  std::stable_sort(segments.begin(), segments.end(), [](const Chain& left, const Chain& right) {
+    return left.front()->keys.first < right.front()->keys.first;
   });
   std::vector<Chain> chains;
   using ChainEnd = std::pair<uint64_t, size_t>;  // A chain's last key, and its index.
   std::priority_queue<ChainEnd, std::vector<ChainEnd>, std::greater<>> ends;
-  for (const RunInfo* run : runs) {
+  for (const Chain& segment : segments) {
     size_t chain_index = chains.size();
-    if (chains.size() >= min_chain_count && ends.top().first < run->keys.first) {
+    if (chains.size() >= min_chain_count && ends.top().first < segment.front()->keys.first) {
       chain_index = ends.top().second;
       ends.pop();
     } else {
       chains.emplace_back();
     }
-    chains[chain_index].push_back(run);
-    ends.emplace(run->keys.last, chain_index);
+    chains[chain_index].insert(chains[chain_index].end(), segment.begin(), segment.end());
+    ends.emplace(segment.back()->keys.last, chain_index);
   }
   return chains;
 }
@@ -94,15 +111,15 @@ void ChainScanner::plan_index_read(const RunInfo& run, std::vector<RunRead>& rea
   const bool reads_whole_run = run.data_bytes <= std::min(kMaxGapBytes, state_.readahead_bytes);
   const uint64_t offset = reads_whole_run ? 0 : run.data_bytes;
   const auto on_data = [this, &run, offset](std::string_view data) {
-    const auto index =
-        std::make_shared<const std::vector<BlockInfo>>(decode_index(run, data.substr(run.data_bytes - offset)));
+    const auto index = std::make_shared<const std::vector<BlockInfo>>(
+        decode_index(run, data.substr(run.data_bytes - offset)));
     state_.cache.insert_value({run.id, run.data_bytes}, {.index = index});
     add_blocks(run.id, *index);
     if (offset != 0) return;
     fill_blocks(fetched_count_, blocks_.size(), 0, data);
     while (fetched_count_ < blocks_.size()) fetched_bytes_ += blocks_[fetched_count_++].info.raw_bytes;
   };
-  reads.push_back({run.id, {offset, run.data_bytes + run.index_bytes - offset}, on_data});
+  reads.push_back({run.id, {offset, get_object_bytes(run) - offset}, on_data});
 }
 
 // The blocks that are not fetched yet all belong to one run.
@@ -121,16 +138,16 @@ void ChainScanner::plan_block_reads(std::vector<RunRead>& reads) {
     }
     RunRead& read = reads.back();
     read.bytes.length = block.info.offset + block.info.stored_bytes - read.bytes.offset;
-    read.on_data = [this, read_begin, end = fetched_count_, offset = read.bytes.offset](std::string_view data) {
-      fill_blocks(read_begin, end, offset, data);
-    };
+    read.on_data = [this, read_begin, end = fetched_count_, offset = read.bytes.offset](
+                       std::string_view data) { fill_blocks(read_begin, end, offset, data); };
   }
 }
 
 void ChainScanner::add_blocks(RunId run_id, const std::vector<BlockInfo>& index) {
   const KeySelection& selection = state_.selection;
-  auto block = std::partition_point(index.begin(), index.end(),
-                                    [&](const BlockInfo& info) { return info.keys.last < selection.range.first; });
+  auto block = std::partition_point(index.begin(), index.end(), [&](const BlockInfo& info) {
+    return info.keys.last < selection.range.first;
+  });
   for (; block != index.end() && block->keys.first <= selection.range.last; ++block) {
     if (selection.overlaps_range(block->keys)) blocks_.push_back({run_id, *block});
   }

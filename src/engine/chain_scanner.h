@@ -1,4 +1,4 @@
-// Reads one chain: a sequence of runs with disjoint, ascending key ranges.
+// Reads one chain: runs whose concatenation is sorted.
 //
 // A scanner does no I/O. It describes the reads that it needs, so that a cursor can issue those of all its
 // scanners as one batch.

@@ -69,6 +69,8 @@ struct WorkerOptions {
   std::function<bool()> should_stop;
 };
 
+struct JobContext;
+
 // A handle to a job. `store` and `runtime` must outlive it. Every method is thread-safe.
 class Job {
  public:
@@ -104,6 +106,7 @@ class Job {
 
  private:
   Job(store::ObjectStore& store, JobLocation location, Runtime& runtime, uint64_t id, std::string parameters);
+  JobContext get_context() const;
 
   store::ObjectStore* store_;
   JobLocation location_;

@@ -46,10 +46,11 @@ void visit_records(const std::vector<Chunk>& chunks, Visitor visit) {
 }
 
 void sort_entries(SortEntry* begin, SortEntry* end) {
-  boost::sort::pdqsort_branchless(begin, end,
-                                  [](const SortEntry& left, const SortEntry& right) { return left.key < right.key; });
+  boost::sort::pdqsort_branchless(
+      begin, end, [](const SortEntry& left, const SortEntry& right) { return left.key < right.key; });
   while (begin != end) {
-    SortEntry* key_end = std::find_if(begin + 1, end, [&](const SortEntry& entry) { return entry.key != begin->key; });
+    SortEntry* key_end =
+        std::find_if(begin + 1, end, [&](const SortEntry& entry) { return entry.key != begin->key; });
     if (key_end - begin > 1) {
       boost::sort::pdqsort(begin, key_end, [](const SortEntry& left, const SortEntry& right) {
         return left.get_payload() < right.get_payload();
@@ -68,9 +69,11 @@ class OutputSet::Buffer : public Output {
 
   void append_payload(uint64_t key, std::string_view payload) override {
     const size_t record_bytes = sizeof(RecordHeader) + payload.size();
-    if (chunks_.empty() || chunks_.back().capacity - chunks_.back().size < record_bytes) add_chunk(payload.size());
+    if (chunks_.empty() || chunks_.back().capacity - chunks_.back().size < record_bytes)
+      add_chunk(payload.size());
     Chunk& chunk = chunks_.back();
-    auto* record = new (chunk.bytes.get() + chunk.size) RecordHeader{key, static_cast<uint32_t>(payload.size())};
+    auto* record =
+        new (chunk.bytes.get() + chunk.size) RecordHeader{key, static_cast<uint32_t>(payload.size())};
     std::copy(payload.begin(), payload.end(), reinterpret_cast<char*>(record + 1));
     chunk.size += record_bytes;
     keys_ = {std::min(keys_.first, key), std::max(keys_.last, key)};
@@ -112,11 +115,13 @@ class OutputSet::Buffer : public Output {
 
   void add_chunk(size_t payload_bytes) {
     if (payload_bytes > kMaxPayloadBytes) {
-      throw Error(fmt::format("a record of {} bytes exceeds the limit of {} bytes", payload_bytes, kMaxPayloadBytes));
+      throw Error(
+          fmt::format("a record of {} bytes exceeds the limit of {} bytes", payload_bytes, kMaxPayloadBytes));
     }
     const size_t capacity = std::max(chunk_bytes_, sizeof(RecordHeader) + payload_bytes);
     // The sort entries of the previous chunk's records are allocated only in drain_records.
-    const size_t entry_bytes = (record_count_ - std::exchange(reserved_entry_count_, record_count_)) * sizeof(SortEntry);
+    const size_t entry_bytes =
+        (record_count_ - std::exchange(reserved_entry_count_, record_count_)) * sizeof(SortEntry);
     reserved_bytes_ += entry_bytes;
     owner_.buffer_bytes_ += entry_bytes;
     owner_.reserve_memory(capacity);
@@ -146,7 +151,13 @@ Output& OutputSet::get_output(std::string_view dataset) {
   return *found->second;
 }
 
+RunWriter& OutputSet::get_sorted_output(std::string_view dataset) {
+  sorted_dataset_ = dataset;
+  return writer_;
+}
+
 RunsByDataset OutputSet::flush_outputs() {
+  finish_sorted_output();
   for (auto& [dataset, buffer] : buffers_) spill_buffer(dataset, *buffer);
   writer_.flush_writes();
   return std::exchange(runs_, {});
@@ -154,9 +165,10 @@ RunsByDataset OutputSet::flush_outputs() {
 
 void OutputSet::reserve_memory(size_t bytes) {
   while (buffer_bytes_ > 0 && buffer_bytes_ + bytes > buffer_limit_bytes_) {
-    const auto largest = std::max_element(buffers_.begin(), buffers_.end(), [](const auto& left, const auto& right) {
-      return left.second->get_reserved_bytes() < right.second->get_reserved_bytes();
-    });
+    const auto largest =
+        std::max_element(buffers_.begin(), buffers_.end(), [](const auto& left, const auto& right) {
+          return left.second->get_reserved_bytes() < right.second->get_reserved_bytes();
+        });
     spill_buffer(largest->first, *largest->second);
   }
   buffer_bytes_ += bytes;
@@ -165,6 +177,10 @@ void OutputSet::reserve_memory(size_t bytes) {
 void OutputSet::spill_buffer(const std::string& dataset, Buffer& buffer) {
   buffer_bytes_ -= buffer.get_reserved_bytes();
   buffer.drain_records(writer_);
+  finish_sequence(dataset);
+}
+
+void OutputSet::finish_sequence(const std::string& dataset) {
   for (const RunInfo& run : writer_.finish_sequence()) runs_[dataset].push_back(run);
 }
 

@@ -15,6 +15,10 @@ class OutputSet {
   ~OutputSet();
 
   Output& get_output(std::string_view dataset);
+  // Bypasses the buffers, for records that are already sorted. An attempt may use it for one dataset only.
+  RunWriter& get_sorted_output(std::string_view dataset);
+  // Starts a new sequence, so that the sorted output can restart at a lower key.
+  void finish_sorted_output() { finish_sequence(sorted_dataset_); }
   // Makes every record durable, and returns the runs that were written since the last call.
   RunsByDataset flush_outputs();
 
@@ -24,11 +28,13 @@ class OutputSet {
   // Accounts for an allocation of `bytes`, after spilling buffers until it fits.
   void reserve_memory(size_t bytes);
   void spill_buffer(const std::string& dataset, Buffer& buffer);
+  void finish_sequence(const std::string& dataset);
 
   const uint64_t buffer_limit_bytes_;
   uint64_t buffer_bytes_ = 0;
   RunWriter writer_;
   std::map<std::string, std::unique_ptr<Buffer>, std::less<>> buffers_;
+  std::string sorted_dataset_;
   RunsByDataset runs_;
 };
 

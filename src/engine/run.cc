@@ -62,7 +62,8 @@ void RunWriter::finish_block() {
   const int raw_bytes = static_cast<int>(std::exchange(block_bytes_, 0));
   const int capacity = LZ4_compressBound(raw_bytes);
   run_data_.resize(offset + capacity);
-  const int stored_bytes = LZ4_compress_default(block_.data(), run_data_.data() + offset, raw_bytes, capacity);
+  const int stored_bytes =
+      LZ4_compress_default(block_.data(), run_data_.data() + offset, raw_bytes, capacity);
   run_data_.resize(offset + stored_bytes);
   run_index_.push_back({block_keys_, static_cast<uint32_t>(offset), static_cast<uint32_t>(stored_bytes),
                         static_cast<uint32_t>(raw_bytes),
@@ -75,7 +76,7 @@ void RunWriter::finish_block() {
 void RunWriter::finish_run() {
   if (run_index_.empty()) return;
   const std::string index = serialize(run_index_);
-  const RunInfo run{.id = context_.runtime.generate_random(),
+  const RunInfo run{.id = sequence_.empty() ? context_.runtime.generate_random() : sequence_.back().id + 1,
                     .keys = {run_index_.front().keys.first, run_index_.back().keys.last},
                     .record_count = std::exchange(run_record_count_, 0),
                     .data_bytes = static_cast<uint32_t>(run_data_.size()),
@@ -84,7 +85,8 @@ void RunWriter::finish_run() {
   run_index_.clear();
   run_data_ += index;
   write_bytes_ += run_data_.size();
-  writes_.push_back({.object = get_run_object(context_, run.id), .replace_data = std::exchange(run_data_, {})});
+  writes_.push_back(
+      {.object = get_run_object(context_, run.id), .replace_data = std::exchange(run_data_, {})});
   sequence_.push_back(run);
 }
 

@@ -47,6 +47,8 @@ class CorruptRunError : public Error {
   RunId run_id_;
 };
 
+inline uint64_t get_object_bytes(const RunInfo& run) { return uint64_t{run.data_bytes} + run.index_bytes; }
+
 inline store::ObjectId get_run_object(const JobContext& context, RunId id) {
   return context.get_object_id("run", id);
 }
@@ -56,7 +58,8 @@ std::vector<BlockInfo> decode_index(const RunInfo& run, std::string_view stored)
 // A decoded block is a sequence of (varint key delta, varint payload length, payload), from block.keys.first.
 std::string decode_block(RunId run_id, const BlockInfo& block, std::string_view stored);
 
-// Writes sequences of sorted records as runs of about `max_run_bytes` each.
+// Writes sequences of sorted records as runs of about `max_run_bytes` each. A sequence has consecutive run
+// ids.
 class RunWriter {
  public:
   RunWriter(const JobContext& context, size_t max_run_bytes)

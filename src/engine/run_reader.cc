@@ -15,7 +15,8 @@ constexpr size_t kLookupChainCount = 32;
 class MergeCursor final : public Cursor {
  public:
   // `cache` may be null.
-  MergeCursor(JobContext context, SharedRuns runs, KeySelection selection, uint64_t memory_bytes, BlockCache* cache)
+  MergeCursor(JobContext context, SharedRuns runs, KeySelection selection, uint64_t memory_bytes,
+              BlockCache* cache)
       : context_(std::move(context)),
         runs_(std::move(runs)),
         state_{selection, cache != nullptr ? *cache : empty_cache_, 0, [this] { fetch_blocks(); }} {
@@ -62,7 +63,8 @@ class MergeCursor final : public Cursor {
   };
 
   static bool is_before(const Entry& left, const Entry& right) {
-    if (left.key != right.key) [[likely]] return left.key < right.key;
+    if (left.key != right.key) [[likely]]
+      return left.key < right.key;
     if (!left.scanner->is_valid() || !right.scanner->is_valid()) return left.scanner->is_valid();
     return left.scanner->get_payload() < right.scanner->get_payload();
   }
@@ -92,7 +94,8 @@ class MergeCursor final : public Cursor {
     for (size_t index = 0; index < reads.size(); ++index) {
       const store::ReadResult result = std::move(results[index]);
       if (!result.exists) throw_corrupt_run(reads[index].run_id, "is missing");
-      if (result.data.size() != reads[index].bytes.length) throw_corrupt_run(reads[index].run_id, "is truncated");
+      if (result.data.size() != reads[index].bytes.length)
+        throw_corrupt_run(reads[index].run_id, "is truncated");
       reads[index].on_data(result.data);
     }
   }

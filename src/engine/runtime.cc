@@ -1,5 +1,7 @@
 #include "engine/runtime.h"
 
+#include <sys/resource.h>
+
 #include <condition_variable>
 #include <mutex>
 #include <random>
@@ -62,6 +64,11 @@ class SystemRuntime : public Runtime {
   uint64_t generate_random() override {
     thread_local std::random_device device("/dev/urandom");
     return std::uniform_int_distribution<uint64_t>()(device);
+  }
+  uint64_t get_peak_memory_bytes() override {
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    return static_cast<uint64_t>(usage.ru_maxrss) << 10;
   }
 };
 

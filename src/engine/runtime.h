@@ -45,6 +45,7 @@ class Runtime {
   // Time since the Unix epoch, for display only.
   virtual Duration get_wall_time() = 0;
   virtual uint64_t generate_random() = 0;
+  virtual uint64_t get_peak_memory_bytes() = 0;
 
   void sleep_for(Duration duration) { create_event()->wait_for(duration); }
 };

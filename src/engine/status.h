@@ -47,7 +47,7 @@ struct Progress {
   std::vector<StageStatus> stages;  // In start order, over all requests.
   uint64_t agent_count = 0;         // Live workers, without the one in an operator's command.
   uint64_t thread_count = 0;
-  std::vector<SlowTask> slowest_tasks;    // The longest-running attempts, at most 5.
+  std::vector<SlowTask> slowest_tasks;    // The attempts longest without progress, at most 5.
   std::vector<std::string> wait_reasons;  // What the job is waiting for. Empty if nothing blocks it.
   uint64_t peak_agent_memory_bytes = 0;
   uint64_t peak_coordinator_memory_bytes = 0;
@@ -60,7 +60,7 @@ struct Progress {
 struct JobStatus {
   RequestState state = RequestState::kNone;
   std::string request;  // The latest request.
-  std::string outcome;  // The driver's return value if kSucceeded; the error message if kFailed.
+  std::string outcome;  // The driver's return value if kSucceeded; otherwise the reason why it ended.
   Progress progress;
 };
 

@@ -1,0 +1,86 @@
+// The state that the job's log describes: stages, their commits, and the runs of each dataset.
+#pragma once
+
+#include <deque>
+#include <set>
+#include <variant>
+
+#include "engine/job_object.h"
+#include "engine/range_set.h"
+
+namespace nsrebuild::engine {
+
+struct StageStarted {
+  std::string name;
+  std::string phase;
+  uint64_t time_us = 0;
+  std::vector<TaskSpec> tasks;
+  // Set for a merge stage, whose output replaces these runs. A task's parameter is the index of its group.
+  std::string merged_dataset;
+  std::vector<std::vector<RunId>> merged_groups;
+  NSREBUILD_FIELDS(name, phase, time_us, tasks, merged_dataset, merged_groups)
+};
+
+struct CommitAccepted {
+  uint64_t stage_index = 0;
+  uint64_t time_us = 0;
+  Commit commit;
+  NSREBUILD_FIELDS(stage_index, time_us, commit)
+};
+
+struct DatasetsSealed {
+  std::set<uint64_t> stage_indexes;
+  std::vector<std::string> datasets;
+  NSREBUILD_FIELDS(stage_indexes, datasets)
+};
+
+using LogEntry = std::variant<StageStarted, CommitAccepted, DatasetsSealed>;
+
+struct Stage {
+  uint64_t index = 0;
+  StageStarted definition;          // Its tasks are dropped once the stage is complete.
+  std::vector<RangeSet> uncovered;  // By task: the keys that no commit covers. Dropped likewise.
+  uint64_t task_count = 0;
+  uint64_t completed_task_count = 0;
+  double covered_tasks = 0;  // Counts the committed fraction of each task.
+  uint64_t end_time_us = 0;
+  uint64_t written_bytes = 0;
+  StageResult result;
+  RunsByDataset runs;
+  bool is_sealed = false;
+
+  bool is_complete() const { return completed_task_count == task_count; }
+  bool is_merge() const { return !definition.merged_groups.empty(); }
+  StageStatus get_status() const;
+};
+
+// Not thread-safe.
+class Catalog {
+ public:
+  // Replays the stored log, without the commits that hold a revoked run.
+  static Catalog load_log(const JobContext& context);
+
+  // Throws Error if a commit covers a key outside its task, or one that is already covered. So the commits of
+  // a complete stage tile each task's range exactly.
+  void apply_entry(const LogEntry& entry);
+
+  const std::deque<Stage>& get_stages() const { return stages_; }
+  const Stage* find_stage(std::string_view name) const;
+  const std::set<RunId>& get_revoked_runs() const { return revoked_runs_; }
+  const std::set<std::string>& get_sealed_datasets() const { return sealed_datasets_; }
+
+  // The runs that the stages `stage_indexes` wrote to `dataset`, after every complete merge of them.
+  std::vector<RunInfo> resolve_runs(std::string_view dataset, const std::set<uint64_t>& stage_indexes) const;
+
+ private:
+  void apply_start(const StageStarted& start);
+  void apply_commit(const CommitAccepted& accepted);
+  void apply_seal(const DatasetsSealed& seal);
+  bool is_revoked(const LogEntry& entry) const;
+
+  std::deque<Stage> stages_;
+  std::set<RunId> revoked_runs_;
+  std::set<std::string> sealed_datasets_;
+};
+
+}  // namespace nsrebuild::engine

@@ -1,0 +1,274 @@
+#include "engine/driver_run.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "engine/run_reader.h"
+
+namespace nsrebuild::engine {
+namespace {
+
+constexpr Duration kRoundInterval = std::chrono::milliseconds(50);
+constexpr Duration kProgressInterval = std::chrono::milliseconds(250);
+constexpr uint64_t kReaderMemoryBytes = 16 << 20;
+// A descriptor is sent with the assignments if that adds at most this many bytes to them in total.
+constexpr uint64_t kMaxInlineDescriptorBytes = 2 << 20;
+constexpr uint64_t kWorkersPerDescriptorCopy = 64;
+// A stage with less work runs in the coordinator's process.
+constexpr uint64_t kTinyStageUs = 20'000;
+constexpr size_t kMaxBatchSize = 4096;
+
+std::vector<RunInfo> list_runs(const RunsByDataset& datasets) {
+  std::vector<RunInfo> all_runs;
+  for (const auto& [dataset, runs] : datasets) all_runs.insert(all_runs.end(), runs.begin(), runs.end());
+  return all_runs;
+}
+
+}  // namespace
+
+std::string Coordinator::memoize_value(std::string_view name, const std::function<std::string()>& compute) {
+  if (std::optional<std::string> stored = get_value(name)) return std::move(*stored);
+  std::string value = compute();
+  set_value(name, value);
+  return value;
+}
+
+void DriverRun::load_catalog() {
+  catalog_ = Catalog::load_log(context_);
+  for (const Stage& stage : catalog_.get_stages()) {
+    if (stage.is_sealed) visible_stages_.insert(stage.index);
+  }
+  term_.set_progress(describe_stages());
+}
+
+void DriverRun::recover_from_failure(const Failure& failure) {
+  confirm_lease();  // Stores the log entries of the previous run.
+  load_catalog();
+  if (failure.kind == FailureKind::kTransient) {
+    spdlog::warn("retrying: {}", failure.message);
+    return wait_with_reason(failure.message, kRetryDelay);
+  }
+  for (const Stage& stage : catalog_.get_stages()) {
+    const std::vector<RunInfo> runs = list_runs(stage.runs);
+    if (std::none_of(runs.begin(), runs.end(), [&](const RunInfo& run) { return run.id == failure.run_id; }))
+      continue;
+    if (stage.is_sealed) {
+      throw Error(fmt::format("{}. It was sealed with stage {}, and cannot be recomputed", failure.message,
+                              stage.definition.name));
+    }
+    spdlog::warn("{}; recomputing that part of stage {}", failure.message, stage.definition.name);
+    revoke_runs(stage, failure.run_id);
+  }
+}
+
+// Objects are usually lost together, so this also revokes the stage's other missing or truncated runs.
+void DriverRun::revoke_runs(const Stage& stage, RunId corrupt_run_id) {
+  std::set<RunId> revoked = catalog_.get_revoked_runs();
+  revoked.insert(corrupt_run_id);
+  const std::vector<RunInfo> runs = list_runs(stage.runs);
+  for (size_t begin = 0; begin < runs.size(); begin += kMaxBatchSize) {
+    std::vector<store::ReadRequest> requests(std::min(kMaxBatchSize, runs.size() - begin));
+    for (size_t index = 0; index < requests.size(); ++index) {
+      requests[index].object = get_run_object(context_, runs[begin + index].id);
+    }
+    const std::vector<store::ReadResult> results = store_.read_batch(requests);
+    for (size_t index = 0; index < results.size(); ++index) {
+      if (results[index].size < get_object_bytes(runs[begin + index])) revoked.insert(runs[begin + index].id);
+    }
+  }
+  write_values({{kRevokedRunsKey, encode_record(revoked)}});
+}
+
+void DriverRun::check_stopped() const {
+  if (term_.is_stopped) throw Interrupted();
+}
+
+void DriverRun::write_values(OmapValues values, const std::optional<LogEntry>& last_entry) {
+  check_stopped();
+  term_.lease.write_values(std::move(values), last_entry);
+}
+
+void DriverRun::append_entry(const LogEntry& entry) {
+  catalog_.apply_entry(entry);
+  term_.lease.append_entry(entry);
+}
+
+const Stage& DriverRun::start_stage(StageStarted definition) {
+  definition.phase = phase_;
+  definition.time_us = context_.runtime.get_wall_time().count();
+  append_entry(std::move(definition));
+  term_.set_progress(describe_stages());
+  return catalog_.get_stages().back();
+}
+
+Progress DriverRun::describe_stages() const {
+  Progress progress;
+  for (const Stage& stage : catalog_.get_stages()) progress.stages.push_back(stage.get_status());
+  return progress;
+}
+
+std::optional<std::string> DriverRun::get_value(std::string_view name) {
+  return read_job_key<std::string>(context_, get_value_key(name));
+}
+
+void DriverRun::set_value(std::string_view name, std::string_view value) {
+  write_values({{get_value_key(name), encode_record(value)}});
+}
+
+void DriverRun::wait_with_reason(std::string_view reason, Duration duration) {
+  Progress progress = describe_stages();
+  progress.wait_reasons.emplace_back(reason);
+  term_.set_progress(std::move(progress));
+  const Duration deadline = context_.runtime.get_monotonic_time() + duration;
+  for (; duration > Duration::zero(); duration = deadline - context_.runtime.get_monotonic_time()) {
+    check_stopped();
+    term_.wakeup.wait_for(duration);
+  }
+}
+
+Capacity DriverRun::wait_for_workers() {
+  for (check_stopped(); !term_.channel.is_discovery_complete(); check_stopped())
+    term_.wakeup.wait_for(kRoundInterval);
+  return measure_capacity(term_.channel.list_live_workers());
+}
+
+std::vector<RunInfo> DriverRun::merge_dataset(std::string_view dataset) {
+  return merge_dataset(dataset, wait_for_workers().max_fan_in);
+}
+
+std::vector<RunInfo> DriverRun::merge_dataset(std::string_view dataset, uint64_t target_fan_in) {
+  while (true) {
+    std::vector<RunInfo> runs = catalog_.resolve_runs(dataset, visible_stages_);
+    if (measure_fan_in(runs) <= target_fan_in) return runs;
+    const Stage* merge = catalog_.find_stage(get_merge_name(dataset, runs));
+    run_merge(
+        merge != nullptr ? *merge : start_stage(plan_merge(dataset, runs, target_fan_in, wait_for_workers())),
+        runs);
+  }
+}
+
+void DriverRun::run_merge(const Stage& merge, const std::vector<RunInfo>& runs) {
+  absl::flat_hash_map<RunId, const RunInfo*> runs_by_id;
+  for (const RunInfo& run : runs) runs_by_id[run.id] = &run;
+  const auto select_runs = [&](const Piece& piece) {
+    const auto group_index = deserialize<uint64_t>(merge.definition.tasks[piece.task_index].parameters);
+    std::vector<RunInfo> selected;
+    for (const RunId id : merge.definition.merged_groups[group_index]) {
+      if (do_ranges_overlap(runs_by_id.at(id)->keys, piece.range)) selected.push_back(*runs_by_id.at(id));
+    }
+    return serialize(selected);
+  };
+  execute_stage(merge, {std::string(kMergeFunction), merge.definition.merged_dataset},
+                {.get_task_parameters = select_runs});
+}
+
+StageResult DriverRun::run_stage(const StageSpec& spec) {
+  check_stopped();
+  phase_ = spec.phase;
+  const Stage* stage = catalog_.find_stage(spec.name);
+  if (stage == nullptr || !stage->is_complete()) {
+    StageDescriptor descriptor{spec.function, spec.parameters};
+    for (const std::string& dataset : spec.inputs) descriptor.datasets[dataset] = merge_dataset(dataset);
+    const std::vector<RunInfo> input_runs = list_runs(descriptor.datasets);
+    const Capacity capacity = wait_for_workers();
+    std::vector<TaskSpec> tasks = spec.tasks;
+    if (tasks.empty() && !input_runs.empty()) {
+      for (const KeyRange range : cut_key_space(input_runs, spec.record_cost_us, capacity.thread_count)) {
+        tasks.push_back({.range = range});
+      }
+    }
+    const uint64_t task_count = stage != nullptr ? stage->task_count : tasks.size();
+    const uint64_t record_count = count_records(input_runs);
+    for (const std::string& dataset : spec.side_inputs) {
+      if (task_count == 0 || descriptor.datasets.contains(dataset)) continue;
+      descriptor.datasets[dataset] =
+          merge_dataset(dataset, choose_side_input_fan_in(catalog_.resolve_runs(dataset, visible_stages_),
+                                                          std::min(task_count, capacity.thread_count),
+                                                          record_count, capacity));
+    }
+    if (stage == nullptr) stage = &start_stage({.name = spec.name, .tasks = std::move(tasks)});
+    const bool is_tiny =
+        spec.tasks.empty() && task_count == 1 && record_count * spec.record_cost_us < kTinyStageUs;
+    execute_stage(
+        *stage, descriptor,
+        {.get_task_parameters =
+             [&](const Piece& piece) { return stage->definition.tasks[piece.task_index].parameters; },
+         .preferred_worker = is_tiny ? term_.own_worker_id : 0});
+  }
+  visible_stages_.insert(stage->index);
+  return stage->result;
+}
+
+void DriverRun::execute_stage(const Stage& stage, const StageDescriptor& descriptor, StageLaunch launch) {
+  if (stage.is_complete()) return;
+  const std::string encoded = encode_record(descriptor);
+  const uint64_t worker_count =
+      std::min<uint64_t>(term_.channel.list_live_workers().size(), stage.task_count);
+  if (encoded.size() * worker_count <= kMaxInlineDescriptorBytes) launch.inline_descriptor = encoded;
+  std::vector<store::WriteRequest> copies;
+  for (uint64_t index = 0; index <= worker_count / kWorkersPerDescriptorCopy; ++index) {
+    const uint64_t id = launch.descriptor_ids.emplace_back(context_.runtime.generate_random());
+    if (launch.inline_descriptor.empty())
+      copies.push_back({.object = get_descriptor_object(context_, id), .replace_data = encoded});
+  }
+  if (!copies.empty()) store_.write_batch(copies);
+
+  Scheduler scheduler(context_.runtime, term_.channel, stage, std::move(launch), [&](Commit commit) {
+    const auto time_us = static_cast<uint64_t>(context_.runtime.get_wall_time().count());
+    append_entry(CommitAccepted{stage.index, time_us, std::move(commit)});
+  });
+  Duration progress_time = context_.runtime.get_monotonic_time();
+  for (scheduler.run_round(); !stage.is_complete(); scheduler.run_round()) {
+    if (const Duration now = context_.runtime.get_monotonic_time();
+        now - progress_time >= kProgressInterval) {
+      progress_time = now;
+      Progress progress = describe_stages();
+      scheduler.describe_attempts(progress);
+      term_.set_progress(std::move(progress));
+    }
+    term_.wakeup.wait_for(kRoundInterval);
+    check_stopped();
+  }
+  term_.set_progress(describe_stages());
+  confirm_lease();
+}
+
+std::unique_ptr<Cursor> DriverRun::open_cursor(std::string_view dataset, KeyRange range) {
+  return open_run_cursor(context_, std::make_shared<std::vector<RunInfo>>(merge_dataset(dataset)), range,
+                         kReaderMemoryBytes);
+}
+
+std::unique_ptr<Table> DriverRun::open_table(std::string_view dataset) {
+  return open_run_table(context_, std::make_shared<std::vector<RunInfo>>(merge_dataset(dataset)),
+                        kReaderMemoryBytes);
+}
+
+void DriverRun::seal_datasets(const std::vector<std::string>& datasets, std::string_view name,
+                              std::string_view value) {
+  if (get_value(name)) return;
+  for (const std::string& dataset : datasets) merge_dataset(dataset);
+  DatasetsSealed seal{visible_stages_, datasets};
+  for (const Stage& stage : catalog_.get_stages()) {
+    if (stage.is_merge() && stage.is_complete()) seal.stage_indexes.insert(stage.index);
+  }
+  write_values({{get_value_key(name), encode_record(value)}}, seal);
+  catalog_.apply_entry(seal);
+}
+
+void DriverRun::delete_unsealed_datasets() {
+  std::vector<store::WriteRequest> removals;
+  for (const Stage& stage : catalog_.get_stages()) {
+    for (const auto& [dataset, runs] : stage.runs) {
+      if (!stage.is_sealed || catalog_.get_sealed_datasets().contains(dataset)) continue;
+      for (const RunInfo& run : runs) {
+        removals.push_back({.object = get_run_object(context_, run.id), .remove = true});
+        if (removals.size() == kMaxBatchSize) store_.write_batch(std::exchange(removals, {}));
+      }
+    }
+  }
+  store_.write_batch(removals);
+}
+
+}  // namespace nsrebuild::engine

@@ -1,0 +1,31 @@
+// Classifies exceptions by what the engine does about them.
+#pragma once
+
+#include <exception>
+#include <string>
+
+#include "engine/run.h"
+
+namespace nsrebuild::engine {
+
+enum class FailureKind {
+  kTransient,   // The operation is retried.
+  kPoolFull,    // The job pauses.
+  kCorruptRun,  // The run is recomputed, unless it is sealed.
+  kFatal,       // The request fails.
+};
+
+struct Failure {
+  FailureKind kind = FailureKind::kFatal;
+  std::string message;
+  ExitCode exit_code = ExitCode::kFailure;
+  RunId run_id = 0;  // For kCorruptRun.
+  NSREBUILD_FIELDS(kind, message, exit_code, run_id)
+};
+
+Failure classify_exception(const std::exception& exception);
+inline bool is_transient(const std::exception& exception) {
+  return classify_exception(exception).kind == FailureKind::kTransient;
+}
+
+}  // namespace nsrebuild::engine

@@ -1,0 +1,157 @@
+#include "engine/participant.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace nsrebuild::engine {
+namespace {
+
+constexpr Duration kCommandPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kAgentPollInterval = std::chrono::milliseconds(500);
+// Agents poll less often as their number grows, so the job object gets at most 200 reads per second.
+constexpr Duration kPollIntervalPerAgent = std::chrono::milliseconds(5);
+constexpr int kMaxPauseTryCount = 3;
+
+}  // namespace
+
+Control Participant::poll_control() {
+  worker_.check_health();
+  if (term_ && term_->has_ended()) {
+    term_failure_ = term_->get_failure();
+    term_.reset();
+  }
+  const Duration read_time = context_.runtime.get_monotonic_time();
+  // A failed read restarts the observation: the coordinator's writes were probably failing too.
+  const std::optional<Control> previous = std::exchange(observed_control_, std::nullopt);
+  Control control = read_control(context_);
+  observed_control_ = control;
+  if (control != previous) unchanged_since_ = context_.runtime.get_monotonic_time();
+  unchanged_until_ = read_time;
+  worker_.observe_control(control);
+
+  const bool is_owner = control.state == RequestState::kRunning && control.owner == worker_.get_id();
+  if (term_ && control.epoch > term_epoch_) term_.reset();
+  if (is_owner && control.epoch > term_epoch_) {
+    term_epoch_ = control.epoch;
+    term_ = std::make_unique<Term>(context_, program_.driver, control, options_.host, *wakeup_);
+  }
+  return control;
+}
+
+bool Participant::is_lease_expired(const Control& control) const {
+  return control.state == RequestState::kRunning && !term_ &&
+         unchanged_until_ - unchanged_since_ >= kLeaseTimeout;
+}
+
+// The next poll shows whether the write was applied, even if its reply is lost.
+void Participant::acquire_lease(const Control& current, Control desired) {
+  desired.state = RequestState::kRunning;
+  desired.owner = worker_.get_id();
+  ++desired.epoch;
+  if (swap_control(context_, current, desired) && current.state == RequestState::kRunning) {
+    spdlog::warn("the coordinator is silent; {} takes over", options_.host);
+  }
+  wakeup_->notify();
+}
+
+void Participant::run_agent() {
+  Duration next_poll_time{};
+  for (; !should_stop(); wakeup_->wait_for(kCommandPollInterval)) {
+    const Duration now = context_.runtime.get_monotonic_time();
+    if (now < next_poll_time && !(term_ && term_->has_ended())) continue;
+    next_poll_time = now + kAgentPollInterval;
+    try {
+      const Control control = poll_control();
+      if (control.is_deleted) return;
+      if (const auto failure = std::exchange(term_failure_, std::nullopt))
+        spdlog::warn("{}", failure->message);
+      next_poll_time = now + std::max(kAgentPollInterval,
+                                      kPollIntervalPerAgent * static_cast<int64_t>(control.worker_count));
+      if (!is_lease_expired(control)) continue;
+      next_poll_time = now;
+      acquire_lease(control, control);
+    } catch (const std::exception& exception) {
+      if (classify_exception(exception).kind == FailureKind::kFatal) throw;
+      spdlog::warn("cannot reach the job's state, retrying: {}", exception.what());
+      next_poll_time = context_.runtime.get_monotonic_time() + kRetryDelay;
+    }
+  }
+}
+
+std::optional<uint64_t> Participant::submit_request(const Control& control, std::string_view request) {
+  const bool is_running = control.state == RequestState::kRunning;
+  if (is_running && control.request == request) return control.request_number;
+  // An agent may have taken over and finished the request since it was submitted.
+  if (submitted_number_ == control.request_number && control.request == request)
+    return control.request_number;
+  if (is_running && !is_lease_expired(control)) {
+    if (!other_request_ || other_request_->request_number != control.request_number) other_request_ = control;
+    if (control == *other_request_) return std::nullopt;
+    throw Error("another command is running on this job; wait for it to end, or interrupt it",
+                ExitCode::kRefused);
+  }
+  Control desired = control;
+  desired.request = request;
+  submitted_number_ = ++desired.request_number;
+  acquire_lease(control, desired);
+  return std::nullopt;
+}
+
+std::string Participant::run_request(std::string_view request, const std::function<void()>& on_poll) {
+  std::optional<uint64_t> request_number;
+  for (; !should_stop(); wakeup_->wait_for(kCommandPollInterval)) {
+    std::optional<Outcome> outcome;
+    try {
+      const Control control = poll_control();
+      if (control.is_deleted)
+        throw Error("the job was deleted, or its deletion is incomplete", ExitCode::kRefused);
+      if (!request_number) request_number = submit_request(control, request);
+      if (!request_number) continue;
+      on_poll();
+      if (control.request_number != request_number || control.state != RequestState::kRunning) {
+        outcome = read_job_key<Outcome>(context_, get_outcome_key(*request_number))
+                      .value_or(Outcome{RequestState::kPaused, "another command replaced this one",
+                                        ExitCode::kPaused});
+      } else if (term_failure_) {
+        throw Error(term_failure_->message, term_failure_->exit_code);
+      } else if (is_lease_expired(control)) {
+        acquire_lease(control, control);
+      }
+    } catch (const store::StoreError& error) {
+      const Failure failure = classify_exception(error);
+      if (failure.kind == FailureKind::kPoolFull) throw Error(failure.message, failure.exit_code);
+      if (failure.kind != FailureKind::kTransient) throw;
+      spdlog::warn("cannot reach the job's state, retrying: {}", error.what());
+    }
+    if (!outcome) continue;
+    if (outcome->state != RequestState::kSucceeded) throw Error(outcome->text, outcome->exit_code);
+    return std::move(outcome->text);
+  }
+  pause_request(request);
+}
+
+void Participant::pause_request(std::string_view request) {
+  term_.reset();
+  const Outcome outcome{RequestState::kPaused, "the job is paused; repeat the command to resume it",
+                        ExitCode::kPaused};
+  for (int failure_count = 0;;) {
+    try {
+      const Control control = read_control(context_);
+      if (control.state != RequestState::kRunning || control.request != request) break;
+      Control desired = control;
+      desired.state = RequestState::kPaused;
+      ++desired.epoch;
+      swap_control(context_, control, desired,
+                   {{get_outcome_key(control.request_number), encode_record(outcome)}});
+    } catch (const store::StoreError& error) {
+      if (++failure_count < kMaxPauseTryCount) continue;
+      throw Error(fmt::format("interrupted, but the job could not be paused, so agents may continue it: {}",
+                              error.what()),
+                  ExitCode::kPaused);
+    }
+  }
+  throw Error(outcome.text, outcome.exit_code);
+}
+
+}  // namespace nsrebuild::engine

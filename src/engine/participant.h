@@ -1,0 +1,49 @@
+// One process's part in a job: a worker, and a term as coordinator whenever the process holds the lease.
+#pragma once
+
+#include "engine/term.h"
+#include "engine/worker.h"
+
+namespace nsrebuild::engine {
+
+// Not thread-safe.
+class Participant {
+ public:
+  Participant(JobContext context, const Program& program, const WorkerOptions& options, bool is_agent)
+      : context_(std::move(context)),
+        program_(program),
+        options_(options),
+        wakeup_(context_.runtime.create_event()),
+        worker_(context_, program.functions, options, is_agent) {}
+
+  // See Job::run_agent and Job::run_request.
+  void run_agent();
+  std::string run_request(std::string_view request, const std::function<void()>& on_poll);
+
+ private:
+  bool should_stop() const { return options_.should_stop && options_.should_stop(); }
+  // Reads the control record, and starts or ends this process's term accordingly.
+  Control poll_control();
+  bool is_lease_expired(const Control& control) const;
+  void acquire_lease(const Control& current, Control desired);
+  // Returns the number of the running request once it is `request`.
+  std::optional<uint64_t> submit_request(const Control& control, std::string_view request);
+  [[noreturn]] void pause_request(std::string_view request);
+
+  const JobContext context_;
+  const Program& program_;
+  const WorkerOptions& options_;
+  const std::unique_ptr<Event> wakeup_;
+  Worker worker_;
+  std::unique_ptr<Term> term_;
+  uint64_t term_epoch_ = 0;
+  std::optional<Failure> term_failure_;
+
+  std::optional<Control> observed_control_;
+  Duration unchanged_since_{};
+  Duration unchanged_until_{};
+  std::optional<Control> other_request_;  // The first sight of a different request that is running.
+  std::optional<uint64_t> submitted_number_;
+};
+
+}  // namespace nsrebuild::engine

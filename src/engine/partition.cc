@@ -1,0 +1,149 @@
+#include "engine/partition.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "engine/chain_scanner.h"
+
+namespace nsrebuild::engine {
+namespace {
+
+constexpr uint64_t kMinFanIn = 2;
+constexpr uint64_t kMaxFanIn = 192;
+// A task has several cursors. Each needs a decoded block, an index and some readahead per chain.
+constexpr uint64_t kThreadBytesPerChain = 128 << 10;
+constexpr uint64_t kLookupFanIn = 4;
+
+constexpr double kChainCostUs = 300;          // Reading one run's index and first blocks.
+constexpr double kTaskCostUs = 2000;          // Starting a task, and writing its runs.
+constexpr double kSerialCostPerTaskUs = 200;  // What a task costs the coordinator and the next stage.
+constexpr double kStageCostUs = 10'000;
+constexpr double kBlockLookupCostUs = 10;
+constexpr double kMergeCostPerRecordUs = 0.2;
+constexpr double kCostPerByteUs = 0.005;
+
+std::vector<Chain> build_all_chains(const std::vector<RunInfo>& runs) {
+  std::vector<const RunInfo*> pointers;
+  pointers.reserve(runs.size());
+  for (const RunInfo& run : runs) pointers.push_back(&run);
+  return build_chains(std::move(pointers));
+}
+
+double estimate_work_us(const RunInfo& run, double record_cost_us) {
+  return static_cast<double>(run.record_count) * record_cost_us + run.data_bytes * kCostPerByteUs;
+}
+
+// A key at which the work per key changes, if each run's keys are uniform between its first and its last.
+struct DensityStep {
+  long double key = 0;
+  long double change = 0;
+  auto operator<=>(const DensityStep&) const = default;
+};
+
+uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+}  // namespace
+
+Capacity measure_capacity(std::span<const WorkerInfo> workers) {
+  const bool has_agents =
+      std::any_of(workers.begin(), workers.end(), [](const auto& worker) { return worker.is_agent; });
+  Capacity capacity{0, kMaxFanIn};
+  for (const WorkerInfo& worker : workers) {
+    if (has_agents && !worker.is_agent) continue;
+    capacity.thread_count += worker.thread_count;
+    capacity.max_fan_in =
+        std::clamp(worker.thread_memory_bytes / kThreadBytesPerChain, kMinFanIn, capacity.max_fan_in);
+  }
+  capacity.thread_count = std::max<uint64_t>(capacity.thread_count, 1);
+  return capacity;
+}
+
+uint64_t measure_fan_in(const std::vector<RunInfo>& runs) { return build_all_chains(runs).size(); }
+
+uint64_t count_records(const std::vector<RunInfo>& runs) {
+  uint64_t record_count = 0;
+  for (const RunInfo& run : runs) record_count += run.record_count;
+  return record_count;
+}
+
+std::vector<KeyRange> cut_key_space(const std::vector<RunInfo>& runs, uint64_t record_cost_us,
+                                    uint64_t thread_count) {
+  double total_work_us = 0;
+  std::vector<DensityStep> steps;
+  for (const RunInfo& run : runs) {
+    const double work_us = estimate_work_us(run, static_cast<double>(record_cost_us));
+    total_work_us += work_us;
+    // A minimum length keeps the densities within the precision of their sum.
+    const long double length = std::max(count_keys(run.keys), 0x1p-40 * static_cast<double>(run.keys.last));
+    steps.push_back({static_cast<long double>(run.keys.first), work_us / length});
+    steps.push_back({run.keys.first + length, -work_us / length});
+  }
+  std::sort(steps.begin(), steps.end());
+  const double task_cost_us = kTaskCostUs + kChainCostUs * static_cast<double>(measure_fan_in(runs));
+  const double range_count =
+      std::floor(std::min({static_cast<double>(thread_count), total_work_us / task_cost_us,
+                           std::sqrt(total_work_us / kSerialCostPerTaskUs)}));
+
+  std::vector<KeyRange> ranges(1);
+  long double density = 0;
+  long double work_us = 0;
+  uint64_t cut_index = 1;
+  for (size_t index = 0; index + 1 < steps.size(); ++index) {
+    density += steps[index].change;
+    const long double end_work_us = work_us + density * (steps[index + 1].key - steps[index].key);
+    for (; cut_index < range_count && total_work_us * cut_index / range_count < end_work_us; ++cut_index) {
+      const long double key =
+          steps[index].key + (total_work_us * cut_index / range_count - work_us) / density;
+      if (!(key >= ranges.back().first + 1.0L && key <= UINT64_MAX)) continue;
+      ranges.back().last = static_cast<uint64_t>(key) - 1;
+      ranges.push_back({static_cast<uint64_t>(key), UINT64_MAX});
+    }
+    work_us = end_work_us;
+  }
+  return ranges;
+}
+
+uint64_t choose_side_input_fan_in(const std::vector<RunInfo>& runs, uint64_t task_count, uint64_t key_count,
+                                  const Capacity& capacity) {
+  double merge_cost_us = kStageCostUs * static_cast<double>(task_count);
+  for (const RunInfo& run : runs) merge_cost_us += estimate_work_us(run, kMergeCostPerRecordUs);
+  const double cost_per_chain_us =
+      kChainCostUs * static_cast<double>(task_count) + kBlockLookupCostUs * static_cast<double>(key_count);
+  const bool is_merge_cheaper =
+      cost_per_chain_us * static_cast<double>(measure_fan_in(runs)) > 2 * merge_cost_us;
+  return is_merge_cheaper ? std::min(kLookupFanIn, capacity.max_fan_in) : capacity.max_fan_in;
+}
+
+std::string get_merge_name(std::string_view dataset, const std::vector<RunInfo>& runs) {
+  uint64_t digest = 0;
+  for (const RunInfo& run : runs) digest += XXH3_64bits(&run.id, sizeof(run.id));
+  return fmt::format("merge.{}.{:016x}", dataset, digest);
+}
+
+StageStarted plan_merge(std::string_view dataset, const std::vector<RunInfo>& runs, uint64_t target_fan_in,
+                        const Capacity& capacity) {
+  const std::vector<Chain> chains = build_all_chains(runs);
+  // With sqrt(n) groups, a merge task and a task of the next stage both read sqrt(n) chains.
+  const auto balanced_count = static_cast<uint64_t>(std::sqrt(chains.size()));
+  const uint64_t group_count = std::max(divide_rounding_up(chains.size(), capacity.max_fan_in),
+                                        std::min(balanced_count, target_fan_in / 4));
+  std::vector<std::vector<RunInfo>> groups(group_count);
+  for (size_t index = 0; index < chains.size(); ++index) {
+    for (const RunInfo* run : chains[index]) groups[index % group_count].push_back(*run);
+  }
+  StageStarted merge{.name = get_merge_name(dataset, runs), .merged_dataset = std::string(dataset)};
+  for (uint64_t group_index = 0; group_index < group_count; ++group_index) {
+    std::vector<RunId>& run_ids = merge.merged_groups.emplace_back();
+    for (const RunInfo& run : groups[group_index]) run_ids.push_back(run.id);
+    for (const KeyRange range : cut_key_space(groups[group_index], 1, capacity.thread_count / group_count)) {
+      merge.tasks.push_back({serialize(group_index), range, "", fmt::format("merge of {}", dataset)});
+    }
+  }
+  return merge;
+}
+
+}  // namespace nsrebuild::engine

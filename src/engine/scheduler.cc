@@ -1,0 +1,303 @@
+#include "engine/scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace nsrebuild::engine {
+namespace {
+
+constexpr Duration kBalanceInterval = std::chrono::milliseconds(50);
+// An attempt with no progress for this long is copied. Each copy of a task multiplies the timeout by 4.
+constexpr Duration kStallTimeout = std::chrono::seconds(3);
+constexpr int kMaxStallExponent = 4;
+constexpr Duration kMinAgeForYield = std::chrono::milliseconds(100);
+// After this long, an unanswered yield request no longer counts as work for an idle thread.
+constexpr Duration kYieldTimeout = std::chrono::milliseconds(300);
+constexpr size_t kMaxListedCount = 5;
+
+bool do_pieces_overlap(const std::deque<Piece>& left, const std::deque<Piece>& right) {
+  return std::find_first_of(left.begin(), left.end(), right.begin(), right.end(),
+                            [](const Piece& a, const Piece& b) {
+                              return a.task_index == b.task_index && do_ranges_overlap(a.range, b.range);
+                            }) != left.end();
+}
+
+std::string describe_task(const Stage& stage, uint32_t task_index) {
+  const std::string& description = stage.definition.tasks[task_index].description;
+  return description.empty() ? fmt::format("task {} of {}", task_index, stage.definition.name) : description;
+}
+
+}  // namespace
+
+Scheduler::Scheduler(Runtime& runtime, WorkerChannel& channel, const Stage& stage, StageLaunch launch,
+                     std::function<void(Commit)> accept_commit)
+    : runtime_(runtime),
+      channel_(channel),
+      stage_(stage),
+      launch_(std::move(launch)),
+      accept_commit_(std::move(accept_commit)),
+      start_time_(runtime.get_monotonic_time()),
+      initial_covered_tasks_(stage.covered_tasks),
+      queue_(stage) {
+  channel_.replay_reports();
+}
+
+Scheduler::~Scheduler() {
+  for (const auto& [id, attempt] : attempts_) changed_workers_.insert(attempt.worker_id);
+  for (const WorkerId id : changed_workers_) channel_.send_assignment(id, {});
+}
+
+void Scheduler::run_round() {
+  const Duration now = runtime_.get_monotonic_time();
+  for (Report& report : channel_.take_reports()) handle_report(report, now);
+  if (stage_.is_complete()) return;
+  const bool is_balance_due = now >= next_balance_time_;
+  if (is_balance_due || !queue_.is_empty()) {
+    std::vector<WorkerState*> idle_threads = list_idle_threads(now);
+    if (!queue_.is_empty() && !idle_threads.empty()) start_attempts(idle_threads, now);
+    if (is_balance_due && queue_.is_empty() && !idle_threads.empty()) {
+      copy_stalled_attempts(idle_threads.size(), now);
+      request_yields(idle_threads.size(), now);
+    }
+  }
+  if (is_balance_due) next_balance_time_ = now + kBalanceInterval;
+  send_assignments();
+}
+
+void Scheduler::handle_report(Report& report, Duration now) {
+  WorkerState& worker = workers_[report.worker.id];
+  worker.info = report.worker;
+  worker.is_live = !report.is_gone;
+  worker.blocked_thread_count = report.blocked_thread_count;
+  worker.acknowledged_sequence = report.assignment_sequence;
+  for (AttemptReport& attempt_report : report.attempts) handle_attempt_report(attempt_report, now);
+  if (worker.is_live || stage_.is_complete()) return;
+  for (const AttemptId id : worker.attempt_ids) stall_attempt(id);
+}
+
+void Scheduler::handle_attempt_report(AttemptReport& report, Duration now) {
+  const auto found = attempts_.find(report.id);
+  if (found == attempts_.end()) return;
+  RunningAttempt& attempt = found->second;
+  if (std::tie(report.piece_index, report.next_key) > std::tie(attempt.piece_index, attempt.next_key)) {
+    attempt.progress_time = now;
+    attempt.piece_index = report.piece_index;
+    attempt.next_key = report.next_key;
+    attempt.progress_fraction = static_cast<double>(report.progress_ppm) / 1e6;
+  }
+  while (attempt.accepted_commit_count < report.first_commit_index + report.commits.size()) {
+    accept_commit(report.id,
+                  std::move(report.commits[attempt.accepted_commit_count++ - report.first_commit_index]));
+    attempt.progress_time = now;
+  }
+  if (report.failure) handle_failure(attempt, *report.failure, now);
+  if (report.is_finished) remove_attempt(report.id);
+}
+
+void Scheduler::handle_failure(const RunningAttempt& attempt, const Failure& failure, Duration now) {
+  if (failure.kind == FailureKind::kCorruptRun) throw CorruptRunError(failure.message, failure.run_id);
+  if (failure.kind != FailureKind::kTransient) throw Error(failure.message, failure.exit_code);
+  WorkerState& worker = workers_[attempt.worker_id];
+  const uint32_t task_index = attempt.ordered_pieces[attempt.piece_index].task_index;
+  const std::string reason =
+      fmt::format("{} on {}: {}", describe_task(stage_, task_index), worker.info.host, failure.message);
+  if (task_errors_.insert_or_assign(task_index, reason).second) spdlog::warn("retrying {}", reason);
+  queue_.mark_failed(task_index);
+  worker.retry_time = now + kRetryDelay;
+}
+
+void Scheduler::accept_commit(AttemptId id, Commit commit) {
+  RunningAttempt& attempt = attempts_.at(id);
+  if (attempt.is_stalled) {
+    std::vector<AttemptId> all_ids;
+    for (const auto& [other_id, other] : attempts_) all_ids.push_back(other_id);
+    cancel_overlapping_attempts(id, all_ids);
+    for (const Piece& piece : attempt.pieces) queue_.remove_piece(piece);
+    attempt.is_stalled = false;
+    stalled_attempts_.erase(id);
+  } else {
+    cancel_overlapping_attempts(id, {stalled_attempts_.begin(), stalled_attempts_.end()});
+  }
+  for (const Piece& piece : commit.pieces) {
+    task_errors_.erase(piece.task_index);
+    if (piece.range.last == attempt.pieces.front().range.last) {
+      attempt.pieces.pop_front();
+    } else {
+      attempt.pieces.front().range.first = piece.range.last + 1;
+      queue_.mark_splittable(piece.task_index);
+    }
+  }
+  changed_workers_.insert(attempt.worker_id);
+  accept_commit_(std::move(commit));
+}
+
+void Scheduler::cancel_overlapping_attempts(AttemptId id, const std::vector<AttemptId>& candidates) {
+  for (const AttemptId other_id : candidates) {
+    if (other_id != id && do_pieces_overlap(attempts_.at(id).pieces, attempts_.at(other_id).pieces)) {
+      remove_attempt(other_id);
+    }
+  }
+}
+
+void Scheduler::stall_attempt(AttemptId id) {
+  RunningAttempt& attempt = attempts_.at(id);
+  if (std::exchange(attempt.is_stalled, true)) return;
+  stalled_attempts_.insert(id);
+  for (const Piece& piece : attempt.pieces) queue_.add_piece(piece);
+}
+
+void Scheduler::remove_attempt(AttemptId id) {
+  stall_attempt(id);
+  const WorkerId worker_id = attempts_.at(id).worker_id;
+  workers_[worker_id].attempt_ids.erase(id);
+  changed_workers_.insert(worker_id);
+  stalled_attempts_.erase(id);
+  attempts_.erase(id);
+}
+
+// Lists each worker's first idle thread, then each one's second, and so on: work spreads over the hosts.
+std::vector<Scheduler::WorkerState*> Scheduler::list_idle_threads(Duration now) {
+  const bool has_agents = std::any_of(workers_.begin(), workers_.end(), [](const auto& entry) {
+    return entry.second.is_live && entry.second.info.is_agent;
+  });
+  std::vector<std::pair<size_t, WorkerState*>> threads;  // The load that each thread would add to.
+  for (auto& [id, worker] : workers_) {
+    const bool is_preferred = id == launch_.preferred_worker;
+    if (!worker.is_live || now < worker.retry_time || (has_agents && !worker.info.is_agent && !is_preferred))
+      continue;
+    for (size_t load = worker.attempt_ids.size() + worker.blocked_thread_count;
+         load < worker.info.thread_count; ++load) {
+      threads.emplace_back(is_preferred && worker.attempt_ids.empty() ? 0 : load + 1, &worker);
+    }
+  }
+  std::stable_sort(threads.begin(), threads.end(),
+                   [](const auto& left, const auto& right) { return left.first < right.first; });
+  std::vector<WorkerState*> idle_threads;
+  idle_threads.reserve(threads.size());
+  for (const auto& [load, worker] : threads) idle_threads.push_back(worker);
+  return idle_threads;
+}
+
+void Scheduler::start_attempts(std::vector<WorkerState*>& idle_threads, Duration now) {
+  std::vector<std::string_view> hosts;
+  hosts.reserve(idle_threads.size());
+  for (const WorkerState* worker : idle_threads) hosts.emplace_back(worker->info.host);
+  const std::vector<std::vector<Piece>> piece_lists = queue_.distribute_pieces(hosts);
+  for (size_t index = 0; index < piece_lists.size(); ++index) {
+    const std::vector<Piece>& pieces = piece_lists[index];
+    if (pieces.empty()) continue;
+    WorkerState& worker = *std::exchange(idle_threads[index], nullptr);
+    const AttemptId id = runtime_.generate_random();
+    attempts_[id] = {.worker_id = worker.info.id,
+                     .pieces = {pieces.begin(), pieces.end()},
+                     .ordered_pieces = pieces,
+                     .start_time = now,
+                     .progress_time = now};
+    worker.attempt_ids.insert(id);
+    changed_workers_.insert(worker.info.id);
+  }
+  std::erase(idle_threads, nullptr);
+}
+
+void Scheduler::copy_stalled_attempts(size_t idle_thread_count, Duration now) {
+  for (const auto& [id, attempt] : attempts_) {
+    if (attempt.is_stalled || now - attempt.progress_time < kStallTimeout) continue;
+    int& copy_count = copy_counts_[attempt.ordered_pieces[attempt.piece_index].task_index];
+    if (now - attempt.progress_time < kStallTimeout * (1 << (2 * std::min(copy_count, kMaxStallExponent))))
+      continue;
+    ++copy_count;
+    stall_attempt(id);
+    if (--idle_thread_count == 0) return;
+  }
+}
+
+// Asks the attempts with the most remaining time to yield, one per idle thread.
+void Scheduler::request_yields(size_t idle_thread_count, Duration now) {
+  std::vector<std::pair<double, AttemptId>> candidates;
+  for (const auto& [id, attempt] : attempts_) {
+    if (attempt.yield_request_time) {
+      if (now - *attempt.yield_request_time < kYieldTimeout && --idle_thread_count == 0) return;
+    } else if (!attempt.is_stalled && now - attempt.start_time >= kMinAgeForYield) {
+      const double fraction = attempt.progress_fraction > 0 ? attempt.progress_fraction : 0.5;
+      candidates.emplace_back(
+          static_cast<double>((now - attempt.start_time).count()) * (1 - fraction) / fraction, id);
+    }
+  }
+  std::sort(candidates.rbegin(), candidates.rend());
+  candidates.resize(std::min(candidates.size(), idle_thread_count));
+  for (const auto& [remaining_us, id] : candidates) {
+    attempts_[id].yield_request_time = now;
+    changed_workers_.insert(attempts_[id].worker_id);
+  }
+}
+
+void Scheduler::send_assignments() {
+  for (const WorkerId worker_id : std::exchange(changed_workers_, {})) {
+    const WorkerState& worker = workers_[worker_id];
+    Assignment assignment{.descriptor_id = launch_.descriptor_ids[worker_id % launch_.descriptor_ids.size()]};
+    for (const AttemptId id : worker.attempt_ids) {
+      const RunningAttempt& attempt = attempts_[id];
+      AttemptOrder& order = assignment.attempts.emplace_back();
+      order = {id, attempt.yield_request_time.has_value(), attempt.accepted_commit_count};
+      if (worker.acknowledged_sequence >= attempt.first_assignment_sequence) continue;
+      order.pieces = attempt.ordered_pieces;
+      for (const Piece& piece : order.pieces)
+        order.task_parameters.push_back(launch_.get_task_parameters(piece));
+      assignment.inline_descriptor = launch_.inline_descriptor;
+    }
+    const uint64_t sequence = channel_.send_assignment(worker_id, std::move(assignment));
+    for (const AttemptId id : worker.attempt_ids) {
+      attempts_[id].first_assignment_sequence = std::min(attempts_[id].first_assignment_sequence, sequence);
+    }
+  }
+}
+
+void Scheduler::describe_attempts(Progress& progress) const {
+  const Duration now = runtime_.get_monotonic_time();
+  double done_tasks = stage_.covered_tasks;
+  std::vector<const RunningAttempt*> oldest;
+  for (const auto& [id, attempt] : attempts_) {
+    oldest.push_back(&attempt);
+    if (attempt.is_stalled) continue;
+    const size_t first_index = attempt.ordered_pieces.size() - attempt.pieces.size();
+    for (size_t index = first_index; index <= attempt.piece_index && index < attempt.ordered_pieces.size();
+         ++index) {
+      const Piece& piece = attempt.pieces[index - first_index];
+      const uint64_t last = index < attempt.piece_index
+                                ? piece.range.last
+                                : std::clamp(attempt.next_key, piece.range.first, piece.range.last);
+      done_tasks += static_cast<double>(last - piece.range.first) /
+                    count_keys(stage_.definition.tasks[piece.task_index].range);
+    }
+  }
+  StageStatus& status = progress.stages[stage_.index];
+  const auto task_count = static_cast<double>(stage_.task_count);
+  status.progress_ppm = static_cast<uint64_t>(1e6 * done_tasks / task_count);
+  if (done_tasks > initial_covered_tasks_ + 1e-6) {
+    status.remaining_us =
+        static_cast<uint64_t>(static_cast<double>((now - start_time_).count()) *
+                              std::max(0.0, task_count - done_tasks) / (done_tasks - initial_covered_tasks_));
+  }
+
+  std::stable_sort(oldest.begin(), oldest.end(), [](const auto* left, const auto* right) {
+    return std::tie(left->progress_time, left->start_time) <
+           std::tie(right->progress_time, right->start_time);
+  });
+  oldest.resize(std::min(oldest.size(), kMaxListedCount));
+  for (const RunningAttempt* attempt : oldest) {
+    const SlowTask& task = progress.slowest_tasks.emplace_back(
+        SlowTask{workers_.at(attempt->worker_id).info.host,
+                 describe_task(stage_, attempt->ordered_pieces[attempt->piece_index].task_index),
+                 static_cast<uint64_t>((now - attempt->start_time).count())});
+    if (now - attempt->progress_time < kWorkerTimeout) continue;
+    progress.wait_reasons.push_back(fmt::format("{} on {}: no progress for {} s", task.description, task.host,
+                                                (now - attempt->progress_time) / std::chrono::seconds(1)));
+  }
+  for (const auto& [task_index, reason] : task_errors_) {
+    if (progress.wait_reasons.size() < 2 * kMaxListedCount) progress.wait_reasons.push_back(reason);
+  }
+}
+
+}  // namespace nsrebuild::engine

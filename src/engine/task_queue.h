@@ -1,0 +1,42 @@
+// The keys of a stage that no commit covers and no attempt owns, and their distribution to idle threads.
+#pragma once
+
+#include <set>
+
+#include "engine/catalog.h"
+
+namespace nsrebuild::engine {
+
+class TaskQueue {
+ public:
+  explicit TaskQueue(const Stage& stage);
+
+  bool is_empty() const { return queued_tasks_.empty(); }
+  // Queues the part of `piece` that no commit covers.
+  void add_piece(const Piece& piece);
+  void remove_piece(const Piece& piece);
+  // The task's function has committed at a checkpoint, so it accepts any range.
+  void mark_splittable(uint32_t task_index) { tasks_[task_index].is_splittable = true; }
+  // The task then runs alone and on any host, so that it cannot hold up other tasks.
+  void mark_failed(uint32_t task_index) { tasks_[task_index].has_failed = true; }
+
+  // Removes pieces and returns them as one list per idle thread. `thread_hosts` has each idle thread's host.
+  // The first call leaves every task on its preferred host, if that host has an idle thread.
+  std::vector<std::vector<Piece>> distribute_pieces(const std::vector<std::string_view>& thread_hosts);
+
+ private:
+  struct Task {
+    RangeSet queued;
+    bool is_splittable = false;
+    bool has_failed = false;
+  };
+
+  std::vector<Piece> list_pieces(size_t thread_count) const;
+
+  const Stage& stage_;
+  std::vector<Task> tasks_;
+  std::set<uint32_t> queued_tasks_;
+  bool is_first_distribution_ = true;
+};
+
+}  // namespace nsrebuild::engine

@@ -1,0 +1,189 @@
+#include "engine/worker_channel.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "engine/job_object.h"
+
+namespace nsrebuild::engine {
+namespace {
+
+constexpr Duration kDiscoveryTimeout = std::chrono::milliseconds(300);
+
+}  // namespace
+
+WorkerChannel::WorkerChannel(JobContext context, uint64_t epoch, Event& on_report)
+    : context_(std::move(context)),
+      epoch_(epoch),
+      on_report_(on_report),
+      wakeup_(context_.runtime.create_event()),
+      thread_(context_.runtime.start_thread([this] { run_poll_thread(); })) {}
+
+WorkerChannel::~WorkerChannel() {
+  is_stopping_ = true;
+  wakeup_->notify();
+  thread_.reset();
+}
+
+void WorkerChannel::run_poll_thread() {
+  while (!is_stopping_) {
+    std::string error;
+    try {
+      poll_inboxes();
+    } catch (const std::exception& exception) {
+      error = fmt::format("the coordinator cannot exchange messages with the workers: {}", exception.what());
+    }
+    {
+      const std::lock_guard lock(mutex_);
+      poll_error_ = error;
+    }
+    wakeup_->wait_for(error.empty() ? kHeartbeatInterval : kRetryDelay);
+  }
+  watches_.clear();
+}
+
+void WorkerChannel::poll_inboxes() {
+  if (watches_.empty()) {
+    std::vector<store::WriteRequest> creations;
+    for (uint64_t index = 0; index < kInboxCount; ++index) {
+      creations.push_back({.object = get_inbox_object(context_, index), .replace_data = ""});
+    }
+    context_.store.write_batch(creations);
+  }
+  while (watches_.size() < kInboxCount) {
+    watches_.push_back(
+        context_.store.watch_object(get_inbox_object(context_, watches_.size()),
+                                    [this](std::string_view encoded) { receive_report(encoded, false); }));
+  }
+  const Duration poll_time = context_.runtime.get_monotonic_time();
+  for (uint64_t index = 0; index < kInboxCount; ++index) {
+    visit_omap(context_.store, get_inbox_object(context_, index), "",
+               [&](const std::string&, const std::string& encoded) {
+                 // A live worker answers the first assignment of an epoch at once.
+                 if (const auto worker_id = receive_report(encoded, true)) send_assignment(*worker_id, {});
+               });
+  }
+  write_mailboxes(poll_time);
+
+  const std::lock_guard lock(mutex_);
+  if (!first_poll_time_) first_poll_time_ = context_.runtime.get_monotonic_time();
+  // Only a complete poll shows that a worker is silent, and not this process cut off.
+  for (auto& [id, peer] : peers_) {
+    if (!peer.is_live || poll_time - peer.last_seen_time < kWorkerTimeout) continue;
+    spdlog::warn("the worker on {} is silent; other workers take its tasks", peer.report.worker.host);
+    peer.is_live = false;
+    changed_peers_.insert(id);
+  }
+  on_report_.notify();
+}
+
+// Stores each assignment whose notification a live worker has evidently not received.
+void WorkerChannel::write_mailboxes(Duration poll_time) {
+  std::vector<store::WriteRequest> requests;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [id, peer] : peers_) {
+      if (peer.is_live && !peer.assignment.empty() && peer.last_seen_time > peer.assignment_time &&
+          poll_time - peer.assignment_time > kHeartbeatInterval) {
+        requests.push_back({.object = get_mailbox_object(context_, id), .replace_data = peer.assignment});
+      }
+    }
+  }
+  if (!requests.empty()) context_.store.write_batch(requests);
+}
+
+std::optional<WorkerId> WorkerChannel::receive_report(std::string_view encoded, bool is_polled) {
+  auto report = decode_record<Report>(encoded);
+  if (!report || report->job_id != context_.job_id) return std::nullopt;
+  const WorkerId id = report->worker.id;
+  const std::lock_guard lock(mutex_);
+  Peer& peer = peers_[id];
+  if (report->sequence <= peer.report.sequence) return std::nullopt;
+  const bool may_be_stale = is_polled && peer.report.sequence == 0;
+  if (report->epoch != epoch_) {
+    report->attempts.clear();
+    report->assignment_sequence = 0;
+  }
+  peer.report = std::move(*report);
+  if (may_be_stale) return id;
+  if (peer.report.assignment_sequence == peer.assignment_sequence) peer.assignment.clear();
+  peer.is_live = !peer.report.is_gone;
+  peer.last_seen_time = context_.runtime.get_monotonic_time();
+  changed_peers_.insert(id);
+  on_report_.notify();
+  return std::nullopt;
+}
+
+std::vector<Report> WorkerChannel::take_reports() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Report> reports;
+  for (const WorkerId id : changed_peers_) {
+    Peer& peer = peers_[id];
+    // The worker repeats the attempts in its next report, if they still matter.
+    auto attempts = std::exchange(peer.report.attempts, {});
+    reports.push_back(peer.report);
+    reports.back().attempts = std::move(attempts);
+    reports.back().is_gone = !peer.is_live;
+  }
+  changed_peers_.clear();
+  return reports;
+}
+
+void WorkerChannel::replay_reports() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, peer] : peers_) {
+    if (peer.is_live) changed_peers_.insert(id);
+  }
+}
+
+std::vector<WorkerInfo> WorkerChannel::list_live_workers() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<WorkerInfo> workers;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.is_live) workers.push_back(peer.report.worker);
+  }
+  return workers;
+}
+
+bool WorkerChannel::is_discovery_complete() const {
+  const std::lock_guard lock(mutex_);
+  const auto is_live = [](const auto& entry) { return entry.second.is_live; };
+  if (!first_poll_time_ || std::none_of(peers_.begin(), peers_.end(), is_live)) return false;
+  return context_.runtime.get_monotonic_time() - *first_poll_time_ > kDiscoveryTimeout ||
+         std::all_of(peers_.begin(), peers_.end(), is_live);
+}
+
+void WorkerChannel::describe_workers(Progress& progress) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, peer] : peers_) {
+    progress.peak_agent_memory_bytes =
+        std::max(progress.peak_agent_memory_bytes, peer.report.peak_memory_bytes);
+    if (!peer.is_live || !peer.report.worker.is_agent) continue;
+    ++progress.agent_count;
+    progress.thread_count += peer.report.worker.thread_count;
+  }
+  if (!poll_error_.empty()) progress.wait_reasons.push_back(poll_error_);
+}
+
+uint64_t WorkerChannel::send_assignment(WorkerId worker_id, Assignment assignment) {
+  std::unique_lock lock(mutex_);
+  Peer& peer = peers_[worker_id];
+  assignment.epoch = epoch_;
+  assignment.sequence = ++peer.assignment_sequence;
+  const std::string encoded = encode_record(assignment);
+  if (peer.assignment.empty() || peer.report.assignment_sequence > peer.acknowledged_sequence) {
+    peer.assignment_time = context_.runtime.get_monotonic_time();
+    peer.acknowledged_sequence = peer.report.assignment_sequence;
+  }
+  peer.assignment = encoded;
+  lock.unlock();
+  try {
+    context_.store.notify_watchers(get_mailbox_object(context_, worker_id), encoded);
+  } catch (const store::StoreError& error) {
+    spdlog::debug("cannot notify a worker, which will poll instead: {}", error.what());
+  }
+  return assignment.sequence;
+}
+
+}  // namespace nsrebuild::engine

@@ -1,0 +1,68 @@
+// The coordinator's end of the protocol: it receives reports, tracks which workers are live, and delivers
+// assignments. A thread of its own polls the inboxes.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "engine/protocol.h"
+
+namespace nsrebuild::engine {
+
+// Thread-safe.
+class WorkerChannel {
+ public:
+  // `on_report` is notified when take_reports has something to return.
+  WorkerChannel(JobContext context, uint64_t epoch, Event& on_report);
+  ~WorkerChannel();
+
+  // The latest report of each worker with a new one. A worker that timed out has is_gone set.
+  std::vector<Report> take_reports();
+  // Makes take_reports return the latest report of every live worker.
+  void replay_reports();
+  std::vector<WorkerInfo> list_live_workers() const;
+  // Whether a worker is live, and the others that registered earlier have had time to answer.
+  bool is_discovery_complete() const;
+  // Sets the fields that describe the workers.
+  void describe_workers(Progress& progress) const;
+
+  // Sets the assignment's epoch and sequence number, and returns the latter.
+  uint64_t send_assignment(WorkerId worker_id, Assignment assignment);
+
+ private:
+  struct Peer {
+    Report report;
+    bool is_live = false;
+    Duration last_seen_time{};
+    uint64_t assignment_sequence = 0;
+    std::string assignment;  // Encoded. Empty once it is acknowledged.
+    // When the first assignment after the one at acknowledged_sequence was sent.
+    Duration assignment_time{};
+    uint64_t acknowledged_sequence = 0;
+  };
+
+  void run_poll_thread();
+  void poll_inboxes();
+  void write_mailboxes(Duration poll_time);
+  // Returns the id of a worker that is new to this coordinator, and may be dead.
+  std::optional<WorkerId> receive_report(std::string_view encoded, bool is_polled);
+
+  const JobContext context_;
+  const uint64_t epoch_;
+  Event& on_report_;
+  const std::unique_ptr<Event> wakeup_;
+  std::atomic<bool> is_stopping_ = false;
+  std::vector<std::unique_ptr<store::Watch>> watches_;
+
+  mutable std::mutex mutex_;
+  std::map<WorkerId, Peer> peers_;
+  std::set<WorkerId> changed_peers_;
+  std::optional<Duration> first_poll_time_;
+  std::string poll_error_;
+
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace nsrebuild::engine
