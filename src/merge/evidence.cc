@@ -61,6 +61,11 @@ Usage& Usage::operator-=(const Usage& other) {
   return *this;
 }
 
+cephfs::Time make_time(uint64_t nanoseconds) {
+  constexpr uint64_t kSecond = 1'000'000'000;
+  return {static_cast<uint32_t>(nanoseconds / kSecond), static_cast<uint32_t>(nanoseconds % kSecond)};
+}
+
 uint32_t round_up_seconds(cephfs::Time time) {
   return time.seconds + (time.nanoseconds != 0 && time.seconds != UINT32_MAX ? 1 : 0);
 }

@@ -36,6 +36,7 @@ struct Usage {
   uint32_t ctime_ceiling = 0;  // The newest rctime, rounded up to a second. Sums take the maximum.
   NSREBUILD_FIELDS(entry_files, entry_directories, bytes, files, directories, snapshots, ctime_ceiling)
 
+  bool operator==(const Usage&) const = default;
   Usage& operator+=(const Usage& other);
   Usage& operator-=(const Usage& other);  // Leaves ctime_ceiling unchanged.
 };
@@ -43,6 +44,7 @@ struct Usage {
 // A snapshot id at or above this limit is damage.
 constexpr cephfs::SnapId kSnapIdLimit = uint64_t{1} << 40;
 
+cephfs::Time make_time(uint64_t nanoseconds);
 uint32_t round_up_seconds(cephfs::Time time);
 bool have_same_counts(const cephfs::NestStat& left, const cephfs::NestStat& right);
 

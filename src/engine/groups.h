@@ -1,0 +1,72 @@
+// Helpers for task functions that process their inputs key by key.
+#pragma once
+
+#include <algorithm>
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "engine/task.h"
+
+namespace nsrebuild::engine {
+
+// Reads the records of chosen keys. Keys must be requested in ascending order, each at most once.
+template <class Record>
+class GroupReader {
+ public:
+  GroupReader(DatasetReader& reader, std::string_view dataset, KeyRange range)
+      : cursor_(reader.open_cursor(dataset, range)) {}
+  GroupReader(TaskContext& context, std::string_view dataset)
+      : GroupReader(context, dataset, context.get_range()) {}
+
+  // Calls consume(Record&&) for each record of `key`, in sort order.
+  template <class Consumer>
+  void read_group(uint64_t key, Consumer consume) {
+    if (cursor_->is_valid() && cursor_->get_key() < key) cursor_->seek_forward(key);
+    for (; cursor_->is_valid() && cursor_->get_key() == key; cursor_->advance()) {
+      consume(deserialize<Record>(cursor_->get_payload()));
+    }
+  }
+
+  std::optional<Record> read_last(uint64_t key) {
+    std::optional<Record> last;
+    read_group(key, [&](Record&& record) { last = std::move(record); });
+    return last;
+  }
+
+ private:
+  std::unique_ptr<Cursor> cursor_;
+};
+
+// Calls process(std::span<const uint64_t>) with ascending batches of the distinct keys that any of `datasets`
+// has in the task's range, and checkpoints between batches.
+template <class Processor>
+void for_each_key_batch(TaskContext& context, std::initializer_list<std::string_view> datasets,
+                        Processor process) {
+  constexpr size_t kBatchSize = 1024;
+  std::vector<std::unique_ptr<Cursor>> cursors;
+  for (const std::string_view dataset : datasets)
+    cursors.push_back(context.open_cursor(dataset, context.get_range()));
+  std::vector<uint64_t> keys;
+  while (true) {
+    std::erase_if(cursors, [](const auto& cursor) { return !cursor->is_valid(); });
+    if (cursors.empty()) break;
+    uint64_t key = UINT64_MAX;
+    for (const auto& cursor : cursors) key = std::min(key, cursor->get_key());
+    if (keys.size() == kBatchSize) {
+      process(std::span<const uint64_t>(keys));
+      keys.clear();
+      if (!context.checkpoint(key)) return;
+    }
+    keys.push_back(key);
+    if (key == UINT64_MAX) break;
+    for (const auto& cursor : cursors) {
+      if (cursor->get_key() == key) cursor->seek_forward(key + 1);
+    }
+  }
+  if (!keys.empty()) process(std::span<const uint64_t>(keys));
+}
+
+}  // namespace nsrebuild::engine

@@ -1,0 +1,94 @@
+#include "merge/inode_evidence.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace nsrebuild::merge {
+namespace {
+
+// Merges adjacent claims only: that bounds memory for a directory with millions of descendants.
+void add_claim(std::vector<Claim>& claims, Claim claim) {
+  if (!claims.empty()) {
+    Claim& last = claims.back();
+    if (last.parent == claim.parent && last.source == claim.source && last.name == claim.name) {
+      if (is_stronger_claim(claim, last)) last = std::move(claim);
+      return;
+    }
+  }
+  claims.push_back(std::move(claim));
+}
+
+auto get_journal_order(const JournalPrimary& record) {
+  return std::tie(record.summary.version, record.is_dirty, record.rank, record.journal_offset);
+}
+
+struct RecordCollector {
+  InodeEvidence& evidence;
+
+  void operator()(StoredPrimary& record) const {
+    add_claim(evidence.claims, {record.address.parent, record.address.name, record.summary.version,
+                                Source::kDentry, record.address.frag.value});
+    evidence.stored_primaries.push_back(std::move(record));
+  }
+  void operator()(JournalPrimary& record) const {
+    add_claim(evidence.claims,
+              {record.parent, record.name, record.summary.version, Source::kJournal, record.rank});
+    evidence.has_dirty_journal_primary |= record.is_dirty;
+    if (!evidence.journal_primary ||
+        get_journal_order(record) > get_journal_order(*evidence.journal_primary)) {
+      evidence.journal_primary = std::move(record);
+    }
+  }
+  void operator()(StoredRemote& record) const { evidence.stored_remotes.push_back(std::move(record)); }
+  void operator()(JournalRemote& record) const { evidence.journal_remotes.push_back(std::move(record)); }
+  void operator()(OwnBacktrace& record) const {
+    if (!record.is_corrupt && record.depth > 0) {
+      add_claim(evidence.claims, {record.parent, record.name, record.version, Source::kOwnBacktrace,
+                                  static_cast<uint64_t>(record.object_pool)});
+    }
+    evidence.backtraces.push_back(std::move(record));
+  }
+  void operator()(AncestorClaim& record) const {
+    evidence.is_parent = true;
+    add_claim(evidence.claims, {record.parent, std::move(record.name), record.version,
+                                Source::kDescendantBacktrace, record.descendant});
+  }
+  void operator()(const ParentReference& record) const {
+    evidence.is_parent = true;
+    evidence.journal_fnode_version = std::max(evidence.journal_fnode_version, record.fnode_version);
+  }
+  void operator()(DataObject& record) const { evidence.data_objects.push_back(std::move(record)); }
+  void operator()(FragmentSummary& record) const {
+    evidence.is_parent = true;
+    evidence.fragments.push_back(std::move(record));
+  }
+  void operator()(const CorruptEntry&) const { ++evidence.corrupt_entry_count; }
+  void operator()(const JournalNull& record) const { (*this)(ParentReference{record.version}); }
+  void operator()(const JournalSnapshotDentry& record) const { (*this)(ParentReference{record.version}); }
+  void operator()(const SnapshotReference&) const {}
+  void operator()(const Deletion&) const { evidence.is_deleted = true; }
+  void operator()(TableSnapshot& record) const {
+    evidence.table_snapshots.push_back(std::move(record.snapshot));
+  }
+};
+
+}  // namespace
+
+void InodeEvidence::reset(InodeNumber next_inode) {
+  inode = next_inode;
+  stored_primaries.clear();
+  journal_primary.reset();
+  stored_remotes.clear();
+  journal_remotes.clear();
+  backtraces.clear();
+  claims.clear();
+  data_objects.clear();
+  fragments.clear();
+  table_snapshots.clear();
+  corrupt_entry_count = journal_fnode_version = 0;
+  has_dirty_journal_primary = is_parent = is_deleted = false;
+}
+
+void InodeEvidence::add_record(Evidence&& record) { std::visit(RecordCollector{*this}, record); }
+
+}  // namespace nsrebuild::merge

@@ -1,0 +1,34 @@
+// The evidence about one inode, collected from its records.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "merge/evidence.h"
+
+namespace nsrebuild::merge {
+
+struct InodeEvidence {
+  InodeNumber inode = 0;
+  std::vector<StoredPrimary> stored_primaries;
+  std::optional<JournalPrimary> journal_primary;  // The newest.
+  bool has_dirty_journal_primary = false;
+  std::vector<StoredRemote> stored_remotes;
+  std::vector<JournalRemote> journal_remotes;
+  std::vector<OwnBacktrace> backtraces;
+  std::vector<Claim> claims;  // The strongest for each parent, name and source.
+  std::vector<DataObject> data_objects;
+  std::vector<FragmentSummary> fragments;
+  std::vector<cephfs::SnapInfo> table_snapshots;
+  uint64_t corrupt_entry_count = 0;
+  uint64_t journal_fnode_version = 0;
+  bool is_parent = false;
+  bool is_deleted = false;  // By a purge queue or a journal's list of destroyed inodes.
+
+  // Starts collecting for `next_inode`, and keeps the allocated memory.
+  void reset(InodeNumber next_inode);
+  // Records of one type must be added in their sort order, which makes equal claims adjacent.
+  void add_record(Evidence&& record);
+};
+
+}  // namespace nsrebuild::merge

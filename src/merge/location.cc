@@ -1,0 +1,95 @@
+#include "merge/location.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace nsrebuild::merge {
+namespace {
+
+bool have_same_location(const Claim& left, const Claim& right) {
+  return left.parent == right.parent && left.name == right.name;
+}
+
+void sort_distinct_claims(std::vector<Claim>& claims) {
+  const auto get_identity = [](const Claim& claim) {
+    return std::tie(claim.source, claim.parent, claim.name);
+  };
+  std::sort(claims.begin(), claims.end(), [&](const Claim& left, const Claim& right) {
+    const auto order = get_identity(left) <=> get_identity(right);
+    return order != 0 ? order < 0 : is_stronger_claim(left, right);
+  });
+  claims.erase(std::unique(claims.begin(), claims.end(),
+                           [&](const Claim& left, const Claim& right) {
+                             return get_identity(left) == get_identity(right);
+                           }),
+               claims.end());
+  std::sort(claims.begin(), claims.end(), is_stronger_claim);
+}
+
+// Base inodes and stray directories have one possible location, whatever the claims say.
+Claim find_fixed_location(InodeNumber inode, const std::vector<Claim>& claims) {
+  Claim fixed;
+  if (cephfs::is_stray_directory(inode)) {
+    fixed.parent = cephfs::get_mdsdir_inode(cephfs::get_inode_rank(inode));
+    fixed.name = cephfs::format_stray_directory_name(inode);
+  }
+  const auto found = std::find_if(claims.begin(), claims.end(),
+                                  [&](const Claim& claim) { return have_same_location(claim, fixed); });
+  return found == claims.end() ? fixed : *found;
+}
+
+// Returns the dentry that only descendants contradict, although the inode's own backtrace confirms it.
+const Claim* find_overridden_dentry(const std::vector<Claim>& claims, const Claim& winner) {
+  if (winner.source != Source::kDescendantBacktrace) return nullptr;
+  const auto find_source = [&](Source source) {
+    const auto found = std::find_if(claims.begin(), claims.end(), [&](const Claim& claim) {
+      return claim.source == source && is_valid_location(claim);
+    });
+    return found == claims.end() ? nullptr : &*found;
+  };
+  const Claim* dentry = find_source(Source::kDentry);
+  const Claim* backtrace = find_source(Source::kOwnBacktrace);
+  const Claim* journal = find_source(Source::kJournal);
+  const bool is_confirmed = dentry != nullptr && backtrace != nullptr &&
+                            have_same_location(*dentry, *backtrace) &&
+                            (journal == nullptr || have_same_location(*dentry, *journal));
+  return is_confirmed && !have_same_location(*dentry, winner) ? dentry : nullptr;
+}
+
+}  // namespace
+
+bool is_valid_location(const Claim& claim) {
+  const bool is_valid_parent = cephfs::is_regular_inode(claim.parent) || claim.parent == cephfs::kRootInode ||
+                               claim.parent == cephfs::kLostAndFoundInode ||
+                               cephfs::is_stray_directory(claim.parent);
+  return is_valid_parent && cephfs::is_valid_dentry_name(claim.name);
+}
+
+void resolve_location(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
+  std::vector<Claim>& claims = resolution.claims = evidence.claims;
+  sort_distinct_claims(claims);
+  if (!claims.empty()) resolution.max_version = claims.front().version;
+  if (cephfs::is_base_inode(evidence.inode) || cephfs::is_stray_directory(evidence.inode)) {
+    resolution.location = find_fixed_location(evidence.inode, claims);
+    return;
+  }
+
+  const auto winner = std::find_if(claims.begin(), claims.end(), is_valid_location);
+  if (winner == claims.end()) return;
+  resolution.location = *winner;
+  const auto runner_up = std::find_if(winner, claims.end(), [&](const Claim& claim) {
+    return !have_same_location(claim, *winner) && is_valid_location(claim);
+  });
+  if (runner_up == claims.end()) return;
+  resolution.rule = get_deciding_rule(*winner, *runner_up);
+
+  if (const Claim* dentry = find_overridden_dentry(claims, *winner)) {
+    resolution.findings.push_back({Finding::kDescendantOverride});
+    if (settings.prefer_dentries) {
+      resolution.location = *dentry;
+      resolution.rule = Rule::kPreferDentries;
+    }
+  }
+}
+
+}  // namespace nsrebuild::merge

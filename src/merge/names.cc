@@ -1,0 +1,54 @@
+#include "merge/names.h"
+
+#include <absl/algorithm/container.h>
+
+#include <tuple>
+
+namespace nsrebuild::merge {
+namespace {
+
+bool is_stronger_contender(const Contender& left, const Contender& right) {
+  return std::tie(right.claim.version, left.claim.source, left.inode) <
+         std::tie(left.claim.version, right.claim.source, right.inode);
+}
+
+}  // namespace
+
+Verdict make_verdict(Verdict::Kind kind, const Contender& contender) {
+  return {.kind = kind,
+          .is_remote = contender.is_remote,
+          .parent = contender.claim.parent,
+          .name = contender.claim.name,
+          .dentry = contender.dentry};
+}
+
+std::vector<std::pair<InodeNumber, Verdict>> settle_name(NameContest contest) {
+  absl::c_sort(contest.contenders, is_stronger_contender);
+  std::vector<std::pair<InodeNumber, Verdict>> verdicts;
+  const Contender* winner = nullptr;
+  for (const Contender& contender : contest.contenders) {
+    const uint64_t version = contender.claim.version;
+    const bool is_superseded = contender.is_journal_only && version <= contest.stored_fnode_version;
+    const bool is_cancelled = contest.null_dentry && version < contest.null_dentry->version;
+    if (winner == nullptr && !is_superseded && !is_cancelled && !contest.is_parent_closed) {
+      winner = &contender;
+      continue;
+    }
+    Verdict verdict = make_verdict(is_superseded ? Verdict::kSuperseded : Verdict::kEvicted, contender);
+    if (is_superseded || is_cancelled) {
+      verdict.reason = Finding::kUnlinked;
+      verdict.rule = Rule::kHighestVersion;
+      if (is_cancelled) verdict.winner = contest.null_dentry;
+    } else if (contest.is_parent_closed) {
+      verdict.reason = Finding::kParentNotDirectory;
+    } else {
+      verdict.winner = winner->claim;
+      verdict.winner_inode = winner->inode;
+      verdict.rule = get_deciding_rule(winner->claim, contender.claim);
+    }
+    verdicts.emplace_back(contender.inode, std::move(verdict));
+  }
+  return verdicts;
+}
+
+}  // namespace nsrebuild::merge

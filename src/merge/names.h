@@ -1,0 +1,52 @@
+// The rules for one name in one directory: null dentries and collisions.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "merge/resolution.h"
+
+namespace nsrebuild::merge {
+
+// A decision about one link of an inode, made by looking beyond the inode's own evidence.
+struct Verdict {
+  enum Kind : uint8_t {
+    kRequired,    // The directory is the parent of an inode that exists.
+    kEvicted,     // The link does not survive, for `reason`.
+    kSuperseded,  // Only a journal has the link, and its dirfrag was stored later without it.
+    kMisplaced,   // The stored dentry is not in the leaf for its name.
+  };
+  Kind kind = kRequired;
+  Finding reason = Finding::kNameCollision;
+  bool is_remote = false;
+  InodeNumber parent = 0;
+  std::string name;
+  std::optional<Claim> winner;  // The claim or null dentry that took the name.
+  InodeNumber winner_inode = 0;
+  Rule rule = Rule::kOnlyClaim;
+  std::optional<StoredPrimary> dentry;  // For a stored primary dentry: its inode may have no Resolution.
+  NSREBUILD_FIELDS(kind, reason, is_remote, parent, name, winner, winner_inode, rule, dentry)
+};
+
+struct Contender {
+  InodeNumber inode = 0;
+  Claim claim;
+  bool is_remote = false;
+  bool is_journal_only = false;
+  std::optional<StoredPrimary> dentry;
+  NSREBUILD_FIELDS(inode, claim, is_remote, is_journal_only, dentry)
+};
+
+struct NameContest {
+  std::vector<Contender> contenders;  // At most one per inode.
+  std::optional<Claim> null_dentry;   // The newest.
+  uint64_t stored_fnode_version = 0;  // Of the name's leaf; 0 if the leaf or the name's value is unreadable.
+  bool is_parent_closed = false;      // The parent cannot have entries.
+};
+
+Verdict make_verdict(Verdict::Kind kind, const Contender& contender);
+
+// Returns a verdict for every contender that does not keep the name.
+std::vector<std::pair<InodeNumber, Verdict>> settle_name(NameContest contest);
+
+}  // namespace nsrebuild::merge

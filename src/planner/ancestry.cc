@@ -1,0 +1,94 @@
+#include "planner/ancestry.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+
+#include "planner/plan.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+constexpr size_t kBytesPerCachedRow = 256;
+
+DirectoryRow::State get_row_state(const merge::Resolution& resolution) {
+  if (!resolution.is_directory()) return DirectoryRow::kAbsent;
+  if (resolution.presence == merge::Presence::kReferenced) return DirectoryRow::kReferenced;
+  if (resolution.is_retained_stray()) return DirectoryRow::kRetainedStray;
+  return resolution.presence == merge::Presence::kJournalOnly ? DirectoryRow::kJournalOnly
+                                                              : DirectoryRow::kLive;
+}
+
+}  // namespace
+
+DirectoryRow make_directory_row(const merge::Resolution& resolution) {
+  DirectoryRow row{.state = get_row_state(resolution), .depth = resolution.directory.backtrace_depth};
+  if (resolution.is_directory() && !resolution.lost_reason) row.link = *resolution.location;
+  if (resolution.summary && resolution.summary->directory) {
+    row.ownership = resolution.summary->directory->ownership;
+    return row;
+  }
+  for (const merge::FragmentSummary& fragment : resolution.directory.fragments) {
+    if (!row.ownership) row.ownership = fragment.common_owner;
+  }
+  return row;
+}
+
+std::string format_path(std::span<const Ancestor> chain, std::string_view name) {
+  const InodeNumber top = chain.back().inode;
+  std::string path = top == cephfs::kRootInode ? ""
+                     : cephfs::is_mdsdir(top)  ? fmt::format("~mds{}", cephfs::get_inode_rank(top))
+                                               : fmt::format("<{:x}>", top);
+  for (size_t index = chain.size() - 1; index-- > 0;) path.append("/").append(chain[index].row->link.name);
+  if (!name.empty() || path.empty()) path.append("/").append(name);
+  return path;
+}
+
+Ancestry::Ancestry(engine::DatasetReader& reader, uint64_t memory_budget, Predicate continues_above)
+    : table_(reader.open_table(kDirectoryRowsDataset)),
+      max_row_count_(memory_budget / kBytesPerCachedRow),
+      continues_above_(std::move(continues_above)) {}
+
+void Ancestry::load_ancestors(std::span<const uint64_t> keys) {
+  if (rows_.size() > max_row_count_) rows_.clear();
+  std::vector<uint64_t> frontier(keys.begin(), keys.end());
+  while (true) {
+    std::erase_if(frontier,
+                  [&](uint64_t key) { return key == 0 || rows_.contains(merge::get_key_inode(key)); });
+    if (frontier.empty()) return;
+    absl::c_sort(frontier);
+    frontier.erase(std::unique(frontier.begin(), frontier.end()), frontier.end());
+    table_->lookup_keys(frontier, [&](uint64_t key, std::string_view payload) {
+      rows_[merge::get_key_inode(key)] = deserialize<DirectoryRow>(payload);
+    });
+    for (uint64_t& key : frontier) {
+      const DirectoryRow* row = find_row(merge::get_key_inode(key));
+      const bool continues = row != nullptr && (!continues_above_ || continues_above_(*row));
+      key = continues ? merge::get_inode_key(row->link.parent) : 0;
+    }
+  }
+}
+
+const DirectoryRow* Ancestry::find_row(InodeNumber inode) const {
+  const auto found = rows_.find(inode);
+  return found == rows_.end() ? nullptr : &found->second;
+}
+
+std::vector<Ancestor> Ancestry::list_chain(InodeNumber inode) const {
+  std::vector<Ancestor> chain;
+  absl::flat_hash_set<InodeNumber> discarded;  // Cycles among discarded directories are never cut.
+  while (inode != 0) {
+    const DirectoryRow* row = find_row(inode);
+    if (row != nullptr && !row->is_in_tree() && !discarded.insert(inode).second) break;
+    if (chain.size() == kMaxDirectoryDepth) {
+      throw Error(fmt::format("directory {:#x} is nested more than {} levels deep, which is the limit",
+                              chain.front().inode, kMaxDirectoryDepth),
+                  ExitCode::kRefused);
+    }
+    chain.push_back({inode, row});
+    inode = row != nullptr ? row->link.parent : 0;
+  }
+  return chain;
+}
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,79 @@
+// The parent pointers of all directories, and walks along them.
+//
+// kDirectoryRowsDataset has a row for every inode that any evidence names as a parent. Later stages append
+// revised rows, and the last one counts. Walks read the rows that they need, so their cost grows with the
+// number of directories that change, and their depth costs no stage barriers.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "engine/task.h"
+#include "merge/resolution.h"
+
+namespace nsrebuild::planner {
+
+using cephfs::InodeNumber;
+
+constexpr size_t kMaxDirectoryDepth = 10000;
+
+struct DirectoryRow {
+  enum Revision : uint8_t { kResolved, kRequired, kEvicted, kPlaced };
+  enum State : uint8_t {
+    kLive,
+    kJournalOnly,
+    kRetainedStray,  // A directory that cannot have head entries.
+    kReferenced,     // Not part of the tree, unless a revision says so.
+    kAbsent,         // Not a directory, or deleted.
+  };
+  Revision revision = kResolved;
+  State state = kAbsent;
+  merge::Claim link;   // Its parent is 0 for a base inode, and until a lost directory is in lost+found.
+  uint32_t depth = 0;  // The length of its own backtrace, or 0.
+  // From its attributes. If those are lost, the most common owner of its entries, with permissions 0.
+  std::optional<merge::Ownership> ownership;
+  NSREBUILD_FIELDS(revision, state, link, depth, ownership)
+
+  bool accepts_entries() const { return state <= kJournalOnly; }
+  bool is_in_tree() const { return state <= kRetainedStray; }
+};
+
+DirectoryRow make_directory_row(const merge::Resolution& resolution);
+
+struct Ancestor {
+  InodeNumber inode = 0;
+  const DirectoryRow* row = nullptr;  // Null if no evidence describes the inode.
+};
+
+// Returns the path of `name` in the first directory of `chain`, or of that directory if `name` is empty. See
+// audit::AuditRecord for the format.
+std::string format_path(std::span<const Ancestor> chain, std::string_view name);
+
+class Ancestry {
+ public:
+  using Predicate = std::function<bool(const DirectoryRow&)>;
+
+  // Walks continue above a row only if `continues_above` is empty or holds for it.
+  Ancestry(engine::DatasetReader& reader, uint64_t memory_budget, Predicate continues_above = {});
+
+  // Loads the rows of the inodes with `keys` and of their ancestors. It invalidates earlier results.
+  void load_ancestors(std::span<const uint64_t> keys);
+
+  const DirectoryRow* find_row(InodeNumber inode) const;
+  // Returns `inode` and its ancestors, nearest first. The rows in the tree must have no cycle.
+  std::vector<Ancestor> list_chain(InodeNumber inode) const;
+
+ private:
+  std::unique_ptr<engine::Table> table_;
+  size_t max_row_count_;
+  Predicate continues_above_;
+  absl::node_hash_map<InodeNumber, DirectoryRow> rows_;
+};
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,54 @@
+#include "planner/emitter.h"
+
+#include "planner/stages.h"
+
+namespace nsrebuild::planner {
+
+void Emitter::emit_object_edit(const EditTarget& target, Edit edit) {
+  context_.get_output(kObjectEditsDataset)
+      .append_record(merge::get_object_key(target.inode, target.index), ObjectEdit{target, std::move(edit)});
+}
+
+void Emitter::emit_contender(merge::Contender contender) {
+  const InodeNumber parent = contender.claim.parent;
+  std::string name = std::exchange(contender.claim.name, {});
+  emit_record(kNamesDataset, parent, NameRecord{std::move(name), std::move(contender)});
+}
+
+void Emitter::emit_linked_row(InodeNumber inode, const DirectoryRow& row) {
+  emit_record(kDirectoryRowsDataset, inode, row);
+  if (row.link.parent != 0) emit_record(kChildDepthsDataset, row.link.parent, row.depth);
+}
+
+void Emitter::emit_findings(AuditRequest request) {
+  if (request.findings.notes.empty()) return;
+  const InodeNumber inode = request.findings.record.inode;
+  const InodeNumber directory = cephfs::is_base_inode(inode) ? inode : request.findings.parent;
+  emit_path_request(directory, std::move(request));
+}
+
+void Emitter::emit_primary_link(InodeNumber inode, InodeNumber parent, const std::string& name,
+                                uint64_t version, merge::PrimaryLink link,
+                                const std::optional<merge::Ownership>& child_owner) {
+  const std::optional<merge::FileState> file = link.dentry ? link.dentry->file : std::nullopt;
+  if (link.writes_backtrace) {
+    const int64_t pool = file ? file->layout.pool : get_settings().metadata_pool;
+    emit_path_request(parent, BacktraceRequest{inode, name, version, pool, file});
+  }
+  if (link.writes_first_pool_backtrace) {
+    emit_path_request(parent,
+                      BacktraceRequest{inode, name, version, get_settings().data_pools.front(), file});
+  }
+  if (link.dentry) {
+    link.dentry->name = name;
+    emit_inode_change(inode, parent, std::move(*link.dentry));
+  }
+  emit_findings({std::move(link.findings), parent, name, child_owner});
+}
+
+void Emitter::emit_audit_record(const audit::AuditRecord& record) {
+  emit_record(audit::kAuditDataset, record.inode, record);
+  context_.add_counter(get_finding_counter(record.finding), 1);
+}
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,297 @@
+#include "planner/object_builder.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "base/text.h"
+#include "merge/dentry_builder.h"
+#include "merge/fragments.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+using cephfs::Dentry;
+using cephfs::format_dentry_key;
+
+// Of prior and planned bytes. The MDS writes up to 10 MiB to a dirfrag at a time.
+constexpr size_t kMaxPartBytes = 16 << 20;
+
+store::ObjectId get_target_object(const EditTarget& target) {
+  return {target.pool, "",
+          target.is_base_inode ? cephfs::format_base_inode_object_name(target.inode)
+                               : cephfs::format_object_name(target.inode, target.index)};
+}
+
+std::optional<std::string> get_edited_key(const Edit& edit) {
+  return std::visit(
+      []<class Change>(const Change& change) -> std::optional<std::string> {
+        if constexpr (std::is_same_v<Change, merge::RemoveEntry>) {
+          return change.omap_key;
+        } else if constexpr (std::is_same_v<Change, merge::PutSnapshotDentry>) {
+          return format_dentry_key(change.name, change.last);
+        } else if constexpr (requires { change.name; }) {
+          return format_dentry_key(change.name);
+        } else {
+          return std::nullopt;
+        }
+      },
+      edit);
+}
+
+// Returns the stored dentry that `edit` copies, unless it is a base inode.
+const merge::DentryAddress* find_source_address(const Edit& edit) {
+  const merge::DentrySource* source = nullptr;
+  if (const auto* primary = std::get_if<merge::PutPrimary>(&edit)) source = &primary->source;
+  if (const auto* remote = std::get_if<merge::PutRemote>(&edit)) source = &remote->source;
+  return source != nullptr && source->address && source->address->parent != 0 ? &*source->address : nullptr;
+}
+
+std::optional<ValueChange> compare_values(const std::string* prior, std::optional<std::string> planned) {
+  ValueChange change{prior != nullptr ? std::optional(*prior) : std::nullopt, std::move(planned)};
+  return change.prior == change.planned ? std::nullopt : std::optional(std::move(change));
+}
+
+std::vector<ObjectChange> split_into_parts(ObjectChange change) {
+  std::vector<ObjectChange> parts;
+  size_t part_bytes = 0;
+  for (auto entry = change.omap.begin(); entry != change.omap.end(); ++entry) {
+    const auto& [prior, planned] = entry->second;
+    const size_t entry_bytes =
+        entry->first.size() + (prior ? prior->size() : 0) + (planned ? planned->size() : 0);
+    if (part_bytes > 0 && part_bytes + entry_bytes > kMaxPartBytes) {
+      ObjectChange& part = parts.emplace_back(ObjectChange{.inode = change.inode,
+                                                           .index = change.index,
+                                                           .object = change.object,
+                                                           .directory = change.directory,
+                                                           .prior_version = change.prior_version,
+                                                           .prior_mtime_ns = change.prior_mtime_ns});
+      while (change.omap.begin() != entry) part.omap.insert(change.omap.extract(change.omap.begin()));
+      part_bytes = 0;
+    }
+    part_bytes += entry_bytes;
+  }
+  parts.push_back(std::move(change));
+  for (size_t index = 0; index < parts.size(); ++index) {
+    parts[index].part_index = index;
+    parts[index].part_count = parts.size();
+  }
+  return parts;
+}
+
+class ObjectBuilder {
+ public:
+  ObjectBuilder(const EditTarget& target, const merge::Settings& settings, const ReadBatch& reads,
+                store::ObjectReader& reader)
+      : target_(target),
+        settings_(settings),
+        reads_(reads),
+        reader_(reader),
+        change_{.inode = target.inode,
+                .index = target.index,
+                .object = get_target_object(target),
+                .directory = target.inode},
+        prior_(reads.get_result(change_.object)) {
+    if (prior_.exists) change_.prior_version = prior_.version;
+    change_.prior_mtime_ns = prior_.mtime_ns;
+  }
+
+  void operator()(const FragmentEdit& edit) {
+    fragment_ = &edit;
+    if (edit.stored) usage_ = edit.stored->usage;
+  }
+  void operator()(const XattrEdit& edit) {
+    change_.directory = edit.directory;
+    for (const auto& [name, value] : edit.xattrs) {
+      const auto stored = prior_.xattrs.find(name);
+      set_change(change_.xattrs, name, stored != prior_.xattrs.end() ? &stored->second : nullptr, value);
+    }
+  }
+  void operator()(const merge::RemoveEntry& edit) {
+    usage_ -= edit.usage;
+    planned_values_[edit.omap_key] = std::nullopt;
+  }
+  void operator()(const merge::PutPrimary& edit) {
+    put_head(edit.name, merge::build_primary_dentry(edit, read_source(edit.source), settings_), edit.version);
+  }
+  void operator()(const merge::PutRemote& edit) {
+    put_head(edit.name, merge::build_remote_dentry(edit, read_source(edit.source).value()), edit.version);
+  }
+  void operator()(const merge::PutSnapshotDentry& edit) {
+    planned_values_[format_dentry_key(edit.name, edit.last)] = edit.encoded_dentry;
+  }
+  void operator()(const merge::SetOwnership& edit) {
+    merge::apply_ownership(edit.ownership, open_head(edit.name).store.inode);
+  }
+  void operator()(const merge::UpdateStatistics& edit) {
+    merge::apply_statistics(edit, open_head(edit.name).store);
+  }
+
+  std::vector<ObjectChange> finish() {
+    if (target_.is_base_inode) {
+      change_.data = compare_values(prior_.exists ? &prior_.data : nullptr,
+                                    cephfs::encode_base_inode(heads_.at("").store));
+    } else if (fragment_ != nullptr && fragment_->role == FragmentEdit::kLeaf) {
+      finish_leaf();
+    } else if (fragment_ != nullptr) {
+      finish_leftover();
+    }
+    const bool is_unchanged =
+        !change_.data && !change_.omap_header && change_.omap.empty() && change_.xattrs.empty();
+    return is_unchanged ? std::vector<ObjectChange>{} : split_into_parts(std::move(change_));
+  }
+
+ private:
+  static void set_change(std::map<std::string, ValueChange>& changes, const std::string& key,
+                         const std::string* prior, std::optional<std::string> planned) {
+    if (auto change = compare_values(prior, std::move(planned))) changes[key] = std::move(*change);
+  }
+
+  Dentry read_stored_head(const store::ObjectId& object, const std::string& name) const {
+    if (target_.is_base_inode && object == change_.object) {
+      return cephfs::make_primary_dentry(cephfs::decode_base_inode(prior_.data));
+    }
+    const std::string* value = find_omap_value(reads_.get_result(object), format_dentry_key(name));
+    if (value == nullptr) {
+      throw Error(
+          fmt::format("dentry '{}' disappeared from object {} after the scan; nothing may write to the "
+                      "filesystem's pools during a job",
+                      escape_name(name), object.name));
+    }
+    return cephfs::decode_dentry(*value);
+  }
+
+  std::optional<Dentry> read_source(const merge::DentrySource& source) const {
+    if (!source.address) {
+      return source.encoded_dentry.empty() ? std::nullopt
+                                           : std::optional(cephfs::decode_dentry(source.encoded_dentry));
+    }
+    const merge::DentryAddress& address = *source.address;
+    return read_stored_head(address.parent == 0
+                                ? change_.object
+                                : get_dirfrag_object(settings_.metadata_pool, {address.parent, address.frag}),
+                            address.name);
+  }
+
+  void put_head(const std::string& name, Dentry dentry, uint64_t version) {
+    heads_[name] = std::move(dentry);
+    max_version_ = std::max(max_version_, version);
+    has_new_heads_ = true;
+  }
+
+  Dentry& open_head(const std::string& name) {
+    const auto [entry, is_new] = heads_.try_emplace(name);
+    if (is_new) {
+      entry->second = read_stored_head(change_.object, name);
+      usage_ -= merge::get_dentry_usage(entry->second);
+    }
+    return entry->second;
+  }
+
+  // A head dentry must start after the snapshot dentries of its name, or snapshots would list the name twice.
+  void order_heads_after_snapshots() {
+    const auto order_head = [&](std::string_view omap_key) {
+      const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
+      if (!key || key->last >= merge::kSnapIdLimit) return;
+      const auto head = heads_.find(key->name);
+      if (head != heads_.end()) head->second.first = std::max(head->second.first, key->last + 1);
+    };
+    for (const auto& [omap_key, value] : planned_values_) order_head(omap_key);
+    if (!fragment_->stored || fragment_->stored->newest_snap_id == 0) return;
+    for_each_omap_entry(reader_, change_.object,
+                        [&](const std::string& omap_key, const std::string&) { order_head(omap_key); });
+  }
+
+  void finish_leaf() {
+    if (has_new_heads_) order_heads_after_snapshots();
+    const std::optional<merge::FragmentSummary>& stored = fragment_->stored;
+    cephfs::Fnode fnode =
+        stored && stored->fnode ? cephfs::decode_fnode(prior_.omap_header) : cephfs::Fnode{};
+    // Rounding up a time that the fnode covers already could make it newer than its inode's.
+    if (usage_.ctime_ceiling <= merge::round_up_seconds(fnode.rstat.ctime)) usage_.ctime_ceiling = 0;
+    for (const auto& [name, dentry] : heads_) {
+      merge::Usage entry_usage = merge::get_dentry_usage(dentry);
+      entry_usage.ctime_ceiling = 0;
+      usage_ += entry_usage;
+      if (dentry.is_primary())
+        fnode.rstat.ctime = std::max(fnode.rstat.ctime, dentry.store.inode.accounted_rstat.ctime);
+      planned_values_[format_dentry_key(name)] = cephfs::encode_dentry(dentry);
+    }
+    for (auto& [key, value] : planned_values_)
+      set_change(change_.omap, key, find_omap_value(prior_, key), std::move(value));
+
+    if (change_.omap.empty() && stored && merge::has_settled_fnode(*stored)) return;
+    merge::set_statistics(usage_, fnode.fragstat, fnode.rstat);
+    fnode.fragstat.version = fragment_->dirstat_version;
+    fnode.rstat.version = fragment_->rstat_version;
+    fnode.accounted_fragstat = fnode.fragstat;
+    fnode.accounted_rstat = fnode.rstat;
+    fnode.version = std::max(
+        {fnode.version, fragment_->min_version, max_version_, stored ? stored->max_entry_version : 0});
+    fnode.damage_flags = 0;
+    // Otherwise a scrub without `force` would skip the repaired entries.
+    fnode.recursive_scrub_version = fnode.local_scrub_version = 0;
+    change_.omap_header = compare_values(find_prior_header(), cephfs::encode_fnode(fnode));
+  }
+
+  const std::string* find_prior_header() const {
+    return prior_.omap_header.empty() ? nullptr : &prior_.omap_header;
+  }
+
+  void finish_leftover() {
+    for_each_omap_entry(reader_, change_.object, [&](const std::string& key, const std::string& value) {
+      set_change(change_.omap, key, &value, std::nullopt);
+    });
+    change_.omap_header = compare_values(find_prior_header(), std::nullopt);
+    if (fragment_->role != FragmentEdit::kRemoved) return;
+    change_.removes_object = true;
+    for (const auto& [name, value] : prior_.xattrs) set_change(change_.xattrs, name, &value, std::nullopt);
+    if (!prior_.data.empty()) change_.data = ValueChange{prior_.data};
+  }
+
+  const EditTarget& target_;
+  const merge::Settings& settings_;
+  const ReadBatch& reads_;
+  store::ObjectReader& reader_;
+  ObjectChange change_;
+  const store::ReadResult& prior_;
+
+  const FragmentEdit* fragment_ = nullptr;
+  merge::Usage usage_;  // Of the entries other than those in heads_.
+  uint64_t max_version_ = 0;
+  bool has_new_heads_ = false;
+  std::map<std::string, Dentry, std::less<>> heads_;  // By name.
+  std::map<std::string, std::optional<std::string>> planned_values_;
+};
+
+}  // namespace
+
+void request_prior_contents(const ObjectWork& work, const merge::Settings& settings, ReadBatch& reads) {
+  const store::ObjectId object = get_target_object(work.target);
+  if (work.target.is_base_inode) reads.get_request(object).data = store::ByteRange{};
+  for (const Edit& edit : work.edits) {
+    store::ReadRequest& request = reads.get_request(object);
+    if (const auto* fragment = std::get_if<FragmentEdit>(&edit)) {
+      request.omap_header = true;
+      if (fragment->role == FragmentEdit::kRemoved) {
+        request.xattrs = true;
+        request.data = store::ByteRange{};
+      }
+    }
+    request.xattrs |= std::holds_alternative<XattrEdit>(edit);
+    if (auto key = get_edited_key(edit); key && !work.target.is_base_inode)
+      request.omap_keys.push_back(std::move(*key));
+    if (const merge::DentryAddress* source = find_source_address(edit)) {
+      reads.get_request(get_dirfrag_object(settings.metadata_pool, {source->parent, source->frag}))
+          .omap_keys.push_back(format_dentry_key(source->name));
+    }
+  }
+}
+
+std::vector<ObjectChange> build_object_change(const ObjectWork& work, const merge::Settings& settings,
+                                              const ReadBatch& reads, store::ObjectReader& reader) {
+  ObjectBuilder builder(work.target, settings, reads, reader);
+  for (const Edit& edit : work.edits) std::visit(builder, edit);
+  return builder.finish();
+}
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,25 @@
+// Applies the edits of one object to its prior contents.
+#pragma once
+
+#include <vector>
+
+#include "planner/dirfrag_reader.h"
+#include "planner/records.h"
+
+namespace nsrebuild::planner {
+
+struct ObjectWork {
+  EditTarget target;
+  std::vector<Edit> edits;
+};
+
+// Adds to `reads` what build_object_change needs: the object's prior contents and the sources of its
+// dentries.
+void request_prior_contents(const ObjectWork& work, const merge::Settings& settings, ReadBatch& reads);
+
+// Returns the parts of the change, or none if the object stays as it is. `reader` serves the rare edits that
+// need all of an object's keys.
+std::vector<ObjectChange> build_object_change(const ObjectWork& work, const merge::Settings& settings,
+                                              const ReadBatch& reads, store::ObjectReader& reader);
+
+}  // namespace nsrebuild::planner

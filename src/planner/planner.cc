@@ -1,0 +1,175 @@
+#include "planner/planner.h"
+
+#include <absl/algorithm/container.h>
+
+#include <numeric>
+
+#include "planner/stages.h"
+#include "planner/system_tables.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+constexpr size_t kMaxProjectCount = 1000;
+
+struct Stage {
+  std::string_view name;
+  std::string_view phase;
+  void (*function)(engine::TaskContext&);
+  std::vector<std::string_view> inputs;  // None for a stage of one task.
+  std::vector<std::string_view> side_inputs;
+  uint32_t record_cost_us;
+};
+
+// resolve_inodes has the system evidence as an input so that it runs even on empty pools.
+const Stage kResolveInodes{"resolve-inodes",
+                           "resolve",
+                           resolve_inodes,
+                           {merge::kEvidenceDataset, merge::kSystemEvidenceDataset},
+                           {},
+                           1};
+const Stage kRequireParents{"require-parents",       "resolve", require_parents, {kRequiredParentsDataset},
+                            {kDirectoryRowsDataset}, 2};
+const Stage kSettleNames{"settle-names",
+                         "resolve",
+                         settle_names,
+                         {kNamesDataset},
+                         {kResolutionsDataset, kDirectoryRowsDataset},
+                         10};
+const Stage kCutCycles{
+    "cut-cycles", "connect", cut_cycles, {kChildDepthsDataset}, {kDirectoryRowsDataset}, 1};
+const Stage kPlaceInodes{
+    "place-inodes", "connect", place_inodes, {kResolutionsDataset, kVerdictsDataset}, {}, 2};
+const Stage kFillLostFound{
+    "fill-lost-found",
+    "connect",
+    fill_lost_found,
+    {},
+    {kLostInodesDataset, kEntryChangesDataset, kResolutionsDataset, kDirectoryRowsDataset},
+    2};
+const Stage kTracePaths{"trace-paths",
+                        "connect",
+                        trace_paths,
+                        {kEntryChangesDataset, kPathRequestsDataset},
+                        {kResolutionsDataset, kDirectoryRowsDataset},
+                        4};
+const Stage kSumStatistics{"sum-statistics",
+                           "connect",
+                           sum_statistics,
+                           {kTotalsDataset},
+                           {kResolutionsDataset, kDirectoryRowsDataset},
+                           3};
+const Stage kRouteChanges{"route-changes",
+                          "plan",
+                          route_changes,
+                          {kEntryChangesDataset},
+                          {kResolutionsDataset, kDirectoryRowsDataset},
+                          3};
+const Stage kBuildObjects{"build-objects", "plan", build_objects, {kObjectEditsDataset}, {}, 30};
+
+uint64_t count_findings(const ProjectSummary& project) {
+  return std::accumulate(project.finding_counts.begin(), project.finding_counts.end(), uint64_t{0},
+                         [](uint64_t total, const auto& entry) { return total + entry.second; });
+}
+
+void keep_largest_projects(std::vector<ProjectSummary>& projects) {
+  absl::c_sort(projects, [](const ProjectSummary& left, const ProjectSummary& right) {
+    return std::pair(count_findings(right), std::string_view(left.name)) <
+           std::pair(count_findings(left), std::string_view(right.name));
+  });
+  projects.resize(std::min(projects.size(), kMaxProjectCount));
+}
+
+std::vector<ProjectSummary> summarize_projects(engine::DatasetReader& reader) {
+  std::vector<ProjectSummary> projects;
+  for (auto cursor = reader.open_cursor(kProjectFindingsDataset, {}); cursor->is_valid(); cursor->advance()) {
+    const auto partial = deserialize<ProjectSummary>(cursor->get_payload());
+    if (projects.empty() || projects.back().name != partial.name) {
+      if (projects.size() == 2 * kMaxProjectCount) keep_largest_projects(projects);
+      projects.push_back({partial.name});
+    }
+    for (const auto& [finding, count] : partial.finding_counts)
+      projects.back().finding_counts[finding] += count;
+  }
+  keep_largest_projects(projects);
+  return projects;
+}
+
+// Runs stages, and sums their results.
+class StageSequence {
+ public:
+  StageSequence(engine::StageRunner& runner, const StageParameters& parameters)
+      : runner_(runner), parameters_(parameters) {}
+
+  engine::StageResult run_stage(const Stage& stage) {
+    engine::StageSpec spec{.name = std::string(stage.name),
+                           .function = std::string(stage.name),
+                           .phase = std::string(stage.phase),
+                           .parameters = serialize(parameters_),
+                           .inputs = {stage.inputs.begin(), stage.inputs.end()},
+                           .side_inputs = {stage.side_inputs.begin(), stage.side_inputs.end()},
+                           .record_cost_us = stage.record_cost_us};
+    if (stage.inputs.empty()) spec.tasks.push_back({.description = spec.name});
+    engine::StageResult result = runner_.run_stage(spec);
+    for (const auto& [name, count] : result.counters) totals_.counters[name] += count;
+    for (const auto& [name, count] : result.record_counts) totals_.record_counts[name] += count;
+    return result;
+  }
+
+  uint64_t get_counter(std::string_view name) const { return get_count(totals_.counters, name); }
+  uint64_t get_record_count(std::string_view dataset) const {
+    return get_count(totals_.record_counts, dataset);
+  }
+
+ private:
+  engine::StageRunner& runner_;
+  const StageParameters& parameters_;
+  engine::StageResult totals_;
+};
+
+}  // namespace
+
+void register_tasks(engine::TaskRegistry& registry) {
+  for (const Stage* stage :
+       {&kResolveInodes, &kRequireParents, &kSettleNames, &kCutCycles, &kPlaceInodes, &kFillLostFound,
+        &kTracePaths, &kSumStatistics, &kRouteChanges, &kBuildObjects}) {
+    registry.emplace(stage->name, stage->function);
+  }
+}
+
+PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& settings) {
+  PlanSummary summary;
+  StageParameters parameters{settings};
+  StageSequence stages(runner, parameters);
+
+  const engine::StageResult resolved = stages.run_stage(kResolveInodes);
+  stages.run_stage(kRequireParents);
+  stages.run_stage(kSettleNames);
+  stages.run_stage(kCutCycles);
+  // Deltas are exact only if no directory has pending statistics. If nothing changes, those can stay.
+  parameters.settles_statistics = stages.get_counter(kChangedInodeCounter) +
+                                      stages.get_record_count(kVerdictsDataset) +
+                                      stages.get_record_count(kEntryChangesDataset) >
+                                  0;
+  stages.run_stage(kPlaceInodes);
+  plan_system_tables(runner, resolved, summary, parameters);
+  stages.run_stage(kFillLostFound);
+  parameters.system_findings.clear();
+  stages.run_stage(kTracePaths);
+  stages.run_stage(kSumStatistics);
+  stages.run_stage(kRouteChanges);
+  stages.run_stage(kBuildObjects);
+
+  summary.object_change_count = stages.get_record_count(kObjectChangesDataset);
+  summary.planned_directory_count = stages.get_record_count(kPlannedDirectoriesDataset);
+  summary.file_count = stages.get_counter(kFileCounter);
+  summary.directory_count = stages.get_counter(kDirectoryCounter);
+  for (const audit::FindingInfo& info : audit::list_findings()) {
+    if (const uint64_t count = stages.get_counter(get_finding_counter(info.finding)))
+      summary.finding_counts[info.finding] = count;
+  }
+  summary.projects = summarize_projects(runner);
+  return summary;
+}
+
+}  // namespace nsrebuild::planner

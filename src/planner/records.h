@@ -1,0 +1,157 @@
+// The intermediate datasets of the planner. Unless stated, the key is merge::get_inode_key() of an inode.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "merge/placement.h"
+#include "merge/settings.h"
+#include "planner/plan.h"
+
+namespace nsrebuild::planner {
+
+using audit::Finding;
+using merge::get_inode_key;
+using merge::get_key_inode;
+
+// Key: the inode. merge::Resolution of every inode that is not an intact file.
+constexpr std::string_view kResolutionsDataset = "resolutions";
+// Key: the inode. merge::Verdict.
+constexpr std::string_view kVerdictsDataset = "verdicts";
+// Key: the parent of an inode that exists and has no dentry there. The payload is empty.
+constexpr std::string_view kRequiredParentsDataset = "required_parents";
+// Key: a directory's parent. The directory's DirectoryRow::depth.
+constexpr std::string_view kChildDepthsDataset = "child_depths";
+// Key: inode >> kInodeBlockBits, for every inode that any evidence names. The payload is empty.
+constexpr std::string_view kUsedInodeBlocksDataset = "used_inode_blocks";
+constexpr unsigned kInodeBlockBits = 20;
+
+// Key: the parent. The records of one name are adjacent. One with an empty name may only ask for the
+// directory's fragments to be inspected.
+constexpr std::string_view kNamesDataset = "names";
+// The stored dentry in `frag` does not compete for the name.
+struct VacatedDentry {
+  cephfs::Frag frag;
+  bool is_corrupt = false;
+  NSREBUILD_FIELDS(frag, is_corrupt)
+};
+struct InspectFragments {
+  NSREBUILD_FIELDS()
+};
+struct NameRecord {
+  std::string name;
+  std::variant<VacatedDentry, merge::Contender, merge::JournalNull, merge::JournalSnapshotDentry,
+               InspectFragments>
+      value;
+  NSREBUILD_FIELDS(name, value)
+};
+
+// Key: the directory. EntryChange.
+constexpr std::string_view kEntryChangesDataset = "entry_changes";
+// The directory itself has findings.
+struct DirectoryMark {
+  bool is_repair = false;
+  bool is_relocated = false;
+  NSREBUILD_FIELDS(is_repair, is_relocated)
+};
+// A PlannedDirectory sorts first, so its fragtree is known when the other changes are read.
+using EntryChange =
+    std::variant<PlannedDirectory, DirectoryMark, merge::RemoveEntry, merge::PutPrimary, merge::PutRemote,
+                 merge::PutSnapshotDentry, merge::SetOwnership, merge::UpdateStatistics>;
+
+// Key: a directory. PathRequest: output that needs the directory's path in the repaired tree.
+constexpr std::string_view kPathRequestsDataset = "path_requests";
+struct AuditRequest {
+  merge::FindingGroup findings;  // If its record has a path, the directory is the inode's previous parent.
+  InodeNumber final_parent = 0;  // With final_name, where inferred ownership is applied.
+  std::string final_name;
+  std::optional<merge::Ownership> child_owner;
+  NSREBUILD_FIELDS(findings, final_parent, final_name, child_owner)
+};
+struct BacktraceRequest {
+  InodeNumber inode = 0;
+  std::string name;
+  uint64_t version = 0;
+  int64_t object_pool = -1;
+  std::optional<merge::FileState> file;
+  NSREBUILD_FIELDS(inode, name, version, object_pool, file)
+};
+using PathRequest = std::variant<AuditRequest, BacktraceRequest>;
+
+// Key: get_lost_inode_key(). LostInode.
+constexpr std::string_view kLostInodesDataset = "lost_inodes";
+struct LostInode {
+  merge::PrimaryLink link;
+  std::optional<merge::Ownership> ownership;  // Of a directory: see DirectoryRow.
+  NSREBUILD_FIELDS(link, ownership)
+};
+constexpr unsigned kLostReasonShift = 56;
+constexpr uint64_t get_lost_inode_key(Finding reason, InodeNumber inode) {
+  return uint64_t{static_cast<uint8_t>(reason)} << kLostReasonShift | inode;
+}
+
+// Key: the directory. TotalsRecord.
+constexpr std::string_view kTotalsDataset = "totals";
+// A change in the recursive statistics of the directory's subtree.
+struct SubtreeDelta {
+  merge::Usage usage;
+  NSREBUILD_FIELDS(usage)
+};
+struct RepairedEntries {
+  merge::Usage usage;  // Only the entry counts are used.
+  cephfs::FragTree frag_tree;
+  NSREBUILD_FIELDS(usage, frag_tree)
+};
+using TotalsRecord = std::variant<SubtreeDelta, RepairedEntries>;
+
+// Key: a hash of the name. ProjectSummary with partial counts.
+constexpr std::string_view kProjectFindingsDataset = "project_findings";
+
+// Key: merge::get_object_key(). The edits of one object are adjacent and in the order in which they apply.
+constexpr std::string_view kObjectEditsDataset = "object_edits";
+struct FragmentEdit {
+  enum Role : uint8_t {
+    kLeaf,
+    kEmptied,  // The root frag of a fragmented directory keeps only its xattrs.
+    kRemoved,
+  };
+  Role role = kLeaf;
+  std::optional<merge::FragmentSummary> stored;
+  uint64_t min_version = 0;
+  uint64_t dirstat_version = 0;  // Of the directory's inode.
+  uint64_t rstat_version = 0;
+  NSREBUILD_FIELDS(role, stored, min_version, dirstat_version, rstat_version)
+};
+struct XattrEdit {
+  InodeNumber directory = 0;  // ObjectChange::directory
+  std::map<std::string, std::string> xattrs;
+  NSREBUILD_FIELDS(directory, xattrs)
+};
+struct EditTarget {
+  InodeNumber inode = 0;
+  uint64_t index = 0;
+  int64_t pool = -1;
+  bool is_base_inode = false;  // The `.inode` object, whose edits have an empty name.
+  NSREBUILD_FIELDS(inode, index, pool, is_base_inode)
+  bool operator==(const EditTarget&) const = default;
+};
+using Edit = std::variant<FragmentEdit, XattrEdit, merge::RemoveEntry, merge::PutPrimary, merge::PutRemote,
+                          merge::PutSnapshotDentry, merge::SetOwnership, merge::UpdateStatistics>;
+struct ObjectEdit {
+  EditTarget target;
+  Edit edit;
+  NSREBUILD_FIELDS(target, edit)
+};
+
+// The parameters of every stage. The members after `settings` are set once an earlier stage has found them.
+struct StageParameters {
+  merge::Settings settings;
+  bool settles_statistics = false;
+  cephfs::SnapId last_snap_id = 1;
+  InodeRange new_directory_inodes;
+  std::vector<merge::FindingNote> system_findings;
+  NSREBUILD_FIELDS(settings, settles_statistics, last_snap_id, new_directory_inodes, system_findings)
+};
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,268 @@
+#include <absl/algorithm/container.h>
+
+#include <deque>
+
+#include "engine/groups.h"
+#include "merge/fragments.h"
+#include "planner/dirfrag_reader.h"
+#include "planner/emitter.h"
+#include "planner/stages.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+using merge::Contender;
+using merge::FragmentSummary;
+using merge::Verdict;
+
+constexpr size_t kNamesPerRead = 8192;
+
+struct StoredHead {
+  cephfs::Frag frag;
+  uint64_t fnode_version = 0;
+  std::string value;
+};
+
+// Everything that the planner knows about one name before it reads the name's leaf.
+struct NameState {
+  InodeNumber parent = 0;
+  std::string name;
+  merge::NameContest contest;
+  std::vector<VacatedDentry> vacated;
+  std::vector<StoredHead> misplaced;
+  std::map<cephfs::SnapId, merge::JournalSnapshotDentry> snapshot_dentries;  // The newest for each `last`.
+  std::optional<cephfs::Frag> stored_leaf;  // Absent if there is nothing to read.
+
+  bool is_contested() const {
+    return !contest.contenders.empty() || contest.null_dentry || !misplaced.empty();
+  }
+
+  void add_snapshot_dentry(merge::JournalSnapshotDentry dentry) {
+    const auto [entry, is_new] = snapshot_dentries.try_emplace(dentry.last, dentry);
+    if (!is_new && dentry.version > entry->second.version) entry->second = std::move(dentry);
+  }
+
+  void add_record(NameRecord&& record) {
+    if (const auto* stored = std::get_if<VacatedDentry>(&record.value)) {
+      vacated.push_back(*stored);
+    } else if (auto* contender = std::get_if<Contender>(&record.value)) {
+      contender->claim.name = name;
+      // require_parents may have entered the same directory several times.
+      if (contest.contenders.empty() || contest.contenders.back().inode != contender->inode) {
+        contest.contenders.push_back(std::move(*contender));
+      }
+    } else if (const auto* null_dentry = std::get_if<merge::JournalNull>(&record.value)) {
+      const merge::Claim claim{parent, name, null_dentry->version, merge::Source::kJournal,
+                               null_dentry->rank};
+      if (!contest.null_dentry || merge::is_stronger_claim(claim, *contest.null_dentry))
+        contest.null_dentry = claim;
+    } else if (auto* snapshot = std::get_if<merge::JournalSnapshotDentry>(&record.value)) {
+      add_snapshot_dentry(std::move(*snapshot));
+    }
+  }
+};
+
+std::optional<cephfs::Dentry> try_decode_dentry(std::string_view value) {
+  try {
+    return cephfs::decode_dentry(value);
+  } catch (const cephfs::DecodeError&) {
+    return std::nullopt;
+  }
+}
+
+Contender make_stored_contender(const NameState& state, const StoredHead& stored) {
+  const cephfs::Dentry dentry = cephfs::decode_dentry(stored.value);
+  Contender contender{
+      dentry.get_inode_number(),
+      {state.parent, state.name, stored.fnode_version, merge::Source::kDentry, stored.frag.value},
+      !dentry.is_primary()};
+  if (dentry.is_primary()) {
+    contender.claim.version = dentry.store.inode.version;
+    contender.dentry = {{state.parent, stored.frag, state.name}, merge::summarize_inode(dentry)};
+  }
+  return contender;
+}
+
+class NameSettler {
+ public:
+  explicit NameSettler(engine::TaskContext& context)
+      : context_(context),
+        emitter_(context),
+        names_(context, kNamesDataset),
+        resolutions_(context, kResolutionsDataset),
+        rows_(context, kDirectoryRowsDataset) {}
+
+  void run() {
+    engine::for_each_key_batch(context_, {kNamesDataset}, [&](std::span<const uint64_t> keys) {
+      for (const uint64_t key : keys) collect_directory(key);
+      settle_waiting_names();
+    });
+  }
+
+ private:
+  using NameStates = std::map<std::string, NameState, std::less<>>;
+
+  store::ObjectId get_object(InodeNumber directory, cephfs::Frag frag) const {
+    return get_dirfrag_object(emitter_.get_settings().metadata_pool, {directory, frag});
+  }
+
+  // Collects the entries that are outside their leaf, and all head entries of a parent that can have none.
+  NameStates read_misplaced_entries(InodeNumber parent, const merge::DirectoryState& directory,
+                                    const DirectoryRow& row) {
+    NameStates states;
+    for (const FragmentSummary& fragment : directory.fragments) {
+      if (row.accepts_entries() && !merge::has_misplaced_keys(directory, fragment)) continue;
+      const auto collect_entry = [&](std::string& omap_key, std::string& value) {
+        const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
+        if (!key) return;
+        const bool is_in_leaf = merge::find_name_leaf(directory, key->name) == fragment.frag;
+        if (is_in_leaf && (row.accepts_entries() || !key->is_head())) return;
+        const std::string name(key->name);
+        NameState& state = states.try_emplace(name, NameState{parent, name}).first->second;
+        if (key->is_head()) {
+          state.misplaced.push_back(
+              {fragment.frag, fragment.fnode ? fragment.fnode->version : 0, std::move(value)});
+        } else if (try_decode_dentry(value)) {
+          emitter_.emit_entry_change(parent, merge::RemoveEntry{fragment.frag, omap_key});
+          state.add_snapshot_dentry({name, key->last, 0, std::move(value)});
+        }
+      };
+      for_each_omap_entry(context_.get_store(), get_object(parent, fragment.frag), collect_entry);
+    }
+    return states;
+  }
+
+  void collect_directory(uint64_t key) {
+    const InodeNumber parent = get_key_inode(key);
+    const DirectoryRow row = rows_.read_last(key).value_or(DirectoryRow{});
+    const merge::DirectoryState directory =
+        resolutions_.read_last(key).value_or(merge::Resolution{}).directory;
+    NameStates misplaced = read_misplaced_entries(parent, directory, row);
+    std::optional<NameState> current;
+    names_.read_group(key, [&](NameRecord&& record) {
+      if (current && current->name != record.name) enqueue_name(*std::exchange(current, {}), directory, row);
+      if (!current) {
+        auto node = misplaced.extract(record.name);
+        current = node ? std::move(node.mapped()) : NameState{parent, record.name};
+      }
+      current->add_record(std::move(record));
+    });
+    if (current) enqueue_name(std::move(*current), directory, row);
+    for (auto& [name, state] : misplaced) enqueue_name(std::move(state), directory, row);
+  }
+
+  void enqueue_name(NameState state, const merge::DirectoryState& directory, const DirectoryRow& row) {
+    if (!row.is_in_tree()) state.snapshot_dentries.clear();
+    if (!state.is_contested() && state.snapshot_dentries.empty()) return;
+    state.contest.is_parent_closed = !row.accepts_entries();
+    const FragmentSummary* leaf =
+        merge::find_fragment(directory, merge::find_name_leaf(directory, state.name));
+    if (leaf != nullptr && leaf->fnode) state.contest.stored_fnode_version = leaf->fnode->version;
+    if (leaf != nullptr && leaf->key_count > 0) {
+      state.stored_leaf = leaf->frag;
+      std::vector<std::string> keys;
+      if (needs_stored_head(state)) keys.push_back(cephfs::format_dentry_key(state.name));
+      for (const auto& [last, dentry] : state.snapshot_dentries)
+        keys.push_back(cephfs::format_dentry_key(state.name, last));
+      if (!keys.empty()) {
+        absl::c_move(keys,
+                     std::back_inserter(reads_.get_request(get_object(state.parent, leaf->frag)).omap_keys));
+      }
+    }
+    waiting_.push_back(std::move(state));
+    if (waiting_.size() == kNamesPerRead) settle_waiting_names();
+  }
+
+  static bool is_vacated(const NameState& state, cephfs::Frag frag) {
+    return absl::c_any_of(state.vacated, [&](const VacatedDentry& stored) { return stored.frag == frag; });
+  }
+
+  static bool needs_stored_head(const NameState& state) {
+    return state.stored_leaf && state.is_contested() && !state.contest.is_parent_closed &&
+           !is_vacated(state, *state.stored_leaf);
+  }
+
+  const std::string* find_stored_value(const NameState& state, cephfs::SnapId last) const {
+    if (!state.stored_leaf) return nullptr;
+    return find_omap_value(reads_.get_result(get_object(state.parent, *state.stored_leaf)),
+                           cephfs::format_dentry_key(state.name, last));
+  }
+
+  void settle_waiting_names() {
+    reads_.execute(context_.get_store());
+    for (NameState& state : waiting_) {
+      restore_snapshot_dentries(state);
+      settle_head(state);
+    }
+    waiting_.clear();
+    reads_ = {};
+  }
+
+  void settle_head(NameState& state) {
+    merge::NameContest& contest = state.contest;
+    const std::string* value =
+        needs_stored_head(state) ? find_stored_value(state, cephfs::kHeadSnapId) : nullptr;
+    if (value != nullptr) {
+      contest.contenders.push_back(
+          make_stored_contender(state, {*state.stored_leaf, contest.stored_fnode_version, *value}));
+    }
+    for (const StoredHead& stored : state.misplaced) {
+      if (absl::c_any_of(state.vacated,
+                         [&](const auto& entry) { return entry.is_corrupt && entry.frag == stored.frag; })) {
+        continue;
+      }
+      Contender contender = make_stored_contender(state, stored);
+      emit_verdict(contender.inode, merge::make_verdict(Verdict::kMisplaced, contender));
+      if (!is_vacated(state, stored.frag)) contest.contenders.push_back(std::move(contender));
+    }
+    if (absl::c_any_of(state.vacated, std::mem_fn(&VacatedDentry::is_corrupt)))
+      contest.stored_fnode_version = 0;
+    for (const auto& [inode, verdict] : merge::settle_name(std::move(contest))) {
+      emit_verdict(inode, verdict);
+      // The cycle check must not follow the lost link. fill_lost_found revises the row again.
+      if (!verdict.is_remote && (!verdict.dentry || verdict.dentry->summary.directory)) {
+        emitter_.emit_record(kDirectoryRowsDataset, inode, DirectoryRow{DirectoryRow::kEvicted});
+      }
+    }
+  }
+
+  void emit_verdict(InodeNumber inode, const Verdict& verdict) {
+    if (inode != 0) emitter_.emit_record(kVerdictsDataset, inode, verdict);
+  }
+
+  void restore_snapshot_dentries(NameState& state) {
+    for (auto& [last, candidate] : state.snapshot_dentries) {
+      const std::string* value = find_stored_value(state, last);
+      const std::optional<cephfs::Dentry> stored =
+          value != nullptr ? try_decode_dentry(*value) : std::nullopt;
+      if (stored && (!stored->is_primary() ||
+                     stored->store.inode.version >=
+                         cephfs::decode_dentry(candidate.encoded_dentry).store.inode.version)) {
+        continue;
+      }
+      if (!cephfs::is_valid_dentry_name(state.name)) continue;
+      emitter_.emit_entry_change(
+          state.parent, merge::PutSnapshotDentry{state.name, last, std::move(candidate.encoded_dentry)});
+      const Finding finding =
+          candidate.version == 0 ? Finding::kDentryMisplaced : Finding::kSnapshotDentryRestored;
+      emitter_.emit_findings({{state.parent,
+                               state.name,
+                               {.inode = state.parent, .file_type = DT_DIR},
+                               {{finding, "last snapshot " + std::to_string(last)}}}});
+    }
+  }
+
+  engine::TaskContext& context_;
+  Emitter emitter_;
+  engine::GroupReader<NameRecord> names_;
+  engine::GroupReader<merge::Resolution> resolutions_;
+  engine::GroupReader<DirectoryRow> rows_;
+  std::deque<NameState> waiting_;
+  ReadBatch reads_;
+};
+
+}  // namespace
+
+void settle_names(engine::TaskContext& context) { NameSettler(context).run(); }
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,46 @@
+// The task functions of the planner, in the order in which they run, and the counters that they report.
+#pragma once
+
+#include <string>
+
+#include "engine/task.h"
+#include "planner/records.h"
+
+namespace nsrebuild::planner {
+
+// By inode: applies the rules that need only the inode's own evidence.
+void resolve_inodes(engine::TaskContext& context);
+// By parent: finds the directories that exist only because an inode below them does.
+void require_parents(engine::TaskContext& context);
+// By parent: settles null dentries and name collisions, and finds misplaced dentries.
+void settle_names(engine::TaskContext& context);
+// By parent: finds every cycle and cuts its weakest edge.
+void cut_cycles(engine::TaskContext& context);
+// By inode: turns resolutions and verdicts into entry changes.
+void place_inodes(engine::TaskContext& context);
+// One task: builds lost+found.
+void fill_lost_found(engine::TaskContext& context);
+// By directory: computes what needs its path: statistics deltas, backtraces and audit records.
+void trace_paths(engine::TaskContext& context);
+// By directory: sums the deltas into the statistics of its inode.
+void sum_statistics(engine::TaskContext& context);
+// By directory: assigns the entry changes to fragments.
+void route_changes(engine::TaskContext& context);
+// By object: reads the prior contents and encodes the planned ones.
+void build_objects(engine::TaskContext& context);
+
+constexpr std::string_view kFileCounter = "files";
+constexpr std::string_view kDirectoryCounter = "directories";
+constexpr std::string_view kChangedInodeCounter = "changed_inodes";
+constexpr std::string_view kUnlistedSnapshotCounter = "unlisted_snapshots";
+constexpr std::string_view kNewestSnapIdMaximum = "newest_snap_id";
+
+inline std::string get_finding_counter(Finding finding) {
+  return "finding/" + std::string(audit::get_finding_info(finding).code);
+}
+// The highest inode number that any evidence names in the range of `rank`.
+inline std::string get_highest_inode_maximum(uint32_t rank) {
+  return "highest_inode/" + std::to_string(rank);
+}
+
+}  // namespace nsrebuild::planner

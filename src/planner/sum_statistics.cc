@@ -1,0 +1,43 @@
+// A directory's repaired recursive statistics are those that its inode has, plus the deltas of every changed
+// directory in its subtree. A delta is what a directory's repaired entries sum to, with each subdirectory at
+// its unrepaired value, minus the directory's own unrepaired value.
+#include "engine/groups.h"
+#include "merge/fragments.h"
+#include "planner/emitter.h"
+#include "planner/stages.h"
+
+namespace nsrebuild::planner {
+
+void sum_statistics(engine::TaskContext& context) {
+  Emitter emitter(context);
+  engine::GroupReader<TotalsRecord> totals(context, kTotalsDataset);
+  engine::GroupReader<merge::Resolution> resolutions(context, kResolutionsDataset);
+  engine::GroupReader<DirectoryRow> rows(context, kDirectoryRowsDataset);
+  engine::for_each_key_batch(context, {kTotalsDataset}, [&](std::span<const uint64_t> keys) {
+    for (const uint64_t key : keys) {
+      const merge::Resolution resolution = resolutions.read_last(key).value();
+      const merge::Claim link = rows.read_last(key).value().link;
+      merge::UpdateStatistics update{link.name};
+      if (resolution.summary) update.usage = merge::get_summary_usage(*resolution.summary);
+      update.usage.ctime_ceiling = 0;
+      RepairedEntries entries{merge::sum_stored_usage(resolution), resolution.directory.frag_tree};
+      totals.read_group(key, [&](TotalsRecord&& record) {
+        if (const auto* delta = std::get_if<SubtreeDelta>(&record)) {
+          update.usage += delta->usage;
+        } else {
+          entries = std::get<RepairedEntries>(std::move(record));
+        }
+      });
+      update.usage.entry_files = entries.usage.entry_files;
+      update.usage.entry_directories = entries.usage.entry_directories;
+      update.frag_tree = std::move(entries.frag_tree);
+      for (const merge::FragmentSummary& fragment : resolution.directory.fragments) {
+        if (!fragment.fnode) continue;
+        update.newest_fragment_mtime = std::max(update.newest_fragment_mtime, fragment.fnode->fragstat.mtime);
+      }
+      emitter.emit_inode_change(resolution.inode, link.parent, std::move(update));
+    }
+  });
+}
+
+}  // namespace nsrebuild::planner

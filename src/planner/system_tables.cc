@@ -1,0 +1,116 @@
+#include "planner/system_tables.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "cephfs/inode_table.h"
+#include "engine/groups.h"
+#include "planner/stages.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+constexpr uint64_t kNewDirectoryInodeCount = uint64_t{1} << 20;
+constexpr uint64_t kMountInodeCount = uint64_t{1} << 28;
+
+using InodeTables = std::map<cephfs::Rank, cephfs::InodeTable>;
+
+void check_journal(const merge::JournalReport& report, std::vector<merge::FindingNote>& findings) {
+  if (!report.is_header_lost && report.lost_ranges.empty()) return;
+  std::string detail = fmt::format("rank {}: {} entries salvaged", report.rank, report.entry_count);
+  if (report.is_header_lost) detail += ", header lost";
+  for (const auto& [begin, end] : report.lost_ranges)
+    detail += fmt::format(", bytes {:#x}-{:#x} lost", begin, end);
+  findings.push_back(
+      {report.is_purge_queue ? Finding::kPurgeQueueDamaged : Finding::kJournalDamaged, detail});
+}
+
+// A stored free list is kept, since it also excludes inodes that were allocated and left no evidence.
+cephfs::InodeTable load_inode_table(const merge::InodeTableReport& report, InodeNumber highest_inode,
+                                    std::vector<merge::FindingNote>& findings) {
+  const InodeRange rank_range = cephfs::get_rank_inode_range(report.rank);
+  cephfs::InodeTable table;
+  for (const auto& [start, length] : report.free_ranges) table.free_ranges.push_back({start, length});
+  const bool is_usable =
+      report.is_readable &&
+      absl::c_any_of(table.free_ranges,
+                     [](InodeRange range) { return range.length >= 4 * kMountInodeCount; }) &&
+      table.free_ranges.front().start >= rank_range.start &&
+      table.free_ranges.back().start + table.free_ranges.back().length <=
+          rank_range.start + rank_range.length;
+  if (!is_usable) {
+    findings.push_back({Finding::kInodeTable, fmt::format("rank {}: unreadable", report.rank)});
+    return cephfs::make_inode_table(report.rank);
+  }
+  if (table.is_free(highest_inode)) {
+    findings.push_back({Finding::kInodeTable,
+                        fmt::format("rank {}: inode {:#x} is listed as free", report.rank, highest_inode)});
+  }
+  return table;
+}
+
+// Whole blocks are marked, which costs few of a rank's 2^40 numbers and keeps the free lists short.
+void mark_used_blocks(engine::DatasetReader& reader, InodeTables& tables) {
+  for (auto cursor = reader.open_cursor(kUsedInodeBlocksDataset, {}); cursor->is_valid();
+       cursor->seek_forward(cursor->get_key() + 1)) {
+    const InodeRange block{cursor->get_key() << kInodeBlockBits, uint64_t{1} << kInodeBlockBits};
+    const cephfs::Rank rank = cephfs::get_inode_rank(block.start);
+    tables.try_emplace(rank, cephfs::make_inode_table(rank)).first->second.mark_used(block);
+  }
+}
+
+InodeRange reserve_inodes(cephfs::InodeTable& table, uint64_t count) {
+  const auto range =
+      absl::c_find_if(table.free_ranges, [&](InodeRange free) { return free.length >= count; });
+  if (range == table.free_ranges.end()) {
+    throw Error(fmt::format("the inode table has no {} consecutive free numbers", count), ExitCode::kRefused);
+  }
+  const InodeRange reserved{range->start, count};
+  table.mark_used(reserved);
+  return reserved;
+}
+
+}  // namespace
+
+uint64_t get_count(const std::map<std::string, uint64_t>& counts, std::string_view name) {
+  const auto found = counts.find(std::string(name));
+  return found == counts.end() ? 0 : found->second;
+}
+
+void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult& resolved,
+                        PlanSummary& summary, StageParameters& parameters) {
+  std::vector<merge::FindingNote>& findings = parameters.system_findings;
+  InodeTables tables;
+  merge::SnapTableReport snap_table;
+  engine::GroupReader<merge::SystemEvidence>(reader, merge::kSystemEvidenceDataset, {})
+      .read_group(0, [&](merge::SystemEvidence&& record) {
+        if (const auto* journal = std::get_if<merge::JournalReport>(&record)) {
+          check_journal(*journal, findings);
+          summary.journals.push_back(*journal);
+        } else if (const auto* table = std::get_if<merge::InodeTableReport>(&record)) {
+          tables[table->rank] = load_inode_table(
+              *table, get_count(resolved.maxima, get_highest_inode_maximum(table->rank)), findings);
+        } else {
+          snap_table = std::get<merge::SnapTableReport>(record);
+        }
+      });
+
+  mark_used_blocks(reader, tables);
+  cephfs::InodeTable& first_table = tables.try_emplace(0, cephfs::make_inode_table(0)).first->second;
+  parameters.new_directory_inodes = reserve_inodes(first_table, kNewDirectoryInodeCount);
+  summary.mount_inodes = reserve_inodes(first_table, kMountInodeCount);
+  for (auto& [rank, table] : tables) summary.free_inodes[rank] = std::move(table.free_ranges);
+
+  const cephfs::SnapId newest_snap_id = get_count(resolved.maxima, kNewestSnapIdMaximum);
+  if (!snap_table.is_readable) {
+    findings.push_back({Finding::kSnapTable, "unreadable"});
+  } else if (newest_snap_id > snap_table.last_snap_id ||
+             get_count(resolved.counters, kUnlistedSnapshotCounter) > 0) {
+    findings.push_back({Finding::kSnapTable, fmt::format("last snapshot id {}, in use {}",
+                                                         snap_table.last_snap_id, newest_snap_id)});
+  }
+  summary.last_snap_id = parameters.last_snap_id = std::max(
+      {cephfs::SnapId{1}, snap_table.last_snap_id, newest_snap_id, parameters.settings.pool_snap_sequence});
+}
+
+}  // namespace nsrebuild::planner
