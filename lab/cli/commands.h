@@ -12,6 +12,7 @@ namespace nsrebuild::lab {
 
 void add_start_command(CLI::App& app);
 void add_stop_command(CLI::App& app);
+void add_simulate_command(CLI::App& app);
 void add_generate_command(CLI::App& app, const ConnectionOptions& connection);
 void add_damage_command(CLI::App& app, const ConnectionOptions& connection);
 void add_check_command(CLI::App& app, const ConnectionOptions& connection);

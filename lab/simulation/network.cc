@@ -1,0 +1,200 @@
+#include "lab/simulation/network.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace nsrebuild::lab {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr uint64_t kNotificationDuplicationPercent = 5;
+// Writes are rarer than reads and polls, and more can go wrong with them.
+constexpr uint64_t kWriteFaultWeight = 3;
+
+// Ends the watch, and drops the notifications that are still in flight.
+class SimulatedWatch : public store::Watch {
+ public:
+  explicit SimulatedWatch(std::function<void(std::string_view)> on_notify)
+      : callback(std::make_shared<std::function<void(std::string_view)>>(std::move(on_notify))) {}
+
+  std::shared_ptr<std::function<void(std::string_view)>> callback;
+  std::unique_ptr<store::Watch> registration;
+};
+
+}  // namespace
+
+std::string_view get_fault_name(Fault fault) {
+  constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kNames{
+      "crash",   "crash_all",  "pause",     "freeze",      "stall",
+      "timeout", "late_write", "partition", "stop_signal", "corrupt_read"};
+  return kNames[static_cast<size_t>(fault)];
+}
+
+void Node::crash_node() {
+  is_crashed_ = true;
+  thaw_node();
+}
+
+void Node::thaw_node() {
+  is_frozen_ = false;
+  process_.resume_process();
+}
+
+bool Node::is_reachable() const {
+  return !is_crashed_ && network_.simulator_.get_time() >= partition_end_time_;
+}
+
+void Node::throw_timeout() {
+  if (!is_crashed_) network_.simulator_.sleep_for(network_.simulator_.draw_duration({}, seconds(3)));
+  throw store::StoreError("simulated timeout", ETIMEDOUT);
+}
+
+void Node::transmit_message() {
+  network_.simulator_.sleep_for(network_.simulator_.draw_duration({}, network_.options_.max_latency));
+  if (!is_reachable()) throw_timeout();
+}
+
+void Node::inject_fault(Fault fault) {
+  Simulator& simulator = network_.simulator_;
+  if (fault == Fault::kTimeout || fault == Fault::kLateWrite) throw_timeout();
+  if (fault == Fault::kCrash) crash_node();
+  if (fault == Fault::kCrashAll) network_.crash_all_nodes();
+  if (fault == Fault::kStopSignal) signal_node();
+  if (fault == Fault::kStall) simulator.sleep_for(simulator.draw_duration({}, seconds(20)));
+  if (fault == Fault::kPartition)
+    partition_end_time_ = simulator.get_time() + simulator.draw_duration({}, seconds(20));
+  if (fault == Fault::kFreeze) is_frozen_ = true;
+  if (fault == Fault::kFreeze || fault == Fault::kPause) process_.pause_process();
+  if (fault == Fault::kPause) {
+    simulator.start_fiber(nullptr, [this, &simulator] {
+      simulator.sleep_for(simulator.draw_duration({}, seconds(40)));
+      if (!is_frozen_) process_.resume_process();
+    });
+  }
+  transmit_message();
+}
+
+void Node::run_operation(size_t step_count, const std::function<void(size_t)>& apply_step,
+                         const std::function<std::function<void()>(size_t)>& copy_step) {
+  Simulator& simulator = network_.simulator_;
+  transmit_message();
+  ++network_.operation_count_;
+  std::vector<size_t> order(step_count);
+  std::iota(order.begin(), order.end(), 0);
+  for (size_t count = step_count; count > 1; --count)
+    std::swap(order[count - 1], order[simulator.draw_below(count)]);
+  const std::optional<Fault> fault = network_.draw_fault(static_cast<bool>(copy_step));
+  const size_t fault_position = simulator.draw_below(step_count + 1);
+  for (size_t position = 0; position <= step_count; ++position) {
+    if (fault && position == fault_position) {
+      for (size_t late = position; fault == Fault::kLateWrite && late < step_count; ++late)
+        network_.delay_write(copy_step(order[late]));
+      inject_fault(*fault);
+    }
+    if (position < step_count) apply_step(order[position]);
+  }
+  transmit_message();
+}
+
+void Node::list_objects(store::PoolId pool, store::HashRange range,
+                        const std::function<bool(store::ListPage&)>& consume) {
+  for (bool has_more = true; has_more;) {
+    store::ListPage page;
+    run_operation(1, [&](size_t) {
+      network_.store_.list_objects(pool, range, [&](store::ListPage& first_page) {
+        page = std::move(first_page);
+        return false;
+      });
+    });
+    has_more = page.next_position <= range.last;
+    range.first = static_cast<uint32_t>(page.next_position);
+    if (!consume(page)) return;
+  }
+}
+
+std::vector<store::ReadResult> Node::read_batch(std::span<const store::ReadRequest> requests) {
+  std::vector<store::ReadResult> results(requests.size());
+  run_operation(requests.size(), [&](size_t index) {
+    results[index] = network_.store_.read_object(requests[index]);
+    if (requests[index].object.name.starts_with("run.") && network_.draw_corruption()) {
+      for (char& byte : results[index].data) byte ^= 1;
+    }
+  });
+  return results;
+}
+
+std::vector<store::WriteResult> Node::write_batch(std::span<const store::WriteRequest> requests) {
+  std::vector<store::WriteResult> results(requests.size());
+  store::ObjectStore& store = network_.store_;
+  run_operation(
+      requests.size(), [&](size_t index) { results[index] = store.write_object(requests[index]); },
+      [&](size_t index) { return [&store, request = requests[index]] { store.write_object(request); }; });
+  return results;
+}
+
+std::unique_ptr<store::Watch> Node::watch_object(const store::ObjectId& object,
+                                                 std::function<void(std::string_view)> on_notify) {
+  auto watch = std::make_unique<SimulatedWatch>(std::move(on_notify));
+  const auto deliver = [this, callback = std::weak_ptr(watch->callback)](std::string_view payload) {
+    Simulator& simulator = network_.simulator_;
+    if (simulator.draw_below(100) < network_.options_.notification_loss_percent) return;
+    do {
+      simulator.start_fiber(&process_, [this, &simulator, callback, payload = std::string(payload)] {
+        simulator.sleep_for(simulator.draw_duration({}, network_.options_.max_latency));
+        if (const auto live_callback = callback.lock(); live_callback && is_reachable())
+          (*live_callback)(payload);
+      });
+    } while (simulator.draw_below(100) < kNotificationDuplicationPercent);
+  };
+  run_operation(1, [&](size_t) { watch->registration = network_.store_.watch_object(object, deliver); });
+  return watch;
+}
+
+// Like a real notification, it neither waits nor fails.
+void Node::notify_watchers(const store::ObjectId& object, std::string_view payload) {
+  if (is_reachable()) network_.store_.notify_watchers(object, payload);
+}
+
+void Network::crash_all_nodes() {
+  for (Node& node : nodes_) node.crash_node();
+}
+
+void Network::release_faults() {
+  options_.max_fault_count = 0;
+  for (Node& node : nodes_) node.thaw_node();
+  for (const auto& write : std::exchange(held_writes_, {})) write();
+}
+
+bool Network::is_fault_due() {
+  return std::accumulate(fault_counts_.begin(), fault_counts_.end(), uint64_t{0}) <
+             options_.max_fault_count &&
+         simulator_.draw_below(options_.operations_per_fault) == 0;
+}
+
+std::optional<Fault> Network::draw_fault(bool is_write) {
+  for (uint64_t draw_count = is_write ? kWriteFaultWeight : 1; draw_count > 0; --draw_count) {
+    if (!is_fault_due()) continue;
+    auto fault = static_cast<Fault>(simulator_.draw_below(static_cast<uint64_t>(Fault::kCorruptRead)));
+    if (fault == Fault::kLateWrite && !is_write) fault = Fault::kTimeout;
+    ++fault_counts_[static_cast<size_t>(fault)];
+    return fault;
+  }
+  return std::nullopt;
+}
+
+bool Network::draw_corruption() {
+  if (!is_fault_due() || !options_.can_corrupt_runs || !options_.can_corrupt_runs()) return false;
+  ++fault_counts_[static_cast<size_t>(Fault::kCorruptRead)];
+  return true;
+}
+
+void Network::delay_write(std::function<void()> write) {
+  if (simulator_.draw_below(2) == 0) return held_writes_.push_back(std::move(write));
+  simulator_.start_fiber(nullptr, [this, write = std::move(write)] {
+    simulator_.sleep_for(simulator_.draw_duration({}, seconds(20)));
+    write();
+  });
+}
+
+}  // namespace nsrebuild::lab

@@ -1,0 +1,286 @@
+// Runs the histogram job in the simulator with one scripted fault at a time. All times are virtual, so the
+// assertions on durations are deterministic.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "engine/job_object.h"
+#include "lab/memory/memory_store.h"
+#include "lab/simulation/histogram_job.h"
+#include "lab/simulation/network.h"
+
+namespace nsrebuild::engine {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using testing::Contains;
+using testing::HasSubstr;
+
+// Fails the operations that a test selects.
+class FailingStore : public lab::MemoryStore {
+ public:
+  std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override {
+    if (is_input_unreadable && requests.front().object.name == "input")
+      throw store::StoreError("PG 1.7 is inactive", ETIMEDOUT);
+    return MemoryStore::read_batch(requests);
+  }
+  std::vector<store::WriteResult> write_batch(std::span<const store::WriteRequest> requests) override {
+    if (is_full) throw store::StoreError("no space", ENOSPC);
+    return MemoryStore::write_batch(requests);
+  }
+
+  bool is_input_unreadable = false;
+  bool is_full = false;
+};
+
+class JobFaultTest : public testing::Test {
+ protected:
+  struct Command {
+    lab::Node* node = nullptr;
+    std::optional<std::string> outcome;  // Or the error message.
+    ExitCode exit_code = ExitCode::kSuccess;
+  };
+
+  void run_script(const std::function<void()>& script) {
+    simulator_.run_until_idle([&] {
+      script();
+      network_.crash_all_nodes();
+    });
+  }
+
+  lab::Node& start_process(std::function<void(const Job&, const WorkerOptions&)> body, std::string host) {
+    lab::Node& node = network_.add_node();
+    simulator_.start_fiber(&node.get_process(),
+                           [this, &node, body = std::move(body), host = std::move(host)] {
+                             body(*Job::open_existing(node, location_, node.get_process()),
+                                  {.host = host, .should_stop = [&] { return node.should_stop(); }});
+                           });
+    return node;
+  }
+
+  std::vector<lab::Node*> start_agents(int count) {
+    std::vector<lab::Node*> nodes(count);
+    for (int index = 0; index < count; ++index) {
+      nodes[index] = &start_process(
+          [this](const Job& job, const WorkerOptions& options) { job.run_agent(program_, options); },
+          fmt::format("host{}", index));
+    }
+    simulator_.sleep_for(seconds(1));
+    return nodes;
+  }
+
+  Command& start_command() {
+    Command& command = commands_.emplace_back();
+    const auto body = [this, &command, request = serialize(parameters_)](const Job& job,
+                                                                         const WorkerOptions& options) {
+      try {
+        command.outcome = job.run_request(program_, request, options);
+      } catch (const Error& error) {
+        command = {command.node, error.what(), error.get_exit_code()};
+      }
+    };
+    command.node = &start_process(body, "admin");
+    return command;
+  }
+
+  void wait_until(const std::function<bool()>& condition) {
+    while (!condition() && simulator_.get_time() < std::chrono::hours(1))
+      simulator_.sleep_for(milliseconds(10));
+    EXPECT_TRUE(condition());
+  }
+
+  const Command& wait_for_command(const Command& command) {
+    wait_until([&] { return command.outcome.has_value(); });
+    return command;
+  }
+
+  // Returns the time at which the job has the right answer.
+  Duration wait_for_success() {
+    wait_until([&] { return job_.get_status().state == RequestState::kSucceeded; });
+    EXPECT_EQ(job_.get_status().outcome, lab::compute_histogram_outcome(parameters_));
+    return simulator_.get_time();
+  }
+
+  void remove_runs() {
+    for (const auto& [object, contents] : store_.dump_pool(location_.pool)) {
+      if (object.name.starts_with("run.")) store_.write_object({.object = object, .remove = true});
+    }
+  }
+
+  // A read takes 10 ms on average, so the first stage is 240 s of work.
+  static constexpr Duration kTotalWork = seconds(240);
+  lab::HistogramParameters parameters_{.item_count = 24'000, .task_count = 4, .items_per_read = 1};
+  FailingStore store_;
+  lab::Simulator simulator_{1};
+  lab::Network network_{simulator_, store_, {.max_latency = milliseconds(10)}};
+  const JobLocation location_{9, "job"};
+  const Job job_ = Job::create_or_join(store_, location_, "", simulator_.create_process());
+  Program program_ = lab::make_histogram_program();
+  std::deque<Command> commands_;
+};
+
+TEST_F(JobFaultTest, IdleAndLateAgentsSplitABusyRange) {
+  parameters_.task_count = 1;
+  run_script([&] {
+    start_command();
+    simulator_.sleep_for(seconds(2));
+    start_agents(24);
+    EXPECT_LT(wait_for_success(), kTotalWork / 24 + seconds(8));
+  });
+}
+
+TEST_F(JobFaultTest, TasksRunOnTheirPreferredHostsAndShareRuns) {
+  parameters_ = {.item_count = 400, .task_count = 400};
+  std::map<uint64_t, std::set<store::ObjectStore*>> attempts_by_host;
+  program_.functions["generate"] = [&, generate = program_.functions["generate"]](TaskContext& context) {
+    attempts_by_host[context.get_range().first % 4].insert(&context.get_store());
+    generate(context);
+  };
+  run_script([&] {
+    start_agents(4);
+    start_command();
+    wait_for_success();
+  });
+  EXPECT_THAT(attempts_by_host, testing::Each(testing::Pair(testing::_, testing::SizeIs(1))));
+}
+
+TEST_F(JobFaultTest, AgentTakesOverFromACrashedCoordinatorWithin15Seconds) {
+  run_script([&] {
+    start_agents(4);
+    lab::Node* command = start_command().node;
+    simulator_.sleep_for(milliseconds(27'500));
+    command->crash_node();
+    EXPECT_LT(wait_for_success(), seconds(1) + kTotalWork / 4 + seconds(15));
+    EXPECT_THAT(job_.get_status().progress.coordinator_host, HasSubstr("host"));
+  });
+}
+
+TEST_F(JobFaultTest, PausedAgentCostsAtMost15Seconds) {
+  run_script([&] {
+    const auto agents = start_agents(4);
+    start_command();
+    simulator_.sleep_for(seconds(55));
+    agents.front()->get_process().pause_process();
+    EXPECT_LT(wait_for_success(), seconds(1) + kTotalWork / 4 + seconds(15));
+  });
+}
+
+TEST_F(JobFaultTest, JobResumesFromCheckpointsAfterEveryProcessCrashes) {
+  run_script([&] {
+    start_agents(4);
+    start_command();
+    simulator_.sleep_for(seconds(40));
+    network_.crash_all_nodes();
+    start_agents(4);
+    EXPECT_LT(wait_for_success(), seconds(2) + kTotalWork / 4 + seconds(15));
+  });
+}
+
+TEST_F(JobFaultTest, StopSignalPausesTheAgentsUntilTheCommandIsRepeated) {
+  run_script([&] {
+    start_agents(4);
+    Command& command = start_command();
+    simulator_.sleep_for(seconds(20));
+    command.node->signal_node();
+    EXPECT_EQ(wait_for_command(command).exit_code, ExitCode::kPaused);
+    simulator_.sleep_for(seconds(100));
+    EXPECT_EQ(job_.get_status().state, RequestState::kPaused);
+    EXPECT_THAT(job_.get_status().progress.stages, testing::SizeIs(1));
+    start_command();
+    wait_for_success();
+  });
+}
+
+TEST_F(JobFaultTest, SecondCommandJoinsTheSameRequestAndIsRefusedAnother) {
+  run_script([&] {
+    const Command& first = start_command();
+    const Command& second = start_command();
+    simulator_.sleep_for(seconds(1));
+    ++parameters_.key_count;
+    EXPECT_EQ(wait_for_command(start_command()).exit_code, ExitCode::kRefused);
+    --parameters_.key_count;
+    EXPECT_EQ(wait_for_command(first).outcome, lab::compute_histogram_outcome(parameters_));
+    EXPECT_EQ(wait_for_command(second).outcome, first.outcome);
+  });
+}
+
+TEST_F(JobFaultTest, StatusNamesATransientErrorUntilItEnds) {
+  run_script([&] {
+    start_agents(2);
+    store_.is_input_unreadable = true;
+    start_command();
+    simulator_.sleep_for(seconds(30));
+    EXPECT_THAT(job_.get_status().progress.wait_reasons, Contains(HasSubstr("PG 1.7 is inactive")));
+    store_.is_input_unreadable = false;
+    simulator_.sleep_for(seconds(100));
+    EXPECT_THAT(job_.get_status().progress.wait_reasons, testing::IsEmpty());
+    EXPECT_GT(job_.get_status().progress.stages.front().remaining_us, 0);
+    wait_for_success();
+  });
+}
+
+TEST_F(JobFaultTest, FullPoolPausesTheJob) {
+  run_script([&] {
+    start_agents(2);
+    const Command& command = start_command();
+    simulator_.sleep_for(seconds(20));
+    store_.is_full = true;
+    EXPECT_EQ(wait_for_command(command).exit_code, ExitCode::kPaused);
+    EXPECT_THAT(*command.outcome, HasSubstr("pool is full"));
+    simulator_.sleep_for(seconds(60));
+    store_.is_full = false;
+    start_command();
+    wait_for_success();
+  });
+}
+
+TEST_F(JobFaultTest, MissingRunsOfEveryEarlierStageAreRecomputed) {
+  bool are_runs_removed = false;
+  program_.functions["total"] = [&, total = program_.functions["total"]](TaskContext& context) {
+    if (!std::exchange(are_runs_removed, true)) remove_runs();
+    total(context);
+  };
+  run_script([&] {
+    start_agents(4);
+    start_command();
+    EXPECT_GT(wait_for_success(), 2 * kTotalWork / 4);
+  });
+}
+
+TEST_F(JobFaultTest, MissingSealedRunFailsTheRequest) {
+  run_script([&] {
+    wait_for_command(start_command());
+    remove_runs();
+    program_.driver = [](Coordinator& coordinator, std::string_view) {
+      coordinator.run_stage({.name = "later", .function = "count", .inputs = {"items"}});
+      return "";
+    };
+    const Command& command = wait_for_command(start_command());
+    EXPECT_EQ(command.exit_code, ExitCode::kFailure);
+    EXPECT_THAT(*command.outcome, HasSubstr("cannot be recomputed"));
+  });
+}
+
+TEST_F(JobFaultTest, CoordinatorThatLostItsLeaseCannotWrite) {
+  int run_count = 0;
+  lab::Node* first_node = nullptr;
+  program_.driver = [&](Coordinator& coordinator, std::string_view) {
+    const std::string run_number = std::to_string(++run_count);
+    if (run_count == 1) first_node->get_process().pause_process();
+    coordinator.set_value("writer", run_number);
+    coordinator.wait_with_reason("test", seconds(60));
+    return "";
+  };
+  run_script([&] {
+    start_agents(1);
+    first_node = start_command().node;
+    wait_until([&] { return job_.get_value("writer").has_value(); });
+    first_node->thaw_node();
+    simulator_.sleep_for(seconds(20));
+    EXPECT_EQ(job_.get_value("writer"), "2");
+  });
+}
+
+}  // namespace
+}  // namespace nsrebuild::engine
