@@ -11,6 +11,7 @@ constexpr Duration kCommandPollInterval = std::chrono::milliseconds(200);
 constexpr Duration kAgentPollInterval = std::chrono::milliseconds(500);
 // Agents poll less often as their number grows, so the job object gets at most 200 reads per second.
 constexpr Duration kPollIntervalPerAgent = std::chrono::milliseconds(5);
+constexpr Duration kLogInterval = std::chrono::seconds(30);
 constexpr int kMaxPauseTryCount = 3;
 
 }  // namespace
@@ -37,6 +38,13 @@ Control Participant::poll_control() {
     term_ = std::make_unique<Term>(context_, program_.driver, control, options_.host, *wakeup_);
   }
   return control;
+}
+
+void Participant::log_retry(const std::exception& exception) {
+  const Duration now = context_.runtime.get_monotonic_time();
+  if (now < next_log_time_) return;
+  next_log_time_ = now + kLogInterval;
+  spdlog::warn("cannot reach the job's state, retrying: {}", exception.what());
 }
 
 bool Participant::is_lease_expired(const Control& control) const {
@@ -73,7 +81,7 @@ void Participant::run_agent() {
       acquire_lease(control, control);
     } catch (const std::exception& exception) {
       if (classify_exception(exception).kind == FailureKind::kFatal) throw;
-      spdlog::warn("cannot reach the job's state, retrying: {}", exception.what());
+      log_retry(exception);
       next_poll_time = context_.runtime.get_monotonic_time() + kRetryDelay;
     }
   }
@@ -122,7 +130,7 @@ std::string Participant::run_request(std::string_view request, const std::functi
       const Failure failure = classify_exception(error);
       if (failure.kind == FailureKind::kPoolFull) throw Error(failure.message, failure.exit_code);
       if (failure.kind != FailureKind::kTransient) throw;
-      spdlog::warn("cannot reach the job's state, retrying: {}", error.what());
+      log_retry(error);
     }
     if (!outcome) continue;
     if (outcome->state != RequestState::kSucceeded) throw Error(outcome->text, outcome->exit_code);

@@ -24,6 +24,7 @@ class Participant {
   bool should_stop() const { return options_.should_stop && options_.should_stop(); }
   // Reads the control record, and starts or ends this process's term accordingly.
   Control poll_control();
+  void log_retry(const std::exception& exception);
   bool is_lease_expired(const Control& control) const;
   void acquire_lease(const Control& current, Control desired);
   // Returns the number of the running request once it is `request`.
@@ -38,6 +39,7 @@ class Participant {
   std::unique_ptr<Term> term_;
   uint64_t term_epoch_ = 0;
   std::optional<Failure> term_failure_;
+  Duration next_log_time_{};
 
   std::optional<Control> observed_control_;
   Duration unchanged_since_{};

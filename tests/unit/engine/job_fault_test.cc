@@ -1,10 +1,8 @@
 // Runs the histogram job in the simulator with one scripted fault at a time. All times are virtual, so the
 // assertions on durations are deterministic.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <set>
-
-#include "engine/job_object.h"
 #include "lab/memory/memory_store.h"
 #include "lab/simulation/histogram_job.h"
 #include "lab/simulation/network.h"
@@ -102,10 +100,16 @@ class JobFaultTest : public testing::Test {
     return simulator_.get_time();
   }
 
-  void remove_runs() {
+  std::vector<store::ObjectId> list_runs() const {
+    std::vector<store::ObjectId> runs;
     for (const auto& [object, contents] : store_.dump_pool(location_.pool)) {
-      if (object.name.starts_with("run.")) store_.write_object({.object = object, .remove = true});
+      if (object.name.starts_with("run.")) runs.push_back(object);
     }
+    return runs;
+  }
+
+  void remove_runs() {
+    for (const store::ObjectId& run : list_runs()) store_.write_object({.object = run, .remove = true});
   }
 
   // A read takes 10 ms on average, so the first stage is 240 s of work.
@@ -132,17 +136,22 @@ TEST_F(JobFaultTest, IdleAndLateAgentsSplitABusyRange) {
 
 TEST_F(JobFaultTest, TasksRunOnTheirPreferredHostsAndShareRuns) {
   parameters_ = {.item_count = 400, .task_count = 400};
-  std::map<uint64_t, std::set<store::ObjectStore*>> attempts_by_host;
-  program_.functions["generate"] = [&, generate = program_.functions["generate"]](TaskContext& context) {
-    attempts_by_host[context.get_range().first % 4].insert(&context.get_store());
-    generate(context);
-  };
   run_script([&] {
-    start_agents(4);
+    for (uint64_t index = 0; index < 4; ++index) {
+      Program program = program_;
+      program.functions["generate"] = [this, index](TaskContext& context) {
+        EXPECT_EQ(context.get_range().first % 4, index);
+        program_.functions["generate"](context);
+      };
+      start_process(
+          [program](const Job& job, const WorkerOptions& options) { job.run_agent(program, options); },
+          fmt::format("host{}", index));
+    }
+    simulator_.sleep_for(seconds(1));
     start_command();
     wait_for_success();
+    EXPECT_LT(list_runs().size(), 10);
   });
-  EXPECT_THAT(attempts_by_host, testing::Each(testing::Pair(testing::_, testing::SizeIs(1))));
 }
 
 TEST_F(JobFaultTest, AgentTakesOverFromACrashedCoordinatorWithin15Seconds) {
