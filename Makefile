@@ -2,12 +2,13 @@
 # make test  runs the unit tests and the end-to-end tests
 # make demo  damages and recovers a throwaway Ceph cluster
 # make lint  runs the formatter check and the linters
+# make fuzz  fuzzes each CephFS decoder for FUZZ_SECONDS
 # Each first installs the missing packages of packaging/packages.txt.
 
 # A compiler process takes up to 1 GiB.
 JOBS ?= $(shell packaging/count-jobs 1024)
 
-.PHONY: all packages test unit-test e2e-test demo lint clean
+.PHONY: all packages test unit-test e2e-test demo lint fuzz clean
 .NOTPARALLEL:
 
 all: build/build.ninja
@@ -35,6 +36,10 @@ demo: all
 lint: build/build.ninja
 	ninja -C build build.ninja
 	.ci/lint
+
+FUZZ_SECONDS ?= 600
+fuzz: packages
+	tests/fuzz/run $(FUZZ_SECONDS)
 
 clean:
 	rm -rf build

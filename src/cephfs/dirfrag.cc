@@ -41,7 +41,7 @@ void transcode_dentry_body(Codec& codec, wire::Ref<Codec, Dentry> dentry) {
 
 // Distinguishes a referent dentry, which embeds an inode, from another dentry whose marker is corrupt.
 [[gnu::noinline]] void check_opaque_dentry(std::string_view bytes, bool has_legacy_marker) {
-  constexpr uint8_t kFirstReferentInodeVersion = 20;
+  constexpr uint8_t kFirstReferentInodeVersion = 21;
   Dentry embedded{.has_legacy_marker = has_legacy_marker};
   wire::Reader reader(bytes, "referent dentry");
   transcode_dentry_body(reader, embedded);
@@ -50,7 +50,9 @@ void transcode_dentry_body(Codec& codec, wire::Ref<Codec, Dentry> dentry) {
 
 }  // namespace
 
-Fnode decode_fnode(std::string_view bytes) { return wire::decode_exactly<Fnode>(bytes, "fnode"); }
+[[gnu::flatten]] Fnode decode_fnode(std::string_view bytes) {
+  return wire::decode_exactly<Fnode>(bytes, "fnode");
+}
 
 std::string encode_fnode(const Fnode& fnode) { return wire::encode(fnode); }
 
@@ -100,7 +102,7 @@ Dentry decode_dentry(std::string_view bytes) {
     check_opaque_dentry(dentry.trailing_bytes, dentry.has_legacy_marker);
 }
 
-std::string encode_dentry(const Dentry& dentry) {
+[[gnu::flatten]] std::string encode_dentry(const Dentry& dentry) {
   wire::Writer writer;
   writer(dentry.first, get_marker(dentry));
   transcode_dentry_body(writer, dentry);

@@ -1,6 +1,7 @@
 // Directory fragments: the partition of a directory's 24-bit name hash space.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -15,13 +16,15 @@ constexpr uint32_t kFragHashBits = 24;
 constexpr uint32_t kFragHashMask = (1U << kFragHashBits) - 1;
 
 // frag_t: the hashes whose low 24 bits start with a prefix of get_bits() bits. Frag{} is the whole directory.
-// Members other than is_valid and the comparisons require is_valid().
+// get_child and get_ancestor require is_valid().
 struct Frag {
   uint32_t value = 0;  // bits << 24 | left-aligned prefix. Also the index in the dirfrag's object name.
 
   constexpr uint32_t get_bits() const { return value >> kFragHashBits; }
   constexpr uint32_t get_prefix() const { return value & kFragHashMask; }
-  constexpr uint32_t get_mask() const { return kFragHashMask & ~(kFragHashMask >> get_bits()); }
+  constexpr uint32_t get_mask() const {
+    return kFragHashMask & ~(kFragHashMask >> std::min(get_bits(), kFragHashBits));
+  }
   constexpr bool is_root() const { return value == 0; }
   constexpr bool is_valid() const { return get_bits() <= kFragHashBits && (get_prefix() & ~get_mask()) == 0; }
   constexpr bool contains(uint32_t hash) const { return (hash & get_mask()) == get_prefix(); }

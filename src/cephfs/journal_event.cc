@@ -27,7 +27,7 @@ constexpr std::array<EventType, std::variant_size_v<EventBody>> kEventTypes{{
     {5, {"IMPORTFINISH", 3, 3}},
     {6, {"FRAGMENT", 4, 5}},
     {9, {"RESETJOURNAL", 2, 2}},
-    {10, {"SESSION", 3, 7}},
+    {10, {"SESSION", 3, 6}},
     {12, {"SESSIONS", 1, 2}},
     {21, {"PEERUPDATE", 3, 3}},
     {22, {"OPEN", 3, 4}},
@@ -136,7 +136,9 @@ void transcode_fields(Codec& fields, Ref<Codec, TableServerEvent> event) {
 }
 
 template <class Codec>
-void transcode_fields(Codec& /*fields*/, Ref<Codec, NoOpEvent> /*event*/) {}
+void transcode_fields(Codec& fields, Ref<Codec, NoOpEvent> event) {
+  fields(event.padding);
+}
 
 template <class Codec>
 void transcode_fields(Codec& fields, Ref<Codec, SegmentEvent> event) {
@@ -168,7 +170,20 @@ EventBody make_body(size_t index) {
   (std::make_index_sequence<kEventTypes.size()>());
 }
 
-// Whether the remaining bytes of `reader` are exactly an event of some known type, with no unknown fields.
+// Whether `event` has exactly the version and the fields that Ceph 16 to 20 write.
+template <class Event>
+bool has_current_encoding(const Event& event) {
+  Envelope expected = Event{}.envelope;
+  if constexpr (std::is_same_v<Event, SessionEvent>) {
+    if (!format_entity_address(event.client.address)) return false;
+  }
+  if constexpr (std::is_same_v<Event, SessionEvent> || std::is_same_v<Event, SessionsEvent>) {
+    expected.tail = event.envelope.tail;
+  }
+  return event.envelope == expected;
+}
+
+// Whether the remaining bytes of `reader` are an event of some known type.
 bool matches_known_type(const wire::Reader& reader) {
   for (size_t index = 0; index < kEventTypes.size(); ++index) {
     wire::Reader copy = reader;
@@ -178,15 +193,7 @@ bool matches_known_type(const wire::Reader& reader) {
     } catch (const Error&) {
       continue;
     }
-    const bool keeps_tail = std::holds_alternative<SessionEvent>(body) ||
-                            std::holds_alternative<SessionsEvent>(body) ||
-                            std::holds_alternative<NoOpEvent>(body);
-    const Envelope& envelope =
-        std::visit([](const auto& event) -> const Envelope& { return event.envelope; }, body);
-    if (envelope.version <= kEventTypes[index].format.newest_version &&
-        (keeps_tail || envelope.tail.empty())) {
-      return true;
-    }
+    if (std::visit([](const auto& event) { return has_current_encoding(event); }, body)) return true;
   }
   return false;
 }

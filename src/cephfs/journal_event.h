@@ -164,8 +164,9 @@ struct TableServerEvent {
   Envelope envelope{3, 3};
 };
 
-// Padding that `cephfs-journal-tool event splice` writes. It stays in envelope.tail.
+// Padding that `cephfs-journal-tool event splice` writes.
 struct NoOpEvent {
+  std::string padding;
   Envelope envelope{2, 2};
 };
 

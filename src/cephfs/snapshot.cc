@@ -20,10 +20,10 @@ void transcode(Codec& codec, Ref<Codec, SnapLink> link) {
                            [&](Codec& fields, uint8_t /*version*/) { fields(link.inode, link.first); });
 }
 
-// Versions 7 and 8 append attributes of the .snap directory, which stay in envelope.tail.
+// Version 7 appends attributes of the .snap directory, which stay in envelope.tail.
 template <class Codec>
 void transcode(Codec& codec, Ref<Codec, SnapRealm> realm) {
-  codec.transcode_envelope({"sr_t", 4, 8}, realm, [&](Codec& fields, uint8_t version) {
+  codec.transcode_envelope({"sr_t", 4, 7}, realm, [&](Codec& fields, uint8_t version) {
     fields(realm.sequence, realm.created, realm.last_created, realm.last_destroyed,
            realm.current_parent_since, realm.snapshots, realm.past_parents);
     if (version >= 5) fields(realm.past_parent_snapshots);

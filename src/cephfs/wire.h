@@ -4,6 +4,7 @@
 // with Reader, which fills `value`, and with Writer, which appends it.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <map>
@@ -67,7 +68,8 @@ class Reader {
     uint32_t length = 0;
     (*this)(version, compat_version, length);
     Reader payload(consume(length), format.name);
-    if (version < format.oldest_version || compat_version > format.newest_version) [[unlikely]] {
+    if (version < format.oldest_version || compat_version > std::min(version, format.newest_version))
+        [[unlikely]] {
       throw_version_error(format, version, compat_version, length);
     }
     if constexpr (HasEnvelope<T>) {
@@ -219,11 +221,14 @@ class Writer {
   }
 
  private:
-  static constexpr size_t kMinimumGrowth = 128;
+  [[gnu::noinline]] void grow(size_t length) {
+    constexpr size_t kMinimumGrowth = 128;
+    buffer_.resize(4 * size_ + length + kMinimumGrowth);
+  }
 
   void append(const void* data, size_t length) {
     if (length > buffer_.size() - size_) [[unlikely]] {
-      buffer_.resize(2 * size_ + length + kMinimumGrowth);
+      grow(length);
     }
     std::memcpy(&buffer_[size_], data, length);
     size_ += length;
