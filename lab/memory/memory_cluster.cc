@@ -62,6 +62,17 @@ void MemoryCluster::update_filesystem(const std::string& name,
   if (filesystem->joinable && state_.has_standby_daemons) activate_failed_ranks(*filesystem);
 }
 
+void MemoryCluster::fail_filesystem(const std::string& filesystem_name) {
+  update_filesystem(filesystem_name, [this](store::FilesystemInfo& filesystem) {
+    filesystem.joinable = false;
+    for (const auto& [rank, holder] : std::exchange(filesystem.up_ranks, {})) {
+      filesystem.failed_ranks.insert(rank);
+      filesystem.last_failure_osd_epoch = ++state_.osd_map_epoch;
+    }
+    return true;
+  });
+}
+
 std::string MemoryCluster::get_fsid() { return "00000000-0000-4000-8000-000000000001"; }
 
 std::vector<store::FilesystemInfo> MemoryCluster::list_filesystems() { return get_state().filesystems; }

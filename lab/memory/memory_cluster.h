@@ -34,6 +34,8 @@ class MemoryCluster : public store::Cluster {
 
   MemoryClusterState get_state() const;
   void update_state(const std::function<void(MemoryClusterState&)>& update);
+  // `ceph fs fail`.
+  void fail_filesystem(const std::string& filesystem_name);
 
   std::string get_fsid() override;
   std::vector<store::FilesystemInfo> list_filesystems() override;

@@ -47,7 +47,9 @@ struct Control {
   std::vector<CommitBand> commit_bands;  // Deepest first. Set together with Phase::kPublishing.
   std::optional<MountHolder> mount;
   bool has_client_writes = false;  // Set before a mount's first write, and never cleared.
-  NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes)
+  bool has_started_publication = false;
+  bool is_audit_exported = false;  // Set after the whole audit log is written out. `cleanup` requires it.
+  NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes, has_started_publication, is_audit_exported)
 
   // A holder loses the lease as soon as the phase is past Phase::kPublishing.
   bool is_lease_holder(uint64_t lease_id) const {
@@ -65,6 +67,8 @@ class ControlObject {
   // Applies `modify` atomically and returns the result. `modify` must be idempotent: it runs again after a
   // concurrent update or a lost reply. It may throw.
   Control update_control(const std::function<void(Control&)>& modify) const;
+  // Moves from a phase in [first, target] to `target`. Otherwise throws Error(kRefused).
+  Control advance_phase(Phase first, Phase target) const;
   // Returns the control if its phase is in [first, last]. Otherwise throws Error(kRefused).
   Control require_phase(Phase first, Phase last) const;
 

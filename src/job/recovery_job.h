@@ -17,10 +17,12 @@
 
 namespace nsrebuild::job {
 
-// Covers the job index, JobParameters and Control.
+// Covers JobParameters, Control, the directory commits and the object claims.
 constexpr uint32_t kJobFormatVersion = 1;
 // The engine value that holds the PlanSummary. Setting it commits the plan.
 constexpr std::string_view kPlanValue = "plan";
+// The engine value that holds the scan::ScanTotals. It is set before kPlanValue.
+constexpr std::string_view kScanTotalsValue = "scan_totals";
 
 // The external services of one process. They must outlive every object that is given this struct.
 struct Backend {
@@ -46,6 +48,24 @@ struct JobParameters {
   merge::Settings settings;
   scan::ScanOptions scan_options;
   NSREBUILD_FIELDS(filesystem_name, filesystem_id, last_failure_osd_epoch, settings, scan_options)
+};
+
+// The object in the state pool that holds the number of a filesystem's newest job.
+class JobCounter {
+ public:
+  JobCounter(store::ObjectStore& store, store::PoolId state_pool, int64_t filesystem_id);
+  // Returns nullopt if the state pool does not exist. Throws Error(kRefused) if the filesystem does not.
+  static std::optional<JobCounter> find(const Backend& backend, const JobSelector& selector);
+
+  uint64_t read_number() const;  // 0 before the first job.
+  void raise_number(uint64_t number) const;
+  // `on_change` may be missed or repeated. Requires read_number() > 0.
+  std::unique_ptr<store::Watch> watch_number(const std::function<void()>& on_change) const;
+  engine::JobLocation get_job_location(uint64_t number) const;
+
+ private:
+  store::ObjectStore* store_;
+  store::ObjectId object_;
 };
 
 // A copyable handle. Every method is thread-safe.
@@ -80,6 +100,8 @@ class RecoveryJob {
   void delete_state() const;
 
  private:
+  static std::optional<RecoveryJob> find_by_number(const Backend& backend, const JobCounter& counter,
+                                                   uint64_t number);
   RecoveryJob(const Backend& backend, uint64_t number, engine::JobLocation location, engine::Job engine_job);
 
   Backend backend_;

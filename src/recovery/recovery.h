@@ -14,7 +14,8 @@ struct JobOptions {
   bool prefer_dentries = false;
   bool infer_owners = false;
   scan::ScanOptions scan_options;
-  bool restart = false;  // Abandon an unfinished job instead of resuming it.
+  bool restart = false;          // Abandon an unfinished job instead of resuming it.
+  engine::WorkerOptions worker;  // For the tasks that abandon a job.
 };
 
 // Returns the filesystem's unfinished job, or creates the state pool and a job. An unfinished job is replaced

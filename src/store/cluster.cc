@@ -14,6 +14,10 @@ bool FilesystemInfo::are_all_ranks_active() const {
   });
 }
 
+bool FilesystemInfo::uses_pool(PoolId pool) const {
+  return pool == metadata_pool || std::find(data_pools.begin(), data_pools.end(), pool) != data_pools.end();
+}
+
 FilesystemInfo Cluster::get_filesystem(const std::string& name) {
   std::vector<std::string> existing_names;
   for (FilesystemInfo& filesystem : list_filesystems()) {

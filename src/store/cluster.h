@@ -28,7 +28,8 @@ struct RankHolder {
 struct FilesystemInfo {
   std::string name;
   int64_t id = 0;
-  uint64_t epoch = 0;  // Rises with every change of this filesystem's MDS map.
+  uint64_t epoch = 0;                   // Rises with every change of this filesystem's MDS map.
+  uint64_t last_failure_osd_epoch = 0;  // Rises whenever an MDS that holds a rank fails or is failed.
   PoolId metadata_pool = -1;
   std::vector<PoolId> data_pools;  // The first is the default data pool.
   int32_t max_mds = 1;
@@ -42,6 +43,7 @@ struct FilesystemInfo {
 
   // True if the filesystem has a rank and each rank in `in_ranks` is "up:active".
   bool are_all_ranks_active() const;
+  bool uses_pool(PoolId pool) const;
 };
 
 struct PoolInfo {

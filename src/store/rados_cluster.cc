@@ -20,6 +20,7 @@ FilesystemInfo parse_filesystem(const Json& filesystem) {
   FilesystemInfo info{.name = map.at("fs_name"),
                       .id = filesystem.at("id"),
                       .epoch = map.at("epoch"),
+                      .last_failure_osd_epoch = map.at("last_failure_osd_epoch"),
                       .metadata_pool = map.at("metadata_pool"),
                       .data_pools = map.at("data_pools"),
                       .max_mds = map.at("max_mds"),

@@ -1,0 +1,85 @@
+#include "job/control.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace nsrebuild::job {
+namespace {
+
+constexpr char kControlKey[] = "control";
+// The id of the mount that may write, or "0". Unlike kControlKey, it does not change on renewal.
+constexpr char kLeaseKey[] = "control.lease";
+
+std::optional<std::string> read_control_bytes(store::ObjectStore& store, const store::ObjectId& object) {
+  store::ReadResult result = store.read_object({.object = object, .omap_keys = {kControlKey}});
+  if (result.omap.empty()) return std::nullopt;
+  return std::move(result.omap.front().second);
+}
+
+Control decode_control(const std::optional<std::string>& bytes) {
+  return bytes ? deserialize<Control>(*bytes) : Control{.phase = Phase::kAbandoned};
+}
+
+std::map<std::string, std::string> encode_control(const Control& control) {
+  const bool is_leased = control.mount && control.is_lease_holder(control.mount->lease_id);
+  return {{kControlKey, serialize(control)},
+          {kLeaseKey, std::to_string(is_leased ? control.mount->lease_id : 0)}};
+}
+
+}  // namespace
+
+std::string_view get_phase_name(Phase phase) {
+  constexpr std::array<std::string_view, 9> kNames = {"planning", "publishing", "reopening",
+                                                      "repaired", "activating", "finished",
+                                                      "undoing",  "undone",     "abandoned"};
+  return kNames.at(static_cast<size_t>(phase));
+}
+
+ControlObject::ControlObject(store::ObjectStore& store, const engine::JobLocation& location)
+    : store_(&store), object_{location.pool, location.rados_namespace, "recovery_control"} {}
+
+void ControlObject::create_if_absent() const {
+  store_->write_object({.object = object_, .require_absent = true, .set_omap = encode_control({})});
+}
+
+Control ControlObject::read_control() const { return decode_control(read_control_bytes(*store_, object_)); }
+
+Control ControlObject::update_control(const std::function<void(Control&)>& modify) const {
+  while (true) {
+    const std::optional<std::string> bytes = read_control_bytes(*store_, object_);
+    Control control = decode_control(bytes);
+    modify(control);
+    if (!bytes || serialize(control) == *bytes) return control;
+    const store::WriteRequest request{
+        .object = object_, .require_omap = {{kControlKey, *bytes}}, .set_omap = encode_control(control)};
+    if (store_->write_object(request).applied) return control;
+  }
+}
+
+Control ControlObject::advance_phase(Phase first, Phase target) const {
+  return update_control([&](Control& control) {
+    job::require_phase(control, first, target);
+    control.phase = target;
+  });
+}
+
+Control ControlObject::require_phase(Phase first, Phase last) const {
+  Control control = read_control();
+  job::require_phase(control, first, last);
+  return control;
+}
+
+store::WriteRequest ControlObject::make_lease_guarded_write(uint64_t lease_id) const {
+  return {.object = object_, .require_omap = {{kLeaseKey, std::to_string(lease_id)}}};
+}
+
+void require_phase(const Control& control, Phase first, Phase last) {
+  if (control.phase >= first && control.phase <= last) return;
+  throw Error(fmt::format("the job is in phase '{}', but this step requires phase '{}'{}",
+                          get_phase_name(control.phase), get_phase_name(first),
+                          first == last ? "" : fmt::format(" to '{}'", get_phase_name(last))),
+              ExitCode::kRefused);
+}
+
+}  // namespace nsrebuild::job

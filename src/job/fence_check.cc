@@ -1,0 +1,35 @@
+#include "job/fence_check.h"
+
+#include <fmt/format.h>
+
+namespace nsrebuild::job {
+
+store::FilesystemInfo require_not_stale(const RecoveryJob& job) {
+  const std::string& name = job.get_parameters().filesystem_name;
+  store::FilesystemInfo filesystem = job.get_backend().cluster.get_filesystem(name);
+  if (const std::optional<std::string> reason = job.find_stale_reason(filesystem)) {
+    throw Error(fmt::format("job {0} is stale: {1}. To start a new job, run `ceph fs fail {2}` and then "
+                            "`nsrebuild recover --fs {2}`",
+                            job.get_number(), *reason, name),
+                ExitCode::kRefused);
+  }
+  return filesystem;
+}
+
+void enforce_fence(engine::Coordinator& coordinator, const RecoveryJob& job) {
+  if (!require_not_stale(job).joinable) return;
+  coordinator.confirm_lease();
+  job.get_backend().cluster.set_joinable(job.get_parameters().filesystem_name, false);
+  require_not_stale(job);
+}
+
+void FenceCheck::confirm_fence(engine::Duration max_age) {
+  const engine::Duration now = job_.get_backend().runtime.get_monotonic_time();
+  const engine::Duration previous = confirmation_time_;
+  if (previous != kNever && now - previous <= max_age) return;
+  if (previous == kNever) job_.get_backend().cluster.wait_for_latest_osd_map();
+  require_not_stale(job_);
+  confirmation_time_ = now;
+}
+
+}  // namespace nsrebuild::job

@@ -1,0 +1,162 @@
+#include "job/recovery_job.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace nsrebuild::job {
+namespace {
+
+// Consumes the leading format version of `bytes`, which holds `subject`.
+void consume_format_version(std::string_view& bytes, uint32_t expected_version, std::string_view subject) {
+  const uint64_t version = consume_varint(bytes);
+  if (version == expected_version) return;
+  throw Error(fmt::format("the stored {} has format version {}, but this nsrebuild reads version {}; use the "
+                          "nsrebuild that created it",
+                          subject, version, expected_version),
+              ExitCode::kRefused);
+}
+
+JobParameters decode_parameters(std::string_view bytes) {
+  consume_format_version(bytes, kJobFormatVersion, "job");
+  return deserialize<JobParameters>(bytes);
+}
+
+}  // namespace
+
+std::string JobSelector::get_state_pool_name() const {
+  return state_pool_name.empty() ? "nsrebuild." + filesystem_name : state_pool_name;
+}
+
+JobCounter::JobCounter(store::ObjectStore& store, store::PoolId state_pool, int64_t filesystem_id)
+    : store_(&store), object_{state_pool, "", fmt::format("fs{}", filesystem_id)} {}
+
+std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSelector& selector) {
+  const int64_t filesystem_id = backend.cluster.get_filesystem(selector.filesystem_name).id;
+  const std::optional<store::PoolInfo> pool = backend.cluster.find_pool(selector.get_state_pool_name());
+  if (!pool) return std::nullopt;
+  return JobCounter(backend.store, pool->id, filesystem_id);
+}
+
+uint64_t JobCounter::read_number() const {
+  const store::ReadResult result = store_->read_object({.object = object_, .data = store::ByteRange{}});
+  return result.exists ? deserialize<uint64_t>(result.data) : 0;
+}
+
+void JobCounter::raise_number(uint64_t number) const {
+  while (true) {
+    const store::ReadResult result = store_->read_object({.object = object_, .data = store::ByteRange{}});
+    if (result.exists && deserialize<uint64_t>(result.data) >= number) break;
+    store::WriteRequest request{
+        .object = object_, .require_absent = !result.exists, .replace_data = serialize(number)};
+    if (result.exists) request.require_version = result.version;
+    if (store_->write_object(request).applied) break;
+  }
+  store_->notify_watchers(object_, "");
+}
+
+std::unique_ptr<store::Watch> JobCounter::watch_number(const std::function<void()>& on_change) const {
+  return store_->watch_object(object_, [on_change](std::string_view /*payload*/) { on_change(); });
+}
+
+engine::JobLocation JobCounter::get_job_location(uint64_t number) const {
+  return {object_.pool, fmt::format("{}.job{}", object_.name, number)};
+}
+
+RecoveryJob::RecoveryJob(const Backend& backend, uint64_t number, engine::JobLocation location,
+                         engine::Job engine_job)
+    : backend_(backend),
+      number_(number),
+      location_(std::move(location)),
+      engine_job_(std::move(engine_job)),
+      parameters_(decode_parameters(engine_job_.get_parameters())) {}
+
+std::optional<RecoveryJob> RecoveryJob::find_by_number(const Backend& backend, const JobCounter& counter,
+                                                       uint64_t number) {
+  const engine::JobLocation location = counter.get_job_location(number);
+  std::optional<engine::Job> engine_job =
+      engine::Job::open_existing(backend.store, location, backend.runtime);
+  if (!engine_job) return std::nullopt;
+  return RecoveryJob(backend, number, location, std::move(*engine_job));
+}
+
+std::optional<RecoveryJob> RecoveryJob::find(const Backend& backend, const JobSelector& selector) {
+  const std::optional<JobCounter> counter = JobCounter::find(backend, selector);
+  if (!counter) return std::nullopt;
+  if (selector.job_number != 0) return find_by_number(backend, *counter, selector.job_number);
+  for (uint64_t number = counter->read_number(); number > 0; --number) {
+    if (std::optional<RecoveryJob> job = find_by_number(backend, *counter, number)) return job;
+  }
+  return std::nullopt;
+}
+
+RecoveryJob RecoveryJob::open(const Backend& backend, const JobSelector& selector) {
+  if (std::optional<RecoveryJob> job = find(backend, selector)) return std::move(*job);
+  throw Error(fmt::format("filesystem '{}' has no job{} in pool '{}'", selector.filesystem_name,
+                          selector.job_number == 0 ? "" : fmt::format(" {}", selector.job_number),
+                          selector.get_state_pool_name()),
+              ExitCode::kRefused);
+}
+
+RecoveryJob RecoveryJob::create_or_join(const Backend& backend, store::PoolId state_pool,
+                                        const JobParameters& parameters, uint64_t previous_number) {
+  const JobCounter counter(backend.store, state_pool, parameters.filesystem_id);
+  const uint64_t newest_number = counter.read_number();
+  if (newest_number > previous_number) {
+    if (std::optional<RecoveryJob> job = find_by_number(backend, counter, newest_number)) return *job;
+  }
+  // The counter is raised last, so a job that it covers and that does not exist has been deleted.
+  const uint64_t number = newest_number + 1;
+  const engine::JobLocation location = counter.get_job_location(number);
+  RecoveryJob job(
+      backend, number, location,
+      engine::Job::create_or_join(backend.store, location,
+                                  serialize(kJobFormatVersion) + serialize(parameters), backend.runtime));
+  job.get_control_object().create_if_absent();
+  counter.raise_number(number);
+  return job;
+}
+
+std::vector<uint64_t> RecoveryJob::list_numbers(const Backend& backend, const JobSelector& selector) {
+  std::vector<uint64_t> numbers;
+  const std::optional<JobCounter> counter = JobCounter::find(backend, selector);
+  const uint64_t newest_number = counter ? counter->read_number() : 0;
+  for (uint64_t number = 1; number <= newest_number; ++number) {
+    if (find_by_number(backend, *counter, number)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+std::optional<planner::PlanSummary> RecoveryJob::read_plan_summary() const {
+  const std::optional<std::string> bytes = engine_job_.get_value(kPlanValue);
+  return bytes ? std::optional(decode_plan_summary(*bytes)) : std::nullopt;
+}
+
+std::optional<std::string> RecoveryJob::find_stale_reason(const store::FilesystemInfo& filesystem) const {
+  const merge::Settings& settings = parameters_.settings;
+  if (!filesystem.up_ranks.empty()) {
+    const auto& [rank, holder] = *filesystem.up_ranks.begin();
+    return fmt::format("MDS '{}' holds rank {}", holder.daemon_name, rank);
+  }
+  if (filesystem.last_failure_osd_epoch != parameters_.last_failure_osd_epoch) {
+    return "an MDS has run since the job was created";
+  }
+  if (filesystem.id != parameters_.filesystem_id || filesystem.metadata_pool != settings.metadata_pool ||
+      filesystem.data_pools != settings.data_pools) {
+    return "the filesystem's pools have changed since the job was created";
+  }
+  if (std::vector<uint32_t>(filesystem.in_ranks.begin(), filesystem.in_ranks.end()) != settings.ranks) {
+    return "the filesystem's ranks have changed since the job was created";
+  }
+  return std::nullopt;
+}
+
+void RecoveryJob::delete_state() const { engine_job_.delete_job(); }
+
+planner::PlanSummary decode_plan_summary(std::string_view bytes) {
+  std::string_view prefix = bytes;
+  consume_format_version(prefix, planner::kPlanFormatVersion, "plan");
+  return deserialize<planner::PlanSummary>(bytes);
+}
+
+}  // namespace nsrebuild::job

@@ -1,0 +1,51 @@
+#include "publish/object_claim.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "publish/object_writer.h"
+#include "store/placement.h"
+
+namespace nsrebuild::publish {
+namespace {
+
+constexpr uint32_t kClaimShardCount = 64;
+
+// The shard object and the omap key of the claim on `object`.
+std::pair<store::ObjectId, std::string> locate_claim(const engine::JobLocation& location,
+                                                     const store::ObjectId& object) {
+  const uint32_t shard = store::hash_rjenkins(object.name) % kClaimShardCount;
+  return {{location.pool, location.rados_namespace, fmt::format("claimed.{}", shard)},
+          fmt::format("{}/{}/{}", object.pool, object.rados_namespace, object.name)};
+}
+
+}  // namespace
+
+void claim_object(const MountLease& lease, std::span<const planner::ObjectChange> parts) {
+  if (parts.empty()) return;
+  store::ObjectStore& store = lease.get_job().get_backend().store;
+  const engine::JobLocation& location = lease.get_job().get_location();
+  write_changes(store, parts, WriteMode::kApply, [&](std::span<const planner::ObjectChange* const> changes) {
+    lease.confirm_held();
+    return read_object_claims(store, location, changes);
+  });
+  const auto [shard, key] = locate_claim(location, parts.front().object);
+  store.write_object({.object = shard, .set_omap = {{key, ""}}});
+}
+
+std::vector<bool> read_object_claims(store::ObjectReader& store, const engine::JobLocation& location,
+                                     std::span<const planner::ObjectChange* const> changes) {
+  std::vector<store::ReadRequest> requests;
+  for (const planner::ObjectChange* change : changes) {
+    const auto [shard, key] = locate_claim(location, change->object);
+    requests.push_back({.object = shard, .omap_keys = {key}});
+  }
+  const std::vector<store::ReadResult> results = store.read_batch(requests);
+  std::vector<bool> is_claimed(results.size());
+  std::transform(results.begin(), results.end(), is_claimed.begin(),
+                 [](const store::ReadResult& result) { return !result.omap.empty(); });
+  return is_claimed;
+}
+
+}  // namespace nsrebuild::publish

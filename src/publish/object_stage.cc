@@ -1,0 +1,110 @@
+#include "publish/object_stage.h"
+
+#include <algorithm>
+
+#include "publish/object_claim.h"
+#include "publish/selection.h"
+
+namespace nsrebuild::publish {
+namespace {
+
+using planner::ObjectChange;
+
+constexpr char kWriteObjectsFunction[] = "publish.write_objects";
+constexpr size_t kMaxBatchSize = 512;
+constexpr uint64_t kMaxBatchBytes = uint64_t{16} << 20;
+// A batch is in memory as changes, as requests, as results and in librados.
+constexpr uint64_t kBatchCopyCount = 6;
+constexpr uint32_t kObjectWriteCostUs = 500;
+constexpr uint32_t kSystemObjectWriteCostUs = 10'000;
+constexpr std::chrono::seconds kMaxFenceAge{1};
+
+class ObjectTask {
+ public:
+  ObjectTask(engine::TaskContext& context, job::FenceCheck& fence)
+      : context_(context),
+        fence_(fence),
+        job_(fence.get_job()),
+        stage_(deserialize<ObjectStage>(context.get_stage_parameters())) {}
+
+  void write_range() {
+    const uint64_t max_batch_bytes = std::min(kMaxBatchBytes, context_.get_memory_budget() / kBatchCopyCount);
+    const auto cursor = context_.open_cursor(stage_.dataset, context_.get_range());
+    while (cursor->is_valid()) {
+      std::vector<ObjectChange> batch;
+      uint64_t last_key = 0;
+      for (uint64_t bytes = 0; cursor->is_valid() && batch.size() < kMaxBatchSize && bytes < max_batch_bytes;
+           cursor->advance()) {
+        last_key = cursor->get_key();
+        bytes += cursor->get_payload().size();
+        batch.push_back(deserialize<ObjectChange>(cursor->get_payload()));
+      }
+      if (stage_.scope != ObjectScope::kAll) remove_out_of_scope(batch);
+      write_changes(context_.get_store(), batch, stage_.mode,
+                    [this](std::span<const ObjectChange* const> changes) { return pass_gate(changes); });
+      context_.add_counter("objects", std::count_if(batch.begin(), batch.end(), [](const auto& change) {
+                             return change.part_index == 0;
+                           }));
+      if (cursor->is_valid() && cursor->get_key() != last_key && !context_.checkpoint(cursor->get_key()))
+        return;
+    }
+  }
+
+ private:
+  // Outside a subtree, a file's backtrace needs no lookup: no listing depends on it.
+  bool needs_lookup(const ObjectChange& change) const {
+    return stage_.scope == ObjectScope::kSubtree ||
+           change.object.pool == job_.get_parameters().settings.metadata_pool;
+  }
+
+  void remove_out_of_scope(std::vector<ObjectChange>& batch) {
+    if (!planned_directories_)
+      planned_directories_ = context_.open_table(planner::kPlannedDirectoriesDataset);
+    std::vector<cephfs::InodeNumber> directories;
+    for (const ObjectChange& change : batch) {
+      if (needs_lookup(change)) directories.push_back(change.directory);
+    }
+    const auto selected = select_planned_directories(*planned_directories_, directories, stage_.subtree_path);
+    std::erase_if(batch, [&](const ObjectChange& change) {
+      const bool is_selected = !needs_lookup(change) || selected.contains(change.directory);
+      return is_selected == (stage_.scope == ObjectScope::kStatistics);
+    });
+  }
+
+  std::vector<bool> pass_gate(std::span<const ObjectChange* const> changes) {
+    if (stage_.mode != WriteMode::kInvalidate) fence_.confirm_fence(kMaxFenceAge);
+    const job::Control control = job::ControlObject(context_.get_store(), job_.get_location())
+                                     .require_phase(stage_.required_phase, stage_.required_phase);
+    if (!control.has_client_writes || stage_.mode != WriteMode::kApply)
+      return std::vector<bool>(changes.size());
+    return read_object_claims(context_.get_store(), job_.get_location(), changes);
+  }
+
+  engine::TaskContext& context_;
+  job::FenceCheck& fence_;
+  const job::RecoveryJob& job_;
+  ObjectStage stage_;
+  std::unique_ptr<engine::Table> planned_directories_;
+};
+
+}  // namespace
+
+void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence) {
+  registry[kWriteObjectsFunction] = [fence](engine::TaskContext& context) {
+    ObjectTask(context, *fence).write_range();
+  };
+}
+
+void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_phase,
+                      const ObjectStage& stage) {
+  runner.run_stage({.name = name,
+                    .function = kWriteObjectsFunction,
+                    .phase = progress_phase,
+                    .parameters = serialize(stage),
+                    .inputs = {stage.dataset},
+                    .side_inputs = {std::string(planner::kPlannedDirectoriesDataset)},
+                    .record_cost_us = stage.dataset == kSystemChangesDataset ? kSystemObjectWriteCostUs
+                                                                             : kObjectWriteCostUs});
+}
+
+}  // namespace nsrebuild::publish

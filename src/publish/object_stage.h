@@ -1,0 +1,38 @@
+// The stage that writes a dataset of ObjectChanges.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "engine/stage.h"
+#include "job/fence_check.h"
+#include "publish/object_writer.h"
+
+namespace nsrebuild::publish {
+
+// ObjectChange: the journals, purge queues and tables. It is sealed with the plan.
+constexpr std::string_view kSystemChangesDataset = "plan_system_objects";
+
+enum class ObjectScope : uint8_t {
+  kAll,
+  kDirectories,  // The objects of planned directories, and all objects in data pools.
+  kStatistics,   // The objects that kDirectories omits.
+  kSubtree,      // The objects of the planned directories within `subtree_path`.
+};
+
+struct ObjectStage {
+  std::string dataset;
+  WriteMode mode = WriteMode::kApply;
+  job::Phase required_phase = job::Phase::kPublishing;  // The gate is closed in every other phase.
+  ObjectScope scope = ObjectScope::kAll;
+  std::optional<std::string> subtree_path;
+  NSREBUILD_FIELDS(dataset, mode, required_phase, scope, subtree_path)
+};
+
+void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence);
+
+// `progress_phase` is StageSpec::phase.
+void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_phase,
+                      const ObjectStage& stage);
+
+}  // namespace nsrebuild::publish

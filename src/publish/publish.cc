@@ -1,0 +1,184 @@
+#include "publish/publish.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "publish/commit_table.h"
+#include "publish/object_stage.h"
+#include "publish/selection.h"
+
+namespace nsrebuild::publish {
+namespace {
+
+using planner::PlannedDirectory;
+
+constexpr char kPhase[] = "publish";
+constexpr char kCheckPlanFunction[] = "publish.check_plan";
+constexpr char kWidenSubtreeFunction[] = "publish.widen_subtree";
+constexpr char kCommitFunction[] = "publish.commit";
+constexpr std::string_view kAttemptCountValue = "publication_attempt_count";
+// The inode of each planned directory, under get_commit_key.
+constexpr std::string_view kCommitOrderDataset = "commit_order";
+constexpr std::string_view kDepthCounterPrefix = "directories_at_depth_";
+constexpr char kDirectoriesCounter[] = "directories";
+constexpr char kExcessLengthMaximum[] = "excess_length";
+constexpr uint32_t kShardsPerTask = 4;
+
+// Reading a record verifies its checksum. The parameter says whether to write kCommitOrderDataset.
+void check_plan_range(engine::TaskContext& context) {
+  const bool writes_commit_order = deserialize<bool>(context.get_stage_parameters());
+  for (const std::string& dataset : list_sealed_datasets()) {
+    const bool is_indexed = writes_commit_order && dataset == planner::kPlannedDirectoriesDataset;
+    for (auto cursor = context.open_cursor(dataset, context.get_range()); cursor->is_valid();
+         cursor->advance()) {
+      if (!is_indexed) continue;
+      const auto directory = deserialize<PlannedDirectory>(cursor->get_payload());
+      const size_t depth = directory.ancestors.size();
+      context.get_output(kCommitOrderDataset)
+          .append_record(get_commit_key(depth, directory.inode), directory.inode);
+      context.add_counter(fmt::format("{}{}", kDepthCounterPrefix, depth), 1);
+    }
+  }
+}
+
+// Returns the commit bands. The plan is read again on every attempt, because it may have been damaged since.
+std::vector<job::CommitBand> check_plan(engine::Coordinator& coordinator) {
+  const std::optional<std::string> stored_count = coordinator.get_value(kAttemptCountValue);
+  const uint64_t attempt = stored_count ? deserialize<uint64_t>(*stored_count) + 1 : 1;
+  coordinator.set_value(kAttemptCountValue, serialize(attempt));
+  const auto run_check = [&](const std::string& name, bool writes_commit_order) {
+    return coordinator.run_stage({.name = name,
+                                  .function = kCheckPlanFunction,
+                                  .phase = kPhase,
+                                  .parameters = serialize(writes_commit_order),
+                                  .inputs = list_sealed_datasets(),
+                                  .record_cost_us = 2});
+  };
+  const engine::StageResult result = run_check("check_plan", true);
+  if (attempt > 1) run_check(fmt::format("check_plan.{}", attempt), false);
+
+  std::map<uint32_t, uint64_t> directory_counts;
+  for (const auto& [name, count] : result.counters) {
+    if (name.starts_with(kDepthCounterPrefix)) {
+      directory_counts[std::stoul(name.substr(kDepthCounterPrefix.size()))] = count;
+    }
+  }
+  return make_commit_bands(directory_counts);
+}
+
+// Finds how many trailing bytes of the path lie below the parent of its topmost rebuilt or moved ancestor.
+void widen_subtree_range(engine::TaskContext& context) {
+  const std::string_view path = context.get_stage_parameters();
+  for (auto cursor = context.open_cursor(planner::kPlannedDirectoriesDataset, context.get_range());
+       cursor->is_valid(); cursor->advance()) {
+    const auto directory = deserialize<PlannedDirectory>(cursor->get_payload());
+    if (!directory.is_rebuilt_or_moved || !is_within_subtree(path, directory.path)) continue;
+    const size_t parent_length = directory.ancestors.empty() ? 0 : directory.path.rfind('/');
+    context.raise_maximum(kExcessLengthMaximum, path.size() - parent_length);
+  }
+}
+
+// A rebuilt or moved ancestor fences `path`, and it is visible only once its parent is published.
+std::string widen_subtree(engine::StageRunner& runner, const std::string& stage_suffix,
+                          const std::string& path) {
+  engine::StageResult result =
+      runner.run_stage({.name = "widen_subtree" + stage_suffix,
+                        .function = kWidenSubtreeFunction,
+                        .phase = kPhase,
+                        .parameters = path,
+                        .inputs = {std::string(planner::kPlannedDirectoriesDataset)}});
+  return path.substr(0, std::max<size_t>(1, path.size() - result.maxima[kExcessLengthMaximum]));
+}
+
+struct CommitStage {
+  job::CommitBand band;
+  std::optional<std::string> subtree_path;
+  NSREBUILD_FIELDS(band, subtree_path)
+};
+
+// Never checkpoints, because a shard's directories must be committed by one write.
+void commit_range(engine::TaskContext& context, const engine::JobLocation& location) {
+  const auto stage = deserialize<CommitStage>(context.get_stage_parameters());
+  std::map<uint32_t, std::vector<cephfs::InodeNumber>> shards;
+  for (auto cursor = context.open_cursor(kCommitOrderDataset, context.get_range()); cursor->is_valid();
+       cursor->advance()) {
+    shards[get_commit_shard(stage.band, cursor->get_key())].push_back(
+        deserialize<cephfs::InodeNumber>(cursor->get_payload()));
+  }
+  job::ControlObject(context.get_store(), location)
+      .require_phase(job::Phase::kPublishing, job::Phase::kPublishing);
+  const CommitTable table(context.get_store(), location);
+  for (auto& [shard, inodes] : shards) {
+    if (stage.subtree_path) {
+      const auto selected = select_planned_directories(
+          *context.open_table(planner::kPlannedDirectoriesDataset), inodes, stage.subtree_path);
+      inodes.assign(selected.begin(), selected.end());
+    }
+    table.commit_directories(stage.band, shard, inodes);
+    context.add_counter(kDirectoriesCounter, inodes.size());
+  }
+}
+
+// Returns the number of directories.
+uint64_t commit_band(engine::StageRunner& runner, const std::string& stage_suffix, const CommitStage& stage) {
+  engine::StageSpec spec{
+      .name = fmt::format("commit_depth_{}{}", stage.band.max_depth, stage_suffix),
+      .function = kCommitFunction,
+      .phase = kPhase,
+      .parameters = serialize(stage),
+      .side_inputs = {std::string(kCommitOrderDataset), std::string(planner::kPlannedDirectoriesDataset)}};
+  for (uint32_t shard = 0; shard < stage.band.shard_count; shard += kShardsPerTask) {
+    const uint32_t end_shard = std::min(shard + kShardsPerTask, stage.band.shard_count);
+    spec.tasks.push_back({.range = get_commit_key_range(stage.band, shard, end_shard),
+                          .description = fmt::format("commit shard {}", shard)});
+  }
+  return runner.run_stage(spec).counters[kDirectoriesCounter];
+}
+
+}  // namespace
+
+std::vector<std::string> list_sealed_datasets() {
+  std::vector<std::string> datasets(planner::kPlanDatasets.begin(), planner::kPlanDatasets.end());
+  datasets.emplace_back(kSystemChangesDataset);
+  return datasets;
+}
+
+void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence) {
+  register_object_task(registry, fence);
+  registry[kCheckPlanFunction] = check_plan_range;
+  registry[kWidenSubtreeFunction] = widen_subtree_range;
+  registry[kCommitFunction] = [location = fence->get_job().get_location()](engine::TaskContext& context) {
+    commit_range(context, location);
+  };
+}
+
+Publication publish_directories(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                const std::optional<std::string>& subtree_path) {
+  const std::vector<job::CommitBand> bands = check_plan(coordinator);
+  Publication publication;
+  std::string stage_suffix;
+  if (subtree_path) {
+    stage_suffix = fmt::format(".{:016x}", XXH3_64bits(subtree_path->data(), subtree_path->size()));
+    publication.subtree_path = widen_subtree(coordinator, stage_suffix, *subtree_path);
+  }
+
+  job::enforce_fence(coordinator, job);
+  job::ControlObject(coordinator.get_store(), job.get_location()).update_control([&](job::Control& control) {
+    job::require_phase(control, job::Phase::kPlanning, job::Phase::kPublishing);
+    control.phase = job::Phase::kPublishing;
+    control.has_started_publication = true;
+    control.commit_bands = bands;
+  });
+  run_object_stage(coordinator, "write_objects" + stage_suffix, kPhase,
+                   {.dataset = std::string(planner::kObjectChangesDataset),
+                    .scope = subtree_path ? ObjectScope::kSubtree : ObjectScope::kDirectories,
+                    .subtree_path = publication.subtree_path});
+
+  job::enforce_fence(coordinator, job);
+  for (const job::CommitBand& band : bands) {
+    publication.directory_count += commit_band(coordinator, stage_suffix, {band, publication.subtree_path});
+  }
+  return publication;
+}
+
+}  // namespace nsrebuild::publish

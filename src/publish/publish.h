@@ -1,0 +1,30 @@
+// The publish phase:
+//   1. Read the whole plan and audit log, so that a missing or corrupt record stops publication.
+//   2. Write the objects of the planned directories in place, in any order. The mount hides them.
+//   3. Commit the directories, deepest first. The mount then shows them.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "job/fence_check.h"
+
+namespace nsrebuild::publish {
+
+void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence);
+
+// The datasets to seal with the plan.
+std::vector<std::string> list_sealed_datasets();
+
+struct Publication {
+  std::optional<std::string> subtree_path;  // What was published: the requested path or an ancestor of it.
+  uint64_t directory_count = 0;
+};
+
+// Publishes all planned directories, or those that must be published to lift the fence on `subtree_path`.
+// Requires a committed plan.
+Publication publish_directories(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                const std::optional<std::string>& subtree_path);
+
+}  // namespace nsrebuild::publish

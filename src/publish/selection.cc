@@ -1,0 +1,32 @@
+#include "publish/selection.h"
+
+#include <algorithm>
+
+#include "merge/inode_key.h"
+
+namespace nsrebuild::publish {
+
+bool is_within_subtree(std::string_view path, std::string_view root) {
+  if (root.ends_with('/')) root.remove_suffix(1);
+  return path.starts_with(root) && (path.size() == root.size() || path[root.size()] == '/');
+}
+
+absl::flat_hash_set<cephfs::InodeNumber> select_planned_directories(
+    engine::Table& planned_directories, std::span<const cephfs::InodeNumber> inodes,
+    const std::optional<std::string>& subtree_path) {
+  std::vector<uint64_t> keys(inodes.size());
+  std::transform(inodes.begin(), inodes.end(), keys.begin(), merge::get_inode_key);
+  std::sort(keys.begin(), keys.end());
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+
+  absl::flat_hash_set<cephfs::InodeNumber> selected;
+  planned_directories.lookup_keys(keys, [&](uint64_t key, std::string_view payload) {
+    if (!subtree_path ||
+        is_within_subtree(deserialize<planner::PlannedDirectory>(payload).path, *subtree_path)) {
+      selected.insert(merge::get_key_inode(key));
+    }
+  });
+  return selected;
+}
+
+}  // namespace nsrebuild::publish

@@ -1,0 +1,121 @@
+#include "recovery/recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/text.h"
+#include "planner/planner.h"
+#include "publish/publish.h"
+#include "recovery/fence.h"
+#include "recovery/reopen.h"
+#include "recovery/system_objects.h"
+#include "recovery/undo.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+using job::Phase;
+
+constexpr std::array<std::string_view, 6> kRequestNames = {"plan", "publish-subtree", "repair", "recover",
+                                                           "undo", "abandon"};
+// Read-only tasks only need to notice an MDS soon: the plan is checked again before it is committed.
+constexpr std::chrono::seconds kMaxFenceAgeForReads{10};
+
+// The engine shows this text in `status`.
+std::string format_request(const Request& request) {
+  const std::string name(kRequestNames.at(static_cast<size_t>(request.kind)));
+  return request.subtree_path.empty() ? name : name + " " + request.subtree_path;
+}
+
+Request parse_request(std::string_view text) {
+  const std::string_view name = text.substr(0, text.find(' '));
+  const auto* known = std::find(kRequestNames.begin(), kRequestNames.end(), name);
+  if (known == kRequestNames.end()) throw Error(fmt::format("unknown request '{}'", escape_name(name)));
+  return {static_cast<RequestKind>(known - kRequestNames.begin()),
+          std::string(text.substr(std::min(text.size(), name.size() + 1)))};
+}
+
+// Phases 1 to 5. They only read the filesystem.
+void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  const job::JobParameters& parameters = job.get_parameters();
+  fence_filesystem(coordinator, job);
+  const scan::ScanTotals totals =
+      scan::run_scan(coordinator, job.get_backend().cluster, parameters.settings, parameters.scan_options);
+  coordinator.set_value(job::kScanTotalsValue, serialize(totals));
+  fence_journal_clients(coordinator, job);
+  const planner::PlanSummary summary = planner::build_plan(coordinator, parameters.settings);
+  plan_system_objects(coordinator, parameters.settings, summary);
+  job::enforce_fence(coordinator, job);
+  coordinator.seal_datasets(publish::list_sealed_datasets(), job::kPlanValue, serialize(summary));
+}
+
+std::string publish_subtree(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                            const std::string& path) {
+  const publish::Publication publication = publish::publish_directories(coordinator, job, path);
+  if (publication.directory_count == 0) {
+    return fmt::format("The plan changes no directory at or below {}.", escape_name(path));
+  }
+  return fmt::format("Published {} directories at or below {}.", publication.directory_count,
+                     escape_name(*publication.subtree_path));
+}
+
+// Runs from its start after every takeover or resume, and skips what `phase` shows to be complete.
+std::string recover_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                               const Request& request) {
+  const job::ControlObject control(coordinator.get_store(), job.get_location());
+  const Phase phase = control.require_phase(Phase::kPlanning, Phase::kFinished).phase;
+  if (!coordinator.get_value(job::kPlanValue)) make_plan(coordinator, job);
+  if (request.kind == RequestKind::kPlan) return "The plan is committed.";
+
+  if (request.kind == RequestKind::kPublishSubtree) {
+    if (phase > Phase::kPublishing) return "Every directory is already published.";
+    return publish_subtree(coordinator, job, request.subtree_path);
+  }
+  if (phase < Phase::kReopening) publish::publish_directories(coordinator, job, std::nullopt);
+
+  if (phase < Phase::kRepaired) finish_repair(coordinator, job);
+  if (request.kind == RequestKind::kRepair && phase <= Phase::kRepaired) {
+    return "The filesystem is repaired, and is still not joinable.";
+  }
+  if (phase < Phase::kFinished) activate_ranks(coordinator, job);
+  return "The filesystem is repaired, and all of its ranks are active.";
+}
+
+std::string drive_request(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                          const Request& request) {
+  if (request.kind == RequestKind::kUndo) return undo_job(coordinator, job);
+  if (request.kind != RequestKind::kAbandon) return recover_filesystem(coordinator, job, request);
+  invalidate_pending_writes(coordinator);
+  return "The job is abandoned.";
+}
+
+}  // namespace
+
+engine::Program make_program(const job::RecoveryJob& job) {
+  const auto fence = std::make_shared<job::FenceCheck>(job);
+  engine::Program program;
+  scan::register_tasks(program.functions);
+  planner::register_tasks(program.functions);
+  register_system_object_task(program.functions);
+  for (auto& [name, function] : program.functions) {
+    function = [fence, body = std::move(function)](engine::TaskContext& context) {
+      fence->confirm_fence(kMaxFenceAgeForReads);
+      body(context);
+    };
+  }
+  publish::register_tasks(program.functions, fence);
+  program.driver = [job](engine::Coordinator& coordinator, std::string_view request) {
+    return drive_request(coordinator, job, parse_request(request));
+  };
+  return program;
+}
+
+std::string run_request(const job::RecoveryJob& job, const Request& request,
+                        const engine::WorkerOptions& options,
+                        const std::function<void(const engine::JobStatus&)>& on_progress) {
+  return job.get_engine_job().run_request(make_program(job), format_request(request), options, on_progress);
+}
+
+}  // namespace nsrebuild::recovery

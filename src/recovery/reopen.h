@@ -1,0 +1,15 @@
+// The reopen phase. Each function may be interrupted at any step and called again.
+#pragma once
+
+#include "job/recovery_job.h"
+
+namespace nsrebuild::recovery {
+
+// Revokes the mount lease, and writes the ancestors' statistics and the objects of recovery/system_objects.h.
+// Ends in Phase::kRepaired.
+void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+
+// Lets MDS daemons take the ranks, and waits until all are active. Ends in Phase::kFinished.
+void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+
+}  // namespace nsrebuild::recovery

@@ -1,0 +1,21 @@
+// Ends a job without finishing it.
+#pragma once
+
+#include <string>
+
+#include "job/recovery_job.h"
+
+namespace nsrebuild::recovery {
+
+// Restores the prior contents of every planned object, and returns the outcome. Throws Error(kRefused), with
+// nothing changed, if an MDS has run or a mount has written.
+std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+
+// Moves the job to Phase::kAbandoned, so that its processes start no more writes, and revokes the mount
+// lease.
+job::Control mark_abandoned(const job::RecoveryJob& job);
+
+// Gives each planned object of an abandoned job a new version, so that the writes already started fail.
+void invalidate_pending_writes(engine::Coordinator& coordinator);
+
+}  // namespace nsrebuild::recovery
