@@ -32,6 +32,8 @@ target_link_libraries(nsrebuild_core PUBLIC
   absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings absl::time
   fmt::fmt nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::SYSTEM_LIBRARIES rados Threads::Threads)
 
+add_subdirectory(src/osd_class)
+
 # Adds the executable `name` from every source file below `directory`.
 function(add_program name directory library)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cc)

@@ -184,6 +184,15 @@ void EvidenceExtractor::visit_other_object(ObjectKind kind, std::string_view nam
   }
 }
 
+void EvidenceExtractor::forward_record(cephfs::InodeNumber inode, std::string_view payload) {
+  if (!payload.starts_with(get_evidence_tag<merge::AncestorClaim>()))
+    return writer_.write_payload(inode, payload);
+  payload.remove_prefix(1);
+  merge::AncestorClaim& claim = forwarded_claim_;
+  consume_serialized(payload, claim);
+  ancestors_.add_claim(inode, {claim.parent, claim.name, claim.version}, claim.descendant);
+}
+
 EvidenceExtractor::Tally EvidenceExtractor::flush_evidence() {
   ancestors_.flush_claims();
   return std::exchange(tally_, {});

@@ -29,6 +29,8 @@ class EvidenceExtractor : public ObjectVisitor {
   void visit_base_inode(cephfs::InodeNumber inode, std::string_view data) override;
   void visit_other_object(ObjectKind kind, std::string_view name) override;
 
+  // Passes on a record of another extractor, unless it is an ancestor claim that this one has seen.
+  void forward_record(cephfs::InodeNumber inode, std::string_view payload);
   // Writes the deferred records, and returns the tally since the previous call. No dirfrag may be open.
   Tally flush_evidence();
 
@@ -49,6 +51,7 @@ class EvidenceExtractor : public ObjectVisitor {
   merge::OwnBacktrace own_backtrace_;
   merge::StoredPrimary stored_primary_;
   merge::DataObject data_object_;
+  merge::AncestorClaim forwarded_claim_;
 };
 
 }  // namespace nsrebuild::scan

@@ -3,7 +3,11 @@
 
 #include <array>
 #include <cstdint>
+#include <numeric>
 #include <string_view>
+#include <vector>
+
+#include "base/serialize.h"
 
 namespace nsrebuild::scan {
 
@@ -38,9 +42,13 @@ constexpr std::array<std::string_view, 12> kCategoryNames = {"data_with_backtrac
 static_assert(kCategoryNames.size() == static_cast<size_t>(Category::kUnrecognized) + 1);
 
 struct ObjectCounts {
-  std::array<uint64_t, kCategoryNames.size()> by_category{};
+  std::vector<uint64_t> by_category = std::vector<uint64_t>(kCategoryNames.size());
   uint64_t dentry_count = 0;
+  NSREBUILD_FIELDS(by_category, dentry_count)
 
+  uint64_t get_object_count() const {
+    return std::accumulate(by_category.begin(), by_category.end(), uint64_t{0});
+  }
   void count_object(Category category) { ++by_category[static_cast<size_t>(category)]; }
 };
 

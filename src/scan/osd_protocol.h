@@ -1,0 +1,47 @@
+// The messages between an agent and the object class. The class keeps no state between calls: a request names
+// its positions and the reply repeats them, so a call can be retried and a misplaced reply is detected.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "scan/object_counts.h"
+#include "store/object_store.h"
+
+namespace nsrebuild::scan {
+
+constexpr char kClassName[] = "nsrebuild";
+// Called on any existing object of the PG. Its input is get_evidence_fingerprint() and then a BatchRequest.
+// Errors: EPROTO for another fingerprint, ERANGE if the first position is not in the PG, EBUSY while the OSD
+// lacks objects of the PG, EOPNOTSUPP if the OSD does not use BlueStore.
+constexpr char kScanMethodName[] = "scan_batch";
+
+// A hash of the source files that determine the evidence records.
+std::string_view get_evidence_fingerprint();
+
+struct BatchRequest {
+  store::PoolId pool = -1;
+  bool is_metadata_pool = false;
+  store::HashRange range;
+  NSREBUILD_FIELDS(pool, is_metadata_pool, range)
+};
+
+// The objects at the positions from `first_position` up to but excluding `next_position`.
+struct Batch {
+  uint32_t first_position = 0;
+  uint64_t next_position = 0;
+  uint64_t listed_count = 0;  // The objects in `counts` and in `deferred_objects`.
+  ObjectCounts counts;
+  // The objects that the agent must read itself: all that are unusual, too large or unreadable.
+  std::vector<store::ObjectId> deferred_objects;
+  std::string records;  // Consecutive BatchRecords.
+  NSREBUILD_FIELDS(first_position, next_position, listed_count, counts, deferred_objects, records)
+};
+
+struct BatchRecord {
+  uint64_t inode = 0;
+  std::string_view payload;  // A serialized merge::Evidence.
+  NSREBUILD_FIELDS(inode, payload)
+};
+
+}  // namespace nsrebuild::scan
