@@ -18,13 +18,15 @@ constexpr cephfs::RequestId kRequest{{cephfs::kClientEntity, 4100}, 17};
 cephfs::MetaBlob make_creation(uint32_t index) {
   cephfs::MetaBlob metablob;
   metablob.add_lump({kDirectory})
-      .full_bits.push_back({.name = std::to_string(index), .version = 5, .store = make_inode_store(kFile + index)});
+      .full_bits.push_back(
+          {.name = std::to_string(index), .version = 5, .store = make_inode_store(kFile + index)});
   return metablob;
 }
 
 std::string encode_creation(uint32_t index, uint32_t seconds = 100, size_t padding_size = 0) {
-  return cephfs::encode_journal_event({cephfs::UpdateEvent{
-      .stamp = {seconds, 0}, .metablob = make_creation(index), .client_map = std::string(padding_size, 'x')}});
+  return cephfs::encode_journal_event({cephfs::UpdateEvent{.stamp = {seconds, 0},
+                                                           .metablob = make_creation(index),
+                                                           .client_map = std::string(padding_size, 'x')}});
 }
 
 // Returns creations of which two fill one journal object.
@@ -47,7 +49,8 @@ std::string encode_peer_update(PeerOperation operation) {
 
 class LogScanTest : public testing::Test, protected FilesystemBuilder {
  protected:
-  void write_log(InodeNumber inode, const std::vector<std::string>& payloads, uint64_t position = kJournalObjectSize) {
+  void write_log(InodeNumber inode, const std::vector<std::string>& payloads,
+                 uint64_t position = kJournalObjectSize) {
     for (auto& [name, data] : cephfs::make_journal_objects(inode, kMetadataPool, payloads, position)) {
       write_metadata(name, std::move(data));
     }
@@ -130,8 +133,8 @@ TEST_F(LogScanTest, CorruptLengthImplausibleEventAndTornTailLoseOneEntryEach) {
   cephfs::MetaBlob implausible = make_creation(3);
   implausible.destroyed_inodes = {0};
   write_journal({encode_creation(0), encode_creation(1), encode_creation(2),
-                 cephfs::encode_journal_event({cephfs::UpdateEvent{.metablob = implausible}}), encode_creation(4),
-                 encode_creation(5)});
+                 cephfs::encode_journal_event({cephfs::UpdateEvent{.metablob = implausible}}),
+                 encode_creation(4), encode_creation(5)});
   std::string data = read_metadata("200.00000001");
   data[encode_creation(0).size() + cephfs::kJournalEntryOverhead + 10] = 0x7f;
   data.resize(data.size() - 30);
@@ -196,7 +199,8 @@ TEST_F(LogScanTest, UndecidedPeerUpdateFollowsTheLeaderJournal) {
   EXPECT_THAT(scan_creations(), ElementsAre(1));
   write_metadata("201.00000001", "garbage");
   EXPECT_THAT(scan_creations(), ElementsAre(0));
-  write_journal({cephfs::encode_journal_event({cephfs::UpdateEvent{.request_id = kRequest, .had_peers = true}})}, 1);
+  write_journal(
+      {cephfs::encode_journal_event({cephfs::UpdateEvent{.request_id = kRequest, .had_peers = true}})}, 1);
   EXPECT_THAT(scan_creations(), ElementsAre(0));
 }
 

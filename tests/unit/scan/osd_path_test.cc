@@ -98,7 +98,9 @@ class OsdPathTest : public testing::Test {
  protected:
   OsdPathTest() {
     lab::write_filesystem(store_, {.file_count = 3000, .directory_percent = 40, .rank_count = 2},
-                          {.lost_dirfrag_count = 5, .corrupt_dirfrag_count = 6, .rename_count = 100,
+                          {.lost_dirfrag_count = 5,
+                           .corrupt_dirfrag_count = 6,
+                           .rename_count = 100,
                            .directory_rename_count = 5});
     expected_ = scan_store(store_, {ScanPath::kAgent});
   }

@@ -123,12 +123,14 @@ TEST_F(PoolScanTest, NewerEncodingStopsTheJobAndNamesTheObject) {
 TEST_F(PoolScanTest, TablesAreReportedWhetherReadableOrNot) {
   write_metadata("mds0_inotable", cephfs::encode_inode_table(cephfs::make_inode_table(0)));
   write_metadata("mds1_inotable", read_metadata("mds0_inotable"));  // It has another rank's inodes.
-  write_metadata("mds_snaptable",
-                 cephfs::encode_snap_table({.last_snap = 9, .snapshots = {{4, {.id = 4, .inode = kDirectory}}}}));
+  write_metadata("mds_snaptable", cephfs::encode_snap_table(
+                                      {.last_snap = 9, .snapshots = {{4, {.id = 4, .inode = kDirectory}}}}));
   const ScanResult result = scan_store(store_);
-  EXPECT_THAT(result.find_report<merge::InodeTableReport>([](auto& table) { return table.rank == 0; }).free_ranges,
-              SizeIs(1));
-  EXPECT_FALSE(result.find_report<merge::InodeTableReport>([](auto& table) { return table.rank == 1; }).is_readable);
+  EXPECT_THAT(
+      result.find_report<merge::InodeTableReport>([](auto& table) { return table.rank == 0; }).free_ranges,
+      SizeIs(1));
+  EXPECT_FALSE(
+      result.find_report<merge::InodeTableReport>([](auto& table) { return table.rank == 1; }).is_readable);
   EXPECT_EQ(result.find_report<merge::SnapTableReport>([](auto&) { return true; }).last_snap_id, 9);
   EXPECT_THAT(result.find_records<merge::TableSnapshot>(kDirectory), SizeIs(1));
 }

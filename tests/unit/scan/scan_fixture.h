@@ -59,13 +59,16 @@ inline ScanResult scan_store(store::ObjectStore& store, const ScanOptions& optio
   const engine::Job job = engine::Job::create_or_join(store, {99, "scan"}, "");
   job.run_request(program, "scan", worker);
   const auto datasets = job.open_datasets();
-  for (auto cursor = datasets->open_cursor(merge::kEvidenceDataset, {}); cursor->is_valid(); cursor->advance()) {
+  for (auto cursor = datasets->open_cursor(merge::kEvidenceDataset, {}); cursor->is_valid();
+       cursor->advance()) {
     result.evidence.emplace_back(merge::get_key_inode(cursor->get_key()), cursor->get_payload());
   }
-  for (auto cursor = datasets->open_cursor(merge::kSystemEvidenceDataset, {}); cursor->is_valid(); cursor->advance()) {
+  for (auto cursor = datasets->open_cursor(merge::kSystemEvidenceDataset, {}); cursor->is_valid();
+       cursor->advance()) {
     result.reports.push_back(deserialize<merge::SystemEvidence>(cursor->get_payload()));
   }
-  for (auto cursor = datasets->open_cursor(kSystemObjectsDataset, {}); cursor->is_valid(); cursor->advance()) {
+  for (auto cursor = datasets->open_cursor(kSystemObjectsDataset, {}); cursor->is_valid();
+       cursor->advance()) {
     result.system_objects.emplace_back(cursor->get_payload());
   }
   job.delete_job();
@@ -73,8 +76,9 @@ inline ScanResult scan_store(store::ObjectStore& store, const ScanOptions& optio
 }
 
 inline cephfs::InodeStore make_inode_store(InodeNumber inode, uint32_t mode = S_IFREG, uint64_t version = 5) {
-  cephfs::InodeStore store{cephfs::make_inode(
-      inode, mode | 0644, {1000, 0}, S_ISDIR(mode) ? cephfs::FileLayout{} : cephfs::make_default_layout(kDataPool))};
+  cephfs::InodeStore store{
+      cephfs::make_inode(inode, mode | 0644, {1000, 0},
+                         S_ISDIR(mode) ? cephfs::FileLayout{} : cephfs::make_default_layout(kDataPool))};
   store.inode.version = version;
   return store;
 }
@@ -99,9 +103,10 @@ class FilesystemBuilder {
 
   void write_dirfrag(cephfs::DirfragId dirfrag, std::map<std::string, std::string> entries,
                      std::string header = cephfs::encode_fnode({.version = 77})) {
-    store_.write_object({.object = {kMetadataPool, "", cephfs::format_object_name(dirfrag.inode, dirfrag.frag.value)},
-                         .omap_header = std::move(header),
-                         .set_omap = std::move(entries)});
+    store_.write_object(
+        {.object = {kMetadataPool, "", cephfs::format_object_name(dirfrag.inode, dirfrag.frag.value)},
+         .omap_header = std::move(header),
+         .set_omap = std::move(entries)});
   }
 
   void write_data_object(InodeNumber inode, uint64_t index, std::map<std::string, std::string> xattrs = {},
@@ -112,7 +117,8 @@ class FilesystemBuilder {
   }
 
   void write_backtrace(InodeNumber inode, std::vector<cephfs::Backpointer> ancestors) {
-    write_data_object(inode, 0, {{"parent", cephfs::encode_backtrace({inode, std::move(ancestors), kDataPool})}});
+    write_data_object(inode, 0,
+                      {{"parent", cephfs::encode_backtrace({inode, std::move(ancestors), kDataPool})}});
   }
 
  protected:
