@@ -17,7 +17,7 @@ constexpr uint64_t kReaderMemoryBytes = 16 << 20;
 constexpr uint64_t kMaxInlineDescriptorBytes = 2 << 20;
 constexpr uint64_t kWorkersPerDescriptorCopy = 64;
 // A stage with less work runs in the coordinator's process.
-constexpr uint64_t kTinyStageUs = 20'000;
+constexpr double kTinyStageUs = 20'000;
 constexpr size_t kMaxBatchSize = 4096;
 
 std::vector<RunInfo> list_runs(const RunsByDataset& datasets) {
@@ -135,6 +135,8 @@ Capacity DriverRun::wait_for_workers() {
 }
 
 std::vector<RunInfo> DriverRun::merge_dataset(std::string_view dataset) {
+  // Most reads by the driver need no worker.
+  if (auto runs = catalog_.resolve_runs(dataset, visible_stages_); runs.size() <= 1) return runs;
   return merge_dataset(dataset, wait_for_workers().max_fan_in);
 }
 
@@ -168,37 +170,47 @@ StageResult DriverRun::run_stage(const StageSpec& spec) {
   check_stopped();
   phase_ = spec.phase;
   const Stage* stage = catalog_.find_stage(spec.name);
-  if (stage == nullptr || !stage->is_complete()) {
-    StageDescriptor descriptor{spec.function, spec.parameters};
-    for (const std::string& dataset : spec.inputs) descriptor.datasets[dataset] = merge_dataset(dataset);
-    const std::vector<RunInfo> input_runs = list_runs(descriptor.datasets);
-    const Capacity capacity = wait_for_workers();
-    std::vector<TaskSpec> tasks = spec.tasks;
-    if (tasks.empty() && !input_runs.empty()) {
-      for (const KeyRange range : cut_key_space(input_runs, spec.record_cost_us, capacity.thread_count)) {
-        tasks.push_back({.range = range});
-      }
-    }
-    const uint64_t task_count = stage != nullptr ? stage->task_count : tasks.size();
-    const uint64_t record_count = count_records(input_runs);
-    for (const std::string& dataset : spec.side_inputs) {
-      if (task_count == 0 || descriptor.datasets.contains(dataset)) continue;
-      descriptor.datasets[dataset] =
-          merge_dataset(dataset, choose_side_input_fan_in(catalog_.resolve_runs(dataset, visible_stages_),
-                                                          std::min(task_count, capacity.thread_count),
-                                                          record_count, capacity));
-    }
-    if (stage == nullptr) stage = &start_stage({.name = spec.name, .tasks = std::move(tasks)});
-    const bool is_tiny =
-        spec.tasks.empty() && task_count == 1 && record_count * spec.record_cost_us < kTinyStageUs;
-    execute_stage(
-        *stage, descriptor,
-        {.get_task_parameters =
-             [&](const Piece& piece) { return stage->definition.tasks[piece.task_index].parameters; },
-         .preferred_worker = is_tiny ? term_.own_worker_id : 0});
-  }
+  if (stage == nullptr || !stage->is_complete()) stage = &complete_stage(spec, stage);
   visible_stages_.insert(stage->index);
   return stage->result;
+}
+
+const Stage& DriverRun::complete_stage(const StageSpec& spec, const Stage* stage) {
+  StageDescriptor descriptor{spec.function, spec.parameters};
+  for (const std::string& dataset : spec.inputs) descriptor.datasets[dataset] = merge_dataset(dataset);
+  const std::vector<RunInfo> input_runs = list_runs(descriptor.datasets);
+  if (stage == nullptr && spec.tasks.empty() && input_runs.empty()) return start_stage({.name = spec.name});
+
+  const uint64_t record_count = count_records(input_runs);
+  double record_cost_us = spec.record_cost_us;
+  for (const std::string& dataset : spec.joined_inputs) {
+    descriptor.datasets[dataset] = merge_dataset(dataset);
+    record_cost_us += estimate_join_cost_us(descriptor.datasets[dataset], record_count);
+  }
+  const Capacity capacity = wait_for_workers();
+  std::vector<TaskSpec> tasks = spec.tasks;
+  if (tasks.empty()) {
+    for (const KeyRange range : cut_key_space(input_runs, record_cost_us, capacity.thread_count)) {
+      tasks.push_back({.range = range});
+    }
+  }
+  const uint64_t reader_count = std::min<uint64_t>(tasks.size(), capacity.thread_count);
+  for (const std::string& dataset : spec.side_inputs) {
+    if (descriptor.datasets.contains(dataset)) continue;
+    const std::vector<RunInfo> runs = catalog_.resolve_runs(dataset, visible_stages_);
+    descriptor.datasets[dataset] =
+        merge_dataset(dataset, choose_side_input_fan_in(runs, reader_count, record_count, capacity));
+  }
+  if (stage == nullptr) stage = &start_stage({.name = spec.name, .tasks = std::move(tasks)});
+  const bool is_tiny = spec.tasks.empty() && stage->task_count == 1 &&
+                       static_cast<double>(record_count) * record_cost_us < kTinyStageUs;
+  const auto get_parameters = [&](const Piece& piece) {
+    return stage->definition.tasks[piece.task_index].parameters;
+  };
+  execute_stage(
+      *stage, descriptor,
+      {.get_task_parameters = get_parameters, .preferred_worker = is_tiny ? term_.own_worker_id : 0});
+  return *stage;
 }
 
 void DriverRun::execute_stage(const Stage& stage, const StageDescriptor& descriptor, StageLaunch launch) {

@@ -19,6 +19,9 @@ Failure classify_exception(const std::exception& exception) {
     case ENOTCONN:
       failure.kind = FailureKind::kTransient;
       break;
+    case ESHUTDOWN:
+      failure.kind = FailureKind::kBlocklisted;
+      break;
     case ENOSPC:
     case EDQUOT:
       failure.kind = FailureKind::kPoolFull;

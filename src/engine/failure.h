@@ -9,10 +9,11 @@
 namespace nsrebuild::engine {
 
 enum class FailureKind {
-  kTransient,   // The operation is retried.
-  kPoolFull,    // The job pauses.
-  kCorruptRun,  // The run is recomputed, unless it is sealed.
-  kFatal,       // The request fails.
+  kTransient,    // The operation is retried.
+  kPoolFull,     // The job pauses.
+  kCorruptRun,   // The run is recomputed, unless it is sealed.
+  kBlocklisted,  // This process ends, and the others continue the job.
+  kFatal,        // The request fails.
 };
 
 struct Failure {
@@ -24,6 +25,11 @@ struct Failure {
 };
 
 Failure classify_exception(const std::exception& exception);
+// Whether a process that cannot reach the job's state because of `exception` should keep trying.
+inline bool is_recoverable(const std::exception& exception) {
+  const FailureKind kind = classify_exception(exception).kind;
+  return kind == FailureKind::kTransient || kind == FailureKind::kPoolFull;
+}
 inline bool is_transient(const std::exception& exception) {
   return classify_exception(exception).kind == FailureKind::kTransient;
 }

@@ -80,7 +80,7 @@ void Participant::run_agent() {
       next_poll_time = now;
       acquire_lease(control, control);
     } catch (const std::exception& exception) {
-      if (classify_exception(exception).kind == FailureKind::kFatal) throw;
+      if (!is_recoverable(exception)) throw;
       log_retry(exception);
       next_poll_time = context_.runtime.get_monotonic_time() + kRetryDelay;
     }

@@ -22,6 +22,7 @@ constexpr double kSerialCostPerTaskUs = 200;  // What a task costs the coordinat
 constexpr double kStageCostUs = 10'000;
 constexpr double kBlockLookupCostUs = 10;
 constexpr double kMergeCostPerRecordUs = 0.2;
+constexpr double kSkipCostPerRecordUs = 0.02;
 constexpr double kCostPerByteUs = 0.005;
 
 std::vector<Chain> build_all_chains(const std::vector<RunInfo>& runs) {
@@ -70,12 +71,12 @@ uint64_t count_records(const std::vector<RunInfo>& runs) {
   return record_count;
 }
 
-std::vector<KeyRange> cut_key_space(const std::vector<RunInfo>& runs, uint64_t record_cost_us,
+std::vector<KeyRange> cut_key_space(const std::vector<RunInfo>& runs, double record_cost_us,
                                     uint64_t thread_count) {
   double total_work_us = 0;
   std::vector<DensityStep> steps;
   for (const RunInfo& run : runs) {
-    const double work_us = estimate_work_us(run, static_cast<double>(record_cost_us));
+    const double work_us = estimate_work_us(run, record_cost_us);
     total_work_us += work_us;
     // A minimum length keeps the densities within the precision of their sum.
     const long double length = std::max(count_keys(run.keys), 0x1p-40 * static_cast<double>(run.keys.last));
@@ -105,6 +106,13 @@ std::vector<KeyRange> cut_key_space(const std::vector<RunInfo>& runs, uint64_t r
     work_us = end_work_us;
   }
   return ranges;
+}
+
+double estimate_join_cost_us(const std::vector<RunInfo>& runs, uint64_t key_count) {
+  double scan_cost_us = 0;
+  for (const RunInfo& run : runs) scan_cost_us += estimate_work_us(run, kSkipCostPerRecordUs);
+  return std::min(scan_cost_us / static_cast<double>(key_count + 1),
+                  kChainCostUs * static_cast<double>(measure_fan_in(runs)));
 }
 
 uint64_t choose_side_input_fan_in(const std::vector<RunInfo>& runs, uint64_t task_count, uint64_t key_count,

@@ -22,8 +22,11 @@ uint64_t count_records(const std::vector<RunInfo>& runs);
 
 // Tiles the key space with ranges that hold about equal shares of `runs`. The count balances parallelism
 // against the fixed cost of a task, and is at most `thread_count`.
-std::vector<KeyRange> cut_key_space(const std::vector<RunInfo>& runs, uint64_t record_cost_us,
+std::vector<KeyRange> cut_key_space(const std::vector<RunInfo>& runs, double record_cost_us,
                                     uint64_t thread_count);
+
+// The cost per key of seeking `key_count` ascending keys in `runs`.
+double estimate_join_cost_us(const std::vector<RunInfo>& runs, uint64_t key_count);
 
 // The fan-in to which a side input is merged, before `task_count` tasks look up about `key_count` keys in it.
 uint64_t choose_side_input_fan_in(const std::vector<RunInfo>& runs, uint64_t task_count, uint64_t key_count,

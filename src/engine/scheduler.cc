@@ -98,7 +98,9 @@ void Scheduler::handle_attempt_report(AttemptReport& report, Duration now) {
 
 void Scheduler::handle_failure(const RunningAttempt& attempt, const Failure& failure, Duration now) {
   if (failure.kind == FailureKind::kCorruptRun) throw CorruptRunError(failure.message, failure.run_id);
-  if (failure.kind != FailureKind::kTransient) throw Error(failure.message, failure.exit_code);
+  if (failure.kind == FailureKind::kFatal || failure.kind == FailureKind::kPoolFull) {
+    throw Error(failure.message, failure.exit_code);
+  }
   WorkerState& worker = workers_[attempt.worker_id];
   const uint32_t task_index = attempt.ordered_pieces[attempt.piece_index].task_index;
   const std::string reason =

@@ -29,8 +29,10 @@ struct StageSpec {
   // Datasets that the tasks stream over their key range. Unless `tasks` is set, the engine cuts the key space
   // into ranges by the size of these datasets and the number of workers, and runs no task if all are empty.
   std::vector<std::string> inputs;
-  // Other datasets that the tasks open.
+  // Datasets in which the tasks look up arbitrary keys. The engine merges them first if that pays off.
   std::vector<std::string> side_inputs;
+  // Datasets in which the tasks only seek forward within their key range. They never cause a task to run.
+  std::vector<std::string> joined_inputs;
   // Estimated microseconds of work per record of `inputs`, including waits for I/O. It sets the task count.
   uint32_t record_cost_us = 1;
 

@@ -70,6 +70,7 @@ Outcome Term::run_driver(const Driver& driver, const std::string& request) {
       return {RequestState::kSucceeded, driver(run, request)};
     } catch (const std::exception& exception) {
       last_failure = classify_exception(exception);
+      if (last_failure->kind == FailureKind::kBlocklisted) throw;
     }
     // The failure of a driver whose lease is lost may be a consequence of that.
     if (is_stopped_) throw Interrupted();

@@ -83,7 +83,7 @@ void Worker::run_control_thread() {
     try {
       exchange_messages();
     } catch (const std::exception& exception) {
-      if (classify_exception(exception).kind == FailureKind::kFatal) {
+      if (!is_recoverable(exception)) {
         const std::lock_guard lock(mutex_);
         error_ = std::current_exception();
         break;

@@ -18,6 +18,7 @@ struct Stage {
   void (*function)(engine::TaskContext&);
   std::vector<std::string_view> inputs;  // None for a stage of one task.
   std::vector<std::string_view> side_inputs;
+  std::vector<std::string_view> joined_inputs;
   uint32_t record_cost_us;
 };
 
@@ -27,23 +28,26 @@ const Stage kResolveInodes{"resolve-inodes",
                            resolve_inodes,
                            {merge::kEvidenceDataset, merge::kSystemEvidenceDataset},
                            {},
+                           {},
                            1};
-const Stage kRequireParents{"require-parents",       "resolve", require_parents, {kRequiredParentsDataset},
-                            {kDirectoryRowsDataset}, 2};
+const Stage kRequireParents{
+    "require-parents", "resolve", require_parents, {kRequiredParentsDataset}, {kDirectoryRowsDataset}, {}, 2};
 const Stage kSettleNames{"settle-names",
                          "resolve",
                          settle_names,
                          {kNamesDataset},
+                         {},
                          {kResolutionsDataset, kDirectoryRowsDataset},
                          10};
-const Stage kCutCycles{
-    "cut-cycles", "connect", cut_cycles, {kChildDepthsDataset}, {kDirectoryRowsDataset}, 1};
+const Stage kCutCycles{"cut-cycles", "connect", cut_cycles, {kChildDepthsDataset}, {kDirectoryRowsDataset},
+                       {},           1};
 const Stage kPlaceInodes{
-    "place-inodes", "connect", place_inodes, {kResolutionsDataset, kVerdictsDataset}, {}, 2};
+    "place-inodes", "connect", place_inodes, {kResolutionsDataset, kVerdictsDataset}, {}, {}, 2};
 const Stage kFillLostFound{
     "fill-lost-found",
     "connect",
     fill_lost_found,
+    {},
     {},
     {kLostInodesDataset, kEntryChangesDataset, kResolutionsDataset, kDirectoryRowsDataset},
     2};
@@ -51,21 +55,24 @@ const Stage kTracePaths{"trace-paths",
                         "connect",
                         trace_paths,
                         {kEntryChangesDataset, kPathRequestsDataset},
-                        {kResolutionsDataset, kDirectoryRowsDataset},
+                        {kDirectoryRowsDataset},
+                        {kResolutionsDataset},
                         4};
 const Stage kSumStatistics{"sum-statistics",
                            "connect",
                            sum_statistics,
                            {kTotalsDataset},
+                           {},
                            {kResolutionsDataset, kDirectoryRowsDataset},
                            3};
 const Stage kRouteChanges{"route-changes",
                           "plan",
                           route_changes,
                           {kEntryChangesDataset},
+                          {},
                           {kResolutionsDataset, kDirectoryRowsDataset},
                           3};
-const Stage kBuildObjects{"build-objects", "plan", build_objects, {kObjectEditsDataset}, {}, 30};
+const Stage kBuildObjects{"build-objects", "plan", build_objects, {kObjectEditsDataset}, {}, {}, 30};
 
 uint64_t count_findings(const ProjectSummary& project) {
   return std::accumulate(project.finding_counts.begin(), project.finding_counts.end(), uint64_t{0},
@@ -108,6 +115,7 @@ class StageSequence {
                            .parameters = serialize(parameters_),
                            .inputs = {stage.inputs.begin(), stage.inputs.end()},
                            .side_inputs = {stage.side_inputs.begin(), stage.side_inputs.end()},
+                           .joined_inputs = {stage.joined_inputs.begin(), stage.joined_inputs.end()},
                            .record_cost_us = stage.record_cost_us};
     if (stage.inputs.empty()) spec.tasks.push_back({.description = spec.name});
     engine::StageResult result = runner_.run_stage(spec);
