@@ -3,4 +3,13 @@
 
 #include "cli/command.h"
 
-namespace nsrebuild::cli {}  // namespace nsrebuild::cli
+namespace nsrebuild::cli {
+
+void register_recover_command(CLI::App& app, CommonOptions& options);
+void register_plan_command(CLI::App& app, CommonOptions& options);
+void register_publish_command(CLI::App& app, CommonOptions& options);
+void register_agent_command(CLI::App& app, CommonOptions& options);
+void register_status_command(CLI::App& app, CommonOptions& options);
+void register_undo_command(CLI::App& app, CommonOptions& options);
+void register_cleanup_command(CLI::App& app, CommonOptions& options);
+}  // namespace nsrebuild::cli

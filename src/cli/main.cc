@@ -16,7 +16,15 @@ constexpr char kExitCodeHelp[] = R"(Exit codes:
   4  a check found a violation
   5  interrupted or declined; repeating the command resumes the job)";
 
-void register_commands([[maybe_unused]] CLI::App& app, [[maybe_unused]] CommonOptions& options) {}
+void register_commands(CLI::App& app, CommonOptions& options) {
+  register_recover_command(app, options);
+  register_plan_command(app, options);
+  register_publish_command(app, options);
+  register_agent_command(app, options);
+  register_status_command(app, options);
+  register_undo_command(app, options);
+  register_cleanup_command(app, options);
+}
 
 int run_command_line(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("nsrebuild"));

@@ -1,0 +1,40 @@
+#include "recovery/cleanup.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
+  const Connection connection(options);
+  const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
+  recovery::clean_up_job(job, discards_audit_log);
+  const std::vector<uint64_t> remaining =
+      job::RecoveryJob::list_numbers(connection.get_backend(), options.selector);
+  if (options.is_json()) {
+    print_json({{"deleted_job", job.get_number()}, {"remaining_jobs", remaining}});
+  } else if (remaining.empty()) {
+    fmt::print("Deleted job {}. No job of this filesystem remains in pool '{}'.\n", job.get_number(),
+               options.selector.get_state_pool_name());
+  } else {
+    fmt::print("Deleted job {}. Remaining jobs: {}.\n", job.get_number(), fmt::join(remaining, ", "));
+  }
+}
+
+}  // namespace
+
+void register_cleanup_command(CLI::App& app, CommonOptions& options) {
+  const auto discards_audit_log = std::make_shared<bool>(false);
+  CLI::App& command =
+      add_command(app, options, "cleanup", "Delete a job's plan, undo images and exported audit log");
+  add_job_option(command, options);
+  command.add_flag("--discard-audit-log", *discards_audit_log,
+                   "Delete the audit log even if it is not exported");
+  command.callback([&options, discards_audit_log] { run_cleanup(options, *discards_audit_log); });
+}
+
+}  // namespace nsrebuild::cli

@@ -1,0 +1,89 @@
+#include "cli/job_json.h"
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "cli/summary.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double convert_to_seconds(uint64_t microseconds) { return static_cast<double>(microseconds) / 1e6; }
+
+Json make_stage_json(const engine::StageStatus& stage, uint64_t update_time_us) {
+  const uint64_t end_time_us = stage.end_time_us != 0 ? stage.end_time_us : update_time_us;
+  return {{"name", stage.name},
+          {"phase", stage.phase},
+          {"is_complete", stage.end_time_us != 0},
+          {"start_time", convert_to_seconds(stage.start_time_us)},
+          {"seconds", convert_to_seconds(end_time_us - std::min(end_time_us, stage.start_time_us))},
+          {"progress", static_cast<double>(stage.progress_ppm) / 1e6},
+          {"task_count", stage.task_count},
+          {"completed_task_count", stage.completed_task_count},
+          {"written_records", stage.written_records},
+          {"written_bytes", stage.written_bytes},
+          {"counters", stage.counters}};
+}
+
+Json make_progress_json(const engine::Progress& progress) {
+  Json stages = Json::array();
+  for (const engine::StageStatus& stage : progress.stages) {
+    stages.push_back(make_stage_json(stage, progress.update_time_us));
+  }
+  Json slowest_tasks = Json::array();
+  for (const engine::SlowTask& task : progress.slowest_tasks) {
+    slowest_tasks.push_back({{"host", task.host},
+                             {"description", task.description},
+                             {"seconds", convert_to_seconds(task.elapsed_us)}});
+  }
+  return {{"update_time", convert_to_seconds(progress.update_time_us)},
+          {"coordinator_host", progress.coordinator_host},
+          {"agent_count", progress.agent_count},
+          {"thread_count", progress.thread_count},
+          {"waiting_for", progress.wait_reasons},
+          {"slowest_tasks", std::move(slowest_tasks)},
+          {"peak_agent_memory_bytes", progress.peak_agent_memory_bytes},
+          {"peak_coordinator_memory_bytes", progress.peak_coordinator_memory_bytes},
+          {"coordinator_store_operations", progress.coordinator_store_operations},
+          {"stages", std::move(stages)}};
+}
+
+Json make_scan_json(const scan::ScanTotals& totals) {
+  return {{"listed_object_count", totals.listed_object_count},
+          {"object_counts", totals.object_counts},
+          {"dentry_count", totals.dentry_count},
+          {"journal_entry_count", totals.journal_entry_count},
+          {"osd_decoded_object_count", totals.osd_decoded_object_count}};
+}
+
+}  // namespace
+
+std::string_view get_state_name(engine::RequestState state) {
+  constexpr std::array<std::string_view, 5> kNames = {"none", "running", "paused", "failed", "succeeded"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+Json make_job_json(const job::RecoveryJob& job) {
+  const job::Control control = job.get_control_object().read_control();
+  const engine::JobStatus status = job.get_engine_job().get_status();
+  const std::optional<std::string> scan_totals = job.get_engine_job().get_value(job::kScanTotalsValue);
+  const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
+  Json document = {
+      {"filesystem", job.get_parameters().filesystem_name},
+      {"job", job.get_number()},
+      {"rados_namespace", job.get_location().rados_namespace},
+      {"phase", job::get_phase_name(control.phase)},
+      {"request", escape_name(status.request)},
+      {"state", get_state_name(status.state)},
+      {"outcome", status.outcome},
+      {"writing_mount_host", control.mount ? Json(control.mount->host) : Json()},
+      {"scan", scan_totals ? make_scan_json(deserialize<scan::ScanTotals>(*scan_totals)) : Json()},
+      {"plan", summary ? make_summary_json(*summary) : Json()}};
+  document.update(make_progress_json(status.progress));
+  return document;
+}
+
+}  // namespace nsrebuild::cli

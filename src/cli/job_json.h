@@ -1,0 +1,15 @@
+// The JSON document that describes a job: see docs/commands.md.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string_view>
+
+#include "job/recovery_job.h"
+
+namespace nsrebuild::cli {
+
+std::string_view get_state_name(engine::RequestState state);
+
+nlohmann::ordered_json make_job_json(const job::RecoveryJob& job);
+
+}  // namespace nsrebuild::cli

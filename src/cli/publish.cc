@@ -1,0 +1,57 @@
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "cli/commands.h"
+#include "cli/request.h"
+#include "job/fence_check.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+struct PublishCommandOptions {
+  PublishOptions publish;
+  std::optional<std::string> subtree_path;
+};
+
+// A relative path starts at the filesystem's root too.
+std::string normalize_path(const std::string& path) {
+  std::string normal = std::filesystem::path("/./" + path).lexically_normal();
+  if (normal.size() > 1 && normal.ends_with('/')) normal.pop_back();
+  return normal;
+}
+
+void run_publish(const CommonOptions& options, const PublishCommandOptions& own) {
+  const Connection connection(options);
+  const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
+  const job::Phase phase = job.get_control_object().read_control().phase;
+  if (!job.read_plan_summary() || phase >= job::Phase::kFinished) {
+    throw Error(fmt::format("job {} is in phase '{}' and has no plan to publish; run `nsrebuild plan` first",
+                            job.get_number(), job::get_phase_name(phase)),
+                ExitCode::kRefused);
+  }
+  if (phase < job::Phase::kActivating) job::require_not_stale(job);
+  if (!own.publish.is_confirmed) confirm_publication(job);
+  const recovery::Request request =
+      own.subtree_path
+          ? recovery::Request{recovery::RequestKind::kPublishSubtree, normalize_path(*own.subtree_path)}
+          : own.publish.make_request();
+  print_outcome(job, run_with_progress(job, request, options), options, false);
+}
+
+}  // namespace
+
+void register_publish_command(CLI::App& app, CommonOptions& options) {
+  const auto own = std::make_shared<PublishCommandOptions>();
+  CLI::App& command =
+      add_command(app, options, "publish", "Write the planned repair and reopen the filesystem");
+  add_publish_options(command, own->publish);
+  command
+      .add_option("--subtree", own->subtree_path,
+                  "Publish only this path of the repaired tree and what it depends on, and do not reopen")
+      ->type_name("PATH");
+  add_worker_options(command, options);
+  command.callback([&options, own] { run_publish(options, *own); });
+}
+
+}  // namespace nsrebuild::cli

@@ -1,0 +1,36 @@
+#include "cli/commands.h"
+#include "cli/request.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+struct RecoverOptions {
+  recovery::JobOptions job;
+  PublishOptions publish;
+};
+
+void run_recover(const CommonOptions& options, const RecoverOptions& recover) {
+  const Connection connection(options);
+  const job::RecoveryJob job = start_job(connection, options, recover.job);
+  // With --yes, one request covers all phases, so the agents finish the job if this process dies.
+  if (!recover.publish.is_confirmed) {
+    if (!job.read_plan_summary()) run_with_progress(job, {recovery::RequestKind::kPlan}, options);
+    confirm_publication(job);
+  }
+  print_outcome(job, run_with_progress(job, recover.publish.make_request(), options), options,
+                recover.publish.is_confirmed);
+}
+
+}  // namespace
+
+void register_recover_command(CLI::App& app, CommonOptions& options) {
+  const auto recover = std::make_shared<RecoverOptions>();
+  CLI::App& command = add_command(app, options, "recover",
+                                  "Plan, publish and reopen a stopped filesystem, or resume its job");
+  add_publish_options(command, recover->publish);
+  add_plan_options(command, recover->job);
+  add_worker_options(command, options);
+  command.callback([&options, recover] { run_recover(options, *recover); });
+}
+
+}  // namespace nsrebuild::cli

@@ -1,0 +1,66 @@
+#include "cli/request.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/job_json.h"
+#include "cli/progress.h"
+#include "cli/summary.h"
+
+namespace nsrebuild::cli {
+
+void add_plan_options(CLI::App& command, recovery::JobOptions& job_options) {
+  command.add_flag(
+      "--prefer-dentries", job_options.prefer_dentries,
+      "Keep a dentry that the inode's own backtrace confirms, even if its descendants' backtraces "
+      "are newer. Use it after an earlier cephfs-data-scan");
+  command.add_flag("--infer-owners", job_options.infer_owners,
+                   "Give inodes whose attributes are lost their likely owner and mode, instead of root only");
+  command
+      .add_option("--scan-path", job_options.scan_options.path, "Where objects are decoded (default: osd)")
+      ->transform(CLI::CheckedTransformer(scan::kScanPathNames).description(""))
+      ->type_name("osd|agent");
+  command.add_flag("--restart", job_options.restart, "Abandon an unfinished job instead of resuming it");
+}
+
+job::RecoveryJob start_job(const Connection& connection, const CommonOptions& options,
+                           recovery::JobOptions job_options) {
+  job_options.worker = options.worker;
+  job::RecoveryJob job = recovery::start_job(connection.get_backend(), options.selector, job_options);
+  fmt::print(stderr, "Job {} of filesystem '{}'; its state is in pool '{}'.\n", job.get_number(),
+             options.selector.filesystem_name, options.selector.get_state_pool_name());
+  return job;
+}
+
+void add_publish_options(CLI::App& command, PublishOptions& publish_options) {
+  command.add_flag("-y,--yes", publish_options.is_confirmed, "Publish without asking");
+  command.add_flag("--keep-offline", publish_options.keeps_offline,
+                   "Write every repair but let no MDS start, so that `verify` and `undo` remain possible");
+}
+
+std::string run_with_progress(const job::RecoveryJob& job, const recovery::Request& request,
+                              const CommonOptions& options) {
+  ProgressPrinter printer;
+  return recovery::run_request(job, request, make_interruptible_worker(options),
+                               [&](const engine::JobStatus& status) { printer.print_progress(status); });
+}
+
+void confirm_publication(const job::RecoveryJob& job) {
+  fmt::print(stderr, "{}", format_summary(job.read_plan_summary().value()));
+  confirm_action("Publish this plan?");
+}
+
+void print_outcome(const job::RecoveryJob& job, const std::string& outcome, const CommonOptions& options,
+                   bool includes_summary) {
+  if (options.is_json()) {
+    nlohmann::ordered_json document = make_job_json(job);
+    document["outcome"] = outcome;
+    print_json(document);
+    return;
+  }
+  if (includes_summary) fmt::print("{}", format_summary(job.read_plan_summary().value()));
+  fmt::print("{}\n", outcome);
+}
+
+}  // namespace nsrebuild::cli

@@ -1,0 +1,38 @@
+// The steps that `recover`, `plan`, `publish` and `undo` share.
+#pragma once
+
+#include "cli/command.h"
+#include "recovery/recovery.h"
+
+namespace nsrebuild::cli {
+
+// Adds the options that shape a new job.
+void add_plan_options(CLI::App& command, recovery::JobOptions& job_options);
+
+// Calls recovery::start_job, and says on stderr which job runs.
+job::RecoveryJob start_job(const Connection& connection, const CommonOptions& options,
+                           recovery::JobOptions job_options);
+
+struct PublishOptions {
+  bool is_confirmed = false;
+  bool keeps_offline = false;
+
+  recovery::Request make_request() const {
+    return {keeps_offline ? recovery::RequestKind::kRepair : recovery::RequestKind::kRecover};
+  }
+};
+
+void add_publish_options(CLI::App& command, PublishOptions& publish_options);
+
+// Runs `request` with progress on stderr, and returns its outcome.
+std::string run_with_progress(const job::RecoveryJob& job, const recovery::Request& request,
+                              const CommonOptions& options);
+
+// Shows the committed plan on stderr and asks whether to publish it.
+void confirm_publication(const job::RecoveryJob& job);
+
+// Prints the job's JSON document, or as text `outcome`, after the plan's summary if `includes_summary`.
+void print_outcome(const job::RecoveryJob& job, const std::string& outcome, const CommonOptions& options,
+                   bool includes_summary);
+
+}  // namespace nsrebuild::cli
