@@ -1,0 +1,165 @@
+// The rules for file data, backtraces and fragments.
+#include "finding_fixture.h"
+
+namespace nsrebuild::testing {
+namespace {
+
+using ::testing::Contains;
+
+constexpr uint64_t kObjectSize = 4 << 20;
+
+TEST_F(FindingTest, SizeGrowsToTheLastNonemptyObject) {
+  fs.write_object({.object = get_data_object(file, 5), .replace_data = "abc"});
+  for (uint64_t index = 6; index < 40; ++index)
+    fs.write_object({.object = get_data_object(file, index), .replace_data = ""});
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(file), Codes{"size-grown"});
+  EXPECT_EQ(get_inode("/a/file").size, 5 * kObjectSize + 3);
+  EXPECT_EQ(get_inode("/a/file").truncate_size, 5 * kObjectSize + 3);
+  EXPECT_GT(get_inode("/a/file").truncate_seq, 1);
+}
+
+TEST_F(FindingTest, StripedSizeConsidersTheWholeObjectSet) {
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) {
+    dentry.store.inode.layout = {65536, 4, 262144, kDataPool};
+  });
+  fs.write_object({.object = get_data_object(file, 4), .replace_data = std::string(65537, 'x')});
+  fs.write_object({.object = get_data_object(file, 7), .replace_data = "x"});
+  recover_and_verify();
+  EXPECT_EQ(get_inode("/a/file").size, 4 * 262144 + 4 * 65536 + 1);
+}
+
+TEST_F(FindingTest, TruncationKnownOnlyToTheObjectSetsTheSize) {
+  fs.write_object({.object = get_data_object(file), .replace_data = "ab"});
+  fs.get_store().set_truncate_sequence(get_data_object(file), 7);
+  recover_and_verify();
+  EXPECT_EQ(outcome.get_record(file, Finding::kTruncateSequence).detail, "size 7 -> 2");
+  EXPECT_GT(get_inode("/a/file").truncate_seq, 7);
+}
+
+TEST_F(FindingTest, InterruptedTruncationDoesNotGrowTheFile) {
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) {
+    cephfs::Inode& inode = dentry.store.inode;
+    inode.truncate_from = std::exchange(inode.size, 0);
+    inode.truncate_size = inode.rstat.byte_count = 0;
+    inode.truncate_seq = 2;
+    inode.truncate_pending = 1;
+  });
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(file), Codes{"truncate-interrupted"});
+  EXPECT_EQ(get_inode("/a/file").size, 0);
+  EXPECT_EQ(get_inode("/a/file").truncate_pending, 0);
+}
+
+TEST_F(FindingTest, DataInAnotherPoolAndNamespaceCorrectsAnEmptyFile) {
+  const InodeNumber empty = fs.add_file(directory_c, "empty", "");
+  fs.write_object(
+      {.object = {kSecondDataPool, "project", cephfs::format_object_name(empty, 0)}, .replace_data = "abc"});
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(empty), (Codes{"layout-changed", "size-grown", "backtrace-missing"}));
+  EXPECT_EQ(get_inode("/c/empty").layout.pool_namespace, "project");
+  EXPECT_THAT(get_inode("/c/empty").old_pools, ::testing::ElementsAre(kDataPool));
+}
+
+TEST_F(FindingTest, DataOfADirectoryIsReportedAndKept) {
+  fs.write_object({.object = get_data_object(directory_c), .replace_data = "abc"});
+  tolerated_violation = "unreachable_data";
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(directory_c), Codes{"data-unreferenced"});
+  EXPECT_EQ(outcome.summary.object_change_count, 0);
+}
+
+TEST_F(FindingTest, DataWithoutBacktraceGoesToLostFoundButAnEmptyObjectDoesNot) {
+  const InodeNumber orphan = fs.allocate_inode();
+  fs.write_object({.object = get_data_object(orphan, 2), .replace_data = "abc"});
+  fs.write_object({.object = get_data_object(fs.allocate_inode()), .replace_data = ""});
+  recover_and_verify();
+  EXPECT_THAT(outcome.list_codes(orphan), Contains("no-backtrace"));
+  EXPECT_EQ(get_inode(format_lost_path("no-backtrace", orphan, "")).size, 2 * kObjectSize + 3);
+  EXPECT_EQ(get_inode("/lost+found").rstat.file_count, 1);
+}
+
+TEST_F(FindingTest, CorruptBacktraceIsRewritten) {
+  fs.write_object({.object = get_data_object(file), .set_xattrs = {{cephfs::kBacktraceXattr, "damaged"}}});
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(file), Codes{"backtrace-corrupt"});
+  EXPECT_EQ(cephfs::decode_backtrace(fs.read_object(get_data_object(file)).xattrs.at(cephfs::kBacktraceXattr))
+                .ancestors.size(),
+            2);
+}
+
+TEST_F(FindingTest, CorruptFnodeAndValuesAreRebuilt) {
+  fs.write_object({.object = get_dirfrag(directory_a),
+                   .omap_header = "damaged",
+                   .set_omap = {{"file_head", "damaged"}, {"no suffix", ""}}});
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(directory_a), (Codes{"fnode-corrupt", "dentry-corrupt"}));
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_EQ(get_inode("/a/b").uid, 1001);
+}
+
+TEST_F(FindingTest, WrongStatisticsAreRecomputedWithoutFencing) {
+  fs.edit_dentry(directory_a, "b", [](cephfs::Dentry& dentry) {
+    dentry.store.inode.accounted_rstat.byte_count = dentry.store.inode.rstat.byte_count = -5;
+  });
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(directory_b), Codes{"statistics"});
+  EXPECT_EQ(outcome.summary.planned_directory_count, 0);
+  EXPECT_EQ(get_inode("/a").rstat.byte_count, 14);
+}
+
+// /c is split in two, and "left" and "right" name an entry of each half.
+class FragmentTest : public FindingTest {
+ protected:
+  static std::string find_name(cephfs::Frag frag) {
+    std::string name = "n";
+    while (!frag.contains(cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, name))) name += "n";
+    return name;
+  }
+
+  void copy_to_leaf(const std::string& name, cephfs::Frag leaf) {
+    fs.write_dentry(directory_c, name, fs.read_dentry(directory_c, name), leaf);
+    fs.write_object(
+        {.object = get_dirfrag(directory_c, leaf), .omap_header = cephfs::encode_fnode({.version = 500})});
+  }
+
+  const cephfs::Frag left_leaf = cephfs::Frag{}.get_child(0, 1);
+  const cephfs::Frag right_leaf = cephfs::Frag{}.get_child(1, 1);
+  const std::string left_name = find_name(left_leaf);
+  const std::string right_name = find_name(right_leaf);
+  const InodeNumber left = fs.add_file(directory_c, left_name);
+  const InodeNumber right = fs.add_file(directory_c, right_name);
+};
+
+TEST_F(FragmentTest, InterruptedSplitIsCompleted) {
+  copy_to_leaf(left_name, left_leaf);
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(directory_c),
+            (Codes{"fragtree-changed", "fragment-leftover", "fragment-missing"}));
+  EXPECT_EQ(outcome.list_codes(right), Codes{"dentry-misplaced"});
+  EXPECT_EQ(find_inode("/c/" + left_name), left);
+  EXPECT_EQ(find_inode("/c/" + right_name), right);
+  EXPECT_THAT(fs.read_object(get_dirfrag(directory_c)).omap, ::testing::IsEmpty());
+}
+
+TEST_F(FragmentTest, TwoInodesWithOneNameInTwoFragmentsCollide) {
+  copy_to_leaf(left_name, left_leaf);
+  copy_to_leaf(right_name, right_leaf);
+  const InodeNumber rival = fs.add_file(directory_c, right_name);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/c/" + right_name), right);
+  EXPECT_EQ(outcome.get_record(rival, Finding::kNameCollision).rule, merge::Rule::kLowestInode);
+}
+
+TEST_F(FindingTest, RebuiltDirectoryIsSplitIntoBoundedFragments) {
+  for (int index = 0; index < 25000; ++index) {
+    fs.write_backtrace(kDataPool, fs.allocate_inode(),
+                       {{directory_c, std::to_string(index), 5}, {kRoot, "c", 100}});
+  }
+  recover_and_verify();
+  EXPECT_EQ(tree.at("/c").store.frag_tree.get_leaves().size(), 8);
+  EXPECT_EQ(get_inode("/c").dirstat.file_count, 25000);
+}
+
+}  // namespace
+}  // namespace nsrebuild::testing

@@ -1,0 +1,79 @@
+// A filesystem of a few inodes on the in-memory store, with operations that write and damage its objects.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "audit/audit_record.h"
+#include "cephfs/backtrace.h"
+#include "cephfs/journal_event.h"
+#include "lab/memory/memory_cluster.h"
+#include "lab/memory/memory_store.h"
+#include "recovery/recovery.h"
+#include "verify/verify.h"
+
+namespace nsrebuild::testing {
+
+using cephfs::InodeNumber;
+
+constexpr store::PoolId kMetadataPool = 1;
+constexpr store::PoolId kDataPool = 2;
+constexpr store::PoolId kSecondDataPool = 3;
+constexpr uint64_t kInitialVersion = 100;
+
+struct RecoveryOutcome {
+  planner::PlanSummary summary;
+  std::vector<audit::AuditRecord> audit_log;
+
+  std::set<std::string> list_codes(InodeNumber inode) const;
+  const audit::AuditRecord& get_record(InodeNumber inode, audit::Finding finding) const;
+};
+
+class SmallFilesystem {
+ public:
+  // Recovers empty pools, which gives an empty filesystem of one rank.
+  SmallFilesystem();
+
+  // These write a dentry and a backtrace at kInitialVersion. Statistics are wrong until the next recovery.
+  InodeNumber add_directory(InodeNumber parent, const std::string& name);
+  InodeNumber add_file(InodeNumber parent, const std::string& name, const std::string& content = "content");
+  void add_link(InodeNumber parent, const std::string& name, InodeNumber target);
+  InodeNumber allocate_inode() { return next_inode_++; }
+
+  cephfs::Dentry read_dentry(InodeNumber parent, const std::string& name);
+  void write_dentry(InodeNumber parent, const std::string& name, const cephfs::Dentry& dentry,
+                    cephfs::Frag frag = {});
+  void edit_dentry(InodeNumber parent, const std::string& name,
+                   const std::function<void(cephfs::Dentry&)>& edit);
+  void remove_dentry(InodeNumber parent, const std::string& name);
+  void write_backtrace(store::PoolId pool, InodeNumber inode, std::vector<cephfs::Backpointer> ancestors);
+  // Replaces the journal of rank 0 with one update event.
+  void write_journal(const cephfs::MetaBlob& metablob);
+  void write_log(InodeNumber log_inode, const std::vector<std::string>& payloads);
+  void write_object(store::WriteRequest request) { store_.write_object(request); }
+  store::ReadResult read_object(const store::ObjectId& object);
+  lab::MemoryStore& get_store() { return store_; }
+
+  // Repairs the filesystem and leaves it stopped.
+  RecoveryOutcome recover(const recovery::JobOptions& options = {});
+  verify::Report verify_tree();
+  // Returns every head dentry below the root by path. The bucket of a lost+found entry appears as "*".
+  std::map<std::string, cephfs::Dentry> read_tree();
+
+ private:
+  InodeNumber add_inode(InodeNumber parent, const std::string& name, uint32_t mode, uint64_t size);
+
+  lab::MemoryStore store_;
+  lab::MemoryCluster cluster_{lab::make_failed_filesystem_state(1, 2)};
+  InodeNumber next_inode_ = cephfs::kFirstRegularInode + (uint64_t{1} << 36);
+  std::map<InodeNumber, std::vector<cephfs::Backpointer>> ancestors_;
+  unsigned verify_count_ = 0;
+};
+
+store::ObjectId get_dirfrag(InodeNumber directory, cephfs::Frag frag = {});
+store::ObjectId get_data_object(InodeNumber file, uint64_t index = 0, store::PoolId pool = kDataPool);
+
+}  // namespace nsrebuild::testing
