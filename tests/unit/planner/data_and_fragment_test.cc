@@ -63,7 +63,6 @@ TEST_F(FindingTest, DataInAnotherPoolAndNamespaceCorrectsAnEmptyFile) {
 
 TEST_F(FindingTest, DataOfADirectoryIsReportedAndKept) {
   fs.write_object({.object = get_data_object(directory_c), .replace_data = "abc"});
-  tolerated_violation = "unreachable_data";
   recover_and_verify();
   EXPECT_EQ(outcome.list_codes(directory_c), Codes{"data-unreferenced"});
   EXPECT_EQ(outcome.summary.object_change_count, 0);

@@ -24,7 +24,7 @@ class FindingTest : public ::testing::Test {
     tree = fs.read_tree();
     const verify::Report report = fs.verify_tree();
     for (const verify::Violation& violation : report.violations) {
-      if (violation.code != tolerated_violation) ADD_FAILURE() << violation.code << ": " << violation.detail;
+      ADD_FAILURE() << violation.code << ": " << violation.detail;
     }
     const RecoveryOutcome second = fs.recover(options);
     EXPECT_EQ(second.summary.object_change_count, 0);
@@ -61,7 +61,6 @@ class FindingTest : public ::testing::Test {
   const InodeNumber directory_c = fs.add_directory(kRoot, "c");
   const InodeNumber file = fs.add_file(directory_a, "file");
   const InodeNumber nested = fs.add_file(directory_b, "nested");
-  std::string tolerated_violation;
   RecoveryOutcome outcome;
   std::map<std::string, cephfs::Dentry> tree;
 };
