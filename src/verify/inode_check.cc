@@ -139,12 +139,12 @@ class InodeChecker {
     }
   }
 
-  // A listed object that does not exist is a whiteout, which needs no dentry.
+  // A whiteout, or an empty object without a backtrace, holds nothing that needs a dentry.
   void stat_unlinked_objects() {
     const std::vector<store::ReadResult> results = context_.get_store().read_batch(unlinked_reads_);
     for (size_t index = 0; index < results.size(); ++index) {
       const InodeNumber inode = unlinked_inodes_[index];
-      if (!results[index].exists || std::exchange(last_unlinked_inode_, inode) == inode) continue;
+      if (results[index].size == 0 || std::exchange(last_unlinked_inode_, inode) == inode) continue;
       report_violation(context_, "unreachable_inode", inode, "it has data but no primary dentry");
     }
     unlinked_reads_.clear();

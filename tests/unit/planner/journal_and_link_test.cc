@@ -45,6 +45,17 @@ TEST_F(FindingTest, JournalOnlyFileExistsUnlessItsDirfragIsNewer) {
   EXPECT_EQ(find_inode("/lost+found"), 0);
 }
 
+TEST_F(FindingTest, CleanJournalCopyDoesNotReviveADirectory) {
+  cephfs::FullBit bit = make_full_bit(directory_a, "b", "removed", 500);
+  bit.store.inode.number = fs.allocate_inode();
+  bit.state = 0;
+  cephfs::MetaBlob blob;
+  blob.add_lump({directory_a}).full_bits.push_back(bit);
+  fs.write_journal(blob);
+  recover_and_verify();
+  EXPECT_EQ(outcome.summary.object_change_count, 0);
+}
+
 class UnlinkTest : public FindingTest {
  protected:
   void journal_unlink(int32_t remaining_link_count) {
