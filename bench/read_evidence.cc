@@ -1,5 +1,6 @@
 // read-evidence: the roofline of the benchmark. Reads what a recovery must read, once, and decodes nothing:
-// the size, mtime and xattrs of every object, and the omap of every object in the metadata pool.
+// every object's name, the attributes of each file's first object, and everything in the metadata pool's
+// omaps.
 
 #include <fmt/format.h>
 
@@ -49,13 +50,14 @@ void read_page(store::ObjectReader& reader, store::ListPage& page, bool has_omap
   requests.reserve(page.objects.size());
   for (store::ObjectId& object : page.objects) {
     const bool is_first_object = object.name.ends_with(".00000000");
+    if (!is_first_object && !has_omap) continue;
     requests.push_back({.object = std::move(object),
                         .xattrs = is_first_object,
                         .truncate_sequence = !has_omap,
                         .omap_header = has_omap});
     if (has_omap) requests.back().omap_range.emplace();
   }
-  totals.object_count += requests.size();
+  totals.object_count += page.objects.size();
   while (!requests.empty()) {
     const std::vector<store::ReadResult> results = reader.read_batch(requests);
     std::vector<store::ReadRequest> continuations;

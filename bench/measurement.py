@@ -1,0 +1,132 @@
+"""One timed and checked run of one method on the restored cluster."""
+
+import dataclasses
+import json
+import multiprocessing
+import resource
+import time
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+
+from damaged_cluster import FILESYSTEM_NAME, DamagedCluster
+from stock_procedure import StockProcedure
+
+METHODS = {
+    "stock": "Ceph's own tools, with N workers",
+    "agent": "`nsrebuild recover --scan-path agent`, with N agents",
+    "osd": "`nsrebuild recover --scan-path osd`, with N agents",
+    "read": "a raw read of the evidence through librados",
+    "commands": "plan, status, publish, audit, verify and undo, one after the other",
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class Case:
+    method: str
+    process_count: int
+    is_warm: bool
+
+    def get_name(self) -> str:
+        count = f":{self.process_count}" if self.process_count else ""
+        return f"{self.method}{count}{'/warm' if self.is_warm else ''}"
+
+
+@dataclasses.dataclass
+class Measurement:
+    wall_seconds: float = 0
+    client_cpu_seconds: float = 0
+    osd_cpu_seconds: float = 0
+    peak_memory_bytes: int = 0  # Of the largest client process.
+    shuffled_bytes: int = 0
+    phase_seconds: dict[str, float] = dataclasses.field(default_factory=dict)
+    violations: dict[str, int] = dataclasses.field(default_factory=dict)
+    failed_commands: list[str] = dataclasses.field(default_factory=list)
+
+
+def run_nsrebuild(cluster: DamagedCluster, command: str, *arguments: str, accepted_code: int = 0) -> str:
+    program = str(cluster.build_directory / "nsrebuild")
+    return cluster.run_program(
+        program, command, "--fs", FILESYSTEM_NAME, *arguments, accepted_code=accepted_code
+    )
+
+
+def read_evidence(cluster: DamagedCluster) -> None:
+    cluster.run_program(str(cluster.build_directory / "read-evidence"))
+
+
+def run_stock_procedure(cluster: DamagedCluster, worker_count: int, measurement: Measurement) -> None:
+    procedure = StockProcedure(cluster.conf_path, FILESYSTEM_NAME, worker_count)
+    procedure.recover_filesystem()
+    if not cluster.wait_until_active():
+        procedure.failed_commands.append("the ranks did not become active")
+    measurement.phase_seconds = procedure.phase_seconds
+    measurement.failed_commands = procedure.failed_commands
+
+
+def time_commands(cluster: DamagedCluster, measurement: Measurement) -> None:
+    for arguments in ("plan", "status", "publish --yes --keep-offline", "audit", "verify", "undo --yes"):
+        start_time = time.monotonic()
+        run_nsrebuild(cluster, *arguments.split())
+        measurement.phase_seconds[arguments.split()[0]] = time.monotonic() - start_time
+
+
+def time_case(cluster: DamagedCluster, case: Case) -> Measurement:
+    """Runs in a new process, whose only children are the measured commands."""
+    measurement = Measurement()
+    osd_cpu_seconds = cluster.read_cpu_seconds("osd")
+    agent_cpu_seconds = cluster.read_cpu_seconds("agent")
+    start_time = time.monotonic()
+    if case.method == "stock":
+        run_stock_procedure(cluster, case.process_count, measurement)
+    elif case.method == "read":
+        read_evidence(cluster)
+    elif case.method == "commands":
+        time_commands(cluster, measurement)
+    else:
+        run_nsrebuild(cluster, "recover", "--yes", "--scan-path", case.method)
+    measurement.wall_seconds = time.monotonic() - start_time
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    measurement.osd_cpu_seconds = cluster.read_cpu_seconds("osd") - osd_cpu_seconds
+    measurement.client_cpu_seconds = usage.ru_utime + usage.ru_stime
+    measurement.client_cpu_seconds += cluster.read_cpu_seconds("agent") - agent_cpu_seconds
+    measurement.peak_memory_bytes = usage.ru_maxrss * 1024
+    return measurement
+
+
+def add_job_status(cluster: DamagedCluster, case: Case, measurement: Measurement) -> None:
+    status = json.loads(run_nsrebuild(cluster, "status", "--format=json"))
+    if (status["scan"]["osd_decoded_object_count"] > 0) != (case.method == "osd"):
+        raise RuntimeError(f"the job did not use scan path {case.method}: {status['scan']}")
+    # Stages of one phase may overlap.
+    phase_seconds: dict[str, float] = defaultdict(float)
+    covered_until = 0.0
+    for stage in status["stages"]:
+        end_time = max(covered_until, stage["start_time"] + stage["seconds"])
+        phase_seconds[stage["phase"]] += end_time - max(covered_until, stage["start_time"])
+        covered_until = end_time
+    measurement.phase_seconds = {
+        **phase_seconds,
+        "other": measurement.wall_seconds - sum(phase_seconds.values()),
+    }
+    measurement.shuffled_bytes = sum(stage["written_bytes"] for stage in status["stages"])
+    measurement.peak_memory_bytes = max(measurement.peak_memory_bytes, status["peak_agent_memory_bytes"])
+
+
+def measure_case(cluster: DamagedCluster, case: Case) -> Measurement:
+    is_recovery = case.method in ("agent", "osd")
+    cluster.restore_damage()
+    if case.is_warm:
+        read_evidence(cluster)
+    if is_recovery:
+        cluster.start_agents(case.process_count)
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        measurement = executor.submit(time_case, cluster, case).result()
+    if is_recovery:
+        if not cluster.wait_until_active(timeout=0):
+            raise RuntimeError("`nsrebuild recover` returned before all ranks were active")
+        add_job_status(cluster, case, measurement)
+    if is_recovery or case.method == "stock":
+        measurement.violations = cluster.count_violations()
+    if is_recovery and measurement.violations:
+        raise RuntimeError(f"{case.get_name()} gave a wrong tree: {measurement.violations}")
+    return measurement

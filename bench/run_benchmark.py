@@ -1,0 +1,94 @@
+"""Times recoveries of one damaged filesystem on a real Ceph cluster on loopback, and checks each result."""
+
+import argparse
+import dataclasses
+import json
+import re
+import shlex
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from damaged_cluster import DamagedCluster
+from measurement import METHODS, Case, Measurement, measure_case
+from report import format_run, format_summary
+
+DEFAULT_CASES = "stock:128 read agent osd read/warm agent/warm osd/warm"
+# Ceph's thread counts for SSDs, which an OSD on a file does not detect, and its default memory target.
+OSD_OPTIONS = ["osd_op_num_shards=8", "osd_op_num_threads_per_shard=2", "osd_memory_target=4G"]
+
+
+def parse_case(text: str) -> Case:
+    match = re.fullmatch(r"([a-z]+)(?::(\d+))?(/warm)?", text)
+    if not match or match[1] not in METHODS or (match[1] == "stock" and not int(match[2] or 0)):
+        raise argparse.ArgumentTypeError(f"'{text}' is not METHOD[:N][/warm]; stock needs N")
+    return Case(match[1], int(match[2] or 0), bool(match[3]))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="methods:\n" + "\n".join(f"  {name:10}{text}" for name, text in METHODS.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    add = parser.add_argument
+    default_cases = [parse_case(text) for text in DEFAULT_CASES.split()]
+    add("cases", nargs="*", type=parse_case, default=default_cases, help=f"default: {DEFAULT_CASES}")
+    add("--repeats", type=int, default=3, help="rounds of all cases (default: %(default)s)")
+    add("--objects", type=int, default=2_000_000, help="data objects (default: %(default)s)")
+    add("--seed", type=int, default=1, help="of the namespace and the damage")
+    add("--osds", type=int, default=8, help="default: %(default)s")
+    add("--pgs", type=int, default=128, help="per pool (default: %(default)s)")
+    add("--generate-options", type=shlex.split, default=[], help="for `nsrebuild-lab generate`")
+    add("--damage-options", type=shlex.split, default=[], help="for `nsrebuild-lab damage`")
+    add("--directory", type=Path, help="keep the cluster here, or reuse the one that is here as it is")
+    add("--build-directory", type=Path, default=Path(__file__).resolve().parents[1] / "build")
+    add("--output", type=Path, help="write every measurement to this JSON file")
+    return parser.parse_args()
+
+
+def create_cluster(cluster: DamagedCluster, arguments: argparse.Namespace) -> None:
+    options = [*OSD_OPTIONS, f"osd_class_dir={cluster.build_directory}/rados-classes"]
+    options += ["osd_class_load_list=*", "osd_class_default_list=*"]
+    cluster.create_cluster(
+        [
+            f"--osds={arguments.osds}",
+            f"--pgs={arguments.pgs}",
+            "--ranks=4",
+            *(f"--set={text}" for text in options),
+        ],
+        [f"--objects={arguments.objects}", f"--seed={arguments.seed}", *arguments.generate_options],
+        [f"--damage-seed={arguments.seed}", *arguments.damage_options],
+    )
+
+
+def run_rounds(cluster: DamagedCluster, arguments: argparse.Namespace) -> None:
+    if not cluster.is_created():
+        create_cluster(cluster, arguments)
+    print(json.dumps(cluster.get_description()), flush=True)
+    results: dict[Case, list[Measurement]] = {}
+    for case in arguments.cases * arguments.repeats:
+        results.setdefault(case, []).append(measure_case(cluster, case))
+        print(format_run(case, results[case][-1]), flush=True)
+    if arguments.repeats > 1:
+        print(format_summary(results))
+    if arguments.output:
+        runs = {case.get_name(): [dataclasses.asdict(run) for run in runs] for case, runs in results.items()}
+        arguments.output.write_text(json.dumps({**cluster.get_description(), "runs": runs}, indent=2))
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    with tempfile.TemporaryDirectory(prefix="nsrebuild-bench-") as temporary_directory:
+        directory = (arguments.directory or Path(temporary_directory)).resolve()
+        cluster = DamagedCluster(directory, arguments.build_directory.resolve())
+        try:
+            run_rounds(cluster, arguments)
+        finally:
+            cluster.stop_daemons()
+
+
+if __name__ == "__main__":
+    main()
