@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "job/fence_check.h"
+#include "mount/settlement.h"
 #include "publish/mount_lease.h"
 #include "publish/object_stage.h"
 
@@ -87,6 +88,9 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
   publish::run_object_stage(
       coordinator, "write_system_objects", kPhase,
       {.dataset = std::string(publish::kSystemChangesDataset), .required_phase = Phase::kReopening});
+  mount::settle_mount_writes(coordinator.get_store(), job.get_location(),
+                             job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name),
+                             [&] { coordinator.confirm_lease(); });
   job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kReopening, Phase::kRepaired);
 }

@@ -1,0 +1,73 @@
+// The filesystem operations by inode number, independent of FUSE. Thread-safe.
+//
+// Operations throw ErrnoError, or another exception that handle_exception translates. The caller checks
+// permissions, as the kernel does for a FUSE mount with default_permissions.
+#pragma once
+
+#include "mount/node_table.h"
+#include "mount/open_file.h"
+
+namespace nsrebuild::mount {
+
+struct AttributeChange {
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<uint64_t> size;
+  std::optional<cephfs::Time> atime;
+  std::optional<cephfs::Time> mtime;
+};
+
+struct FileHandle {
+  FileHandle(std::shared_ptr<OpenFile> open_file, ReadAheadPool& pool)
+      : file(std::move(open_file)), read_ahead(pool) {}
+
+  std::shared_ptr<OpenFile> file;
+  ReadAhead read_ahead;
+};
+
+class Filesystem {
+ public:
+  // Throws Error(kRefused) if the job has ended, or if `is_writable` and another mount holds the lease.
+  Filesystem(const job::Backend& backend, const job::JobSelector& selector, const store::FilesystemInfo& info,
+             bool is_writable);
+
+  // Call each of these about once per second.
+  void poll_job() { monitor_.poll_job(); }
+  void renew_lease() { writer_.renew_lease(); }
+  bool is_closed() const { return monitor_.is_closed(); }
+  std::string describe_state() const { return monitor_.describe_state(); }
+  // Call it in a catch block. Returns the errno value for the current exception, and logs an unexpected one.
+  int handle_exception(bool is_write);
+
+  // lookup_entry and create_inode add a reference to the inode, which the other operations require.
+  Entry lookup_entry(InodeNumber directory, std::string_view name);
+  void release_references(InodeNumber inode, uint64_t count) { nodes_.release_references(inode, count); }
+  Entry get_entry(InodeNumber inode);
+  Listing list_directory(InodeNumber directory);
+  std::unique_ptr<FileHandle> open_file(InodeNumber inode, bool is_for_writing);
+  FileSlice read_file(FileHandle& handle, uint64_t offset, uint64_t length);
+
+  Entry create_inode(InodeNumber directory, const std::string& name, uint32_t mode, const Caller& caller);
+  void write_file(FileHandle& handle, uint64_t offset, std::string_view bytes);
+  Entry set_attributes(InodeNumber inode, const AttributeChange& change);
+  void remove_entry(InodeNumber directory, const std::string& name, bool is_directory);
+  void rename_entry(InodeNumber directory, const std::string& name, const std::string& new_name,
+                    bool may_replace);
+
+ private:
+  NodePtr get_directory(InodeNumber inode) const;
+  void require_write_access() const;
+
+  store::ObjectStore& store_;
+  bool is_writable_;
+  JobMonitor monitor_;
+  ViewResolver views_;
+  Tree tree_;
+  TreeWriter writer_;
+  NodeTable nodes_;
+  std::atomic<size_t> total_dirty_bytes_ = 0;
+  ReadAheadPool read_ahead_pool_;
+};
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,322 @@
+#include "mount/fuse_operations.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/sysmacros.h>
+
+#include "mount/errno_error.h"
+
+namespace nsrebuild::mount {
+namespace {
+
+enum Access : bool { kRead, kWrite };
+
+// The listing is read as a whole at offset 0, so one pass never mixes two views.
+using DirectoryHandle = std::optional<Listing>;
+
+Filesystem& get_filesystem(fuse_req_t request) {
+  return *static_cast<Filesystem*>(fuse_req_userdata(request));
+}
+
+template <class Handle>
+Handle& get_handle(const fuse_file_info* info) {
+  return *reinterpret_cast<Handle*>(info->fh);  // NOLINT(performance-no-int-to-ptr)
+}
+
+// `operation` must send the reply unless it throws.
+template <class Operation>
+void run_operation(fuse_req_t request, Access access, Operation operation) {
+  Filesystem& filesystem = get_filesystem(request);
+  try {
+    operation(filesystem);
+  } catch (const std::exception&) {
+    fuse_reply_err(request, filesystem.handle_exception(access == kWrite));
+  }
+}
+
+timespec to_timespec(cephfs::Time time) { return {time.seconds, std::min(time.nanoseconds, 999'999'999U)}; }
+
+cephfs::Time to_ceph_time(const timespec& time) {
+  return {static_cast<uint32_t>(std::clamp<time_t>(time.tv_sec, 0, UINT32_MAX)),
+          static_cast<uint32_t>(time.tv_nsec)};
+}
+
+// The kernel caches nothing that a publication may replace, so it cannot bring an old view back.
+fuse_entry_param make_entry_reply(const Entry& entry) {
+  const cephfs::Inode& inode = entry.store.inode;
+  fuse_entry_param reply{.ino = inode.number};
+  reply.attr_timeout = reply.entry_timeout = entry.is_final ? kCacheTimeout.count() : 0;
+  struct stat& attributes = reply.attr;
+  attributes.st_ino = inode.number;
+  attributes.st_mode = inode.mode;
+  attributes.st_nlink = std::max(inode.nlink, 0);  // 1 for a directory, which tools read as "not counted".
+  attributes.st_uid = inode.uid;
+  attributes.st_gid = inode.gid;
+  attributes.st_rdev = inode.rdev;
+  const uint64_t size = inode.is_directory() ? std::max<int64_t>(inode.rstat.byte_count, 0) : inode.size;
+  attributes.st_size = static_cast<off_t>(std::min<uint64_t>(size, INT64_MAX));
+  attributes.st_blocks = inode.is_directory() ? 1 : static_cast<blkcnt_t>(size / 512 + (size % 512 != 0));
+  attributes.st_blksize = inode.is_regular_file() ? 1 << 20 : 4096;
+  attributes.st_atim = to_timespec(inode.atime);
+  attributes.st_mtim = to_timespec(inode.mtime);
+  attributes.st_ctim = to_timespec(inode.ctime);
+  return reply;
+}
+
+void reply_entry(fuse_req_t request, Filesystem& filesystem, const Entry& entry) {
+  const fuse_entry_param reply = make_entry_reply(entry);
+  if (fuse_reply_entry(request, &reply) != 0) filesystem.release_references(reply.ino, 1);
+}
+
+void reply_attributes(fuse_req_t request, const Entry& entry) {
+  const fuse_entry_param reply = make_entry_reply(entry);
+  fuse_reply_attr(request, &reply.attr, reply.attr_timeout);
+}
+
+void reply_xattr(fuse_req_t request, std::string_view value, size_t capacity) {
+  if (capacity == 0) {
+    fuse_reply_xattr(request, value.size());
+  } else if (capacity < value.size()) {
+    fuse_reply_err(request, ERANGE);
+  } else {
+    fuse_reply_buf(request, value.data(), value.size());
+  }
+}
+
+Caller get_caller(fuse_req_t request) {
+  const fuse_ctx* context = fuse_req_ctx(request);
+  return {context->uid, context->gid, context->umask};
+}
+
+void handle_init(void*, fuse_conn_info* connection) {
+  connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK);
+  // The kernel then sends truncation and the removal of set-id bits as setattr, and no getattr before each
+  // read.
+  connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
+  connection->max_background = 256;
+  connection->congestion_threshold = 192;
+}
+
+void handle_lookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
+  run_operation(request, kRead, [&](Filesystem& filesystem) {
+    reply_entry(request, filesystem, filesystem.lookup_entry(directory, name));
+  });
+}
+
+void handle_forget(fuse_req_t request, fuse_ino_t inode, uint64_t count) {
+  get_filesystem(request).release_references(inode, count);
+  fuse_reply_none(request);
+}
+
+void handle_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
+  run_operation(request, kRead,
+                [&](Filesystem& filesystem) { reply_attributes(request, filesystem.get_entry(inode)); });
+}
+
+void handle_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* values, int mask, fuse_file_info*) {
+  run_operation(request, kWrite, [&](Filesystem& filesystem) {
+    AttributeChange change;
+    if ((mask & FUSE_SET_ATTR_MODE) != 0) change.mode = values->st_mode;
+    if ((mask & FUSE_SET_ATTR_UID) != 0) change.uid = values->st_uid;
+    if ((mask & FUSE_SET_ATTR_GID) != 0) change.gid = values->st_gid;
+    if ((mask & FUSE_SET_ATTR_SIZE) != 0) change.size = values->st_size;
+    if ((mask & FUSE_SET_ATTR_ATIME) != 0) change.atime = to_ceph_time(values->st_atim);
+    if ((mask & FUSE_SET_ATTR_MTIME) != 0) change.mtime = to_ceph_time(values->st_mtim);
+    if ((mask & FUSE_SET_ATTR_ATIME_NOW) != 0) change.atime = get_current_time();
+    if ((mask & FUSE_SET_ATTR_MTIME_NOW) != 0) change.mtime = get_current_time();
+    reply_attributes(request, filesystem.set_attributes(inode, change));
+  });
+}
+
+void handle_readlink(fuse_req_t request, fuse_ino_t inode) {
+  run_operation(request, kRead, [&](Filesystem& filesystem) {
+    fuse_reply_readlink(request, filesystem.get_entry(inode).store.symlink_target.c_str());
+  });
+}
+
+void handle_mknod(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode, dev_t) {
+  run_operation(request, kWrite, [&](Filesystem& filesystem) {
+    if (!S_ISREG(mode)) throw ErrnoError(EPERM);
+    reply_entry(request, filesystem, filesystem.create_inode(directory, name, mode, get_caller(request)));
+  });
+}
+
+void handle_mkdir(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode) {
+  run_operation(request, kWrite, [&](Filesystem& filesystem) {
+    reply_entry(request, filesystem,
+                filesystem.create_inode(directory, name, S_IFDIR | mode, get_caller(request)));
+  });
+}
+
+template <bool IsDirectory>
+void handle_remove(fuse_req_t request, fuse_ino_t directory, const char* name) {
+  run_operation(request, kWrite, [&](Filesystem& filesystem) {
+    filesystem.remove_entry(directory, name, IsDirectory);
+    fuse_reply_err(request, 0);
+  });
+}
+
+void handle_rename(fuse_req_t request, fuse_ino_t directory, const char* name, fuse_ino_t new_directory,
+                   const char* new_name, unsigned flags) {
+  run_operation(request, kWrite, [&](Filesystem& filesystem) {
+    if (directory != new_directory) throw ErrnoError(EXDEV);
+    if ((flags & ~RENAME_NOREPLACE) != 0) throw ErrnoError(EINVAL);
+    filesystem.rename_entry(directory, name, new_name, flags == 0);
+    fuse_reply_err(request, 0);
+  });
+}
+
+void handle_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+  const bool is_for_writing = (info->flags & O_ACCMODE) != O_RDONLY;
+  run_operation(request, Access{is_for_writing}, [&](Filesystem& filesystem) {
+    info->fh = reinterpret_cast<uint64_t>(filesystem.open_file(inode, is_for_writing).release());
+    info->noflush = !is_for_writing;
+    if (fuse_reply_open(request, info) != 0) delete &get_handle<FileHandle>(info);
+  });
+}
+
+void handle_create(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
+                   fuse_file_info* info) {
+  run_operation(request, kWrite, [&](Filesystem& filesystem) {
+    const fuse_entry_param reply =
+        make_entry_reply(filesystem.create_inode(directory, name, mode, get_caller(request)));
+    absl::Cleanup release_reference = [&] { filesystem.release_references(reply.ino, 1); };
+    info->fh = reinterpret_cast<uint64_t>(filesystem.open_file(reply.ino, true).release());
+    if (fuse_reply_create(request, &reply, info) == 0) {
+      std::move(release_reference).Cancel();
+    } else {
+      delete &get_handle<FileHandle>(info);
+    }
+  });
+}
+
+void handle_read(fuse_req_t request, fuse_ino_t, size_t length, off_t offset, fuse_file_info* info) {
+  run_operation(request, kRead, [&](Filesystem& filesystem) {
+    const FileSlice slice = filesystem.read_file(get_handle<FileHandle>(info), offset, length);
+    fuse_reply_buf(request, slice.bytes.data(), slice.bytes.size());
+  });
+}
+
+void handle_write(fuse_req_t request, fuse_ino_t, const char* bytes, size_t length, off_t offset,
+                  fuse_file_info* info) {
+  run_operation(request, kWrite, [&](Filesystem& filesystem) {
+    auto& handle = get_handle<FileHandle>(info);
+    filesystem.write_file(handle, offset, {bytes, length});
+    // The kernel sends no fsync for a synchronous write that bypasses the page cache.
+    if ((info->flags & (O_DSYNC | O_DIRECT)) != 0) handle.file->flush_writes();
+    fuse_reply_write(request, length);
+  });
+}
+
+void handle_flush(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+  run_operation(request, kWrite, [&](Filesystem&) {
+    get_handle<FileHandle>(info).file->flush_writes();
+    fuse_reply_err(request, 0);
+  });
+}
+
+// Pages of a shared mapping can be written after the last flush.
+void handle_release(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+  const std::unique_ptr<FileHandle> handle(&get_handle<FileHandle>(info));
+  handle_flush(request, inode, info);
+}
+
+void handle_opendir(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+  info->fh = reinterpret_cast<uint64_t>(new DirectoryHandle);
+  if (fuse_reply_open(request, info) != 0) delete &get_handle<DirectoryHandle>(info);
+}
+
+void handle_readdir(fuse_req_t request, fuse_ino_t directory, size_t capacity, off_t offset,
+                    fuse_file_info* info) {
+  run_operation(request, kRead, [&](Filesystem& filesystem) {
+    auto& listing = get_handle<DirectoryHandle>(info);
+    if (offset == 0 || !listing) listing = filesystem.list_directory(directory);
+    std::string reply(capacity, '\0');
+    size_t length = 0;
+    std::string name;
+    listing->read_entries(offset, [&](const ListedEntry& entry, uint64_t next_offset) {
+      struct stat attributes {};
+      attributes.st_ino = entry.inode;
+      attributes.st_mode = cephfs::get_file_type(entry.dentry_type);
+      name = entry.name;
+      const size_t entry_length =
+          fuse_add_direntry(request, reply.data() + length, capacity - length, name.c_str(), &attributes,
+                            static_cast<off_t>(next_offset));
+      if (entry_length > capacity - length) return false;
+      length += entry_length;
+      return true;
+    });
+    fuse_reply_buf(request, reply.data(), length);
+  });
+}
+
+void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+  delete &get_handle<DirectoryHandle>(info);
+  fuse_reply_err(request, 0);
+}
+
+void handle_getxattr(fuse_req_t request, fuse_ino_t inode, const char* name, size_t capacity) {
+  run_operation(request, kRead, [&](Filesystem& filesystem) {
+    if (inode == cephfs::kRootInode && name == kStateXattr) {
+      return reply_xattr(request, filesystem.describe_state(), capacity);
+    }
+    const cephfs::XattrMap xattrs = filesystem.get_entry(inode).store.xattrs;
+    const auto found = xattrs.find(name);
+    if (found == xattrs.end()) throw ErrnoError(ENODATA);
+    reply_xattr(request, found->second, capacity);
+  });
+}
+
+void handle_listxattr(fuse_req_t request, fuse_ino_t inode, size_t capacity) {
+  run_operation(request, kRead, [&](Filesystem& filesystem) {
+    const Entry entry = filesystem.get_entry(inode);
+    std::string names;
+    for (const auto& [name, value] : entry.store.xattrs) {
+      const bool is_hidden = name.starts_with("trusted.") && get_caller(request).uid != 0;
+      if (!is_hidden && !name.empty()) names.append(name.c_str()).push_back('\0');
+    }
+    reply_xattr(request, names, capacity);
+  });
+}
+
+template <int ErrorNumber, class... Arguments>
+void refuse_request(fuse_req_t request, Arguments...) {
+  fuse_reply_err(request, ErrorNumber);
+}
+
+}  // namespace
+
+fuse_lowlevel_ops make_fuse_operations() {
+  fuse_lowlevel_ops operations{};
+  operations.init = handle_init;
+  operations.lookup = handle_lookup;
+  operations.forget = handle_forget;
+  operations.getattr = handle_getattr;
+  operations.setattr = handle_setattr;
+  operations.readlink = handle_readlink;
+  operations.mknod = handle_mknod;
+  operations.mkdir = handle_mkdir;
+  operations.unlink = handle_remove<false>;
+  operations.rmdir = handle_remove<true>;
+  operations.rename = handle_rename;
+  operations.open = handle_open;
+  operations.create = handle_create;
+  operations.read = handle_read;
+  operations.write = handle_write;
+  operations.flush = handle_flush;
+  operations.fsync = [](fuse_req_t request, fuse_ino_t inode, int, fuse_file_info* info) {
+    handle_flush(request, inode, info);
+  };
+  operations.release = handle_release;
+  operations.opendir = handle_opendir;
+  operations.readdir = handle_readdir;
+  operations.releasedir = handle_releasedir;
+  operations.getxattr = handle_getxattr;
+  operations.listxattr = handle_listxattr;
+  operations.symlink = refuse_request<EPERM>;
+  operations.link = refuse_request<EPERM>;
+  operations.setxattr = refuse_request<EOPNOTSUPP>;
+  operations.removexattr = refuse_request<EOPNOTSUPP>;
+  return operations;
+}
+
+}  // namespace nsrebuild::mount

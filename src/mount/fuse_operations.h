@@ -1,0 +1,17 @@
+// The translation between libfuse's low-level API and Filesystem. FUSE node ids are CephFS inode numbers.
+#pragma once
+
+#define FUSE_USE_VERSION FUSE_MAKE_VERSION(3, 12)
+#include <fuse_lowlevel.h>
+
+#include "mount/filesystem.h"
+
+namespace nsrebuild::mount {
+
+// The root's xattr that holds Filesystem::describe_state. It is not listed, so copies omit it.
+constexpr std::string_view kStateXattr = "nsrebuild.state";
+
+// The session's user data must be a Filesystem.
+fuse_lowlevel_ops make_fuse_operations();
+
+}  // namespace nsrebuild::mount

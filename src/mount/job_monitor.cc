@@ -1,0 +1,129 @@
+#include "mount/job_monitor.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "mount/errno_error.h"
+
+namespace nsrebuild::mount {
+
+JobMonitor::JobMonitor(const job::Backend& backend, job::JobSelector selector,
+                       store::FilesystemInfo filesystem)
+    : backend_(backend), selector_(std::move(selector)), filesystem_(std::move(filesystem)) {
+  const std::optional<job::RecoveryJob> job = job::RecoveryJob::find(backend_, selector_);
+  if (!job) return;
+  last_job_number_ = job->get_number();
+  const job::Phase phase = job->get_control_object().read_control().phase;
+  const bool has_ended = phase > job::Phase::kReopening && phase != job::Phase::kUndoing;
+  if (!has_ended && !job->find_stale_reason(filesystem_)) job_.emplace(*job);
+}
+
+std::shared_ptr<Plan> JobMonitor::get_plan() {
+  std::unique_lock lock(mutex_);
+  const bool is_expired = close_reason_.empty() && Clock::now() - polled_at_ > kCacheTimeout;
+  lock.unlock();
+  if (is_expired) poll_job();
+  return get_cached_plan();
+}
+
+std::shared_ptr<Plan> JobMonitor::read_plan() {
+  update_plan();
+  return get_cached_plan();
+}
+
+void JobMonitor::poll_job() {
+  const Clock::time_point started_at = Clock::now();
+  update_plan();
+  const store::FilesystemInfo filesystem = backend_.cluster.get_filesystem(filesystem_.name);
+  if (!filesystem.up_ranks.empty() ||
+      filesystem.last_failure_osd_epoch != filesystem_.last_failure_osd_epoch) {
+    close_mount("an MDS has started");
+  }
+  const std::lock_guard lock(mutex_);
+  polled_at_ = std::max(polled_at_, started_at);
+}
+
+void JobMonitor::close_mount(const std::string& reason) {
+  std::unique_lock lock(mutex_);
+  if (!close_reason_.empty()) return;
+  close_reason_ = reason;
+  lock.unlock();
+  spdlog::warn("{}", describe_state());
+}
+
+bool JobMonitor::is_closed() const {
+  const std::lock_guard lock(mutex_);
+  return !close_reason_.empty();
+}
+
+std::string JobMonitor::describe_state() const {
+  const std::lock_guard lock(mutex_);
+  if (!close_reason_.empty()) {
+    return fmt::format(
+        "This recovery mount is closed: {}. It reads and writes nothing more. Unmount it and go back to your "
+        "normal CephFS client once the filesystem is reopened.",
+        close_reason_);
+  }
+  if (!plan_)
+    return "No recovery plan is committed yet: any subtree may be damaged, so every write is refused.";
+  return "The recovery plan is committed. A damaged subtree shows its old view and refuses writes until it "
+         "is "
+         "published; `nsrebuild status` lists those subtrees.";
+}
+
+// Returns the job that is being followed, or else the next one. No job is skipped.
+std::optional<job::RecoveryJob> JobMonitor::find_job() {
+  std::unique_lock lock(mutex_);
+  if (job_) return job_;
+  const uint64_t last_job_number = last_job_number_;
+  lock.unlock();
+  const std::vector<uint64_t> numbers = job::RecoveryJob::list_numbers(backend_, selector_);
+  const auto next_number = std::upper_bound(numbers.begin(), numbers.end(), last_job_number);
+  if (next_number == numbers.end()) return std::nullopt;
+  job::JobSelector selector = selector_;
+  selector.job_number = *next_number;
+  std::optional<job::RecoveryJob> job = job::RecoveryJob::find(backend_, selector);
+  lock.lock();
+  if (job && job->get_number() > last_job_number_) {
+    last_job_number_ = job->get_number();
+    job_.emplace(*job);
+  }
+  return job;
+}
+
+void JobMonitor::update_plan() {
+  while (!is_closed()) {
+    const std::optional<job::RecoveryJob> job = find_job();
+    if (!job) return;
+    const job::Phase phase = job->get_control_object().read_control().phase;
+    if (phase <= job::Phase::kPublishing) return load_plan(*job);
+    std::unique_lock lock(mutex_);
+    const bool has_plan = plan_ != nullptr;
+    lock.unlock();
+    if (has_plan || phase != job::Phase::kAbandoned || job->read_plan_summary()) {
+      return close_mount("the recovery job is reopening the filesystem, or was undone or replaced");
+    }
+    // A job that was abandoned before its plan has changed nothing.
+    lock.lock();
+    if (job_ && job_->get_number() == job->get_number()) job_.reset();
+  }
+}
+
+void JobMonitor::load_plan(const job::RecoveryJob& job) {
+  if (get_cached_plan()) return;
+  std::optional<planner::PlanSummary> summary = job.read_plan_summary();
+  if (!summary) return;
+  std::unique_lock lock(mutex_);
+  if (plan_) return;
+  plan_ = std::make_shared<Plan>(job, std::move(*summary));
+  lock.unlock();
+  spdlog::info("{}", describe_state());
+}
+
+std::shared_ptr<Plan> JobMonitor::get_cached_plan() const {
+  const std::lock_guard lock(mutex_);
+  if (!close_reason_.empty()) throw ErrnoError(ESTALE);
+  return plan_;
+}
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,57 @@
+// Reads ahead of sequential readers. The kernel requests only 128 KiB at a time.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/thread_pool.hpp>
+#include <future>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "cephfs/inode.h"
+#include "store/object_store.h"
+
+namespace nsrebuild::mount {
+
+// A new object replaces it whenever the file's size or data changes.
+using InodeSnapshot = std::shared_ptr<const cephfs::Inode>;
+
+// `bytes` is valid while `buffer` exists.
+struct FileSlice {
+  std::shared_ptr<const std::string> buffer;
+  std::string_view bytes;
+};
+
+// The threads and the memory budget that all ReadAhead objects share. It must outlive them.
+struct ReadAheadPool {
+  explicit ReadAheadPool(store::ObjectReader& object_reader);
+
+  store::ObjectReader& store;
+  std::atomic<size_t> chunk_count = 0;
+  boost::asio::thread_pool threads;
+};
+
+// The read state of one file handle. Thread-safe.
+class ReadAhead {
+ public:
+  explicit ReadAhead(ReadAheadPool& pool) : pool_(pool) {}
+
+  // Returns fewer than `length` bytes only at the end of the file.
+  FileSlice read_range(const InodeSnapshot& inode, uint64_t offset, uint64_t length);
+
+ private:
+  using Chunk = std::shared_future<std::shared_ptr<const std::string>>;
+
+  // Updates the window, and returns the chunks that cover the range, or none if one of them is missing.
+  std::vector<Chunk> advance_window(const InodeSnapshot& inode, uint64_t offset, uint64_t length);
+  Chunk start_chunk(uint64_t index);
+
+  ReadAheadPool& pool_;
+  std::mutex mutex_;
+  InodeSnapshot inode_;
+  std::map<uint64_t, Chunk> chunks_;
+  uint64_t next_offset_ = 0;
+  uint64_t sequential_bytes_ = 0;
+};
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,259 @@
+#include "mount/tree_writer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/ip/host_name.hpp>
+
+#include "mount/acl.h"
+#include "mount/errno_error.h"
+#include "mount/fence.h"
+
+namespace nsrebuild::mount {
+namespace {
+
+// A request for a lease that another mount holds blocks for seconds, so it is not repeated for every write.
+constexpr std::chrono::seconds kLeaseRetryInterval{10};
+constexpr int kMaxAttemptCount = 16;
+
+// Repeats `attempt`, which returns false if a concurrent operation moved an inode that it involves.
+void retry_until_committed(const std::function<bool()>& attempt) {
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    if (attempt()) return;
+  }
+  throw ErrnoError(ESTALE);
+}
+
+void mark_changed(cephfs::Inode& inode, cephfs::Time now) {
+  inode.ctime = now;
+  ++inode.change_attr;
+}
+
+cephfs::FileLayout inherit_layout(const Node& directory, store::PoolId default_pool) {
+  for (const Node* node = &directory; node != nullptr; node = node->parent.get()) {
+    const cephfs::FileLayout& layout = node->directory->inode.layout;
+    if (layout.pool >= 0 && cephfs::is_valid_layout(layout)) return layout;
+  }
+  return cephfs::make_default_layout(default_pool);
+}
+
+cephfs::InodeStore make_child(const Entry& directory, InodeNumber number, uint32_t mode, const Caller& caller,
+                              store::PoolId default_pool) {
+  const cephfs::FileLayout layout =
+      S_ISDIR(mode) ? cephfs::FileLayout{} : inherit_layout(*directory.node, default_pool);
+  cephfs::InodeStore child{.inode = cephfs::make_inode(number, mode, get_current_time(), layout)};
+  child.inode.uid = caller.uid;
+  child.inode.gid = caller.gid;
+  if ((directory.store.inode.mode & S_ISGID) != 0) {
+    child.inode.gid = directory.store.inode.gid;
+    if (S_ISDIR(mode)) child.inode.mode |= S_ISGID;
+  }
+  if (!S_ISDIR(mode) && layout.pool != default_pool) child.inode.old_pools = {default_pool};
+  inherit_permissions(directory.store, caller.umask, child);
+  return child;
+}
+
+void require_replaceable(const Entry& target, bool is_directory) {
+  if (target.store.inode.is_directory() != is_directory) throw ErrnoError(is_directory ? ENOTDIR : EISDIR);
+}
+
+}  // namespace
+
+cephfs::Time get_current_time() {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  return {static_cast<uint32_t>(now.tv_sec), static_cast<uint32_t>(now.tv_nsec)};
+}
+
+TreeWriter::TreeWriter(store::ObjectStore& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
+                       store::FilesystemInfo filesystem)
+    : store_(store), monitor_(monitor), views_(views), tree_(tree), filesystem_(std::move(filesystem)) {}
+
+TreeWriter::~TreeWriter() {
+  try {
+    if (lease_) lease_->release();
+  } catch (const Error& error) {
+    spdlog::debug("cannot release the write lease: {}", error.what());
+  }
+}
+
+void TreeWriter::acquire_lease() {
+  const std::lock_guard lock(lease_mutex_);
+  if (log_) return;
+  const std::shared_ptr<Plan> plan = monitor_.get_plan();
+  if (!lease_) {
+    if (refused_at_ && Clock::now() - *refused_at_ < kLeaseRetryInterval) throw ErrnoError(EROFS);
+    try {
+      lease_ = std::make_unique<publish::MountLease>(plan->get_job(), boost::asio::ip::host_name());
+    } catch (const Error& error) {
+      if (error.get_exit_code() == ExitCode::kRefused) refused_at_ = Clock::now();
+      throw;
+    }
+    held_lease_ = lease_.get();
+  }
+  log_ = std::make_unique<WriteLog>(store_, plan, *lease_);
+  tree_.get_reader().invalidate_all_directories();
+  spdlog::info("This mount holds the write lease.");
+}
+
+void TreeWriter::renew_lease() {
+  if (publish::MountLease* lease = held_lease_; lease != nullptr && !lease->renew()) {
+    monitor_.close_mount("its write lease was revoked or taken over");
+  }
+}
+
+void TreeWriter::require_writable(const Entry& entry) {
+  require_writable_inode(monitor_, entry);
+  get_log();
+}
+
+Entry TreeWriter::create_inode(const Entry& directory, const std::string& name, uint32_t mode,
+                               const Caller& caller) {
+  require_writable_directory(monitor_, *directory.node);
+  cephfs::InodeStore child =
+      make_child(directory, get_log().allocate_inode(), mode, caller, filesystem_.data_pools.front());
+  const cephfs::SnapId first = monitor_.get_plan()->get_summary().last_snap_id + 1;
+  run_transaction({directory.node->inode}, [&](Transaction& transaction) {
+    if (transaction.find_dentry(*directory.node, name)) throw ErrnoError(EEXIST);
+    child.inode.version =
+        transaction.create_inode(*directory.node, name, cephfs::make_primary_dentry(child, first));
+    return true;
+  });
+  directory_mtimes_.insert_value(directory.node->inode, child.inode.ctime);
+  return {make_node(directory.node, name, child), child, true};
+}
+
+void TreeWriter::remove_entry(const NodePtr& directory, const std::string& name, bool is_directory) {
+  require_writable_directory(monitor_, *directory);
+  const cephfs::Time now = get_current_time();
+  retry_until_committed([&] {
+    std::vector<InodeNumber> directories{directory->inode};
+    const std::optional<Entry> target = prepare_unlink(directory, name, directories);
+    if (!target) throw ErrnoError(ENOENT);
+    require_replaceable(*target, is_directory);
+    return run_transaction(directories, [&](Transaction& transaction) {
+      const std::optional<cephfs::Dentry> dentry = transaction.find_dentry(*directory, name);
+      if (!dentry || !drop_link(transaction, *dentry, *target, now)) return false;
+      transaction.set_dentry(*directory, name, std::nullopt, now);
+      return true;
+    });
+  });
+  directory_mtimes_.insert_value(directory->inode, now);
+}
+
+void TreeWriter::rename_entry(const NodePtr& directory, const std::string& name, const std::string& new_name,
+                              bool may_replace) {
+  require_writable_directory(monitor_, *directory);
+  const cephfs::Time now = get_current_time();
+  retry_until_committed([&] {
+    const std::optional<Entry> source = tree_.find_entry(directory, name);
+    if (!source) throw ErrnoError(ENOENT);
+    require_writable_inode(monitor_, *source);
+    std::vector<InodeNumber> directories{directory->inode, source->node->inode};
+    const std::optional<Entry> target = prepare_unlink(directory, new_name, directories);
+    if (target && !may_replace) throw ErrnoError(EEXIST);
+    if (target && target->node->inode == source->node->inode) return true;
+    if (target) require_replaceable(*target, source->store.inode.is_directory());
+    return run_transaction(directories, [&](Transaction& transaction) {
+      std::optional<cephfs::Dentry> dentry = transaction.find_dentry(*directory, name);
+      const std::optional<cephfs::Dentry> replaced = transaction.find_dentry(*directory, new_name);
+      if (!dentry || dentry->get_inode_number() != source->node->inode) return false;
+      if (replaced && !(target && drop_link(transaction, *replaced, *target, now))) return false;
+      dentry->first = std::max(dentry->first, monitor_.get_plan()->get_summary().last_snap_id + 1);
+      if (dentry->is_primary()) {
+        apply_directory_mtime(dentry->store.inode);
+        mark_changed(dentry->store.inode, now);
+        transaction.relink_inode(*directory, new_name, *dentry, now);
+      } else {
+        transaction.set_dentry(*directory, new_name, dentry, now);
+      }
+      transaction.set_dentry(*directory, name, std::nullopt, now);
+      return true;
+    });
+  });
+  directory_mtimes_.insert_value(directory->inode, now);
+}
+
+Entry TreeWriter::update_inode(const NodePtr& node, const InodeUpdate& update) {
+  std::optional<Entry> entry;
+  retry_until_committed([&] {
+    entry = tree_.reload_entry(entry ? entry->node : node);
+    if (!entry) throw ErrnoError(ESTALE);
+    require_writable_inode(monitor_, *entry);
+    const Node& current = *entry->node;
+    return run_transaction({current.parent ? current.parent->inode : current.inode},
+                           [&](Transaction& transaction) {
+                             std::optional<cephfs::InodeStore> updated =
+                                 transaction.update_inode(current, [&](cephfs::InodeStore& store) {
+                                   // The caller may write a file's object 0 next.
+                                   if (!store.inode.is_directory())
+                                     get_log().claim_objects(store.inode.number, 0);
+                                   apply_directory_mtime(store.inode);
+                                   mark_changed(store.inode, get_current_time());
+                                   update(store, transaction);
+                                 });
+                             if (updated) entry->store = std::move(*updated);
+                             return updated.has_value();
+                           });
+  });
+  return {make_node(entry->node->parent, entry->node->name, entry->store), entry->store, true};
+}
+
+void TreeWriter::apply_directory_mtime(cephfs::Inode& inode) {
+  if (!inode.is_directory()) return;
+  if (const auto mtime = directory_mtimes_.find_value(inode.number); mtime && *mtime > inode.ctime) {
+    inode.mtime = inode.ctime = *mtime;
+  }
+}
+
+bool TreeWriter::run_transaction(const std::vector<InodeNumber>& directories,
+                                 const std::function<bool(Transaction&)>& build) {
+  const auto invalidate_cache = [&](const TransactionRecord& record) {
+    for (const InodeNumber directory : record.modified_directories)
+      tree_.get_reader().invalidate_directory(directory);
+  };
+  WriteLog& log = get_log();
+  const DirectoryLocks::Guard guard = tree_.get_locks().lock_directories(directories);
+  log.complete_pending(invalidate_cache);
+  Transaction transaction(store_, views_, filesystem_,
+                          [&](InodeNumber inode, uint64_t index) { log.claim_objects(inode, index); });
+  if (!build(transaction)) return false;
+  const TransactionRecord record = transaction.finish_record();
+  const absl::Cleanup cleanup = [&] { invalidate_cache(record); };
+  log.commit_transaction(DirectoryLocks::get_stripe(directories.front()), record);
+  return true;
+}
+
+WriteLog& TreeWriter::get_log() {
+  acquire_lease();
+  return *log_;
+}
+
+std::optional<Entry> TreeWriter::prepare_unlink(const NodePtr& directory, const std::string& name,
+                                                std::vector<InodeNumber>& directories) {
+  std::optional<Entry> target = tree_.find_entry(directory, name);
+  if (!target) return std::nullopt;
+  require_writable_inode(monitor_, *target);
+  const Node& node = *target->node;
+  directories.insert(directories.end(),
+                     {node.inode, node.parent->inode, make_orphan_directory_node(node.inode)->inode});
+  return target;
+}
+
+bool TreeWriter::drop_link(Transaction& transaction, const cephfs::Dentry& dentry, const Entry& target,
+                           cephfs::Time now) {
+  const InodeNumber inode = target.node->inode;
+  if (dentry.get_inode_number() != inode) return false;
+  const auto decrement_link_count = [&](cephfs::InodeStore& store) {
+    store.inode.nlink = std::max(store.inode.nlink - 1, 0);
+    mark_changed(store.inode, now);
+  };
+  if (dentry.is_remote()) return transaction.update_inode(*target.node, decrement_link_count).has_value();
+  if (target.node->directory && tree_.get_reader().has_entries(*target.node)) throw ErrnoError(ENOTEMPTY);
+  cephfs::Dentry orphan = dentry;
+  decrement_link_count(orphan.store);
+  transaction.set_dentry(*make_orphan_directory_node(inode), cephfs::format_stray_dentry_name(inode), orphan);
+  return true;
+}
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,72 @@
+// The operations that change the tree. Each checks the fence and commits one transaction. Thread-safe.
+#pragma once
+
+#include "mount/tree.h"
+#include "mount/write_log.h"
+
+namespace nsrebuild::mount {
+
+struct Caller {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t umask = 0;
+};
+
+cephfs::Time get_current_time();
+
+class TreeWriter {
+ public:
+  using InodeUpdate = std::function<void(cephfs::InodeStore&, Transaction&)>;
+
+  TreeWriter(store::ObjectStore& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
+             store::FilesystemInfo filesystem);
+  ~TreeWriter();
+
+  // Does nothing if the lease is held. Requires a plan. Throws Error(kRefused) if another mount holds the
+  // lease.
+  void acquire_lease();
+  // Closes the mount if the lease was held and is lost.
+  void renew_lease();
+  // Throws EROFS unless the inode may be written and the lease can be acquired.
+  void require_writable(const Entry& entry);
+
+  // `mode` is that of a regular file or a directory.
+  Entry create_inode(const Entry& directory, const std::string& name, uint32_t mode, const Caller& caller);
+  void remove_entry(const NodePtr& directory, const std::string& name, bool is_directory);
+  void rename_entry(const NodePtr& directory, const std::string& name, const std::string& new_name,
+                    bool may_replace);
+  // Applies `update` to the stored inode, and returns the result.
+  Entry update_inode(const NodePtr& node, const InodeUpdate& update);
+
+  // Shows this mount's changes to a directory's entries in its mtime. The stored inode gets them at
+  // reopening.
+  void apply_directory_mtime(cephfs::Inode& inode);
+
+ private:
+  // Returns false, without committing, if `build` returns false because the tree changed before the locks
+  // were taken. The first of `directories` selects the log slot.
+  bool run_transaction(const std::vector<InodeNumber>& directories,
+                       const std::function<bool(Transaction&)>& build);
+  WriteLog& get_log();
+  // Returns the target of a name that is about to be unlinked, and appends the directories to lock for that.
+  std::optional<Entry> prepare_unlink(const NodePtr& directory, const std::string& name,
+                                      std::vector<InodeNumber>& directories);
+  // Lowers the link count of `target` for the removal of `dentry`, which the caller removes or replaces.
+  bool drop_link(Transaction& transaction, const cephfs::Dentry& dentry, const Entry& target,
+                 cephfs::Time now);
+
+  store::ObjectStore& store_;
+  JobMonitor& monitor_;
+  ViewResolver& views_;
+  Tree& tree_;
+  store::FilesystemInfo filesystem_;
+  BoundedCache<InodeNumber, cephfs::Time> directory_mtimes_{8 << 20};
+
+  std::mutex lease_mutex_;  // Serializes acquisition.
+  std::unique_ptr<publish::MountLease> lease_;
+  std::atomic<publish::MountLease*> held_lease_ = nullptr;
+  std::unique_ptr<WriteLog> log_;
+  std::optional<Clock::time_point> refused_at_;
+};
+
+}  // namespace nsrebuild::mount

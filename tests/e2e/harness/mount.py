@@ -1,0 +1,95 @@
+"""A running `nsrebuild mount`, and snapshots of a tree through system calls."""
+
+import datetime
+import os
+import stat
+import tempfile
+from pathlib import Path
+
+from harness.process import run_program, wait_until
+from harness.tree import Entry, summarize_content
+
+
+def is_fuse_accessible():
+    return os.access("/dev/fuse", os.R_OK | os.W_OK)
+
+
+def is_mounted(directory):
+    """Reads the mount table, because a paused or killed FUSE server does not answer stat."""
+    return f" {directory} " in Path("/proc/self/mounts").read_text()
+
+
+def unmount_directory(directory):
+    if is_mounted(directory):
+        run_program("fusermount3", "-u", "-z", directory)
+
+
+class Mount:
+    """`mount / "a/b"` is a path inside it. As a context manager it kills the process and unmounts."""
+
+    def __init__(self, cluster, *arguments):
+        self.is_killed = False
+        self.directory = Path(tempfile.mkdtemp(prefix="mount-", dir=cluster.directory))
+        self.process = cluster.start_nsrebuild("mount", self.directory, *arguments)
+        wait_until(lambda: is_mounted(self.directory) or self.process.poll() is not None, "the mount starts")
+        assert self.process.poll() is None, self.read_log()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, exception_type, exception, traceback):
+        self.kill_process()
+
+    def __truediv__(self, path):
+        return self.directory / path.lstrip("/")
+
+    def kill_process(self):
+        self.is_killed = True
+        self.process.kill()
+        self.process.wait()
+        unmount_directory(self.directory)
+
+    def read_log(self):
+        return self.process.log_path.read_text()
+
+    def read_state(self):
+        return os.getxattr(self.directory, "nsrebuild.state").decode()
+
+
+def read_entry(path):
+    status = path.lstat()
+    file_type = stat.S_IFMT(status.st_mode)
+    if file_type == stat.S_IFREG:
+        content = summarize_content(path.read_bytes())
+    elif file_type == stat.S_IFLNK:
+        content = os.readlink(bytes(path))
+    else:
+        content = str(status.st_rdev).encode()
+    is_directory = file_type == stat.S_IFDIR
+    return Entry(
+        status.st_ino,
+        file_type,
+        stat.S_IMODE(status.st_mode),
+        status.st_uid,
+        status.st_gid,
+        0 if is_directory else status.st_nlink,
+        0 if is_directory else status.st_size,
+        content,
+        {
+            name: os.getxattr(path, name, follow_symlinks=False)
+            for name in os.listxattr(path, follow_symlinks=False)
+        },
+        datetime.datetime.fromtimestamp(int(status.st_mtime)),
+    )
+
+
+def snapshot_directory(directory, root="/"):
+    """Like Cluster.snapshot_tree, for a tree that is mounted on `directory`."""
+    tree = {}
+    paths = [root]
+    for path in paths:
+        local_path = directory / path.lstrip("/")
+        tree[path] = read_entry(local_path)
+        if tree[path].is_directory:
+            paths.extend(os.path.join(path, name) for name in os.listdir(local_path))
+    return tree
