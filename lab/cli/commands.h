@@ -11,6 +11,7 @@
 namespace nsrebuild::lab {
 
 void add_start_command(CLI::App& app);
+void add_start_host_command(CLI::App& app);
 void add_stop_command(CLI::App& app);
 void add_simulate_command(CLI::App& app);
 void add_generate_command(CLI::App& app, const ConnectionOptions& connection);

@@ -24,6 +24,7 @@ ExitCode run_command_line(int argc, char** argv) {
   app.add_option("-k,--keyring", connection.keyring_path, "Ceph keyring file");
 
   add_start_command(app);
+  add_start_host_command(app);
   add_stop_command(app);
   add_generate_command(app, connection);
   add_damage_command(app, connection);

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "lab/cli/commands.h"
 #include "lab/cluster/local_cluster.h"
+#include "lab/cluster/multi_host.h"
 
 namespace nsrebuild::lab {
 namespace {
@@ -62,6 +63,34 @@ void add_start_command(CLI::App& app) {
   command->callback([options, spec_group] {
     const Host host = start_ceph_daemons(*options, spec_group->count_all() > 0);
     for (int index = 0; index < options->agent_count; ++index) host.start_daemon({"agent", index});
+    fmt::print("export CEPH_CONF={}\n", host.get_connection_options().conf_path);
+  });
+}
+
+void add_start_host_command(CLI::App& app) {
+  const auto options = std::make_shared<StartOptions>();
+  CLI::App* command = app.add_subcommand("start-host",
+                                         "Start this host's share of a cluster on many hosts. Repeat it to "
+                                         "start the agent, or to restart stopped daemons");
+  command->add_option("DIR", options->directory, "Directory for the configuration, data and logs")
+      ->required();
+  const CLI::Option* index =
+      command->add_option("--index", "Index of this host: the monitors first, then one host per OSD")
+          ->required()
+          ->check(CLI::NonNegativeNumber);
+  command
+      ->add_option("--monitors", options->spec.monitor_addresses,
+                   "IP:PORT of each monitor, separated by commas")
+      ->required()
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command->add_option("--address", options->spec.bind_address, "IP address of this host")->required();
+  add_spec_options(*command, options->spec);
+  command->callback([options, index] {
+    if (options->spec.has_cephx || options->spec.has_manager) {
+      throw Error("start-host supports neither --cephx nor --manager", ExitCode::kUsage);
+    }
+    const Host host = start_cluster_host(options->directory, options->spec, index->as<int>());
     fmt::print("export CEPH_CONF={}\n", host.get_connection_options().conf_path);
   });
 }

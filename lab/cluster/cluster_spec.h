@@ -13,6 +13,7 @@ struct ClusterSpec {
   std::string fsid;
   std::vector<std::string> monitor_addresses;  // host:port of mon.0, mon.1, ...
   std::string bind_address = "127.0.0.1";      // The address on which this host's daemons listen.
+  std::string host_name;                       // In the CRUSH map. Empty for the short host name.
   std::string filesystem_name = "cephfs";
   int osd_count = 3;
   int replica_count = 1;
@@ -25,9 +26,9 @@ struct ClusterSpec {
   std::vector<std::string> conf_overrides;  // "option = value" lines for [global].
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterSpec, fsid, monitor_addresses, bind_address, filesystem_name,
-                                   osd_count, replica_count, pg_count, rank_count, standby_count,
-                                   osd_size_bytes, has_manager, has_cephx, conf_overrides)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterSpec, fsid, monitor_addresses, bind_address, host_name,
+                                   filesystem_name, osd_count, replica_count, pg_count, rank_count,
+                                   standby_count, osd_size_bytes, has_manager, has_cephx, conf_overrides)
 
 // Returns the ceph.conf of a host that keeps its daemons' files in `directory`.
 std::string format_ceph_conf(const ClusterSpec& spec, const std::filesystem::path& directory);

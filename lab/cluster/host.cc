@@ -137,13 +137,18 @@ CommandLine Host::make_command_line(const Daemon& daemon) const {
   const std::string conf_path = get_connection_options().conf_path;
   if (daemon.type == "agent") {
     const fs::path program = fs::read_symlink("/proc/self/exe").replace_filename("nsrebuild");
-    return {program, "agent", "--fs", spec_.filesystem_name, "--conf", conf_path};
+    CommandLine agent = {program, "agent", "--fs", spec_.filesystem_name, "--conf", conf_path};
+    if (!spec_.host_name.empty()) agent.insert(agent.end(), {"--host", spec_.host_name});
+    return agent;
   }
   CommandLine command_line = {"ceph-" + daemon.type, "--foreground", "--id",
                               daemon.get_id(),       "--conf",       conf_path};
   if (daemon.type == "mon") {
     command_line.insert(command_line.end(),
                         {"--public-addr", "v2:" + spec_.monitor_addresses.at(daemon.index)});
+  }
+  if (daemon.type == "osd" && !spec_.host_name.empty()) {
+    command_line.insert(command_line.end(), {"--crush-location", "root=default host=" + spec_.host_name});
   }
   return command_line;
 }

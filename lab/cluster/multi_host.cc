@@ -1,0 +1,79 @@
+#include "lab/cluster/multi_host.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "base/error.h"
+#include "lab/cluster/bootstrap.h"
+
+namespace nsrebuild::lab {
+namespace {
+
+// Every host must choose the same value.
+std::string derive_fsid(const ClusterSpec& spec) {
+  const std::string monitors = fmt::format("{}", fmt::join(spec.monitor_addresses, ","));
+  return fmt::format("00000000-0000-4000-8000-{:012x}", XXH3_64bits(monitors.data(), monitors.size()) >> 16);
+}
+
+std::vector<Daemon> list_host_daemons(const ClusterSpec& spec, int host_index) {
+  const int monitor_count = static_cast<int>(spec.monitor_addresses.size());
+  if (host_index >= monitor_count + spec.osd_count) return {};
+  if (host_index >= monitor_count)
+    return {{"osd", host_index - monitor_count}, {"agent", host_index - monitor_count}};
+  std::vector<Daemon> daemons = {{"mon", host_index}};
+  for (int index = host_index; index < spec.rank_count + spec.standby_count; index += monitor_count) {
+    daemons.push_back({"mds", index});
+  }
+  return daemons;
+}
+
+// Polls `is_done` with a new connection after each error, since the monitors may not have a quorum yet.
+void wait_for_monitors(const Host& host, std::string_view description,
+                       const std::function<bool(MonitorClient&)>& is_done) {
+  std::optional<MonitorClient> monitor;
+  wait_until(description, [&] {
+    try {
+      if (!monitor) monitor.emplace(host.get_connection_options());
+      return is_done(*monitor);
+    } catch (const Error&) {
+      monitor.reset();
+      return false;
+    }
+  });
+}
+
+void bootstrap_filesystem(const Host& host) {
+  const ClusterSpec& spec = host.get_spec();
+  wait_for_monitors(host, "all OSDs are up",
+                    [&](MonitorClient& monitor) { return count_up_osds(monitor) == spec.osd_count; });
+  MonitorClient monitor(host.get_connection_options());
+  mark_lab_cluster(monitor);
+  create_filesystem(spec, monitor);
+  wait_until("all MDS ranks are active", [&] { return is_filesystem_ready(spec, monitor); });
+}
+
+}  // namespace
+
+Host start_cluster_host(const std::filesystem::path& directory, ClusterSpec spec, int host_index) {
+  const bool is_new = !Host::is_host_directory(directory);
+  spec.fsid = derive_fsid(spec);
+  spec.host_name = fmt::format("host{}", host_index);
+  Host host = is_new ? Host::create_directory(directory, spec) : Host(directory);
+  const std::vector<Daemon> daemons = list_host_daemons(host.get_spec(), host_index);
+  if (is_new) host.create_keyring(daemons);
+  for (const Daemon& daemon : daemons) {
+    if (is_new && daemon.type != "agent") host.format_daemon(daemon);
+    if (is_new && daemon.type == "osd") {
+      wait_for_monitors(host, "the OSD is registered", [&](MonitorClient& monitor) {
+        host.register_osd(daemon, monitor);
+        return true;
+      });
+    }
+    // An agent needs the filesystem, so the command's second run starts it.
+    if (!is_new || daemon.type != "agent") host.start_daemon(daemon);
+  }
+  if (is_new && host_index == 0) bootstrap_filesystem(host);
+  return host;
+}
+
+}  // namespace nsrebuild::lab
