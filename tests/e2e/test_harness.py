@@ -49,13 +49,14 @@ def test_checks_detect_damage_on_any_rank(start_cluster, fault):
     with cluster.mount_client() as client:
         client.make_directories("/pinned/directory")
         cluster.pin_directory(client, "/pinned", 1)
-        for name in "abcd":
+        for name in "ab":
             client.write_file(f"/pinned/directory/{name}", b"data")
+        # A removed directory remains a stray for as long as a snapshot contains it.
+        client.mkdir("/pinned/removed", 0o755)
+        stray_inode = client.get_inode("/pinned/removed")
         client.mkdir("/pinned/.snap/snapshot", 0o755)
-        client.unlink("/pinned/directory/c")
-        client.unlink("/pinned/directory/d")
+        client.rmdir("/pinned/removed")
         tree = client.snapshot_tree()
-        stray_inode = client.get_inode("/pinned/.snap/snapshot/directory/c")
     cluster.flush_journals()
     checks.assert_scrub_clean(cluster)
     cluster.flush_journals()

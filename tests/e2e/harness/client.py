@@ -16,7 +16,7 @@ DEFAULT_CONF = {"client_permissions": "false", "client_dirsize_rbytes": "false"}
 class Client:
     """Forwards method calls to a harness.filesystem.Filesystem. A failed call raises the built-in OSError."""
 
-    def __init__(self, conf_path, filesystem_name, conf=None, timeout=240):
+    def __init__(self, conf_path, filesystem_name, conf=None, timeout=120):
         self.timeout = timeout
         self._process = subprocess.Popen(
             [sys.executable, "-m", "harness.filesystem"],

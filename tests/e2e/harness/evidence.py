@@ -1,0 +1,186 @@
+"""An oracle for where the evidence puts each inode. It shares no code with nsrebuild.
+
+It decodes backtraces and dentries itself, and reads journals with the stock cephfs-journal-tool. It supports
+filesystems with one data pool, the default layout and no snapshots.
+"""
+
+import collections
+import hashlib
+import json
+import posixpath
+import stat
+import struct
+
+from harness import objects
+from harness.tree import LOST_AND_FOUND, assert_no_problems, is_within
+
+OBJECT_SIZE = 4 << 20
+STRAY_DIRECTORIES = range(0x600, 0x1000)
+
+
+class Decoder:
+    def __init__(self, data):
+        self.data = data
+
+    def read_bytes(self, length):
+        result, self.data = self.data[:length], self.data[length:]
+        return result
+
+    def read_integer(self, length):
+        return int.from_bytes(self.read_bytes(length), "little")
+
+    def read_string(self):
+        return self.read_bytes(self.read_integer(4)).decode(errors="surrogateescape")
+
+    def read_envelope(self):
+        return Decoder(self.read_bytes(struct.unpack("<2xI", self.read_bytes(6))[0]))
+
+
+def decode_inode_version(inode):
+    """`inode` is positioned after the inode number of an inode_t."""
+    inode.read_bytes(37)  # rdev to dir_layout
+    inode.read_envelope()  # layout
+    inode.read_bytes(52)  # size to time_warp_seq
+    for _ in range(inode.read_integer(4)):  # client_ranges
+        inode.read_bytes(8)
+        inode.read_envelope()
+    for _ in ("dirstat", "rstat", "accounted_rstat"):
+        inode.read_envelope()
+    return inode.read_integer(8)
+
+
+def compute_content_digest(data):
+    """Ignores trailing zeros: a hole at the end of a file leaves no trace in its objects."""
+    return hashlib.sha256(data.rstrip(b"\0")).hexdigest()
+
+
+def read_content_digests(filesystem):
+    """Runs in a client. Returns the digest of every regular file, by inode."""
+    return {
+        status.st_ino: compute_content_digest(filesystem.read_file(path))
+        for path, status in filesystem.walk_tree()
+        if stat.S_ISREG(status.st_mode)
+    }
+
+
+class Evidence:
+    """A location is (parent inode, name)."""
+
+    def __init__(self):
+        self.versions = collections.defaultdict(dict)  # Inode -> location -> highest version.
+        self.occupants = collections.defaultdict(
+            set
+        )  # Location -> inodes that claim it. None is a null dentry.
+        self.linked_inodes = set()  # The targets of remote dentries.
+        self.stored_inodes = set()  # The inodes that have an object.
+        self.content_digests = {}  # Of the data objects, by inode.
+
+    def add_journal(self, cluster, rank):
+        """The journal's header must be intact."""
+        path = cluster.directory / "events.json"
+        rank_option = f"--rank={cluster.filesystem_name}:{rank}"
+        cluster.run_tool("cephfs-journal-tool", rank_option, "event", "get", "json", "--path", path)
+        for event in json.loads(path.read_text()):
+            for lump in event.get("metablob", {}).get("lumps", []):
+                parent = int(lump["dirfrag"]["dirfrag"].split(".")[0], 16)
+                for bit in lump["dirlump"]["full bits"]:
+                    self._add_claim(bit["inode"]["ino"], (parent, bit["dentry"]), bit["inode"]["version"])
+                for bit in lump["dirlump"]["remote bits"]:
+                    self._add_remote_link(bit["inodeno"], (parent, bit["dentry"]))
+                for bit in lump["dirlump"]["null bits"]:
+                    self.occupants[parent, bit["dentry"]].add(None)
+
+    def add_objects(self, cluster):
+        self.stored_inodes = objects.list_used_inodes(cluster)
+        pool = cluster.open_pool(cluster.metadata_pool)
+        for name in objects.list_dirfrags(cluster):
+            self._add_backtrace(objects.read_backtrace_bytes(pool, name))
+            for key, value in objects.read_omap(pool, name).items():
+                self._add_dentry((objects.parse_inode(name), key.removesuffix("_head")), Decoder(value[8:]))
+        pool = cluster.open_pool(cluster.data_pool)
+        contents = collections.defaultdict(bytes)
+        for name in cluster.list_objects(cluster.data_pool):
+            self._add_backtrace(objects.read_backtrace_bytes(pool, name))
+            inode, offset = objects.parse_inode(name), int(name[-8:], 16) * OBJECT_SIZE
+            contents[inode] = contents[inode].ljust(offset, b"\0") + objects.read_object(pool, name)
+        self.content_digests = {inode: compute_content_digest(data) for inode, data in contents.items()}
+
+    def get_newest_locations(self, inode):
+        versions = self.versions.get(inode, {})
+        return {location for location, version in versions.items() if version == max(versions.values())}
+
+    def is_deleted(self, inode):
+        return any(parent in STRAY_DIRECTORIES for parent, _ in self.get_newest_locations(inode))
+
+    def is_on_cycle(self, inode):
+        ancestors, frontier = set(), {inode}
+        while frontier:
+            frontier = {
+                parent for child in frontier for parent, _ in self.get_newest_locations(child)
+            } - ancestors
+            ancestors |= frontier
+        return inode in ancestors
+
+    def can_place(self, inode):
+        """Returns whether no decision rule lets the inode go to lost+found, given that it was not deleted."""
+        locations = self.get_newest_locations(inode)
+        is_uncontested = all(self.occupants[location] == {inode} for location in locations)
+        return (
+            bool(locations) and is_uncontested and not self.is_deleted(inode) and not self.is_on_cycle(inode)
+        )
+
+    def _add_claim(self, inode, location, version):
+        self.versions[inode][location] = max(version, self.versions[inode].get(location, 0))
+        self.occupants[location].add(inode)
+
+    def _add_remote_link(self, inode, location):
+        self.linked_inodes.add(inode)
+        self.occupants[location].add(inode)
+
+    def _add_backtrace(self, data):
+        if data is None:
+            return
+        backtrace = Decoder(data).read_envelope()
+        inode = backtrace.read_integer(8)
+        for _ in range(backtrace.read_integer(4)):
+            entry = backtrace.read_envelope()
+            parent = entry.read_integer(8)
+            self._add_claim(inode, (parent, entry.read_string()), entry.read_integer(8))
+            inode = parent
+
+    def _add_dentry(self, location, dentry):
+        marker = dentry.read_bytes(1)
+        if marker == b"l":
+            self._add_remote_link(dentry.read_envelope().read_integer(8), location)
+        elif marker == b"i":
+            body = dentry.read_envelope()
+            body.read_string()
+            inode = body.read_envelope().read_envelope()
+            self._add_claim(inode.read_integer(8), location, decode_inode_version(inode))
+
+
+def list_placement_problems(evidence, tree, live_inodes):
+    """`live_inodes` are the inodes that existed when the filesystem crashed."""
+    paths_by_inode = collections.defaultdict(list)
+    for path, entry in tree.items():
+        paths_by_inode[entry.inode].append(path)
+    required_inodes = evidence.stored_inodes | {inode for inode in live_inodes if evidence.can_place(inode)}
+    problems = [f"{inode:x} is unreachable" for inode in required_inodes - paths_by_inode.keys()]
+    for inode, paths in paths_by_inode.items():
+        newest = evidence.get_newest_locations(inode)
+        actual = {(tree[posixpath.dirname(path)].inode, posixpath.basename(path)) for path in paths}
+        if not newest or actual & newest:
+            continue
+        is_lost = any(is_within(path, LOST_AND_FOUND) for path in paths)
+        if (inode in live_inodes and evidence.can_place(inode)) or not (
+            is_lost or inode in evidence.linked_inodes
+        ):
+            claims = {
+                f"{parent:x}/{name}": version for (parent, name), version in evidence.versions[inode].items()
+            }
+            problems.append(f"{inode:x} is at {paths}; its claims are {claims}")
+    return sorted(problems)
+
+
+def assert_tree_follows_evidence(evidence, tree, live_inodes):
+    assert_no_problems(list_placement_problems(evidence, tree, live_inodes), "misplaced inodes")
