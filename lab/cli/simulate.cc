@@ -4,6 +4,7 @@
 #include "lab/cli/ground_truth.h"
 #include "lab/simulation/campaign.h"
 #include "lab/simulation/histogram_workload.h"
+#include "lab/simulation/recovery_workload.h"
 
 namespace nsrebuild::lab {
 namespace {
@@ -12,6 +13,7 @@ constexpr size_t kMaxListedSeedCount = 20;
 
 struct SimulateOptions {
   std::string workload = "recovery";
+  std::string defect = "none";
   uint64_t first_seed = 1;
   uint64_t seed_count = 100;
   uint32_t thread_count = std::thread::hardware_concurrency();
@@ -41,13 +43,17 @@ void add_simulate_command(CLI::App& app) {
   const auto options = std::make_shared<SimulateOptions>();
   command->add_option("--workload", options->workload, "A whole recovery, or a histogram on the engine alone")
       ->check(CLI::IsMember({"recovery", "histogram"}));
+  command->add_option("--defect", options->defect, "Break a guarantee of the recovery workload on purpose")
+      ->check(CLI::IsMember(kDefectNames));
   command->add_option("--first-seed", options->first_seed, "Seed 0 has no faults");
   command->add_option("--seeds", options->seed_count, "Number of consecutive seeds");
   command->add_option("--threads", options->thread_count, "Seeds that run in parallel")
       ->check(CLI::PositiveNumber);
   const auto output = std::make_shared<OutputOptions>(*command);
   command->callback([options, output] {
-    const WorkloadFactory factory = [](uint64_t) { return std::make_unique<HistogramWorkload>(); };
+    WorkloadFactory factory = [](uint64_t) { return std::make_unique<HistogramWorkload>(); };
+    if (options->workload == "recovery")
+      factory = make_recovery_workload_factory(kDefectNames.at(options->defect));
     const CampaignResult campaign =
         run_campaign(factory, options->first_seed, options->seed_count, options->thread_count);
     output->print_result(describe_campaign(campaign, options->seed_count));

@@ -11,6 +11,7 @@ using std::chrono::seconds;
 constexpr uint64_t kNotificationDuplicationPercent = 5;
 // Writes are rarer than reads and polls, and more can go wrong with them.
 constexpr uint64_t kWriteFaultWeight = 3;
+constexpr uint64_t kVersionGuardFaultWeight = 15;
 
 // Ends the watch, and drops the notifications that are still in flight.
 class SimulatedWatch : public store::Watch {
@@ -76,7 +77,8 @@ void Node::inject_fault(Fault fault) {
 }
 
 void Node::run_operation(size_t step_count, const std::function<void(size_t)>& apply_step,
-                         const std::function<std::function<void()>(size_t)>& copy_step) {
+                         const std::function<std::function<void()>(size_t)>& copy_step,
+                         uint64_t fault_weight) {
   Simulator& simulator = network_.simulator_;
   transmit_message();
   ++network_.operation_count_;
@@ -84,7 +86,7 @@ void Node::run_operation(size_t step_count, const std::function<void(size_t)>& a
   std::iota(order.begin(), order.end(), 0);
   for (size_t count = step_count; count > 1; --count)
     std::swap(order[count - 1], order[simulator.draw_below(count)]);
-  const std::optional<Fault> fault = network_.draw_fault(static_cast<bool>(copy_step));
+  const std::optional<Fault> fault = network_.draw_fault(static_cast<bool>(copy_step), fault_weight);
   const size_t fault_position = simulator.draw_below(step_count + 1);
   for (size_t position = 0; position <= step_count; ++position) {
     if (fault && position == fault_position) {
@@ -127,9 +129,12 @@ std::vector<store::ReadResult> Node::read_batch(std::span<const store::ReadReque
 std::vector<store::WriteResult> Node::write_batch(std::span<const store::WriteRequest> requests) {
   std::vector<store::WriteResult> results(requests.size());
   store::ObjectStore& store = network_.store_;
+  const bool has_version_guard = std::any_of(requests.begin(), requests.end(),
+                                             [](const auto& request) { return request.require_version; });
   run_operation(
       requests.size(), [&](size_t index) { results[index] = store.write_object(requests[index]); },
-      [&](size_t index) { return [&store, request = requests[index]] { store.write_object(request); }; });
+      [&](size_t index) { return [&store, request = requests[index]] { store.write_object(request); }; },
+      has_version_guard ? kVersionGuardFaultWeight : kWriteFaultWeight);
   return results;
 }
 
@@ -167,13 +172,14 @@ void Network::release_faults() {
 }
 
 bool Network::is_fault_due() {
-  return std::accumulate(fault_counts_.begin(), fault_counts_.end(), uint64_t{0}) <
+  return operation_count_ >= options_.fault_free_operation_count &&
+         std::accumulate(fault_counts_.begin(), fault_counts_.end(), uint64_t{0}) <
              options_.max_fault_count &&
          simulator_.draw_below(options_.operations_per_fault) == 0;
 }
 
-std::optional<Fault> Network::draw_fault(bool is_write) {
-  for (uint64_t draw_count = is_write ? kWriteFaultWeight : 1; draw_count > 0; --draw_count) {
+std::optional<Fault> Network::draw_fault(bool is_write, uint64_t weight) {
+  for (uint64_t draw_count = weight; draw_count > 0; --draw_count) {
     if (!is_fault_due()) continue;
     auto fault = static_cast<Fault>(simulator_.draw_below(static_cast<uint64_t>(Fault::kCorruptRead)));
     if (fault == Fault::kLateWrite && !is_write) fault = Fault::kTimeout;

@@ -34,6 +34,7 @@ struct NetworkOptions {
   uint64_t notification_loss_percent = 0;
   uint64_t operations_per_fault = 0;  // On average. 0 for no random faults.
   uint64_t max_fault_count = 0;
+  uint64_t fault_free_operation_count = 0;  // Delays the faults, so that they also reach the last stages.
   // Whether the job can still recompute a run. If empty, it never can.
   std::function<bool()> can_corrupt_runs;
 };
@@ -57,7 +58,8 @@ class Node : public store::ObjectStore {
   // Calls `apply_step` for each index below `step_count`, unless a fault ends the operation with ETIMEDOUT.
   // `copy_step` returns a step that can run after the call. It is empty for an operation that writes nothing.
   void run_operation(size_t step_count, const std::function<void(size_t)>& apply_step,
-                     const std::function<std::function<void()>(size_t)>& copy_step = {});
+                     const std::function<std::function<void()>(size_t)>& copy_step = {},
+                     uint64_t fault_weight = 1);
 
   void list_objects(store::PoolId pool, store::HashRange range,
                     const std::function<bool(store::ListPage&)>& consume) override;
@@ -98,7 +100,7 @@ class Network {
   friend class Node;
 
   bool is_fault_due();
-  std::optional<Fault> draw_fault(bool is_write);
+  std::optional<Fault> draw_fault(bool is_write, uint64_t weight);
   bool draw_corruption();
   void delay_write(std::function<void()> write);
 

@@ -49,8 +49,9 @@ class Scenario {
     if (is_fault_free_) return {};
     return {.max_latency = milliseconds(draw_one_of({1, 1, 10, 100, 300})),
             .notification_loss_percent = draw_one_of<uint64_t>({0, 0, 0, 0, 0, 10, 10, 100}),
-            .operations_per_fault = draw_one_of<uint64_t>({40, 120, 400}),
+            .operations_per_fault = draw_one_of<uint64_t>({15, 40, 120, 400}),
             .max_fault_count = 1 + simulator_.draw_below(24),
+            .fault_free_operation_count = simulator_.draw_below(draw_one_of({1, 400, 800})),
             .can_corrupt_runs = [this] { return !workload_.is_sealed(); }};
   }
 

@@ -1,0 +1,56 @@
+// Sends one process's monitor commands through its Node, so that they have latency and faults too.
+#pragma once
+
+#include "lab/simulation/network.h"
+#include "store/cluster.h"
+
+namespace nsrebuild::lab {
+
+class SimulatedCluster : public store::Cluster {
+ public:
+  SimulatedCluster(Node& node, store::Cluster& cluster) : node_(node), cluster_(cluster) {}
+
+  std::string get_fsid() override { return call_monitor(&Cluster::get_fsid); }
+  std::vector<store::FilesystemInfo> list_filesystems() override {
+    return call_monitor(&Cluster::list_filesystems);
+  }
+  void set_joinable(const std::string& filesystem_name, bool joinable) override {
+    node_.run_operation(1, [&](size_t) { cluster_.set_joinable(filesystem_name, joinable); });
+  }
+  void mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) override {
+    node_.run_operation(1, [&](size_t) { cluster_.mark_rank_repaired(filesystem_name, rank); });
+  }
+  std::vector<store::PoolInfo> list_pools() override { return call_monitor(&Cluster::list_pools); }
+  std::optional<store::PoolUsage> get_pool_usage(store::PoolId pool) override {
+    return call_monitor(&Cluster::get_pool_usage, pool);
+  }
+  store::PoolInfo create_pool_like(const std::string& name, const store::PoolInfo& model,
+                                   uint32_t pg_count) override {
+    return call_monitor(&Cluster::create_pool_like, name, model, pg_count);
+  }
+  std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override {
+    return call_monitor(&Cluster::list_pg_placements, pool);
+  }
+  std::vector<std::string> list_inactive_pgs(store::PoolId pool) override {
+    return call_monitor(&Cluster::list_inactive_pgs, pool);
+  }
+  uint32_t count_up_osds() override { return call_monitor(&Cluster::count_up_osds); }
+  void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override {
+    node_.run_operation(1, [&](size_t) { cluster_.blocklist_addresses(addresses, duration); });
+  }
+  uint64_t wait_for_latest_osd_map() override { return call_monitor(&Cluster::wait_for_latest_osd_map); }
+  std::vector<std::string> get_client_addresses() override { return cluster_.get_client_addresses(); }
+
+ private:
+  template <class Result, class... Parameters, class... Arguments>
+  Result call_monitor(Result (Cluster::*method)(Parameters...), const Arguments&... arguments) {
+    Result result{};
+    node_.run_operation(1, [&](size_t) { result = (cluster_.*method)(arguments...); });
+    return result;
+  }
+
+  Node& node_;
+  store::Cluster& cluster_;
+};
+
+}  // namespace nsrebuild::lab
