@@ -179,6 +179,7 @@ void Worker::apply_assignment(Assignment assignment) {
   epoch_ = assignment.epoch;
   assignment_sequence_ = assignment.sequence;
   for (AttemptOrder& order : assignment.attempts) {
+    if (order.pieces.empty() && !attempts_.contains(order.id)) continue;
     std::shared_ptr<Attempt>& attempt = attempts_[order.id];
     if (!attempt) {
       if (!descriptor_ || descriptor_->get_id() != assignment.descriptor_id) {
