@@ -30,6 +30,7 @@ ExitCode run_command_line(int argc, char** argv) {
   add_damage_command(app, connection);
   add_check_command(app, connection);
   add_simulate_command(app);
+  add_synthetic_commands(app, connection);
 
   try {
     app.parse(argc, argv);

@@ -47,6 +47,12 @@ void choose_flushed_writes(uint64_t random, bool is_tied, Rename& rename) {
   rename.is_source_flushed = (mask & 4) != 0;
 }
 
+// A rename that its destination dirfrag lacks is newer than that dirfrag. With a lower version it would be a
+// rename that was stored and whose dentry was removed later.
+void raise_unflushed_version(Rename& rename) {
+  if (!rename.is_destination_flushed) rename.version += kFnodeVersion;
+}
+
 }  // namespace
 
 History::History(const NamespaceParameters& namespace_parameters, const DamageParameters& parameters)
@@ -132,6 +138,7 @@ Rename History::get_file_rename(uint64_t ordinal) const {
     rename.journal_rank = ordinal / journal_stride_ % tree_.get_parameters().rank_count;
   }
   choose_flushed_writes(derive_random(random_state_, 3 * ordinal + 2), is_tied, rename);
+  if (!is_tied && !collides) raise_unflushed_version(rename);
   return rename;
 }
 
@@ -246,13 +253,14 @@ bool History::try_add_directory_rename(uint64_t random) {
   Rename rename{.subject = subject.index, .destination = destination.index};
   rename.name = absl::StrCat("archived_", directory_renames_.size());
   if (derive_random(random, 1) % 4 == 0) rename.witness = find_stable_file(subject);
-  const bool is_tied = !rename.witness && derive_random(random, 2) % 10 == 0;
+  const bool is_tied = !rename.witness && derive_random(random, 2) % 10 == 0 && find_stable_file(subject);
   rename.version = get_inode_version(subject.random) + (is_tied ? 0 : 2);
   // A journal entry has a fixed size, which leaves no room for a large fragtree.
   if (derive_random(random, 3) % 3 == 0 && get_split_bits(tree_, subject) <= 3) {
     rename.journal_rank = derive_random(random, 4) % tree_.get_parameters().rank_count;
   }
   if (!rename.witness) choose_flushed_writes(derive_random(random, 5), is_tied, rename);
+  if (!is_tied) raise_unflushed_version(rename);
   add_directory_rename(std::move(rename));
   return true;
 }

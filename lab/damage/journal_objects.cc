@@ -31,6 +31,7 @@ cephfs::Dirlump& add_lump(const NamespaceTree& tree, const Directory& directory,
   cephfs::Dirlump& lump = metablob.add_lump(
       {get_inode_number(directory), get_leaf(split_bits, find_leaf_ordinal(split_bits, name))});
   lump.fnode = make_empty_fnode();
+  lump.fnode.version = 2 * kFnodeVersion;
   lump.state = cephfs::kDirlumpDirty;
   return lump;
 }

@@ -12,7 +12,7 @@ namespace nsrebuild::lab {
 
 // The time of every directory. No file is newer.
 constexpr cephfs::Time kGenerationTime{1'750'000'000, 0};
-// Exceeds the version of every inode, renamed ones included.
+// Exceeds the version of every stored dentry.
 constexpr uint64_t kFnodeVersion = 8192;
 // A backtrace records each ancestor with a version that is at most this much below the ancestor's own.
 constexpr uint64_t kMaxAncestorVersionLag = 7;

@@ -226,7 +226,7 @@ class Writer {
     buffer_.resize(4 * size_ + length + kMinimumGrowth);
   }
 
-  void append(const void* data, size_t length) {
+  [[gnu::always_inline]] void append(const void* data, size_t length) {
     if (length > buffer_.size() - size_) [[unlikely]] {
       grow(length);
     }

@@ -1,0 +1,98 @@
+"""Recovery of generated namespaces, checked against the generator's history."""
+
+import concurrent.futures
+import json
+
+import pytest
+
+from harness.checks import assert_recovery_changes_nothing, assert_scrub_clean, assert_ranks_active
+from harness.objects import read_namespace_versions
+from harness.process import wait_until
+
+AGENT_COUNT = 8
+
+
+def query_lab(cluster, command, *arguments, **options):
+    return json.loads(cluster.run_lab(command, "--format", "json", *arguments, timeout=900, **options).stdout)
+
+
+def run_shards(cluster, command, *arguments, shard_count=3):
+    """Runs the shards of a lab command concurrently, and returns their results."""
+    with concurrent.futures.ThreadPoolExecutor(shard_count) as executor:
+        return list(
+            executor.map(
+                lambda index: query_lab(
+                    cluster, command, "--shard", index, "--shard-count", shard_count, *arguments
+                ),
+                range(shard_count),
+            )
+        )
+
+
+def assert_checker_passes(cluster, namespace):
+    """Returns the number of inodes in lost+found."""
+    results = run_shards(cluster, "check")
+    assert sum(result["files"] for result in results) == namespace["files"]
+    assert sum(result["data_objects"] for result in results) == namespace["data_objects"]
+    return sum(result["lost_and_found"] for result in results)
+
+
+def start_mds_ranks(cluster):
+    cluster.skip_mds_logs()
+    cluster.run_monitor_command("fs set", fs_name=cluster.filesystem_name, var="joinable", val="true")
+    cluster.wait_until_active()
+
+
+def test_stock_mds_serves_the_undamaged_namespace(start_cluster):
+    cluster = start_cluster(ranks=4, osds=2)
+    namespace = run_shards(cluster, "generate", "--objects", 30000, "--largest-directory", 9000)[0]["namespace"]
+    assert assert_checker_passes(cluster, namespace) == 0
+
+    start_mds_ranks(cluster)
+    with cluster.mount_client() as client:
+        statuses = [status for _, status in client.walk_tree()]
+        assert int(client.getxattr("/", "ceph.dir.rbytes")) == namespace["bytes"]
+        first_name = next(name for name in client.list_directory("/scratch_0") if "_S0_" in name)
+        content = client.read_file(f"/scratch_0/{first_name}", length=512).rstrip(b"\0")
+        line = f"{client.get_inode(f'/scratch_0/{first_name}'):x}.00000000\n".encode()
+        assert content and content == (line * 512)[: len(content)]
+    assert len({status.st_ino for status in statuses}) == namespace["files"] + namespace["directories"]
+    assert sum(status.st_size for status in statuses if status.st_mode & 0o100000) == namespace["bytes"]
+    assert {status.st_ino >> 40 for status in statuses} == {0, 1, 2, 3, 4}
+    assert_scrub_clean(cluster)
+
+
+def test_plan_changes_nothing_in_the_undamaged_namespace(start_cluster):
+    cluster = start_cluster(ranks=4, osds=2)
+    query_lab(cluster, "generate", "--objects", 30000, "--largest-directory", 9000, "--seed", 2)
+    versions = read_namespace_versions(cluster)
+    cluster.run_nsrebuild("plan")
+    assert cluster.read_audit_log() == []
+    cluster.run_nsrebuild("publish", "--yes")
+    assert read_namespace_versions(cluster) == versions
+
+
+def test_lab_commands_refuse_other_clusters_and_missing_steps(cluster):
+    assert "generate" in cluster.run_lab("damage", expected_code=3).stderr
+    assert "largest_directory" in cluster.run_lab("generate", "--largest-directory", 10**9, expected_code=2).stderr
+    assert_ranks_active(cluster)
+    query_lab(cluster, "generate", "--objects", 5000)
+    query_lab(cluster, "damage")
+    assert "--restore" in cluster.run_lab("damage", "--damage-seed", 2, expected_code=3).stderr
+    assert query_lab(cluster, "check", expected_code=4)["violations"]["missing_entry"] > 0
+
+    cluster.run_monitor_command("config-key rm", key="nsrebuild/lab")
+    for command in ("generate", "damage", "check"):
+        assert "lab" in cluster.run_lab(command, expected_code=3).stderr
+
+
+def recover_with_agents(cluster, agent_count, *agent_arguments):
+    """Returns the `verify` digest of the recovered filesystem, which no MDS has served yet, and the status."""
+    cluster.stop_daemons("mds")
+    agents = [cluster.start_nsrebuild("agent", *agent_arguments) for _ in range(agent_count)]
+    cluster.recover_filesystem("--keep-offline", timeout=900)
+    for agent in agents:
+        assert agent.poll() is None, agent.log_path.read_text()
+        agent.terminate()
+        agent.wait()
+    return cluster.query_nsrebuild("verify", timeout=900)["digest"], cluster.query_nsrebuild("status")
