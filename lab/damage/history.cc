@@ -260,6 +260,7 @@ bool History::try_add_directory_rename(uint64_t random) {
     rename.journal_rank = derive_random(random, 4) % tree_.get_parameters().rank_count;
   }
   if (!rename.witness) choose_flushed_writes(derive_random(random, 5), is_tied, rename);
+  if (is_tied && rename.journal_rank) rename.is_destination_flushed = true;  // See raise_unflushed_version.
   if (!is_tied) raise_unflushed_version(rename);
   add_directory_rename(std::move(rename));
   return true;

@@ -46,9 +46,11 @@ void add_rename_findings(const History& history, const ExpectedTree& expected, c
 bool has_expected_winner(const ExpectedTree& expected, const audit::AuditRecord& record) {
   const std::optional<Node> node = expected.get_tree().locate_inode(record.inode);
   const std::optional<Placement> placement = node ? expected.get_placement(*node) : std::nullopt;
-  return placement && record.winner && record.winner->name == placement->location.name &&
-         record.winner->parent ==
-             get_inode_number(expected.get_tree().locate_node(placement->location.parent));
+  if (!placement || record.claims.empty()) return false;
+  // For an inode in lost+found, `winner` is that of the decision that sent it there.
+  const merge::Claim& claim = record.claims.front();
+  return (placement->lost_reason != LostReason::kNone || record.winner == claim) && claim.name == placement->location.name &&
+         claim.parent == get_inode_number(expected.get_tree().locate_node(placement->location.parent));
 }
 
 }  // namespace
