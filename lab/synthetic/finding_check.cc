@@ -49,7 +49,8 @@ bool has_expected_winner(const ExpectedTree& expected, const audit::AuditRecord&
   if (!placement || record.claims.empty()) return false;
   // For an inode in lost+found, `winner` is that of the decision that sent it there.
   const merge::Claim& claim = record.claims.front();
-  return (placement->lost_reason != LostReason::kNone || record.winner == claim) && claim.name == placement->location.name &&
+  return (placement->lost_reason != LostReason::kNone || record.winner == claim) &&
+         claim.name == placement->location.name &&
          claim.parent == get_inode_number(expected.get_tree().locate_node(placement->location.parent));
 }
 
