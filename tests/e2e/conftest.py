@@ -13,6 +13,12 @@ from harness.process import BUILD_DIRECTORY  # noqa: E402
 
 def pytest_addoption(parser):
     parser.addoption(
+        "--generated-objects",
+        type=int,
+        default=200_000,
+        help="the size of the generated namespace that is recovered (default: %(default)s)",
+    )
+    parser.addoption(
         "--keep-failed",
         action="store_true",
         help="keep the directory of a failed test's cluster, for `nsrebuild-lab start`",

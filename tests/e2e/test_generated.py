@@ -7,7 +7,6 @@ import pytest
 
 from harness.checks import assert_recovery_changes_nothing, assert_scrub_clean, assert_ranks_active
 from harness.objects import read_namespace_versions
-from harness.process import wait_until
 
 AGENT_COUNT = 8
 
@@ -96,3 +95,32 @@ def recover_with_agents(cluster, agent_count, *agent_arguments):
         agent.terminate()
         agent.wait()
     return cluster.query_nsrebuild("verify", timeout=900)["digest"], cluster.query_nsrebuild("status")
+
+
+@pytest.mark.timeout(3600)
+def test_recovery_is_correct_with_spill_and_independent_of_the_agent_count(start_cluster, request):
+    """`--generated-objects 2000000` gives 400 lost dirfrags, 20,000 renames, 2,000 ties and 10 cycles."""
+    cluster = start_cluster(ranks=4, osds=4)
+    object_count = request.config.getoption("generated_objects")
+    namespace = query_lab(cluster, "generate", "--objects", object_count, "--seed", 3)["namespace"]
+    damage = run_shards(cluster, "damage")[0]["damage"]
+    assert damage["lost_dirfrags"] == object_count // 5000 and damage["renames"] == object_count // 100
+
+    digest, status = recover_with_agents(cluster, AGENT_COUNT, "--threads", 2)
+    print(json.dumps(status))
+    assert assert_checker_passes(cluster, namespace) >= damage["cycles"] > 0
+
+    run_shards(cluster, "damage", "--restore")
+    spilled_digest, status = recover_with_agents(cluster, AGENT_COUNT, "--memory-limit", "16MiB")
+    print(json.dumps(status))
+    assert_checker_passes(cluster, namespace)
+    assert spilled_digest == digest
+
+    run_shards(cluster, "damage", "--restore")
+    assert recover_with_agents(cluster, 1, "--threads", 4)[0] == digest
+
+    cluster.start_daemons("mds")
+    start_mds_ranks(cluster)
+    assert_scrub_clean(cluster)
+    assert_recovery_changes_nothing(cluster)
+    assert_checker_passes(cluster, namespace)
