@@ -10,6 +10,7 @@ void register_plan_command(CLI::App& app, CommonOptions& options);
 void register_publish_command(CLI::App& app, CommonOptions& options);
 void register_agent_command(CLI::App& app, CommonOptions& options);
 void register_status_command(CLI::App& app, CommonOptions& options);
+void register_verify_command(CLI::App& app, CommonOptions& options);
 void register_undo_command(CLI::App& app, CommonOptions& options);
 void register_mount_command(CLI::App& app, CommonOptions& options);
 void register_cleanup_command(CLI::App& app, CommonOptions& options);

@@ -22,6 +22,7 @@ void register_commands(CLI::App& app, CommonOptions& options) {
   register_publish_command(app, options);
   register_agent_command(app, options);
   register_status_command(app, options);
+  register_verify_command(app, options);
   register_undo_command(app, options);
   register_mount_command(app, options);
   register_cleanup_command(app, options);

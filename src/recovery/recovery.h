@@ -25,6 +25,13 @@ struct JobOptions {
 job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& selector,
                            const JobOptions& options);
 
+// Throws Error(kRefused) if an MDS holds a rank of `filesystem`, or it has no ranks.
+void require_stopped(const store::FilesystemInfo& filesystem);
+// Checks the state pool if it exists, calls `before_creation` if it is set, then creates an absent pool.
+store::PoolId prepare_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                                 const std::string& state_pool_name,
+                                 const std::function<void()>& before_creation = {});
+
 enum class RequestKind : uint8_t {
   kPlan,            // Fence, scan, resolve, connect and plan.
   kPublishSubtree,  // kPlan, then publish Request::subtree_path and what it depends on.

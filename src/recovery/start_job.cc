@@ -36,22 +36,6 @@ auto require_capability(const std::string& capability, const Action& action) {
   }
 }
 
-void require_stopped(const store::FilesystemInfo& filesystem) {
-  if (!filesystem.up_ranks.empty()) {
-    const auto& [rank, holder] = *filesystem.up_ranks.begin();
-    refuse(
-        fmt::format("MDS '{}' holds rank {} of filesystem '{}' ({}); stop the filesystem first with "
-                    "`ceph fs fail {}`",
-                    holder.daemon_name, rank, filesystem.name, holder.state, filesystem.name));
-  }
-  if (filesystem.in_ranks.empty()) {
-    refuse(fmt::format(
-        "filesystem '{0}' has no ranks, so its first MDS would overwrite the root directory; "
-        "run `ceph fs reset {0} --yes-i-really-mean-it` and `ceph fs fail {0}` with no MDS running",
-        filesystem.name));
-  }
-}
-
 // The probe changes nothing: it is a write that requires an absent object to exist.
 void probe_pool(const job::Backend& backend, const store::PoolInfo& pool) {
   // The job names an inactive PG and waits for it, whereas a probe would only time out.
@@ -96,21 +80,6 @@ void check_state_pool(const job::Backend& backend, const store::PoolInfo& pool,
   probe_pool(backend, pool);
 }
 
-// Makes the filesystem not joinable, and returns the state pool.
-store::PoolId prepare_cluster(const job::Backend& backend, const store::FilesystemInfo& filesystem,
-                              const std::string& state_pool_name) {
-  const store::PoolInfo metadata_pool = backend.cluster.get_pool(filesystem.metadata_pool);
-  if (const auto pool = backend.cluster.find_pool(state_pool_name))
-    check_state_pool(backend, *pool, metadata_pool);
-  const uint32_t pg_count = std::clamp(std::bit_ceil(backend.cluster.count_up_osds() * kStatePgsPerOsd),
-                                       kMinStatePgCount, kMaxStatePgCount);
-  return require_capability(kMonitorCapability, [&] {
-    // Even if the flag is already set, this shows now that reopening will be permitted.
-    backend.cluster.set_joinable(filesystem.name, false);
-    return backend.cluster.create_pool_like(state_pool_name, metadata_pool, pg_count).id;
-  });
-}
-
 // Returns whether `job` is unfinished and still applies to `filesystem`.
 bool is_resumable(const job::RecoveryJob& job, Phase phase, const store::FilesystemInfo& filesystem) {
   if (phase == Phase::kFinished || phase >= Phase::kUndone) return false;
@@ -152,6 +121,36 @@ void abandon_job(const job::RecoveryJob& job, Phase phase, const engine::WorkerO
 
 }  // namespace
 
+void require_stopped(const store::FilesystemInfo& filesystem) {
+  if (!filesystem.up_ranks.empty()) {
+    const auto& [rank, holder] = *filesystem.up_ranks.begin();
+    refuse(
+        fmt::format("MDS '{}' holds rank {} of filesystem '{}' ({}); stop the filesystem first with "
+                    "`ceph fs fail {}`",
+                    holder.daemon_name, rank, filesystem.name, holder.state, filesystem.name));
+  }
+  if (filesystem.in_ranks.empty()) {
+    refuse(fmt::format(
+        "filesystem '{0}' has no ranks, so its first MDS would overwrite the root directory; "
+        "run `ceph fs reset {0} --yes-i-really-mean-it` and `ceph fs fail {0}` with no MDS running",
+        filesystem.name));
+  }
+}
+
+store::PoolId prepare_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                                 const std::string& state_pool_name,
+                                 const std::function<void()>& before_creation) {
+  const store::PoolInfo metadata_pool = backend.cluster.get_pool(filesystem.metadata_pool);
+  if (const auto pool = backend.cluster.find_pool(state_pool_name))
+    check_state_pool(backend, *pool, metadata_pool);
+  const uint32_t pg_count = std::clamp(std::bit_ceil(backend.cluster.count_up_osds() * kStatePgsPerOsd),
+                                       kMinStatePgCount, kMaxStatePgCount);
+  return require_capability(kMonitorCapability, [&] {
+    if (before_creation) before_creation();
+    return backend.cluster.create_pool_like(state_pool_name, metadata_pool, pg_count).id;
+  });
+}
+
 job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& selector,
                            const JobOptions& options) {
   const store::FilesystemInfo filesystem = require_capability(
@@ -170,7 +169,11 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
 
   require_stopped(filesystem);
   const merge::Settings settings = probe_filesystem(backend, filesystem, options);
-  const store::PoolId state_pool = prepare_cluster(backend, filesystem, selector.get_state_pool_name());
+  const store::PoolId state_pool =
+      prepare_state_pool(backend, filesystem, selector.get_state_pool_name(), [&] {
+        // Even if the flag is already set, this shows now that reopening will be permitted.
+        backend.cluster.set_joinable(filesystem.name, false);
+      });
   if (previous) abandon_job(*previous, phase, options.worker);
   const job::JobParameters parameters{filesystem.name, filesystem.id, filesystem.last_failure_osd_epoch,
                                       settings, options.scan_options};

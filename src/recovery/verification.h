@@ -4,16 +4,16 @@
 #include "job/recovery_job.h"
 #include "verify/verify.h"
 
-namespace nsrebuild::verify {
+namespace nsrebuild::recovery {
 
 // Creates the state pool if it is absent, and deletes the job afterwards. A new verification of a filesystem
 // ends an unfinished one. Throws Error(kRefused) if an MDS holds a rank before or during the check.
-Report verify_filesystem(const job::Backend& backend, const job::JobSelector& selector,
-                         const engine::WorkerOptions& options,
-                         const std::function<void(const engine::JobStatus&)>& on_progress = {});
+verify::Report verify_filesystem(const job::Backend& backend, const job::JobSelector& selector,
+                                 const engine::WorkerOptions& options,
+                                 const std::function<void(const engine::JobStatus&)>& on_progress = {});
 
 // Runs the tasks of the filesystem's verifications until options.should_stop, which must be set.
 void serve_verifications(const job::Backend& backend, const job::JobSelector& selector,
                          const engine::WorkerOptions& options);
 
-}  // namespace nsrebuild::verify
+}  // namespace nsrebuild::recovery

@@ -1,0 +1,86 @@
+#include "recovery/verification.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "recovery/recovery.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+constexpr std::chrono::milliseconds kStopPollInterval{200};
+constexpr int kStopPollsPerJobPoll = 10;
+
+engine::JobLocation get_location(store::PoolId state_pool, const store::FilesystemInfo& filesystem) {
+  return {state_pool, fmt::format("fs{}.verify", filesystem.id)};
+}
+
+engine::Program make_verification_program(store::Cluster& cluster, const engine::Job& job) {
+  engine::Program program;
+  verify::register_tasks(program.functions);
+  program.driver = [&cluster, settings = deserialize<merge::Settings>(job.get_parameters())](
+                       engine::Coordinator& coordinator, std::string_view /*request*/) {
+    return serialize(verify::run_verify(coordinator, cluster, settings));
+  };
+  return program;
+}
+
+}  // namespace
+
+verify::Report verify_filesystem(const job::Backend& backend, const job::JobSelector& selector,
+                                 const engine::WorkerOptions& options,
+                                 const std::function<void(const engine::JobStatus&)>& on_progress) {
+  const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(selector.filesystem_name);
+  require_stopped(filesystem);
+  const engine::JobLocation location =
+      get_location(prepare_state_pool(backend, filesystem, selector.get_state_pool_name()), filesystem);
+  // An interrupted verification is never resumed: the filesystem may have changed since.
+  if (const auto previous = engine::Job::open_existing(backend.store, location, backend.runtime)) {
+    previous->delete_job();
+  }
+  const merge::Settings settings{filesystem.metadata_pool,
+                                 filesystem.data_pools,
+                                 {filesystem.in_ranks.begin(), filesystem.in_ranks.end()}};
+  const engine::Job job =
+      engine::Job::create_or_join(backend.store, location, serialize(settings), backend.runtime);
+  std::string outcome;
+  try {
+    outcome =
+        job.run_request(make_verification_program(backend.cluster, job), "verify", options, on_progress);
+  } catch (const Error&) {
+    job.delete_job();
+    throw;
+  }
+  job.delete_job();
+
+  const store::FilesystemInfo current = backend.cluster.get_filesystem(filesystem.name);
+  if (!current.up_ranks.empty() || current.last_failure_osd_epoch != filesystem.last_failure_osd_epoch) {
+    throw Error(fmt::format("an MDS held a rank of filesystem '{}' during the check", filesystem.name),
+                ExitCode::kRefused);
+  }
+  return deserialize<verify::Report>(outcome);
+}
+
+void serve_verifications(const job::Backend& backend, const job::JobSelector& selector,
+                         const engine::WorkerOptions& options) {
+  std::optional<engine::JobLocation> location;
+  for (int poll_index = 0; !options.should_stop(); ++poll_index) {
+    backend.runtime.sleep_for(kStopPollInterval);
+    if (poll_index % kStopPollsPerJobPoll != 0) continue;
+    try {
+      if (!location) {
+        const std::optional<store::PoolInfo> pool = backend.cluster.find_pool(selector.get_state_pool_name());
+        if (!pool) continue;
+        location = get_location(pool->id, backend.cluster.get_filesystem(selector.filesystem_name));
+      }
+      if (const auto job = engine::Job::open_existing(backend.store, *location, backend.runtime)) {
+        job->run_agent(make_verification_program(backend.cluster, *job), options);
+      }
+    } catch (const std::exception& error) {
+      spdlog::debug("cannot serve a verification: {}", error.what());
+      location.reset();
+    }
+  }
+}
+
+}  // namespace nsrebuild::recovery
