@@ -30,7 +30,10 @@ void transcode_dentry_body(Codec& codec, wire::Ref<Codec, Dentry> dentry) {
   if (dentry.kind == DentryKind::kOpaque) return;
   if (dentry.has_legacy_marker) {
     if (dentry.is_primary()) return wire::transcode_bare_store(codec, dentry.store);
-    return codec(dentry.remote_inode, dentry.remote_type);
+    codec(dentry.remote_inode, dentry.remote_type);
+    // Otherwise 1 in 256 random values would be a remote dentry.
+    if constexpr (Codec::kIsReader) codec.require_end();
+    return;
   }
   codec.transcode_envelope({"dentry", 1, 2}, dentry, [&](Codec& fields, uint8_t version) {
     if (dentry.is_remote()) fields(dentry.remote_inode, dentry.remote_type);

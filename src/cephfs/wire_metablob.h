@@ -46,13 +46,17 @@ void transcode(Codec& codec, Ref<Codec, NullBit> bit) {
 
 template <class Codec>
 void transcode(Codec& codec, Ref<Codec, Dirlump> lump) {
-  codec.transcode_envelope({"dirlump", 2, 2}, lump, [&](Codec& fields, uint8_t /*version*/) {
+  codec.transcode_envelope({"dirlump", 2, 2}, lump, [&](Codec& fields, uint8_t version) {
     // Replay does not use these counts: each list has its own.
     uint32_t full_count = lump.full_bits.size();
     uint32_t remote_count = lump.remote_bits.size();
     uint32_t null_count = lump.null_bits.size();
     fields(lump.fnode, lump.state, full_count, remote_count, null_count);
     fields.transcode_blob([&](Codec& bits) { bits(lump.full_bits, lump.remote_bits, lump.null_bits); });
+    if constexpr (Codec::kIsReader) {
+      // After a corrupt length, the fnode of the next lump can be read as a dirlump of a newer release.
+      if (version == 2) fields.require_end();
+    }
   });
 }
 

@@ -22,7 +22,7 @@ struct CorpusObject {
   std::map<std::string, std::string> omap;
 };
 
-struct Corpus {
+struct Corpus {  // NOLINT(bugprone-exception-escape): the destructor of nlohmann::json allocates.
   std::vector<CorpusObject> objects;
   std::map<std::string, std::string> logs;      // Journal and purge queue objects by name.
   std::map<std::string, nlohmann::json> files;  // What a client saw, by path.

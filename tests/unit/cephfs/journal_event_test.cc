@@ -207,6 +207,18 @@ TEST(MetaBlobTest, JournaledBitsBecomeDentries) {
   EXPECT_EQ(JournalEvent{ResetJournalEvent{}}.get_metablob(), nullptr);
 }
 
+TEST(MetaBlobTest, CorruptLumpLengthIsDamage) {
+  UpdateEvent update;
+  update.metablob.add_lump({kRootInode});
+  update.metablob.add_lump({kLostAndFoundInode});
+  std::string payload = encode_journal_event({update});
+  char& length = payload[payload.find(encode_fnode({})) - sizeof(uint32_t)];
+  for (int step = 1; step < 256; ++step) {
+    ++length;
+    ASSERT_THROW(decode_journal_event(payload), DecodeError) << step;
+  }
+}
+
 TEST(MetaBlobTest, RejectsALumpOrderThatNamesAnotherDirfrag) {
   UpdateEvent update;
   update.metablob.add_lump({kRootInode});

@@ -91,7 +91,7 @@ TEST(FragTest, RandomTreesAreRebuiltFromTheirLeaves) {
   std::mt19937 random(1);
   FragTree tree;
   for (int step = 0; step < 200; ++step) {
-    const uint32_t hash = random() & random();
+    const uint32_t hash = random() >> (8 + step % 3 * 6);  // Skewed, so that the tree gets deep.
     const Frag leaf = tree.find_leaf(hash);
     ASSERT_TRUE(leaf.contains(hash));
     ASSERT_THAT(tree.get_leaves(), ::testing::Contains(leaf));

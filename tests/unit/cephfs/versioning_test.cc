@@ -111,6 +111,7 @@ TEST(VersioningTest, LegacyMarkersRoundTrip) {
   EXPECT_EQ(link.remote_inode, kFirstRegularInode + 7);
   EXPECT_EQ(get_file_type(link.remote_type), S_IFREG);
   EXPECT_EQ(encode_dentry(link), remote);
+  EXPECT_THROW(decode_dentry(remote + "x"), DecodeError);
 
   constexpr size_t kEnvelopeLength = 6;
   const InodeStore store = make_file_dentry().store;
