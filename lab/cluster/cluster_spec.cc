@@ -41,6 +41,7 @@ mon_tick_interval = 1
 paxos_propose_interval = 0.02
 paxos_min_wait = 0.005
 mgr_initial_modules = status
+mds_bal_interval = 0
 mds_tick_interval = 0.5
 mds_beacon_interval = 1
 mds_beacon_grace = 120

@@ -1,13 +1,16 @@
 """What a stock MDS must confirm after a recovery."""
 
 import collections
+import contextlib
+import posixpath
 import time
 
 from harness.objects import list_used_inodes, read_free_inodes, read_namespace_versions
 from harness.process import wait_until
-from harness.tree import assert_no_problems, assert_trees_equal
+from harness.tree import assert_no_problems, assert_trees_equal, is_within
 
 NEW_FILES_PER_RANK = 20
+SCRUB_TIMEOUT = 600
 
 
 def assert_ranks_active(cluster):
@@ -21,22 +24,44 @@ def assert_no_mds_damage(cluster):
         assert cluster.run_mds_command(rank, "damage ls") == [], f"rank {rank} has damage"
 
 
+def repin_fragmented_subtrees(cluster):
+    """Pins each fragmented subtree root to the rank that has its inode.
+
+    Otherwise a Ceph 16.2.15 scrub never ends, on a healthy filesystem too: it asks the other rank for the
+    unsplit dirfrag, which does not exist, and retries.
+    """
+    subtrees = [
+        (subtree["dir"]["path"], subtree["dir"]["dirfrag"], rank)
+        for rank in range(cluster.rank_count)
+        for subtree in cluster.run_mds_command(rank, "get subtrees")
+        if subtree["is_auth"] and subtree["dir"]["path"].startswith("/")
+    ]
+    ranks = {"/": 0, **{path: rank for path, _, rank in subtrees}}
+    with cluster.mount_client() as client:
+        for path, dirfrag, rank in subtrees:
+            parent_rank = ranks[
+                max((root for root in ranks if is_within(posixpath.dirname(path), root)), key=len)
+            ]
+            if "." in dirfrag and rank != parent_rank:
+                client.setxattr(path, "ceph.dir.pin", b"%d" % parent_rank, 0)
+
+
 def run_scrub(cluster, paths):
     """Rank 0 starts every scrub, and forwards to other ranks what they are authoritative for."""
     for path in paths:
         result = cluster.run_mds_command(0, "scrub start", path=path, scrubops=["recursive", "force"])
         assert result["return_code"] == 0, f"scrub of {path}: {result}"
 
-    def is_idle(status):
-        return "no active scrubs" in status["status"] and not status["scrubs"]
+    def is_finished():
+        statuses = [cluster.run_mds_command(rank, "scrub status") for rank in range(cluster.rank_count)]
+        return all("no active scrubs" in status["status"] and not status["scrubs"] for status in statuses)
 
-    wait_until(
-        lambda: all(
-            is_idle(cluster.run_mds_command(rank, "scrub status")) for rank in range(cluster.rank_count)
-        ),
-        "the scrub ends",
-        timeout=600,
-    )
+    deadline = time.monotonic() + SCRUB_TIMEOUT
+    while time.monotonic() < deadline:
+        with contextlib.suppress(TimeoutError):
+            return wait_until(is_finished, "the scrub ends", timeout=3)
+        repin_fragmented_subtrees(cluster)
+    raise TimeoutError(f"the scrub did not end in {SCRUB_TIMEOUT} s")
 
 
 def assert_scrub_clean(cluster):
