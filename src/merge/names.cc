@@ -29,7 +29,8 @@ std::vector<std::pair<InodeNumber, Verdict>> settle_name(NameContest contest) {
   for (const Contender& contender : contest.contenders) {
     const uint64_t version = contender.claim.version;
     const bool is_superseded = contender.is_journal_only && version <= contest.stored_fnode_version;
-    const bool is_cancelled = contest.null_dentry && version < contest.null_dentry->version;
+    const bool is_cancelled = (contest.null_dentry && version < contest.null_dentry->version) ||
+                              (contest.is_parent_deleted && contender.is_remote);
     if (winner == nullptr && !is_superseded && !is_cancelled && !contest.is_parent_closed) {
       winner = &contender;
       continue;

@@ -42,6 +42,8 @@ struct NameContest {
   std::optional<Claim> null_dentry;   // The newest.
   uint64_t stored_fnode_version = 0;  // Of the name's leaf; 0 if the leaf or the name's value is unreadable.
   bool is_parent_closed = false;      // The parent cannot have entries.
+  // The parent was removed, so it was empty. The MDS does not store the last changes of a removed directory.
+  bool is_parent_deleted = false;
 };
 
 Verdict make_verdict(Verdict::Kind kind, const Contender& contender);

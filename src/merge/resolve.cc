@@ -91,7 +91,8 @@ Presence resolve_presence(const InodeEvidence& evidence, const Settings& setting
   const bool has_remote_link = !evidence.stored_remotes.empty() || !evidence.journal_remotes.empty();
   const bool is_deleted =
       resolution.lost_reason == Finding::kDeleted && (resolution.is_unlinked_everywhere || !has_remote_link);
-  if (!is_deleted && !evidence.stored_primaries.empty()) return Presence::kExists;
+  const bool is_linked_empty_file = has_remote_link && !evidence.data_objects.empty();
+  if (!is_deleted && (!evidence.stored_primaries.empty() || is_linked_empty_file)) return Presence::kExists;
   // A journal also holds clean copies of inodes as context, which another rank may have deleted since.
   if (!is_deleted && evidence.has_dirty_journal_primary) {
     return evidence.stored_remotes.empty() ? Presence::kJournalOnly : Presence::kExists;

@@ -38,7 +38,8 @@ struct DirectoryRow {
   uint32_t depth = 0;  // The length of its own backtrace, or 0.
   // From its attributes. If those are lost, the most common owner of its entries, with permissions 0.
   std::optional<merge::Ownership> ownership;
-  NSREBUILD_FIELDS(revision, state, link, depth, ownership)
+  bool is_deleted = false;  // Its hard links are stale.
+  NSREBUILD_FIELDS(revision, state, link, depth, ownership, is_deleted)
 
   bool accepts_entries() const { return state <= kJournalOnly; }
   bool is_in_tree() const { return state <= kRetainedStray; }

@@ -183,7 +183,8 @@ class InodeResolver {
       emitter_.emit_record(kDirectoryRowsDataset, resolution.inode, row);
     }
     if (absl::c_any_of(resolution.directory.fragments, [&](const merge::FragmentSummary& fragment) {
-          return !row.accepts_entries() || merge::has_misplaced_keys(resolution.directory, fragment);
+          return !row.accepts_entries() || row.is_deleted ||
+                 merge::has_misplaced_keys(resolution.directory, fragment);
         })) {
       emit_name(resolution.inode, {"", InspectFragments{}});
     }

@@ -34,7 +34,8 @@ struct NameState {
   std::optional<cephfs::Frag> stored_leaf;  // Absent if there is nothing to read.
 
   bool is_contested() const {
-    return !contest.contenders.empty() || contest.null_dentry || !misplaced.empty();
+    return !contest.contenders.empty() || contest.null_dentry || contest.is_parent_deleted ||
+           !misplaced.empty();
   }
 
   void add_snapshot_dentry(merge::JournalSnapshotDentry dentry) {
@@ -107,18 +108,22 @@ class NameSettler {
   }
 
   // Collects the entries that are outside their leaf, and all head entries of a parent that can have none.
+  // Every name of a deleted parent gets a state too.
   NameStates read_misplaced_entries(InodeNumber parent, const merge::DirectoryState& directory,
                                     const DirectoryRow& row) {
     NameStates states;
     for (const FragmentSummary& fragment : directory.fragments) {
-      if (row.accepts_entries() && !merge::has_misplaced_keys(directory, fragment)) continue;
+      if (row.accepts_entries() && !row.is_deleted && !merge::has_misplaced_keys(directory, fragment))
+        continue;
       const auto collect_entry = [&](std::string& omap_key, std::string& value) {
         const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
         if (!key) return;
         const bool is_in_leaf = merge::find_name_leaf(directory, key->name) == fragment.frag;
-        if (is_in_leaf && (row.accepts_entries() || !key->is_head())) return;
+        const bool is_well_placed = is_in_leaf && (row.accepts_entries() || !key->is_head());
+        if (is_well_placed && !row.is_deleted) return;
         const std::string name(key->name);
         NameState& state = states.try_emplace(name, NameState{parent, name}).first->second;
+        if (is_well_placed) return;
         if (key->is_head()) {
           state.misplaced.push_back(
               {fragment.frag, fragment.fnode ? fragment.fnode->version : 0, std::move(value)});
@@ -153,6 +158,7 @@ class NameSettler {
 
   void enqueue_name(NameState state, const merge::DirectoryState& directory, const DirectoryRow& row) {
     if (!row.is_in_tree()) state.snapshot_dentries.clear();
+    state.contest.is_parent_deleted = row.is_deleted;
     if (!state.is_contested() && state.snapshot_dentries.empty()) return;
     state.contest.is_parent_closed = !row.accepts_entries();
     const FragmentSummary* leaf =

@@ -72,7 +72,8 @@ class Evidence:
             set
         )  # Location -> inodes that claim it. None is a null dentry.
         self.linked_inodes = set()  # The targets of remote dentries.
-        self.stored_inodes = set()  # The inodes that have an object.
+        self.existing_inodes = set()  # The inodes that have a dirfrag, data or a backtrace.
+        self.named_inodes = set()  # The inodes of stored dentries and dirty journal entries.
         self.content_digests = {}  # Of the data objects, by inode.
 
     def add_journal(self, cluster, rank):
@@ -85,16 +86,18 @@ class Evidence:
                 parent = int(lump["dirfrag"]["dirfrag"].split(".")[0], 16)
                 for bit in lump["dirlump"]["full bits"]:
                     self._add_claim(bit["inode"]["ino"], (parent, bit["dentry"]), bit["inode"]["version"])
+                    if "dirty" in bit["state"]:
+                        self.named_inodes.add(bit["inode"]["ino"])
                 for bit in lump["dirlump"]["remote bits"]:
                     self._add_remote_link(bit["inodeno"], (parent, bit["dentry"]))
                 for bit in lump["dirlump"]["null bits"]:
                     self.occupants[parent, bit["dentry"]].add(None)
 
     def add_objects(self, cluster):
-        self.stored_inodes = objects.list_used_inodes(cluster)
         pool = cluster.open_pool(cluster.metadata_pool)
         for name in objects.list_dirfrags(cluster):
             self._add_backtrace(objects.read_backtrace_bytes(pool, name))
+            self.existing_inodes.add(objects.parse_inode(name))
             for key, value in objects.read_omap(pool, name).items():
                 self._add_dentry((objects.parse_inode(name), key.removesuffix("_head")), Decoder(value[8:]))
         pool = cluster.open_pool(cluster.data_pool)
@@ -102,7 +105,9 @@ class Evidence:
         for name in cluster.list_objects(cluster.data_pool):
             self._add_backtrace(objects.read_backtrace_bytes(pool, name))
             inode, offset = objects.parse_inode(name), int(name[-8:], 16) * OBJECT_SIZE
-            contents[inode] = contents[inode].ljust(offset, b"\0") + objects.read_object(pool, name)
+            if data := objects.read_object(pool, name):
+                self.existing_inodes.add(inode)
+            contents[inode] = contents[inode].ljust(offset, b"\0") + data
         self.content_digests = {inode: compute_content_digest(data) for inode, data in contents.items()}
 
     def get_newest_locations(self, inode):
@@ -142,6 +147,7 @@ class Evidence:
             return
         backtrace = Decoder(data).read_envelope()
         inode = backtrace.read_integer(8)
+        self.existing_inodes.add(inode)
         for _ in range(backtrace.read_integer(4)):
             entry = backtrace.read_envelope()
             parent = entry.read_integer(8)
@@ -156,7 +162,9 @@ class Evidence:
             body = dentry.read_envelope()
             body.read_string()
             inode = body.read_envelope().read_envelope()
-            self._add_claim(inode.read_integer(8), location, decode_inode_version(inode))
+            number = inode.read_integer(8)
+            self.named_inodes.add(number)
+            self._add_claim(number, location, decode_inode_version(inode))
 
 
 def list_placement_problems(evidence, tree, live_inodes):
@@ -164,7 +172,8 @@ def list_placement_problems(evidence, tree, live_inodes):
     paths_by_inode = collections.defaultdict(list)
     for path, entry in tree.items():
         paths_by_inode[entry.inode].append(path)
-    required_inodes = evidence.stored_inodes | {inode for inode in live_inodes if evidence.can_place(inode)}
+    required_inodes = {inode for inode in evidence.existing_inodes if inode >= objects.FIRST_USER_INODE}
+    required_inodes |= {inode for inode in live_inodes & evidence.named_inodes if evidence.can_place(inode)}
     problems = [f"{inode:x} is unreachable" for inode in required_inodes - paths_by_inode.keys()]
     for inode, paths in paths_by_inode.items():
         newest = evidence.get_newest_locations(inode)

@@ -125,6 +125,22 @@ TEST_F(FindingTest, LinkToNothingIsRemoved) {
   EXPECT_EQ(find_inode("/c/link"), 0);
 }
 
+TEST_F(FindingTest, LinkInARemovedDirectoryIsStale) {
+  fs.write_dentry(directory_c, "stale", cephfs::make_remote_dentry(file, DT_REG));
+  fs.write_backtrace(kMetadataPool, directory_c, {{kStray, fmt::format("{:x}", directory_c), 200}});
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(file), Codes{"link-removed"});
+  EXPECT_EQ(get_inode("/a/file").nlink, 1);
+}
+
+TEST_F(FindingTest, LinkToAnEmptyObjectIsPromoted) {
+  const InodeNumber empty_file = fs.allocate_inode();
+  fs.write_object({.object = get_data_object(empty_file), .replace_data = ""});
+  fs.write_dentry(directory_c, "link", cephfs::make_remote_dentry(empty_file, DT_REG));
+  recover_and_verify();
+  EXPECT_TRUE(tree.at("/c/link").is_primary());
+}
+
 TEST_F(FindingTest, JournalLinkIsRestored) {
   cephfs::MetaBlob blob;
   blob.add_lump({directory_c})
