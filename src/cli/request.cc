@@ -10,6 +10,12 @@
 
 namespace nsrebuild::cli {
 
+void add_scan_options(CLI::App& command, scan::ScanOptions& scan_options) {
+  command.add_option("--scan-path", scan_options.path, "Where objects are decoded (default: osd)")
+      ->transform(CLI::CheckedTransformer(scan::kScanPathNames).description(""))
+      ->type_name("osd|agent");
+}
+
 void add_plan_options(CLI::App& command, recovery::JobOptions& job_options) {
   command.add_flag(
       "--prefer-dentries", job_options.prefer_dentries,
@@ -17,10 +23,7 @@ void add_plan_options(CLI::App& command, recovery::JobOptions& job_options) {
       "are newer. Use it after an earlier cephfs-data-scan");
   command.add_flag("--infer-owners", job_options.infer_owners,
                    "Give inodes whose attributes are lost their likely owner and mode, instead of root only");
-  command
-      .add_option("--scan-path", job_options.scan_options.path, "Where objects are decoded (default: osd)")
-      ->transform(CLI::CheckedTransformer(scan::kScanPathNames).description(""))
-      ->type_name("osd|agent");
+  add_scan_options(command, job_options.scan_options);
   command.add_flag("--restart", job_options.restart, "Abandon an unfinished job instead of resuming it");
 }
 

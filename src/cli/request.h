@@ -6,6 +6,9 @@
 
 namespace nsrebuild::cli {
 
+// Adds --scan-path.
+void add_scan_options(CLI::App& command, scan::ScanOptions& scan_options);
+
 // Adds the options that shape a new job.
 void add_plan_options(CLI::App& command, recovery::JobOptions& job_options);
 

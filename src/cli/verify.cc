@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/progress.h"
+#include "cli/request.h"
 #include "recovery/verification.h"
 
 namespace nsrebuild::cli {
@@ -31,11 +32,11 @@ void print_report(const verify::Report& report) {
   if (report.is_consistent()) fmt::print("Every inode is reachable at exactly one path.\n");
 }
 
-void run_verify(const CommonOptions& options) {
+void run_verify(const CommonOptions& options, const scan::ScanOptions& scan_options) {
   const Connection connection(options);
   ProgressPrinter printer;
   const verify::Report report = recovery::verify_filesystem(
-      connection.get_backend(), options.selector, make_interruptible_worker(options),
+      connection.get_backend(), options.selector, make_interruptible_worker(options), scan_options,
       [&](const engine::JobStatus& status) { printer.print_progress(status); });
   if (options.is_json()) {
     print_json(make_report_json(report));
@@ -56,7 +57,9 @@ void register_verify_command(CLI::App& app, CommonOptions& options) {
       app, options, "verify",
       "Check that every inode of a stopped filesystem is reachable at exactly one path, and print a digest");
   add_worker_options(command, options);
-  command.callback([&options] { run_verify(options); });
+  const auto scan_options = std::make_shared<scan::ScanOptions>();
+  add_scan_options(command, *scan_options);
+  command.callback([&options, scan_options] { run_verify(options, *scan_options); });
 }
 
 }  // namespace nsrebuild::cli

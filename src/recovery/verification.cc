@@ -18,9 +18,10 @@ engine::JobLocation get_location(store::PoolId state_pool, const store::Filesyst
 engine::Program make_verification_program(store::Cluster& cluster, const engine::Job& job) {
   engine::Program program;
   verify::register_tasks(program.functions);
-  program.driver = [&cluster, settings = deserialize<merge::Settings>(job.get_parameters())](
-                       engine::Coordinator& coordinator, std::string_view /*request*/) {
-    return serialize(verify::run_verify(coordinator, cluster, settings));
+  program.driver = [&cluster, parameters = deserialize<std::pair<merge::Settings, scan::ScanOptions>>(
+                                  job.get_parameters())](engine::Coordinator& coordinator,
+                                                         std::string_view /*request*/) {
+    return serialize(verify::run_verify(coordinator, cluster, parameters.first, parameters.second));
   };
   return program;
 }
@@ -28,7 +29,7 @@ engine::Program make_verification_program(store::Cluster& cluster, const engine:
 }  // namespace
 
 verify::Report verify_filesystem(const job::Backend& backend, const job::JobSelector& selector,
-                                 const engine::WorkerOptions& options,
+                                 const engine::WorkerOptions& options, const scan::ScanOptions& scan_options,
                                  const std::function<void(const engine::JobStatus&)>& on_progress) {
   const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(selector.filesystem_name);
   require_stopped(filesystem);
@@ -41,8 +42,8 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   const merge::Settings settings{filesystem.metadata_pool,
                                  filesystem.data_pools,
                                  {filesystem.in_ranks.begin(), filesystem.in_ranks.end()}};
-  const engine::Job job =
-      engine::Job::create_or_join(backend.store, location, serialize(settings), backend.runtime);
+  const engine::Job job = engine::Job::create_or_join(
+      backend.store, location, serialize(std::pair(settings, scan_options)), backend.runtime);
   std::string outcome;
   try {
     outcome =

@@ -10,6 +10,7 @@ namespace nsrebuild::recovery {
 // ends an unfinished one. Throws Error(kRefused) if an MDS holds a rank before or during the check.
 verify::Report verify_filesystem(const job::Backend& backend, const job::JobSelector& selector,
                                  const engine::WorkerOptions& options,
+                                 const scan::ScanOptions& scan_options = {},
                                  const std::function<void(const engine::JobStatus&)>& on_progress = {});
 
 // Runs the tasks of the filesystem's verifications until options.should_stop, which must be set.

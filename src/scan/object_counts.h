@@ -3,7 +3,6 @@
 
 #include <array>
 #include <cstdint>
-#include <numeric>
 #include <string_view>
 #include <vector>
 
@@ -46,9 +45,6 @@ struct ObjectCounts {
   uint64_t dentry_count = 0;
   NSREBUILD_FIELDS(by_category, dentry_count)
 
-  uint64_t get_object_count() const {
-    return std::accumulate(by_category.begin(), by_category.end(), uint64_t{0});
-  }
   void count_object(Category category) { ++by_category[static_cast<size_t>(category)]; }
 };
 

@@ -40,6 +40,7 @@ struct ObjectAttributes {
   std::optional<std::string_view> backtrace;
   std::optional<std::string_view> layout;
   std::optional<std::string_view> symlink;
+  NSREBUILD_FIELDS(size, mtime_ns, truncate_sequence, backtrace, layout, symlink)
 };
 
 // Receives the omap entries of one dirfrag.
@@ -50,10 +51,10 @@ class DirfragVisitor {
   virtual void finish_dirfrag() = 0;
 };
 
-// Receives exactly one call for each listed object of one pool. The arguments are valid during the call.
-class ObjectVisitor {
+// Receives the kinds of object that the object class reads. The arguments are valid during the call.
+class BatchVisitor {
  public:
-  virtual ~ObjectVisitor() = default;
+  virtual ~BatchVisitor() = default;
   // `attributes` is null unless id.index is 0.
   virtual void visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
                                  const ObjectAttributes* attributes) = 0;
@@ -61,6 +62,11 @@ class ObjectVisitor {
   virtual std::unique_ptr<DirfragVisitor> begin_dirfrag(cephfs::DirfragId dirfrag,
                                                         const ObjectAttributes& attributes,
                                                         std::string_view header) = 0;
+};
+
+// Receives exactly one call for each listed object of one pool.
+class ObjectVisitor : public BatchVisitor {
+ public:
   virtual void visit_base_inode(cephfs::InodeNumber inode, std::string_view data) = 0;
   // An object of kind kLog, kTable, kUnrecognized or kWhiteout.
   virtual void visit_other_object(ObjectKind kind, std::string_view name) = 0;

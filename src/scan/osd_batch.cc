@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "scan/evidence_extractor.h"
+#include "scan/raw_records.h"
 
 namespace nsrebuild::scan {
 namespace {
@@ -39,6 +40,11 @@ class BatchBuilder : private engine::Output {
     append_serialized(batch_.records, BatchRecord{merge::get_key_inode(key), payload});
   }
 
+  BatchVisitor& get_visitor() {
+    if (request_.format == BatchFormat::kRaw) return recorder_;
+    return extractor_;
+  }
+
   bool is_full() const {
     return batch_.listed_count >= limits_.object_count || read_bytes_ >= limits_.read_bytes ||
            std::chrono::steady_clock::now() > deadline_;
@@ -63,7 +69,7 @@ class BatchBuilder : private engine::Output {
     const ClassifiedObject classified =
         classify_object(request_.is_metadata_pool, object.rados_namespace, object.name);
     if (classified.kind == ObjectKind::kLaterDataObject) {
-      extractor_.visit_data_object(classified.id, object.rados_namespace, nullptr);
+      get_visitor().visit_data_object(classified.id, object.rados_namespace, nullptr);
       return true;
     }
     if (classified.kind != ObjectKind::kFirstDataObject && classified.kind != ObjectKind::kDirfrag)
@@ -77,14 +83,14 @@ class BatchBuilder : private engine::Output {
     if (classified.kind == ObjectKind::kDirfrag)
       return extract_dirfrag(object, classified.get_dirfrag(), *attributes);
     if (attributes->size == 0 && !attributes->backtrace) return false;  // It may be a whiteout.
-    extractor_.visit_data_object(classified.id, object.rados_namespace, &*attributes);
+    get_visitor().visit_data_object(classified.id, object.rados_namespace, &*attributes);
     return true;
   }
 
   bool extract_dirfrag(PgReader::Object& object, cephfs::DirfragId id, const ObjectAttributes& attributes) {
     const std::optional<std::string_view> header = object.read_omap_header();
     if (!header) return false;
-    const std::unique_ptr<DirfragVisitor> dirfrag = extractor_.begin_dirfrag(id, attributes, *header);
+    const std::unique_ptr<DirfragVisitor> dirfrag = get_visitor().begin_dirfrag(id, attributes, *header);
     const uint64_t read_bytes_limit = read_bytes_ + limits_.read_bytes;
     const bool is_complete = object.read_omap([&](std::string_view key, std::string_view value) {
       dirfrag->visit_entry(key, value);
@@ -100,6 +106,7 @@ class BatchBuilder : private engine::Output {
   std::chrono::steady_clock::time_point deadline_;
   Batch batch_;
   EvidenceExtractor extractor_;
+  RawRecorder recorder_{batch_.records};
   uint64_t read_bytes_ = 0;
 };
 

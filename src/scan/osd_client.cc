@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <cerrno>
 
 namespace nsrebuild::scan {
@@ -11,57 +10,70 @@ namespace {
 // A small part of a PG almost always has an object, and costs less to list.
 constexpr uint32_t kTargetSearchDivisor = 128;
 
-bool is_reply_to(const Batch& batch, store::HashRange range) {
-  return batch.first_position == range.first && batch.next_position > range.first &&
-         batch.next_position <= uint64_t{range.last} + 1 &&
-         batch.listed_count == batch.counts.get_object_count() + batch.deferred_objects.size();
-}
-
-}  // namespace
-
-OsdClient::OsdClient(store::ObjectReader& reader, const PoolTask& task, store::HashRange range)
-    : reader_(reader), task_(task), next_position_(range.first), last_position_(range.last) {
-  targets_ = list_targets({range.first, range.first + (range.last - range.first) / kTargetSearchDivisor});
-  if (targets_.empty()) targets_ = list_targets(range);
-}
-
-std::vector<store::ObjectId> OsdClient::list_targets(store::HashRange range) const {
+std::vector<store::ObjectId> list_first_page(store::ObjectReader& reader, store::PoolId pool,
+                                             store::HashRange range) {
   std::vector<store::ObjectId> objects;
-  reader_.list_objects(task_.pool, range, [&](store::ListPage& page) {
+  reader.list_objects(pool, range, [&](store::ListPage& page) {
     objects = std::move(page.objects);
     return objects.empty();
   });
   return objects;
 }
 
-std::optional<store::HashRange> OsdClient::get_remaining_range() const {
-  if (next_position_ > last_position_) return std::nullopt;
-  return store::HashRange{static_cast<uint32_t>(next_position_), last_position_};
+// A method call needs an existing object of the PG. Returns candidates.
+std::vector<store::ObjectId> list_call_targets(store::ObjectReader& reader, store::PoolId pool,
+                                               store::HashRange range) {
+  std::vector<store::ObjectId> targets = list_first_page(
+      reader, pool, {range.first, range.first + (range.last - range.first) / kTargetSearchDivisor});
+  return targets.empty() ? list_first_page(reader, pool, range) : targets;
 }
 
-std::optional<Batch> OsdClient::fetch_batch() {
-  const std::optional<store::HashRange> range = get_remaining_range();
-  if (!range) return std::nullopt;
+// Returns nothing if the OSD cannot provide the batch, or replies with another. Drops absent `targets`.
+std::optional<Batch> fetch_batch(store::ObjectReader& reader, const BatchRequest& request,
+                                 std::vector<store::ObjectId>& targets) {
   store::ClassCall call{kClassName, kScanMethodName, std::string(get_evidence_fingerprint())};
-  append_serialized(call.input, BatchRequest{task_.pool, task_.is_metadata_pool, *range});
-  for (; !targets_.empty(); targets_.pop_back()) {
-    const store::ReadResult result = reader_.read_object({.object = targets_.back(), .class_call = call});
+  append_serialized(call.input, request);
+  const store::HashRange range = request.range;
+  for (; !targets.empty(); targets.pop_back()) {
+    const store::ReadResult result = reader.read_object({.object = targets.back(), .class_call = call});
     if (result.class_error == ENOENT) continue;  // The target is a whiteout.
     if (result.class_error != 0) {
-      spdlog::debug("the agent scans pool {} from position {:#x}: the object class returned errno {}",
-                    task_.pool, range->first, result.class_error);
-      return std::nullopt;
+      spdlog::debug("the agent reads pool {} from position {:#x}: the object class returned errno {}",
+                    request.pool, range.first, result.class_error);
+      break;
     }
     auto batch = deserialize<Batch>(result.class_output);
-    if (!is_reply_to(batch, *range)) {
-      spdlog::warn("the agent scans pool {} from position {:#x}: the object class returned another batch",
-                   task_.pool, range->first);
-      return std::nullopt;
+    if (batch.first_position == range.first && batch.next_position > range.first &&
+        batch.next_position <= uint64_t{range.last} + 1) {
+      return batch;
     }
-    next_position_ = batch.next_position;
-    return batch;
+    spdlog::warn("the agent reads pool {} from position {:#x}: the object class returned another batch",
+                 request.pool, range.first);
+    break;
   }
   return std::nullopt;
+}
+
+}  // namespace
+
+void walk_pool_task(engine::TaskContext& context, PoolWalker& walker, ScanPath path, BatchFormat format,
+                    const std::function<void(const Batch&)>& consume) {
+  const auto task = deserialize<PoolTask>(context.get_task_parameters());
+  store::HashRange range{static_cast<uint32_t>(context.get_range().first),
+                         static_cast<uint32_t>(context.get_range().last)};
+  store::ObjectReader& reader = context.get_store();
+  std::vector<store::ObjectId> targets;
+  if (path == ScanPath::kOsd) targets = list_call_targets(reader, task.pool, range);
+  while (std::optional<Batch> batch =
+             fetch_batch(reader, {task.pool, task.is_metadata_pool, format, range}, targets)) {
+    consume(*batch);
+    context.add_counter(kOsdReadCounter, batch->listed_count - batch->deferred_objects.size());
+    walker.visit_objects(batch->deferred_objects);
+    if (!walker.checkpoint_position(batch->next_position, batch->listed_count)) return;
+    if (batch->next_position > range.last) return;
+    range.first = batch->next_position;
+  }
+  walker.walk_range(range);
 }
 
 }  // namespace nsrebuild::scan

@@ -19,22 +19,28 @@ constexpr char kScanMethodName[] = "scan_batch";
 // A hash of the source files that determine the evidence records.
 std::string_view get_evidence_fingerprint();
 
+enum class BatchFormat : uint8_t {
+  kEvidence,  // Batch::records is a sequence of BatchRecord.
+  kRaw,       // Batch::records is in the format of raw_records.h, and Batch::counts is zero.
+};
+
 struct BatchRequest {
   store::PoolId pool = -1;
   bool is_metadata_pool = false;
+  BatchFormat format = BatchFormat::kEvidence;
   store::HashRange range;
-  NSREBUILD_FIELDS(pool, is_metadata_pool, range)
+  NSREBUILD_FIELDS(pool, is_metadata_pool, format, range)
 };
 
 // The objects at the positions from `first_position` up to but excluding `next_position`.
 struct Batch {
   uint32_t first_position = 0;
   uint64_t next_position = 0;
-  uint64_t listed_count = 0;  // The objects in `counts` and in `deferred_objects`.
+  uint64_t listed_count = 0;  // Includes `deferred_objects`.
   ObjectCounts counts;
   // The objects that the agent must read itself: all that are unusual, too large or unreadable.
   std::vector<store::ObjectId> deferred_objects;
-  std::string records;  // Consecutive BatchRecords.
+  std::string records;
   NSREBUILD_FIELDS(first_position, next_position, listed_count, counts, deferred_objects, records)
 };
 

@@ -22,11 +22,6 @@ struct PoolTask {
 // Returns one task for each PG. Throws Error unless the tasks of each pool tile its hash space.
 std::vector<engine::TaskSpec> make_pool_tasks(store::Cluster& cluster, const merge::Settings& settings);
 
-// Returns the listing positions of a task of make_pool_tasks.
-inline store::HashRange get_hash_range(const engine::TaskContext& context) {
-  return {static_cast<uint32_t>(context.get_range().first), static_cast<uint32_t>(context.get_range().last)};
-}
-
 class PoolWalker {
  public:
   // `flush` is called before each checkpoint and at the end of a walk, with the number of objects listed

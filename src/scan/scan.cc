@@ -14,7 +14,6 @@ namespace {
 constexpr char kPhase[] = "scan";
 constexpr char kSystemStageName[] = "scan_journals";
 constexpr char kDentriesCounter[] = "dentries";
-constexpr char kOsdDecodedCounter[] = "osd_decoded_objects";
 
 void write_tally(engine::TaskContext& context, const EvidenceExtractor::Tally& tally) {
   for (size_t index = 0; index < kCategoryNames.size(); ++index) {
@@ -35,7 +34,6 @@ void forward_batch(engine::TaskContext& context, const Batch& batch, EvidenceExt
     extractor.forward_record(record.inode, record.payload);
   }
   write_tally(context, {batch.counts});
-  context.add_counter(kOsdDecodedCounter, batch.counts.get_object_count());
 }
 
 void run_pool_task(engine::TaskContext& context) {
@@ -46,17 +44,9 @@ void run_pool_task(engine::TaskContext& context) {
     context.add_counter(kListedObjectsCounter, listed_count);
     write_tally(context, extractor.flush_evidence());
   });
-  std::optional<store::HashRange> range = get_hash_range(context);
-  if (deserialize<ScanOptions>(context.get_stage_parameters()).path == ScanPath::kOsd) {
-    OsdClient client(context.get_store(), task, *range);
-    while (std::optional<Batch> batch = client.fetch_batch()) {
-      forward_batch(context, *batch, extractor);
-      walker.visit_objects(batch->deferred_objects);
-      if (!walker.checkpoint_position(batch->next_position, batch->listed_count)) return;
-    }
-    range = client.get_remaining_range();
-  }
-  if (range) walker.walk_range(*range);
+  walk_pool_task(context, walker, deserialize<ScanOptions>(context.get_stage_parameters()).path,
+                 BatchFormat::kEvidence,
+                 [&](const Batch& batch) { forward_batch(context, batch, extractor); });
 }
 
 }  // namespace
@@ -75,7 +65,7 @@ ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const 
                                                 .tasks = make_pool_tasks(cluster, settings)});
   ScanTotals totals{.listed_object_count = pools.counters[kListedObjectsCounter],
                     .dentry_count = pools.counters[kDentriesCounter],
-                    .osd_decoded_object_count = pools.counters[kOsdDecodedCounter]};
+                    .osd_decoded_object_count = pools.counters[kOsdReadCounter]};
   uint64_t categorized_count = 0;
   for (const std::string_view category : kCategoryNames) {
     const uint64_t count = pools.counters[std::string(category)];

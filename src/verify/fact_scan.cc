@@ -4,8 +4,9 @@
 #include <xxhash.h>
 
 #include "merge/inode_key.h"
+#include "scan/osd_client.h"
 #include "scan/plausibility.h"
-#include "scan/pool_walker.h"
+#include "scan/raw_records.h"
 #include "verify/records.h"
 
 namespace nsrebuild::verify {
@@ -15,10 +16,8 @@ enum class DigestItem : uint8_t { kBacktrace, kHeader, kEntry, kBaseInode };
 
 class FactCollector : public scan::ObjectVisitor {
  public:
-  explicit FactCollector(engine::TaskContext& context)
-      : context_(context),
-        pool_(deserialize<scan::PoolTask>(context.get_task_parameters()).pool),
-        facts_(context.get_output(kFactsDataset)) {}
+  FactCollector(engine::TaskContext& context, store::PoolId pool)
+      : context_(context), pool_(pool), facts_(context.get_output(kFactsDataset)) {}
 
   void visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
                          const scan::ObjectAttributes* attributes) override {
@@ -133,10 +132,14 @@ class FactCollector : public scan::ObjectVisitor {
 }  // namespace
 
 void scan_facts(engine::TaskContext& context) {
-  FactCollector collector(context);
+  const store::PoolId pool = deserialize<scan::PoolTask>(context.get_task_parameters()).pool;
+  FactCollector collector(context, pool);
   scan::PoolWalker walker(context, collector,
                           [&](uint64_t listed_count) { collector.flush_counters(listed_count); });
-  walker.walk_range(scan::get_hash_range(context));
+  scan::walk_pool_task(context, walker, deserialize<scan::ScanOptions>(context.get_stage_parameters()).path,
+                       scan::BatchFormat::kRaw, [&](const scan::Batch& batch) {
+                         scan::replay_raw_records(pool, batch.records, collector);
+                       });
 }
 
 }  // namespace nsrebuild::verify

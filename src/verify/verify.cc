@@ -47,10 +47,12 @@ void register_tasks(engine::TaskRegistry& registry) {
   register_cycle_tasks(registry);
 }
 
-Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings) {
+Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,
+                  const scan::ScanOptions& scan_options) {
   engine::StageResult scanned = runner.run_stage({.name = kScanFunction,
                                                   .function = kScanFunction,
                                                   .phase = kPhase,
+                                                  .parameters = serialize(scan_options),
                                                   .tasks = scan::make_pool_tasks(cluster, settings)});
   engine::StageResult checked = runner.run_stage({.name = kInodeFunction,
                                                   .function = kInodeFunction,

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "lab/damage/injector.h"
+#include "recovery/verification.h"
 #include "scan/osd_batch.h"
 #include "scan_fixture.h"
 #include "store/placement.h"
@@ -131,6 +132,18 @@ class OsdPathTest : public testing::Test {
 };
 
 TEST_F(OsdPathTest, BothPathsGiveTheSameEvidence) { EXPECT_GT(compare_with_agent_path(), 0.9); }
+
+TEST_F(OsdPathTest, BothPathsGiveTheSameVerification) {
+  lab::MemoryCluster cluster(lab::make_failed_filesystem_state(2, 1));
+  const auto verify_on_path = [&](ScanPath path) {
+    return serialize(recovery::verify_filesystem({store_, cluster}, {"cephfs"}, {.thread_count = 2}, {path}));
+  };
+  store_.modify_input = [&](std::string&) { ++call_count_; };
+  const std::string expected = verify_on_path(ScanPath::kAgent);
+  EXPECT_EQ(call_count_, 0);
+  EXPECT_TRUE(verify_on_path(ScanPath::kOsd) == expected);
+  EXPECT_GT(call_count_, 100);
+}
 
 TEST_F(OsdPathTest, AgentContinuesAfterTheClassFails) {
   modify_requests([](BatchRequest&) { throw store::StoreError("the PG has missing objects", EBUSY); });
