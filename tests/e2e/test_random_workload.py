@@ -34,12 +34,13 @@ def damage_journal(cluster, generator, rank, evidence):
     fault = generator.choice(["none", "none", "header", "tail", "entries", "overwritten", "deleted"])
     print(f"journal of rank {rank}: {fault}")
     header, *entry_objects = damage.list_journal_objects(cluster, rank)
+    pool = cluster.open_pool(cluster.metadata_pool)
     if fault == "tail":
-        pool = cluster.open_pool(cluster.metadata_pool)
         name = [name for name in entry_objects if pool.stat(name)[0] > 0][-1]
         pool.trunc(name, int(pool.stat(name)[0] * generator.uniform(0.7, 1)))
     if fault in ("none", "header", "tail"):
-        evidence.add_journal(cluster, rank)
+        # Without a header, expired entries that are not trimmed yet are evidence too.
+        evidence.add_journal(cluster, rank, include_expired=fault == "header")
     if fault == "header":
         damage.overwrite_object(cluster, header)
     elif fault in ("entries", "overwritten"):

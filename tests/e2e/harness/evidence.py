@@ -1,52 +1,19 @@
 """An oracle for where the evidence puts each inode. It shares no code with nsrebuild.
 
-It decodes backtraces and dentries itself, and reads journals with the stock cephfs-journal-tool. It supports
-filesystems with one data pool, the default layout and no snapshots.
+It supports filesystems with one data pool, the default layout and no snapshots.
 """
 
 import collections
 import hashlib
-import json
 import posixpath
 import stat
-import struct
 
-from harness import objects
+from harness import decoding, objects
+from harness.decoding import Decoder
 from harness.tree import LOST_AND_FOUND, assert_no_problems, is_within
 
 OBJECT_SIZE = 4 << 20
 STRAY_DIRECTORIES = range(0x600, 0x1000)
-
-
-class Decoder:
-    def __init__(self, data):
-        self.data = data
-
-    def read_bytes(self, length):
-        result, self.data = self.data[:length], self.data[length:]
-        return result
-
-    def read_integer(self, length):
-        return int.from_bytes(self.read_bytes(length), "little")
-
-    def read_string(self):
-        return self.read_bytes(self.read_integer(4)).decode(errors="surrogateescape")
-
-    def read_envelope(self):
-        return Decoder(self.read_bytes(struct.unpack("<2xI", self.read_bytes(6))[0]))
-
-
-def decode_inode_version(inode):
-    """`inode` is positioned after the inode number of an inode_t."""
-    inode.read_bytes(37)  # rdev to dir_layout
-    inode.read_envelope()  # layout
-    inode.read_bytes(52)  # size to time_warp_seq
-    for _ in range(inode.read_integer(4)):  # client_ranges
-        inode.read_bytes(8)
-        inode.read_envelope()
-    for _ in ("dirstat", "rstat", "accounted_rstat"):
-        inode.read_envelope()
-    return inode.read_integer(8)
 
 
 def compute_content_digest(data):
@@ -72,33 +39,30 @@ class Evidence:
             set
         )  # Location -> inodes that claim it. None is a null dentry.
         self.linked_inodes = set()  # The targets of remote dentries.
-        self.existing_inodes = set()  # The inodes that have a dirfrag, data or a backtrace.
+        self.existing_inodes = set()  # The inodes that have an entry, data or a backtrace.
         self.named_inodes = set()  # The inodes of stored dentries and dirty journal entries.
         self.content_digests = {}  # Of the data objects, by inode.
 
-    def add_journal(self, cluster, rank):
+    def add_journal(self, cluster, rank, include_expired=False):
         """The journal's header must be intact."""
-        path = cluster.directory / "events.json"
-        rank_option = f"--rank={cluster.filesystem_name}:{rank}"
-        cluster.run_tool("cephfs-journal-tool", rank_option, "event", "get", "json", "--path", path)
-        for event in json.loads(path.read_text()):
-            for lump in event.get("metablob", {}).get("lumps", []):
-                parent = int(lump["dirfrag"]["dirfrag"].split(".")[0], 16)
-                for bit in lump["dirlump"]["full bits"]:
-                    self._add_claim(bit["inode"]["ino"], (parent, bit["dentry"]), bit["inode"]["version"])
-                    if "dirty" in bit["state"]:
-                        self.named_inodes.add(bit["inode"]["ino"])
-                for bit in lump["dirlump"]["remote bits"]:
-                    self._add_remote_link(bit["inodeno"], (parent, bit["dentry"]))
-                for bit in lump["dirlump"]["null bits"]:
-                    self.occupants[parent, bit["dentry"]].add(None)
+        for metablob in decoding.read_metablobs(cluster, rank, include_expired):
+            for parent, (full_bits, remote_bits, null_bits) in decoding.decode_lumps(metablob):
+                for name, bit in full_bits:
+                    inode, version, is_dirty = decoding.decode_full_bit(bit)
+                    self._add_claim(inode, (parent, name), version)
+                    if is_dirty:
+                        self.named_inodes.add(inode)
+                for name, bit in remote_bits:
+                    self._add_remote_link(bit.read_integer(8), (parent, name))
+                for name, _ in null_bits:
+                    self.occupants[parent, name].add(None)
 
     def add_objects(self, cluster):
         pool = cluster.open_pool(cluster.metadata_pool)
         for name in objects.list_dirfrags(cluster):
             self._add_backtrace(objects.read_backtrace_bytes(pool, name))
-            self.existing_inodes.add(objects.parse_inode(name))
             for key, value in objects.read_omap(pool, name).items():
+                self.existing_inodes.add(objects.parse_inode(name))
                 self._add_dentry((objects.parse_inode(name), key.removesuffix("_head")), Decoder(value[8:]))
         pool = cluster.open_pool(cluster.data_pool)
         contents = collections.defaultdict(bytes)
@@ -161,10 +125,9 @@ class Evidence:
         elif marker == b"i":
             body = dentry.read_envelope()
             body.read_string()
-            inode = body.read_envelope().read_envelope()
-            number = inode.read_integer(8)
-            self.named_inodes.add(number)
-            self._add_claim(number, location, decode_inode_version(inode))
+            inode, _, version = decoding.decode_inode(body.read_envelope().read_envelope())
+            self.named_inodes.add(inode)
+            self._add_claim(inode, location, version)
 
 
 def list_placement_problems(evidence, tree, live_inodes):

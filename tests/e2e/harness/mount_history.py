@@ -75,7 +75,11 @@ class Recorder:
         try:
             names = os.listdir(mount / path)
         except OSError as error:
-            if directory.old_names is None and error.errno in (errno.EIO, errno.ENOENT) and not mount.is_killed:
+            if (
+                directory.old_names is None
+                and error.errno in (errno.EIO, errno.ENOENT)
+                and not mount.is_killed
+            ):
                 return "old"
             raise
         original_names = frozenset(name for name in names if not name.startswith(WRITTEN_PREFIX))
@@ -93,7 +97,10 @@ class Recorder:
         except OSError as error:
             # The lookup before the creation fails first where the old view has lost the dirfrag.
             directory = self.directories[path]
-            is_lost = directory.old_names != directory.repaired_names and error.errno in (errno.EIO, errno.ENOENT)
+            is_lost = directory.old_names != directory.repaired_names and error.errno in (
+                errno.EIO,
+                errno.ENOENT,
+            )
             if error.errno == errno.EROFS or (is_lost and not mount.is_killed):
                 return "refused"
             raise
