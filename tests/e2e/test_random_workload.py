@@ -38,15 +38,14 @@ def damage_journal(cluster, generator, rank, evidence):
     if fault == "tail":
         name = [name for name in entry_objects if pool.stat(name)[0] > 0][-1]
         pool.trunc(name, int(pool.stat(name)[0] * generator.uniform(0.7, 1)))
-    if fault in ("none", "header", "tail"):
-        # Without a header, expired entries that are not trimmed yet are evidence too.
-        evidence.add_journal(cluster, rank, include_expired=fault == "header")
-    if fault == "header":
+    elif fault == "header":
         damage.overwrite_object(cluster, header)
     elif fault in ("entries", "overwritten"):
         damage.overwrite_journal(cluster, rank, include_header=fault == "overwritten")
     elif fault == "deleted":
         damage.delete_journal(cluster, rank)
+    if fault in ("none", "header", "tail"):
+        evidence.add_journal(cluster, rank)
 
 
 def damage_dirfrags(cluster, generator):

@@ -11,7 +11,9 @@ from harness.damage import list_journal_objects
 
 JOURNAL_OBJECT_SIZE = 4 << 20
 ENTRY_SENTINEL = struct.pack("<Q", 0x3141592653589793)
+HEADER_MAGIC = b"ceph fs volume v011"
 EXPIRE_POSITION_OFFSET = 37
+SUBTREE_MAP = 2
 # Event type -> (whether a string follows the timestamp, the bytes between that and the metablob).
 METABLOB_POSITIONS = {2: (0, 0), 3: (0, 0), 4: (0, 12), 6: (0, 17), 20: (1, 0), 21: (1, 23), 22: (0, 0)}
 
@@ -79,23 +81,35 @@ def decode_lumps(metablob):
         yield directory, [decode_bits(lump) for _ in range(3)]
 
 
-def read_metablobs(cluster, rank, include_expired):
-    """Yields a Decoder for the metablob of every complete entry."""
-    pool = cluster.open_pool(cluster.metadata_pool)
-    header, *names = list_journal_objects(cluster, rank)
-    stream = b"".join(objects.read_object(pool, name) for name in names)
-    if not include_expired:
-        expire_position = int.from_bytes(pool.read(header, 8, EXPIRE_POSITION_OFFSET), "little")
-        stream = stream[expire_position - int(names[0][-8:], 16) * JOURNAL_OBJECT_SIZE :]
+def decode_events(stream):
+    """Yields (type, Decoder of the event) for every complete entry."""
     for entry in map(Decoder, stream.split(ENTRY_SENTINEL)[1:]):
-        if entry.read_integer(4) + 8 > len(entry.data):
-            continue
-        entry.read_bytes(4)
-        payload = entry.read_envelope()
-        if position := METABLOB_POSITIONS.get(payload.read_integer(4)):
-            event = payload.read_envelope()
+        if entry.read_integer(4) + 8 <= len(entry.data):
+            entry.read_bytes(4)
+            payload = entry.read_envelope()
+            yield payload.read_integer(4), payload.read_envelope()
+
+
+def read_metablobs(cluster, rank):
+    """Yields a Decoder for the metablob of every unexpired entry."""
+    pool = cluster.open_pool(cluster.metadata_pool)
+    header_name, *names = list_journal_objects(cluster, rank)
+    header = objects.read_object(pool, header_name)
+    stream = b"".join(objects.read_object(pool, name) for name in names)
+    if HEADER_MAGIC in header:
+        expire_position = struct.unpack_from("<Q", header, EXPIRE_POSITION_OFFSET)[0]
+    else:
+        # Each subtree map ends with the expire position of its time and a sequence number.
+        subtree_maps = [
+            event.data for event_type, event in decode_events(stream) if event_type == SUBTREE_MAP
+        ]
+        expire_position = max(struct.unpack("<Q8x", data[-16:])[0] for data in subtree_maps)
+    stream_position = int(names[0][-8:], 16) * JOURNAL_OBJECT_SIZE
+    for event_type, event in decode_events(stream[max(0, expire_position - stream_position) :]):
+        if event_type in METABLOB_POSITIONS:
+            has_string, skipped_length = METABLOB_POSITIONS[event_type]
             event.read_bytes(8)
-            if position[0]:
+            if has_string:
                 event.read_string()
-            event.read_bytes(position[1])
+            event.read_bytes(skipped_length)
             yield event.read_envelope()

@@ -43,9 +43,8 @@ class Evidence:
         self.named_inodes = set()  # The inodes of stored dentries and dirty journal entries.
         self.content_digests = {}  # Of the data objects, by inode.
 
-    def add_journal(self, cluster, rank, include_expired=False):
-        """The journal's header must be intact."""
-        for metablob in decoding.read_metablobs(cluster, rank, include_expired):
+    def add_journal(self, cluster, rank):
+        for metablob in decoding.read_metablobs(cluster, rank):
             for parent, (full_bits, remote_bits, null_bits) in decoding.decode_lumps(metablob):
                 for name, bit in full_bits:
                     inode, version, is_dirty = decoding.decode_full_bit(bit)
