@@ -79,7 +79,8 @@ std::string drive_job(engine::Coordinator& coordinator, std::string_view request
   for (const engine::KeyRange range :
        engine::split_range({0, parameters.item_count - 1}, parameters.task_count)) {
     generate.tasks.push_back(
-        {.range = range, .preferred_host = fmt::format("host{}", generate.tasks.size() % 4)});
+        {.range = range,
+         .preferred_host = fmt::format("host{}", generate.tasks.size() % parameters.host_count)});
   }
   const uint64_t item_count = coordinator.run_stage(generate).counters["items"];
   coordinator.run_stage({.name = "count", .function = "count", .phase = "reduce", .inputs = {"items"}});

@@ -14,10 +14,11 @@ struct HistogramParameters {
   uint64_t item_count = 10'000;
   uint64_t key_count = 1'000;  // Key 0 gets a tenth of the items, and the others share the rest.
   uint64_t task_count = 8;
+  uint64_t host_count = 4;  // Task n prefers the host "host<n % host_count>".
   uint64_t payload_bytes = 16;
   uint64_t items_per_read =
       0;  // If not 0, "generate" reads an object after this many items, as a scan would.
-  NSREBUILD_FIELDS(item_count, key_count, task_count, payload_bytes, items_per_read)
+  NSREBUILD_FIELDS(item_count, key_count, task_count, host_count, payload_bytes, items_per_read)
 };
 
 // Its request is serialized HistogramParameters. It seals the dataset "counts" with the value "total".

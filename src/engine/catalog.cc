@@ -80,6 +80,12 @@ void Catalog::apply_entry(const LogEntry& entry) {
   if (const auto* seal = std::get_if<DatasetsSealed>(&entry)) apply_seal(*seal);
 }
 
+Stage& Catalog::get_logged_stage(uint64_t index) {
+  if (index >= stages_.size())
+    throw Error(fmt::format("the job's log refers to stage {} before its start", index));
+  return stages_[index];
+}
+
 void Catalog::apply_start(const StageStarted& start) {
   Stage stage{.index = stages_.size(), .definition = start, .task_count = start.tasks.size()};
   for (const TaskSpec& task : start.tasks) {
@@ -93,7 +99,7 @@ void Catalog::apply_start(const StageStarted& start) {
 }
 
 void Catalog::apply_commit(const CommitAccepted& accepted) {
-  Stage& stage = stages_.at(accepted.stage_index);
+  Stage& stage = get_logged_stage(accepted.stage_index);
   const Commit& commit = accepted.commit;
   for (const Piece& piece : commit.pieces) cover_piece(stage, piece);
   for (const auto& [name, amount] : commit.counters) stage.result.counters[name] += amount;
@@ -114,7 +120,7 @@ void Catalog::apply_commit(const CommitAccepted& accepted) {
 }
 
 void Catalog::apply_seal(const DatasetsSealed& seal) {
-  for (const uint64_t index : seal.stage_indexes) stages_.at(index).is_sealed = true;
+  for (const uint64_t index : seal.stage_indexes) get_logged_stage(index).is_sealed = true;
   sealed_datasets_.insert(seal.datasets.begin(), seal.datasets.end());
 }
 

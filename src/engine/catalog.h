@@ -73,6 +73,7 @@ class Catalog {
   std::vector<RunInfo> resolve_runs(std::string_view dataset, const std::set<uint64_t>& stage_indexes) const;
 
  private:
+  Stage& get_logged_stage(uint64_t index);
   void apply_start(const StageStarted& start);
   void apply_commit(const CommitAccepted& accepted);
   void apply_seal(const DatasetsSealed& seal);

@@ -1,6 +1,7 @@
 #include "engine/task_queue.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -15,6 +16,10 @@ struct RoundRobin {
   std::vector<size_t> thread_indexes;
   size_t dealt_count = 0;
 };
+
+size_t compute_share(size_t piece_count, size_t thread_count) {
+  return std::min(kMaxPiecesPerAttempt, (piece_count + thread_count - 1) / thread_count);
+}
 
 }  // namespace
 
@@ -53,45 +58,57 @@ std::vector<Piece> TaskQueue::list_pieces(size_t thread_count) const {
   return pieces;
 }
 
+std::vector<Piece> TaskQueue::deal_local_pieces(const std::vector<std::string_view>& thread_hosts,
+                                                std::vector<std::vector<Piece>>& attempts) const {
+  absl::flat_hash_map<std::string_view, RoundRobin> threads_by_host;
+  for (size_t index = 0; index < thread_hosts.size(); ++index) {
+    if (!thread_hosts[index].empty()) threads_by_host[thread_hosts[index]].thread_indexes.push_back(index);
+  }
+  const std::vector<Piece> pieces = list_pieces(attempts.size());
+  std::vector<Piece> other_pieces;
+  for (const Piece& piece : pieces) {
+    const Task& task = tasks_[piece.task_index];
+    // A host that has yielded must not get all of that work back.
+    const size_t share =
+        task.was_assigned ? compute_share(pieces.size(), attempts.size()) : kMaxPiecesPerAttempt;
+    const auto local = threads_by_host.find(get_preferred_host(piece));
+    if (task.has_failed || local == threads_by_host.end() ||
+        local->second.dealt_count >= share * local->second.thread_indexes.size()) {
+      other_pieces.push_back(piece);
+      continue;
+    }
+    RoundRobin& threads = local->second;
+    attempts[threads.thread_indexes[threads.dealt_count++ % threads.thread_indexes.size()]].push_back(piece);
+  }
+  return other_pieces;
+}
+
 std::vector<std::vector<Piece>> TaskQueue::distribute_pieces(
     const std::vector<std::string_view>& thread_hosts) {
-  const size_t thread_count = thread_hosts.size();
-  const std::vector<Piece> pieces = list_pieces(thread_count);
-  const size_t equal_share =
-      std::min(kMaxPiecesPerAttempt, (pieces.size() + thread_count - 1) / thread_count);
-  const size_t local_share =
-      std::exchange(is_first_distribution_, false) ? kMaxPiecesPerAttempt : equal_share;
-  absl::flat_hash_map<std::string_view, RoundRobin> threads_by_host;
-  for (size_t index = 0; index < thread_count; ++index)
-    threads_by_host[thread_hosts[index]].thread_indexes.push_back(index);
-
-  std::vector<std::vector<Piece>> attempts(thread_count);
-  std::vector<Piece> remote_pieces;
-  std::vector<Piece> failed_pieces;
-  for (const Piece& piece : pieces) {
-    const std::string& host = stage_.definition.tasks[piece.task_index].preferred_host;
-    const auto local = host.empty() ? threads_by_host.end() : threads_by_host.find(host);
-    if (tasks_[piece.task_index].has_failed) {
-      failed_pieces.push_back(piece);
-    } else if (local != threads_by_host.end() &&
-               local->second.dealt_count < local_share * local->second.thread_indexes.size()) {
-      RoundRobin& threads = local->second;
-      attempts[threads.thread_indexes[threads.dealt_count++ % threads.thread_indexes.size()]].push_back(
-          piece);
-    } else {
-      remote_pieces.push_back(piece);
-    }
-  }
-  auto remote = remote_pieces.begin();
-  for (size_t share = 1; share <= equal_share; ++share) {
-    for (std::vector<Piece>& attempt : attempts) {
-      if (remote != remote_pieces.end() && attempt.size() < share) attempt.push_back(*remote++);
-    }
-  }
-  auto failed = failed_pieces.begin();
+  std::vector<std::vector<Piece>> attempts(thread_hosts.size());
+  std::vector<Piece> pieces = deal_local_pieces(thread_hosts, attempts);
+  std::vector<std::vector<Piece>*> empty_attempts;
   for (std::vector<Piece>& attempt : attempts) {
-    if (failed != failed_pieces.end() && attempt.empty()) attempt.push_back(*failed++);
-    for (const Piece& piece : attempt) remove_piece(piece);
+    if (attempt.empty()) empty_attempts.push_back(&attempt);
+  }
+  const auto failed_begin = std::stable_partition(
+      pieces.begin(), pieces.end(), [&](const Piece& piece) { return !tasks_[piece.task_index].has_failed; });
+  // The preferred hosts' agents may be about to join, so a thread takes no more than an average host's share.
+  absl::flat_hash_set<std::string_view> hosts{""};
+  for (const Piece& piece : pieces) hosts.insert(get_preferred_host(piece));
+  const size_t piece_count = failed_begin - pieces.begin();
+  const size_t share =
+      compute_share(piece_count, std::max({size_t{1}, empty_attempts.size(), hosts.size() - 1}));
+  for (size_t index = 0; index < std::min(piece_count, share * empty_attempts.size()); ++index) {
+    empty_attempts[index % empty_attempts.size()]->push_back(pieces[index]);
+  }
+  auto failed = failed_begin;
+  for (std::vector<Piece>& attempt : attempts) {
+    if (failed != pieces.end() && attempt.empty()) attempt.push_back(*failed++);
+    for (const Piece& piece : attempt) {
+      remove_piece(piece);
+      tasks_[piece.task_index].was_assigned = true;
+    }
   }
   return attempts;
 }

@@ -21,22 +21,28 @@ class TaskQueue {
   void mark_failed(uint32_t task_index) { tasks_[task_index].has_failed = true; }
 
   // Removes pieces and returns them as one list per idle thread. `thread_hosts` has each idle thread's host.
-  // The first call leaves every task on its preferred host, if that host has an idle thread.
+  // A thread gets other hosts' tasks only if its own host has none.
   std::vector<std::vector<Piece>> distribute_pieces(const std::vector<std::string_view>& thread_hosts);
 
  private:
   struct Task {
     RangeSet queued;
+    bool was_assigned = false;
     bool is_splittable = false;
     bool has_failed = false;
   };
 
   std::vector<Piece> list_pieces(size_t thread_count) const;
+  // Adds pieces to the attempts of their preferred hosts, and returns the other pieces.
+  std::vector<Piece> deal_local_pieces(const std::vector<std::string_view>& thread_hosts,
+                                       std::vector<std::vector<Piece>>& attempts) const;
+  std::string_view get_preferred_host(const Piece& piece) const {
+    return stage_.definition.tasks[piece.task_index].preferred_host;
+  }
 
   const Stage& stage_;
   std::vector<Task> tasks_;
   std::set<uint32_t> queued_tasks_;
-  bool is_first_distribution_ = true;
 };
 
 }  // namespace nsrebuild::engine

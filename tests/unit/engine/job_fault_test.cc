@@ -57,14 +57,23 @@ class JobFaultTest : public testing::Test {
     return node;
   }
 
-  std::vector<lab::Node*> start_agents(int count) {
+  // The agents start one after the other, within half a second.
+  std::vector<lab::Node*> start_agents(uint64_t count) {
     std::vector<lab::Node*> nodes(count);
-    for (int index = 0; index < count; ++index) {
+    for (uint64_t index = 0; index < count; ++index) {
+      Program program = program_;
+      program.functions["generate"] = [this, index](TaskContext& context) {
+        const uint64_t task_index =
+            context.get_range().first / (parameters_.item_count / parameters_.task_count);
+        if (task_index % parameters_.host_count != index) ++remote_piece_count_;
+        program_.functions["generate"](context);
+      };
       nodes[index] = &start_process(
-          [this](const Job& job, const WorkerOptions& options) { job.run_agent(program_, options); },
+          [program](const Job& job, const WorkerOptions& options) { job.run_agent(program, options); },
           fmt::format("host{}", index));
+      simulator_.sleep_for(Duration(milliseconds(500)) / count);
     }
-    simulator_.sleep_for(seconds(1));
+    simulator_.sleep_for(milliseconds(500));
     return nodes;
   }
 
@@ -122,6 +131,7 @@ class JobFaultTest : public testing::Test {
   const Job job_ = Job::create_or_join(store_, location_, "", simulator_.create_process());
   Program program_ = lab::make_histogram_program();
   std::deque<Command> commands_;
+  uint64_t remote_piece_count_ = 0;
 };
 
 TEST_F(JobFaultTest, IdleAndLateAgentsSplitABusyRange) {
@@ -137,21 +147,29 @@ TEST_F(JobFaultTest, IdleAndLateAgentsSplitABusyRange) {
 TEST_F(JobFaultTest, TasksRunOnTheirPreferredHostsAndShareRuns) {
   parameters_ = {.item_count = 400, .task_count = 400};
   run_script([&] {
-    for (uint64_t index = 0; index < 4; ++index) {
-      Program program = program_;
-      program.functions["generate"] = [this, index](TaskContext& context) {
-        EXPECT_EQ(context.get_range().first % 4, index);
-        program_.functions["generate"](context);
-      };
-      start_process(
-          [program](const Job& job, const WorkerOptions& options) { job.run_agent(program, options); },
-          fmt::format("host{}", index));
-    }
-    simulator_.sleep_for(seconds(1));
+    start_agents(4);
     start_command();
     wait_for_success();
-    EXPECT_LT(list_runs().size(), 10);
   });
+  EXPECT_EQ(remote_piece_count_, 0);
+  EXPECT_LT(list_runs().size(), 10);
+}
+
+TEST_F(JobFaultTest, ThousandLateAgentsKeepLocalityAndBoundedLoad) {
+  parameters_ = {.item_count = 400'000,
+                 .key_count = 50'000,
+                 .task_count = 8000,
+                 .host_count = 1000,
+                 .items_per_read = 1};
+  run_script([&] {
+    start_command();
+    start_agents(1000);
+    wait_for_success();
+  });
+  const Progress progress = job_.get_status().progress;
+  EXPECT_EQ(progress.agent_count, 1000);
+  EXPECT_LT(remote_piece_count_, parameters_.task_count / 4);
+  EXPECT_LT(progress.coordinator_store_operations, 30 * progress.agent_count);
 }
 
 TEST_F(JobFaultTest, AgentTakesOverFromACrashedCoordinatorWithin15Seconds) {
