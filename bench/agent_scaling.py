@@ -61,6 +61,8 @@ def measure_recovery(cluster: DamagedCluster, agent_count: int) -> dict[str, obj
         wall_seconds = time.monotonic() - start_time
         cpu_seconds = read_child_cpu_seconds() - cpu_seconds
     status = json.loads(run_nsrebuild(cluster, "status", "--format=json"))
+    if "takes over" in (cluster.directory / "log" / "agents.log").read_text():
+        raise RuntimeError("an agent took over, so the command's usage is not the coordinator's")
     if violations := cluster.count_violations():
         raise RuntimeError(f"{agent_count} agents gave a wrong tree: {violations}")
     return {

@@ -14,6 +14,8 @@ constexpr Duration kLeaseRenewalInterval = std::chrono::milliseconds(500);
 constexpr Duration kLeaseTimeout = std::chrono::seconds(5);
 constexpr Duration kHeartbeatInterval = std::chrono::seconds(1);
 constexpr Duration kWorkerTimeout = std::chrono::seconds(5);
+// The lease and worker timeouts grow by this many times the latency of the read that would end them.
+constexpr int kLatencyFactor = 4;
 constexpr Duration kCheckpointInterval = std::chrono::seconds(7);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 

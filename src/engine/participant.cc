@@ -27,8 +27,9 @@ Control Participant::poll_control() {
   const std::optional<Control> previous = std::exchange(observed_control_, std::nullopt);
   Control control = read_control(context_);
   observed_control_ = control;
-  if (control != previous) unchanged_since_ = context_.runtime.get_monotonic_time();
-  unchanged_until_ = read_time;
+  const Duration now = context_.runtime.get_monotonic_time();
+  if (control != previous) unchanged_since_ = now;
+  has_timeout_elapsed_ = read_time - unchanged_since_ >= kLeaseTimeout + kLatencyFactor * (now - read_time);
   worker_.observe_control(control);
 
   const bool is_owner = control.state == RequestState::kRunning && control.owner == worker_.get_id();
@@ -48,8 +49,7 @@ void Participant::log_retry(const std::exception& exception) {
 }
 
 bool Participant::is_lease_expired(const Control& control) const {
-  return control.state == RequestState::kRunning && !term_ &&
-         unchanged_until_ - unchanged_since_ >= kLeaseTimeout;
+  return control.state == RequestState::kRunning && !term_ && has_timeout_elapsed_;
 }
 
 // The next poll shows whether the write was applied, even if its reply is lost.

@@ -43,7 +43,7 @@ class Participant {
 
   std::optional<Control> observed_control_;
   Duration unchanged_since_{};
-  Duration unchanged_until_{};
+  bool has_timeout_elapsed_ = false;
   std::optional<Control> other_request_;  // The first sight of a different request that is running.
   std::optional<uint64_t> submitted_number_;
 };

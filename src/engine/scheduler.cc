@@ -12,6 +12,10 @@ constexpr Duration kBalanceInterval = std::chrono::milliseconds(50);
 // An attempt with no progress for this long is copied. Each copy of a task multiplies the timeout by 4.
 constexpr Duration kStallTimeout = std::chrono::seconds(3);
 constexpr int kMaxStallExponent = 4;
+constexpr int kStallFactor = 3;
+constexpr size_t kMinCopyLimit = 4;
+constexpr size_t kAttemptsPerCopy = 20;
+constexpr int kProgressSmoothingFactor = 8;
 constexpr Duration kMinAgeForYield = std::chrono::milliseconds(100);
 // After this long, an unanswered yield request no longer counts as work for an idle thread.
 constexpr Duration kYieldTimeout = std::chrono::milliseconds(300);
@@ -82,6 +86,8 @@ void Scheduler::handle_attempt_report(AttemptReport& report, Duration now) {
   if (found == attempts_.end()) return;
   RunningAttempt& attempt = found->second;
   if (std::tie(report.piece_index, report.next_key) > std::tie(attempt.piece_index, attempt.next_key)) {
+    mean_progress_interval_ +=
+        (now - attempt.progress_time - mean_progress_interval_) / kProgressSmoothingFactor;
     attempt.progress_time = now;
     attempt.piece_index = report.piece_index;
     attempt.next_key = report.next_key;
@@ -203,15 +209,25 @@ void Scheduler::start_attempts(std::vector<WorkerState*>& idle_threads, Duration
   std::erase(idle_threads, nullptr);
 }
 
+// When the OSDs are overloaded every attempt is slow, and copies would add to the load. So the timeout
+// follows the other attempts' pace, and only a few attempts have copies at one time.
 void Scheduler::copy_stalled_attempts(size_t idle_thread_count, Duration now) {
+  const Duration timeout = std::max(kStallTimeout, kStallFactor * mean_progress_interval_);
+  const size_t copied_count =
+      std::count_if(stalled_attempts_.begin(), stalled_attempts_.end(),
+                    [&](AttemptId id) { return workers_[attempts_[id].worker_id].is_live; });
+  const size_t max_copied_count = kMinCopyLimit + attempts_.size() / kAttemptsPerCopy;
+  size_t copy_limit =
+      std::min(idle_thread_count, max_copied_count - std::min(max_copied_count, copied_count));
   for (const auto& [id, attempt] : attempts_) {
-    if (attempt.is_stalled || now - attempt.progress_time < kStallTimeout) continue;
+    if (copy_limit == 0) return;
+    if (attempt.is_stalled || now - attempt.progress_time < timeout) continue;
     int& copy_count = copy_counts_[attempt.ordered_pieces[attempt.piece_index].task_index];
-    if (now - attempt.progress_time < kStallTimeout * (1 << (2 * std::min(copy_count, kMaxStallExponent))))
+    if (now - attempt.progress_time < timeout * (1 << (2 * std::min(copy_count, kMaxStallExponent))))
       continue;
     ++copy_count;
+    --copy_limit;
     stall_attempt(id);
-    if (--idle_thread_count == 0) return;
   }
 }
 

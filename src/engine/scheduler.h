@@ -91,6 +91,7 @@ class Scheduler {
   std::map<uint32_t, int> copy_counts_;          // By task.
   std::map<uint32_t, std::string> task_errors_;  // By task: a transient error with no commit since.
   Duration next_balance_time_{};
+  Duration mean_progress_interval_{};  // A moving average over all attempts.
 };
 
 }  // namespace nsrebuild::engine

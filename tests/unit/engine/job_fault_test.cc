@@ -172,6 +172,35 @@ TEST_F(JobFaultTest, ThousandLateAgentsKeepLocalityAndBoundedLoad) {
   EXPECT_LT(progress.coordinator_store_operations, 30 * progress.agent_count);
 }
 
+TEST_F(JobFaultTest, FewAttemptsAreCopiedWhenAllAreSlow) {
+  parameters_ = {.item_count = 100, .task_count = 100, .host_count = 100};
+  uint64_t start_count = 0;
+  program_.functions["generate"] = [&, generate = program_.functions["generate"]](TaskContext& context) {
+    ++start_count;
+    simulator_.sleep_for(seconds(10));
+    generate(context);
+  };
+  run_script([&] {
+    start_agents(200);
+    start_command();
+    wait_for_success();
+  });
+  EXPECT_LE(start_count, 120);
+}
+
+TEST_F(JobFaultTest, BlockedAttemptOfALiveAgentIsCopied) {
+  bool is_first_attempt = true;
+  program_.functions["count"] = [&, count = program_.functions["count"]](TaskContext& context) {
+    if (std::exchange(is_first_attempt, false)) simulator_.sleep_for(seconds(600));
+    count(context);
+  };
+  run_script([&] {
+    start_agents(4);
+    start_command();
+    EXPECT_LT(wait_for_success(), seconds(1) + kTotalWork / 4 + seconds(15));
+  });
+}
+
 TEST_F(JobFaultTest, AgentTakesOverFromACrashedCoordinatorWithin15Seconds) {
   run_script([&] {
     start_agents(4);
