@@ -33,7 +33,9 @@ void sum_statistics(engine::TaskContext& context) {
       update.frag_tree = std::move(entries.frag_tree);
       for (const merge::FragmentSummary& fragment : resolution.directory.fragments) {
         if (!fragment.fnode) continue;
-        update.newest_fragment_mtime = std::max(update.newest_fragment_mtime, fragment.fnode->fragstat.mtime);
+        // A split resets fragstat.mtime, and leaves the old value in one leaf's accounted_fragstat.
+        update.newest_fragment_mtime = std::max({update.newest_fragment_mtime, fragment.fnode->fragstat.mtime,
+                                                 fragment.fnode->accounted_fragstat.mtime});
       }
       emitter.emit_inode_change(resolution.inode, link.parent, std::move(update));
     }
