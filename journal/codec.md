@@ -81,3 +81,7 @@ the key `mixedcase_head`.
 
 Two traps in the capture script: a write of 0 bytes aborts the libcephfs of 16 and 18, and
 `mds_bal_fragment_interval = 0` disables splitting instead of making it immediate.
+
+Running `recover` on those two clusters found a bug outside the codec. A split resets `fragstat.mtime` in every leaf
+and leaves the old value in one leaf's `accounted_fragstat`, which is what scrub sums. A directory inode rebuilt
+from `fragstat` alone failed scrub. Ceph 16 writes the same fnodes.
