@@ -121,6 +121,7 @@ InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
   if (inode.is_directory()) {
     summary.directory = {inode.dir_hash, dentry.store.frag_tree, inode.dirstat, inode.rstat,
                          Ownership{inode.uid, inode.gid, inode.mode & ALLPERMS}};
+    summary.directory->xattr_version = inode.xattr_version;
   }
   if (!dentry.store.snap_blob.empty()) summarize_snap_realm(dentry.store, summary);
   return summary;

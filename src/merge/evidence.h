@@ -75,7 +75,8 @@ struct DirectorySummary {
   cephfs::NestStat rstat;
   Ownership ownership;
   std::vector<cephfs::SnapInfo> snapshots;
-  NSREBUILD_FIELDS(dir_hash, frag_tree, dirstat, rstat, ownership, snapshots)
+  uint64_t xattr_version = 0;
+  NSREBUILD_FIELDS(dir_hash, frag_tree, dirstat, rstat, ownership, snapshots, xattr_version)
 };
 
 // The attributes that the decision rules need. The rest stay in the dentry until the plan copies them.

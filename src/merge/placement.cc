@@ -215,7 +215,9 @@ class InodePlacer {
     const bool is_directory = resolution_.is_directory();
     Scope widest = !settles_statistics ? Scope::kNothing : get_scope(Finding::kStatistics, is_directory);
     for (const FindingNote& note : notes_) {
-      const Scope scope = get_scope(note.finding, is_directory);
+      const bool is_statistics =
+          note.finding == Finding::kJournalUpdate && resolution_.has_journaled_statistics;
+      const Scope scope = is_statistics ? Scope::kVersion : get_scope(note.finding, is_directory);
       widest = std::max(widest, scope);
       placement_.repairs_objects |= scope == Scope::kFragments || scope == Scope::kBacktrace;
     }

@@ -100,11 +100,12 @@ struct Resolution {
   BacktraceState backtrace;
   FileState file;
   DirectoryState directory;  // A non-directory has `fragments` too if its number was a directory's.
-  bool has_pending_statistics = false;  // Valid statistics that the MDS has not yet passed to the parent.
+  bool has_pending_statistics = false;    // Valid statistics that the MDS has not yet passed to the parent.
+  bool has_journaled_statistics = false;  // Finding::kJournalUpdate changes only a directory's statistics.
   std::vector<FindingNote> findings;
   NSREBUILD_FIELDS(inode, presence, file_type, claims, location, rule, lost_reason, is_unlinked_everywhere,
                    max_version, summary, source, stored_links, remote_links, backtrace, file, directory,
-                   has_pending_statistics, findings)
+                   has_pending_statistics, has_journaled_statistics, findings)
 
   bool is_directory() const { return file_type == DT_DIR; }
   // True for a deleted inode that stays in its stray directory because snapshots need it.

@@ -20,6 +20,19 @@ bool belongs_to_active_rank(InodeNumber inode, const Settings& settings) {
   return absl::c_binary_search(settings.ranks, cephfs::get_inode_rank(inode));
 }
 
+// The MDS journals every ancestor of a change. That must not fence the ancestors' parents, so only attributes
+// that decide access, layout or snapshots count as a difference.
+bool differ_only_in_statistics(const InodeSummary& left, const InodeSummary& right) {
+  if (!left.directory || !right.directory) return false;
+  const auto get_attributes = [](const InodeSummary& summary) {
+    const DirectorySummary& directory = *summary.directory;
+    return std::tie(summary.link_count, summary.layout.pool, summary.layout.custom, summary.realm_sequence,
+                    directory.dir_hash, directory.frag_tree, directory.ownership, directory.snapshots,
+                    directory.xattr_version);
+  };
+  return get_attributes(left) == get_attributes(right);
+}
+
 void resolve_attributes(const InodeEvidence& evidence, Resolution& resolution) {
   const AttributeChoice choice = choose_attributes(evidence);
   if (choice.summary == nullptr || (is_system_directory(evidence.inode) && !choice.summary->directory))
@@ -30,6 +43,9 @@ void resolve_attributes(const InodeEvidence& evidence, Resolution& resolution) {
   } else {
     resolution.source.encoded_dentry = evidence.journal_primary->encoded_dentry;
     if (!evidence.stored_primaries.empty()) resolution.findings.push_back({Finding::kJournalUpdate});
+    resolution.has_journaled_statistics =
+        evidence.stored_primaries.size() == 1 &&
+        differ_only_in_statistics(summary, evidence.stored_primaries.front().summary);
   }
   if ((summary.flags & InodeSummary::kInvalidFirst) != 0)
     resolution.findings.push_back({Finding::kFirstInvalid});

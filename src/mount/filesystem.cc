@@ -78,6 +78,8 @@ Entry Filesystem::lookup_entry(InodeNumber directory, std::string_view name) {
 Entry Filesystem::get_entry(InodeNumber inode) {
   const NodeTable::Record record = nodes_.get_record(inode);
   if (record.open_file) return record.open_file->reload_entry();
+  // The root of a closed mount stays accessible, so that users can read its state.
+  if (inode == cephfs::kRootInode && is_closed()) return {record.node, *record.node->directory};
   std::optional<Entry> entry = tree_.reload_entry(record.node);
   if (!entry) {
     // A moving directory is under neither name between the publications of its two parents.

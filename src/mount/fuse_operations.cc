@@ -40,11 +40,13 @@ cephfs::Time to_ceph_time(const timespec& time) {
           static_cast<uint32_t>(time.tv_nsec)};
 }
 
-// The kernel caches nothing that a publication may replace, so it cannot bring an old view back.
+// The kernel caches no name that a publication may replace, so it cannot bring an old view back. Each path
+// walk then repeats the lookup, which also replaces the cached attributes.
 fuse_entry_param make_entry_reply(const Entry& entry) {
   const cephfs::Inode& inode = entry.store.inode;
   fuse_entry_param reply{.ino = inode.number};
-  reply.attr_timeout = reply.entry_timeout = entry.is_final ? kCacheTimeout.count() : 0;
+  reply.attr_timeout = kCacheTimeout.count();
+  reply.entry_timeout = entry.is_final ? kCacheTimeout.count() : 0;
   struct stat& attributes = reply.attr;
   attributes.st_ino = inode.number;
   attributes.st_mode = inode.mode;

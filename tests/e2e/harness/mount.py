@@ -39,6 +39,7 @@ class Mount:
 
     def __exit__(self, exception_type, exception, traceback):
         self.kill_process()
+        unmount_directory(self.directory)
 
     def __truediv__(self, path):
         return self.directory / path.lstrip("/")
@@ -47,13 +48,12 @@ class Mount:
         self.is_killed = True
         self.process.kill()
         self.process.wait()
-        unmount_directory(self.directory)
 
     def read_log(self):
         return self.process.log_path.read_text()
 
     def read_state(self):
-        return os.getxattr(self.directory, "nsrebuild.state").decode()
+        return os.getxattr(self.directory, "user.nsrebuild.state").decode()
 
 
 def read_entry(path):

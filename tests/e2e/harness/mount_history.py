@@ -9,8 +9,8 @@ import threading
 import time
 
 WRITTEN_PREFIX = "written-"
-# What a program gets from a mount that is killed, or from its empty mount point afterwards.
-DEAD_MOUNT_ERRORS = (errno.ENOTCONN, errno.ECONNABORTED, errno.ENOENT)
+# The kernel returns EIO for a request that the server was copying when it was killed.
+DEAD_MOUNT_ERRORS = (errno.ENOTCONN, errno.ECONNABORTED, errno.EIO)
 
 
 @dataclasses.dataclass
