@@ -41,7 +41,7 @@ class PgReader {
 struct BatchLimits {
   uint64_t object_count = 4096;
   uint64_t read_bytes = 8 << 20;  // Of backtraces and omap entries. A larger dirfrag is deferred.
-  std::chrono::microseconds duration = std::chrono::milliseconds(25);
+  std::chrono::microseconds duration = std::chrono::milliseconds(10);
 };
 
 // Returns the reply to `input`, or throws store::StoreError with the error number of the call.

@@ -19,6 +19,14 @@ void AdaptiveWindow::record_latency(TimePoint submit_time, TimePoint completion_
   }
 }
 
+std::chrono::nanoseconds compute_call_pause(std::chrono::nanoseconds latency,
+                                            std::chrono::nanoseconds target_latency) {
+  constexpr int kExcessMultiplier = 4;
+  constexpr std::chrono::nanoseconds kMaxPause = std::chrono::seconds(2);
+  if (target_latency.count() == 0 || latency <= target_latency) return {};
+  return std::min(kMaxPause, (latency - target_latency) * kExcessMultiplier);
+}
+
 RateLimiter::RateLimiter(uint32_t operations_per_second)
     : interval_(operations_per_second == 0 ? 0 : std::nano::den / operations_per_second) {}
 

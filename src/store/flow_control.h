@@ -1,4 +1,4 @@
-// Limits on the load that this process puts on the OSDs. Both classes are thread-safe.
+// Limits on the load that this process puts on the OSDs. All are thread-safe.
 #pragma once
 
 #include <atomic>
@@ -29,6 +29,11 @@ class AdaptiveWindow {
   std::mutex mutex_;
   std::chrono::steady_clock::time_point last_decrease_time_;
 };
+
+// Returns how long to pause after a class call, which has no window to shrink because it is a batch by
+// itself.
+std::chrono::nanoseconds compute_call_pause(std::chrono::nanoseconds latency,
+                                            std::chrono::nanoseconds target_latency);
 
 // Spaces operations evenly, first come first served, so that a lease renewal never waits for a whole batch.
 class RateLimiter {

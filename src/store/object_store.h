@@ -68,6 +68,7 @@ struct ClassCall {
   std::string class_name;
   std::string method;
   std::string input;
+  uint64_t extra_operation_count = 0;  // Added to the one operation that the call is for the rate limit.
 };
 
 // One atomic read of an object.

@@ -112,6 +112,7 @@ class RadosStore : public ObjectStore {
  public:
   RadosStore(std::shared_ptr<RadosClientPool> clients, const ConnectionOptions& options)
       : clients_(std::move(clients)),
+        target_latency_(options.target_latency),
         read_window_(options.target_latency),
         write_window_(options.target_latency),
         rate_limiter_(options.max_operations_per_second) {}
@@ -121,8 +122,18 @@ class RadosStore : public ObjectStore {
   }
 
   std::vector<ReadResult> read_batch(std::span<const ReadRequest> requests) override {
-    return BatchRunner<ReadOperation>(clients_->select_client(), read_window_, rate_limiter_, requests)
-        .run_requests();
+    const ClassCall* call =
+        requests.size() == 1 && requests[0].class_call ? &*requests[0].class_call : nullptr;
+    for (uint64_t index = 0; call && rate_limiter_.is_enabled() && index < call->extra_operation_count;
+         ++index) {
+      std::this_thread::sleep_until(rate_limiter_.reserve_slot(Clock::now()));
+    }
+    const Clock::time_point start_time = Clock::now();
+    std::vector<ReadResult> results =
+        BatchRunner<ReadOperation>(clients_->select_client(), read_window_, rate_limiter_, requests)
+            .run_requests();
+    if (call) std::this_thread::sleep_for(compute_call_pause(Clock::now() - start_time, target_latency_));
+    return results;
   }
 
   std::vector<WriteResult> write_batch(std::span<const WriteRequest> requests) override {
@@ -141,6 +152,7 @@ class RadosStore : public ObjectStore {
 
  private:
   const std::shared_ptr<RadosClientPool> clients_;
+  const std::chrono::nanoseconds target_latency_;
   AdaptiveWindow read_window_;
   AdaptiveWindow write_window_;
   RateLimiter rate_limiter_;

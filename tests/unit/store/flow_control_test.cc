@@ -9,6 +9,14 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::steady_clock::time_point kStart{1h};
 
+TEST(CallPauseTest, GrowsWithTheExcessLatencyUpToALimit) {
+  using std::chrono::milliseconds;
+  EXPECT_EQ(compute_call_pause(milliseconds(90), milliseconds(100)), milliseconds(0));
+  EXPECT_EQ(compute_call_pause(milliseconds(150), milliseconds(100)), milliseconds(200));
+  EXPECT_EQ(compute_call_pause(milliseconds(30000), milliseconds(100)), milliseconds(2000));
+  EXPECT_EQ(compute_call_pause(milliseconds(150), milliseconds(0)), milliseconds(0));
+}
+
 TEST(AdaptiveWindowTest, OneStallHalvesTheWindowOnce) {
   AdaptiveWindow window(100ms);
   for (int batch = 0; batch < 8; ++batch) window.record_latency(kStart, kStart + 5s);
