@@ -143,10 +143,8 @@ ObjectContents FilesystemImage::build_object(const store::ObjectId& object) cons
   if (const std::optional<NodeObject> found = find_node_object(object)) {
     const Node& node = found->node;
     const cephfs::Frag frag{static_cast<uint32_t>(found->index)};
-    ObjectContents contents = make_data_object("");
-    if (node.file) {
-      contents = build_file_object(node, found->index);
-    } else if (frag.get_bits() == get_split_bits(get_tree(), node.get_directory())) {
+    ObjectContents contents = node.file ? build_file_object(node, found->index) : make_data_object("");
+    if (!node.file && frag.get_bits() == get_split_bits(get_tree(), node.get_directory())) {
       contents = build_dirfrag(node, get_leaf_ordinal(frag));
     }
     if (found->index == 0) add_xattrs(node, contents);

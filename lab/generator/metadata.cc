@@ -19,11 +19,10 @@ cephfs::FragTree build_frag_tree(uint32_t split_bits) {
 }
 
 cephfs::InodeStore build_file_inode(const NamespaceTree& tree, const Node& node) {
-  cephfs::InodeStore store;
   const uint32_t permissions = tree.get_random(node.get_index()) % 4 == 0 ? 0440 : 0644;
-  store.inode =
-      cephfs::make_inode(get_inode_number(node), S_IFREG | permissions, get_modification_time(tree, node),
-                         cephfs::make_default_layout(tree.get_parameters().data_pool));
+  cephfs::InodeStore store{cephfs::make_inode(get_inode_number(node), S_IFREG | permissions,
+                                              get_modification_time(tree, node),
+                                              cephfs::make_default_layout(tree.get_parameters().data_pool))};
   store.inode.size = tree.get_shapes().get_shape(*node.file).get_size();
   store.inode.max_size_ever = store.inode.size;
   store.inode.rstat.byte_count = store.inode.size;

@@ -35,8 +35,11 @@ const NamespaceParameters& validate_parameters(const NamespaceParameters& parame
   return parameters;
 }
 
+// Signed conversions are single instructions.
+double convert_to_double(uint64_t count) { return static_cast<double>(static_cast<int64_t>(count)); }
+
 uint64_t scale_count(uint64_t count, double fraction) {
-  return static_cast<uint64_t>(static_cast<double>(count) * fraction);
+  return static_cast<int64_t>(convert_to_double(count) * fraction);
 }
 
 // Sets file_count and child_count. The other fields are set.
@@ -49,13 +52,13 @@ void choose_contents(Directory& directory) {
   const uint64_t random = directory.random;
   directory.is_chain = directory.is_chain || (descendant_count < 24 && random % 16 == 0);
   const uint64_t fan_out_limit = (random >> 4) % 32 == 0 ? 500 : 2 << ((random >> 9) % 5);
-  const uint64_t fan_out = directory.is_chain ? 1 : 2 + (random >> 12) % fan_out_limit;
+  const uint64_t fan_out = directory.is_chain ? 1 : 2 + ((random >> 12 & 0xffff) * fan_out_limit >> 16);
   directory.child_count = std::min(fan_out, descendant_count);
 
   const double fraction = convert_to_fraction(random);
   const double weight = 2 * fraction * (directory.is_chain ? 1 : fraction * fraction);
   directory.file_count = scale_count(directory.subtree_file_count,
-                                     weight / static_cast<double>(directory.subtree_directory_count));
+                                     weight / convert_to_double(directory.subtree_directory_count));
 }
 
 }  // namespace
@@ -99,28 +102,54 @@ void NamespaceTree::divide_root(uint64_t directory_count) {
   }
 }
 
-NamespaceTree::Offsets NamespaceTree::get_child_offsets(const Directory& parent, uint32_t ordinal) const {
-  if (parent.index == 0) return root_offsets_[ordinal];
-  const Offsets total{parent.subtree_directory_count - 1, parent.subtree_file_count - parent.file_count};
-  if (ordinal == parent.child_count) return total;
-
-  // Each child has one directory, and a share of the others that grows linearly with its ordinal.
-  const double position = static_cast<double>(ordinal) / parent.child_count;
-  const uint64_t directories =
-      ordinal + scale_count(total.directories - parent.child_count, position * position);
-
-  // Files per directory vary by a factor of 3 at each level, and much more near the leaves.
-  const double share = static_cast<double>(directories) / static_cast<double>(total.directories);
-  double file_share = share * share * share;
-  if (total.directories > 8 * uint64_t{parent.child_count}) {
-    file_share = share * ((parent.random >> 24) % 2 == 0 ? 1 + share : 3 - share) / 2;
+// Divides the subtree of one directory among its children.
+class NamespaceTree::Divider {
+ public:
+  Divider(const NamespaceTree& tree, const Directory& parent)
+      : root_offsets_(parent.index == 0 ? tree.root_offsets_.data() : nullptr),
+        total_{parent.subtree_directory_count - 1, parent.subtree_file_count - parent.file_count},
+        child_count_(parent.child_count),
+        position_per_child_(1 / convert_to_double(child_count_)),
+        share_per_directory_(1 / convert_to_double(total_.directories)) {
+    // Files per directory vary by a factor of 3 at each level, and much more near the leaves.
+    if (total_.directories <= 8 * child_count_) return;
+    linear_ = (parent.random >> 24) % 2 == 0 ? 0.5 : 1.5;
+    quadratic_ = 1 - linear_;
+    cubic_ = 0;
   }
-  return {directories, scale_count(total.files, file_share)};
-}
+
+  // The directories and files in the subtrees of the first `ordinal` children.
+  [[gnu::always_inline]] Offsets get_offsets(uint32_t ordinal) const {
+    if (root_offsets_ != nullptr) return root_offsets_[ordinal];
+    if (ordinal == child_count_) return total_;
+    // Each child has one directory, and a share of the others that grows linearly with its ordinal.
+    const double position = ordinal * position_per_child_;
+    const uint64_t directories =
+        ordinal + scale_count(total_.directories - child_count_, position * position);
+    const double share = convert_to_double(directories) * share_per_directory_;
+    return {directories,
+            scale_count(total_.files, share * (linear_ + share * (quadratic_ + share * cubic_)))};
+  }
+
+ private:
+  const Offsets* root_offsets_;
+  Offsets total_;
+  uint64_t child_count_;
+  double position_per_child_;
+  double share_per_directory_;
+  // The share of the files as a polynomial of the share of the directories.
+  double linear_ = 0;
+  double quadratic_ = 0;
+  double cubic_ = 1;
+};
 
 Directory NamespaceTree::get_child(const Directory& parent, uint32_t ordinal) const {
-  const Offsets begin = get_child_offsets(parent, ordinal);
-  const Offsets end = get_child_offsets(parent, ordinal + 1);
+  const Divider divider(*this, parent);
+  return make_child(parent, ordinal, divider.get_offsets(ordinal), divider.get_offsets(ordinal + 1));
+}
+
+Directory NamespaceTree::make_child(const Directory& parent, uint32_t ordinal, Offsets begin,
+                                    Offsets end) const {
   const bool is_top_level = parent.index == 0;
   Directory child;
   child.index = parent.index + 1 + parent.file_count + begin.directories + begin.files;
@@ -149,21 +178,17 @@ Node NamespaceTree::descend_to(uint64_t position, uint64_t directory_weight, uin
     position -= file_weight * directory.file_count;
 
     // Find the last child that starts at or before `position`.
-    uint32_t low = 0;
-    uint64_t low_start = 0;
-    for (uint32_t high = directory.child_count; high - low > 1;) {
-      const uint32_t middle = (low + high) / 2;
-      const Offsets offsets = get_child_offsets(directory, middle);
-      const uint64_t start = offsets.directories * directory_weight + offsets.files * file_weight;
-      if (start <= position) {
-        low = middle;
-        low_start = start;
-      } else {
-        high = middle;
-      }
+    const Divider divider(*this, directory);
+    const auto get_start = [&](Offsets offsets) {
+      return offsets.directories * directory_weight + offsets.files * file_weight;
+    };
+    uint32_t ordinal = 0;
+    for (uint32_t count = directory.child_count; count > 1; count -= count / 2) {
+      ordinal += get_start(divider.get_offsets(ordinal + count / 2)) <= position ? count / 2 : 0;
     }
-    position -= low_start;
-    node.path.push_back(get_child(directory, low));
+    const Offsets begin = divider.get_offsets(ordinal);
+    position -= get_start(begin);
+    node.path.push_back(make_child(directory, ordinal, begin, divider.get_offsets(ordinal + 1)));
   }
 }
 

@@ -77,9 +77,10 @@ class NamespaceTree {
     uint64_t files = 0;
   };
 
+  class Divider;
+
   void divide_root(uint64_t directory_count);
-  // The directories and files in the subtrees of the first `ordinal` children of `parent`.
-  Offsets get_child_offsets(const Directory& parent, uint32_t ordinal) const;
+  Directory make_child(const Directory& parent, uint32_t ordinal, Offsets begin, Offsets end) const;
   // Descends while `position`, a weighted count of preceding directories and files, lies in a child's
   // subtree.
   Node descend_to(uint64_t position, uint64_t directory_weight, uint64_t file_weight) const;
