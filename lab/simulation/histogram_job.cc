@@ -38,7 +38,7 @@ void generate_items(engine::TaskContext& context) {
       context.get_store().read_object({.object = {1, "", "input"}});
     }
     payload.clear();
-    append_varint(payload, mix_bits(item));
+    append_serialized(payload, mix_bits(item));
     payload.resize(parameters.payload_bytes, 'x');
     output.append_payload(mix_bits(get_key_index(parameters, item)), payload);
     context.add_counter("items", 1);

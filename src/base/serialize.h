@@ -5,6 +5,7 @@
 // fields that it lists in NSREBUILD_FIELDS, in order.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -27,20 +28,30 @@ class SerializationError : public Error {
   using Error::Error;
 };
 
-inline void append_varint(std::string& output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
-  output.push_back(static_cast<char>(value));
+constexpr size_t kMaxVarintBytes = 10;
+
+// `output` must have room for kMaxVarintBytes. Returns the end of the varint.
+inline char* write_varint(char* output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output++ = static_cast<char>(value);
+  return output;
 }
 
-inline uint64_t consume_varint(std::string_view& input) {
+[[noreturn, gnu::noinline]] inline void throw_serialization_error(const char* message) {
+  throw SerializationError(message);
+}
+
+[[gnu::always_inline]] inline uint64_t consume_varint(std::string_view& input) {
   uint64_t value = 0;
-  for (unsigned shift = 0; shift < 64 && !input.empty(); shift += 7) {
-    const auto byte = static_cast<uint8_t>(input.front());
-    input.remove_prefix(1);
-    value |= uint64_t{byte & 0x7fU} << shift;
-    if (byte < 0x80) return value;
+  const size_t length_limit = std::min(input.size(), kMaxVarintBytes);
+  for (size_t index = 0; index < length_limit; ++index) {
+    const auto byte = static_cast<uint8_t>(input[index]);
+    value |= uint64_t{byte & 0x7fU} << (7 * index);
+    if (byte >= 0x80) continue;
+    input.remove_prefix(index + 1);
+    return value;
   }
-  throw SerializationError("stored record has a truncated or overlong varint");
+  throw_serialization_error("stored record has a truncated or overlong varint");
 }
 
 namespace serialize_internal {
@@ -64,37 +75,76 @@ concept IsString = std::is_same_v<T, std::string> || std::is_same_v<T, std::stri
 // Every element occupies at least one byte, so a length above input.size() is invalid.
 inline size_t consume_length(std::string_view& input) {
   const uint64_t length = consume_varint(input);
-  if (length > input.size()) throw SerializationError("stored record has a length beyond its end");
+  if (length > input.size()) throw_serialization_error("stored record has a length beyond its end");
   return length;
 }
 
 }  // namespace serialize_internal
 
+// Appends to a string through a pointer, which is several times faster than appending each byte. The string
+// has its final size once the Serializer is destroyed.
+class Serializer {
+ public:
+  explicit Serializer(std::string& output)
+      : output_(output), position_(output.data() + output.size()), end_(position_) {}
+  Serializer(const Serializer&) = delete;
+  ~Serializer() { output_.erase(position_ - output_.data()); }
+
+  template <class... T>
+  void append_values(const T&... values) {
+    (append_value(values), ...);
+  }
+
+ private:
+  [[gnu::noinline]] void grow_output(size_t length) {
+    constexpr size_t kSpareBytes = 128;
+    const size_t size = position_ - output_.data();
+    output_.resize(size + length + kSpareBytes);
+    position_ = output_.data() + size;
+    end_ = output_.data() + output_.size();
+  }
+
+  // Leaves room for `extra_bytes` after the varint.
+  [[gnu::always_inline]] void append_varint(uint64_t value, size_t extra_bytes = 0) {
+    const size_t length = kMaxVarintBytes + extra_bytes;
+    if (static_cast<size_t>(end_ - position_) < length) grow_output(length);
+    position_ = write_varint(position_, value);
+  }
+
+  template <class T>
+  void append_value(const T& value) {
+    using namespace serialize_internal;
+    if constexpr (std::is_enum_v<T> || std::is_unsigned_v<T>) {
+      append_varint(static_cast<uint64_t>(value));
+    } else if constexpr (std::is_integral_v<T>) {
+      append_varint((static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(int64_t{value} >> 63));
+    } else if constexpr (IsString<T>) {
+      append_varint(value.size(), value.size());
+      position_ = std::copy(value.begin(), value.end(), position_);
+    } else if constexpr (HasFields<T>) {
+      std::apply([this](const auto&... fields) { this->append_values(fields...); }, value.tie_fields());
+    } else if constexpr (kIsInstance<T, std::optional>) {
+      append_varint(value.has_value());
+      if (value) append_value(*value);
+    } else if constexpr (kIsInstance<T, std::variant>) {
+      append_varint(value.index());
+      std::visit([this](const auto& alternative) { this->append_value(alternative); }, value);
+    } else if constexpr (kIsInstance<T, std::pair>) {
+      append_values(value.first, value.second);
+    } else {
+      append_varint(value.size());
+      for (const auto& element : value) append_value(element);
+    }
+  }
+
+  std::string& output_;
+  char* position_;
+  char* end_;
+};
+
 template <class T>
 void append_serialized(std::string& output, const T& value) {
-  using namespace serialize_internal;
-  if constexpr (std::is_enum_v<T> || std::is_unsigned_v<T>) {
-    append_varint(output, static_cast<uint64_t>(value));
-  } else if constexpr (std::is_integral_v<T>) {
-    append_varint(output, (static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(int64_t{value} >> 63));
-  } else if constexpr (IsString<T>) {
-    append_varint(output, value.size());
-    output.append(value);
-  } else if constexpr (HasFields<T>) {
-    std::apply([&](const auto&... fields) { (append_serialized(output, fields), ...); }, value.tie_fields());
-  } else if constexpr (kIsInstance<T, std::optional>) {
-    append_varint(output, value.has_value());
-    if (value) append_serialized(output, *value);
-  } else if constexpr (kIsInstance<T, std::variant>) {
-    append_varint(output, value.index());
-    std::visit([&](const auto& alternative) { append_serialized(output, alternative); }, value);
-  } else if constexpr (kIsInstance<T, std::pair>) {
-    append_serialized(output, value.first);
-    append_serialized(output, value.second);
-  } else {
-    append_varint(output, value.size());
-    for (const auto& element : value) append_serialized(output, element);
-  }
+  Serializer(output).append_values(value);
 }
 
 // Overwrites `value`. A std::string_view field refers to the bytes of `input`.

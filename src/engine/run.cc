@@ -14,12 +14,6 @@ constexpr size_t kMaxRecordHeaderBytes = 20;
 
 uint64_t compute_checksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-char* write_varint(char* output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
-  *output++ = static_cast<char>(value);
-  return output;
-}
-
 }  // namespace
 
 void throw_corrupt_run(RunId id, std::string_view problem) {
