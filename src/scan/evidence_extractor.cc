@@ -145,9 +145,7 @@ bool EvidenceExtractor::extract_backtrace(cephfs::InodeNumber inode, const Objec
   record.inode_pool = backtrace_.pool == pool_ ? std::nullopt : std::optional(backtrace_.pool);
   writer_.write_record(inode, record);
 
-  for (size_t index = 1; index < entries.size(); ++index) {
-    ancestors_.add_claim(entries[index - 1].parent, entries[index], inode);
-  }
+  if (!entries.empty()) chain_writer_.write_chain({inode, link.parent, std::span(entries).subspan(1)});
   if (!entries.empty() && !is_tree_root(entries.back().parent)) {
     writer_.write_record(entries.back().parent, merge::ParentReference{});
   }
@@ -185,17 +183,8 @@ void EvidenceExtractor::visit_other_object(ObjectKind kind, std::string_view nam
 }
 
 void EvidenceExtractor::forward_record(cephfs::InodeNumber inode, std::string_view payload) {
-  if (!payload.starts_with(get_evidence_tag<merge::AncestorClaim>()))
-    return writer_.write_payload(inode, payload);
-  payload.remove_prefix(1);
-  merge::AncestorClaim& claim = forwarded_claim_;
-  consume_serialized(payload, claim);
-  ancestors_.add_claim(inode, {claim.parent, claim.name, claim.version}, claim.descendant);
-}
-
-EvidenceExtractor::Tally EvidenceExtractor::flush_evidence() {
-  ancestors_.flush_claims();
-  return std::exchange(tally_, {});
+  if (!payload.starts_with(kChainTag)) return writer_.write_payload(inode, payload);
+  chain_writer_.write_chain(decode_chain(inode, payload, backtrace_.ancestors));
 }
 
 }  // namespace nsrebuild::scan

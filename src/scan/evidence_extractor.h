@@ -2,9 +2,10 @@
 // the object class.
 #pragma once
 
+#include <utility>
 #include <vector>
 
-#include "scan/ancestor_cache.h"
+#include "scan/ancestor_chain.h"
 #include "scan/object_counts.h"
 #include "scan/object_visitor.h"
 
@@ -19,8 +20,9 @@ class EvidenceExtractor : public ObjectVisitor {
     std::vector<std::string> system_object_names;  // For kSystemObjectsDataset.
   };
 
-  EvidenceExtractor(int64_t pool, engine::Output& output, uint64_t cache_limit_bytes)
-      : pool_(pool), writer_(output), ancestors_(writer_, cache_limit_bytes) {}
+  EvidenceExtractor(int64_t pool, engine::Output& evidence, engine::Output& chains,
+                    uint64_t cache_limit_bytes)
+      : pool_(pool), writer_(evidence), chain_writer_(chains, cache_limit_bytes) {}
 
   void visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
                          const ObjectAttributes* attributes) override;
@@ -29,10 +31,11 @@ class EvidenceExtractor : public ObjectVisitor {
   void visit_base_inode(cephfs::InodeNumber inode, std::string_view data) override;
   void visit_other_object(ObjectKind kind, std::string_view name) override;
 
-  // Passes on a record of another extractor, unless it is an ancestor claim that this one has seen.
+  // Passes on a record of another extractor, without the links of an ancestor chain that this one has
+  // written.
   void forward_record(cephfs::InodeNumber inode, std::string_view payload);
-  // Writes the deferred records, and returns the tally since the previous call. No dirfrag may be open.
-  Tally flush_evidence();
+  // Returns the tally since the previous call. No dirfrag may be open.
+  Tally take_tally() { return std::exchange(tally_, {}); }
 
  private:
   class DirfragExtractor;
@@ -43,7 +46,7 @@ class EvidenceExtractor : public ObjectVisitor {
 
   int64_t pool_;
   EvidenceWriter writer_;
-  AncestorCache ancestors_;
+  ChainWriter chain_writer_;
   Tally tally_;
   // These keep their capacity from one object to the next.
   cephfs::BacktraceView backtrace_;
@@ -51,7 +54,6 @@ class EvidenceExtractor : public ObjectVisitor {
   merge::OwnBacktrace own_backtrace_;
   merge::StoredPrimary stored_primary_;
   merge::DataObject data_object_;
-  merge::AncestorClaim forwarded_claim_;
 };
 
 }  // namespace nsrebuild::scan

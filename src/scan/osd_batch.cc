@@ -15,8 +15,9 @@ class BatchBuilder : private engine::Output {
       : request_(request),
         limits_(limits),
         deadline_(std::chrono::steady_clock::now() + limits.duration),
-        // The cache writes nothing before flush_evidence, so discarding an object's records loses no claim.
-        extractor_(request.pool, *this, /*cache_limit_bytes=*/UINT64_MAX) {}
+        // Later chains may rely on the chain of an object whose records are discarded. The agent writes that
+        // chain when it reads the deferred object, before it commits the batch.
+        extractor_(request.pool, *this, *this, /*cache_limit_bytes=*/UINT64_MAX) {}
 
   Batch build_batch(PgReader& pg) {
     batch_.first_position = request_.range.first;
@@ -31,7 +32,7 @@ class BatchBuilder : private engine::Output {
       add_object(object);
       return true;
     });
-    batch_.counts = extractor_.flush_evidence().counts;
+    batch_.counts = extractor_.take_tally().counts;
     return std::move(batch_);
   }
 

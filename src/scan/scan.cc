@@ -1,9 +1,11 @@
-// The scan has two stages. The first lists and reads every pool. The second reads the journals, purge queues
-// and tables; it follows the first because only a listing finds the objects of a log whose header is lost.
+// The scan has three stages. The first lists and reads every pool. The second turns its ancestor chains into
+// claims. The third reads the journals, purge queues and tables; it follows the first because only a listing
+// finds the objects of a log whose header is lost.
 #include "scan/scan.h"
 
 #include <fmt/format.h>
 
+#include "scan/ancestor_cache.h"
 #include "scan/evidence_extractor.h"
 #include "scan/osd_client.h"
 #include "scan/system_scan.h"
@@ -12,6 +14,7 @@ namespace nsrebuild::scan {
 namespace {
 
 constexpr char kPhase[] = "scan";
+constexpr char kChainStageName[] = "scan_ancestors";
 constexpr char kSystemStageName[] = "scan_journals";
 constexpr char kDentriesCounter[] = "dentries";
 
@@ -39,20 +42,47 @@ void forward_batch(engine::TaskContext& context, const Batch& batch, EvidenceExt
 void run_pool_task(engine::TaskContext& context) {
   const auto task = deserialize<PoolTask>(context.get_task_parameters());
   EvidenceExtractor extractor(task.pool, context.get_output(merge::kEvidenceDataset),
-                              context.get_memory_budget() / 2);
+                              context.get_output(kAncestorChainsDataset), context.get_memory_budget() / 2);
   PoolWalker walker(context, extractor, [&](uint64_t listed_count) {
     context.add_counter(kListedObjectsCounter, listed_count);
-    write_tally(context, extractor.flush_evidence());
+    write_tally(context, extractor.take_tally());
   });
   walk_pool_task(context, walker, deserialize<ScanOptions>(context.get_stage_parameters()).path,
                  BatchFormat::kEvidence,
                  [&](const Batch& batch) { forward_batch(context, batch, extractor); });
 }
 
+void run_chain_task(engine::TaskContext& context) {
+  // Chains arrive in key order, so a cache that fits into the CPU's merges nearly all of their claims.
+  constexpr uint64_t kCacheBytes = 512 << 10;
+  constexpr uint64_t kChainsPerCheckpoint = 16384;
+  EvidenceWriter writer(context.get_output(merge::kEvidenceDataset));
+  AncestorCache cache(writer, kCacheBytes);
+  std::vector<cephfs::BackpointerView> links;
+  uint64_t chain_count = 0;
+  for (const auto cursor = context.open_cursor(kAncestorChainsDataset, context.get_range());
+       cursor->is_valid();) {
+    const uint64_t key = cursor->get_key();
+    if (chain_count >= kChainsPerCheckpoint) {
+      chain_count = 0;
+      cache.flush_claims();
+      if (!context.checkpoint(key)) return;
+    }
+    for (; cursor->is_valid() && cursor->get_key() == key; cursor->advance(), ++chain_count) {
+      const AncestorChain chain = decode_chain(merge::get_key_inode(key), cursor->get_payload(), links);
+      for (size_t index = 0; index < links.size(); ++index) {
+        cache.add_claim(chain.get_ancestor(index), links[index], chain.descendant);
+      }
+    }
+  }
+  cache.flush_claims();
+}
+
 }  // namespace
 
 void register_tasks(engine::TaskRegistry& registry) {
   registry[kScanStageName] = run_pool_task;
+  registry[kChainStageName] = run_chain_task;
   registry[kSystemStageName] = run_system_task;
 }
 
@@ -77,6 +107,10 @@ ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const 
                             categorized_count));
   }
 
+  runner.run_stage({.name = kChainStageName,
+                    .function = kChainStageName,
+                    .phase = kPhase,
+                    .inputs = {kAncestorChainsDataset}});
   engine::StageResult system = runner.run_stage({.name = kSystemStageName,
                                                  .function = kSystemStageName,
                                                  .phase = kPhase,

@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
+#include <random>
+
 #include "cephfs/inode_table.h"
 #include "scan/ancestor_cache.h"
+#include "scan/ancestor_chain.h"
 #include "scan_fixture.h"
 
 namespace nsrebuild::scan {
@@ -158,6 +161,47 @@ TEST(AncestorCacheTest, WritesOnlyTheClaimsThatBeatEarlierOnes) {
   cache.add_claim(kDirectory, {1, "new", 2}, 49);
   cache.flush_claims();
   EXPECT_THAT(output.claims, ElementsAre("old v5 from 40", "new v2 from 50", "new v2 from 49"));
+}
+
+// The strongest claim for each ancestor, parent and name in the chains that it is given.
+struct StrongestClaims : engine::Output {
+  void append_payload(uint64_t key, std::string_view payload) override {
+    std::vector<cephfs::BackpointerView> links;
+    add_chain(decode_chain(merge::get_key_inode(key), payload, links));
+  }
+
+  void add_chain(const AncestorChain& chain) {
+    for (size_t index = 0; index < chain.links.size(); ++index, ++link_count) {
+      const cephfs::BackpointerView& link = chain.links[index];
+      auto& strongest = claims[{chain.get_ancestor(index), link.parent, std::string(link.name)}];
+      strongest = std::max(strongest, {link.version, ~chain.descendant});
+    }
+  }
+
+  std::map<std::tuple<InodeNumber, InodeNumber, std::string>, std::pair<uint64_t, uint64_t>> claims;
+  size_t link_count = 0;
+};
+
+TEST(ChainWriterTest, OmitsLinksButKeepsTheStrongestOfEachClaim) {
+  for (const uint64_t memory_limit_bytes : {10'000, 1'000'000}) {
+    StrongestClaims expected;
+    StrongestClaims output;
+    ChainWriter writer(output, memory_limit_bytes);
+    std::mt19937_64 random(memory_limit_bytes);
+    for (int backtrace = 0; backtrace < 5000; ++backtrace) {
+      // A ternary tree whose directories have two names each. The root's parent wraps around to 2^64 - 1.
+      const InodeNumber first_ancestor = random() % 500;
+      std::vector<cephfs::BackpointerView> links;
+      for (InodeNumber ancestor = first_ancestor; ancestor != UINT64_MAX; ancestor = links.back().parent) {
+        links.push_back({(ancestor + 2) / 3 - 1, random() % 10 == 0 ? "" : "name", random() % 4});
+      }
+      const AncestorChain chain{1 + random() % 100'000, first_ancestor, links};
+      expected.add_chain(chain);
+      writer.write_chain(chain);
+    }
+    EXPECT_EQ(output.claims, expected.claims);
+    EXPECT_LT(output.link_count, expected.link_count * 3 / 4);
+  }
 }
 
 TEST(AncestorCacheTest, LosesNoClaimWhenFull) {
