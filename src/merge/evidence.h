@@ -201,8 +201,8 @@ struct ObjectStat {
 };
 
 // Key: the object's inode. Every listed `<inode>.<index>` of a data pool, except known whiteouts. `stat` is
-// optional: the planner reads the few objects that can end a file, so a scanner should provide it only where
-// that costs no extra operation (index 0).
+// optional: the planner reads the few objects that can end a file, so a scanner provides it for index 0 and
+// wherever else it is cheap. The plan does not depend on that choice.
 struct DataObject {
   int64_t pool = -1;
   std::string rados_namespace;

@@ -148,8 +148,16 @@ std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& s
   });
   if (absl::c_all_of(objects, [](const DataObject& object) { return object.stat.has_value(); })) return {};
   const InodeSummary* summary = choose_attributes(evidence).summary;
-  if (summary != nullptr && summary->file_type != DT_REG) return {};
-  return find_data_end(objects, choose_layout(evidence, summary, settings)).needed_stats;
+  if (summary == nullptr || summary->file_type == DT_REG) {
+    DataEnd end = find_data_end(objects, choose_layout(evidence, summary, settings));
+    if (end.offset > 0 || !end.needed_stats.empty()) return std::move(end.needed_stats);
+  }
+  // has_file_data must not depend on which sizes the scan happened to give.
+  std::vector<size_t> needed_stats;
+  for (size_t position = 0; position < objects.size(); ++position) {
+    if (!objects[position].stat) needed_stats.push_back(position);
+  }
+  return needed_stats;
 }
 
 bool has_file_data(const InodeEvidence& evidence) {

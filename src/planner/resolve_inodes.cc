@@ -15,6 +15,7 @@ using merge::Presence;
 using merge::Resolution;
 
 constexpr size_t kInodesPerCheckpoint = 16384;
+constexpr size_t kMaxWaitingInodes = 1024;
 constexpr size_t kBytesPerWaitingObject = 256;
 constexpr size_t kBytesPerWaitingInode = 2048;
 
@@ -49,7 +50,8 @@ class InodeResolver {
           !system_keys.empty() && (!cursor->is_valid() || system_keys.back() <= cursor->get_key());
       const uint64_t key = is_system ? system_keys.back() : cursor->get_key();
       if (is_system) system_keys.pop_back();
-      if (++batch_count > kInodesPerCheckpoint || waiting_bytes_ > context_.get_memory_budget()) {
+      if (++batch_count > kInodesPerCheckpoint || waiting_.size() == kMaxWaitingInodes ||
+          waiting_bytes_ > context_.get_memory_budget()) {
         finish_batch();
         batch_count = 0;
         if (!context_.checkpoint(key)) return;

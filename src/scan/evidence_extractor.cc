@@ -114,8 +114,9 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
   data_object_.index = id.index;
   data_object_.stat.reset();
   Category category = Category::kDataBeyondFirstObject;
-  if (attributes != nullptr) {
+  if (attributes != nullptr)
     data_object_.stat = {attributes->size, attributes->mtime_ns, attributes->truncate_sequence};
+  if (attributes != nullptr && id.index == 0) {
     category = Category::kDataWithoutBacktrace;
     if (attributes->backtrace) {
       category = extract_backtrace(id.inode, *attributes, *attributes->backtrace)

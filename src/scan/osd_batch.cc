@@ -70,9 +70,10 @@ class BatchBuilder : private engine::Output {
     const ClassifiedObject classified =
         classify_object(request_.is_metadata_pool, object.rados_namespace, object.name);
     if (classified.kind == ObjectKind::kLaterDataObject) {
-      get_visitor().visit_data_object(classified.id, object.rados_namespace, nullptr);
+      extract_later_object(object, classified.id);
       return true;
     }
+    ++other_object_count_;
     if (classified.kind != ObjectKind::kFirstDataObject && classified.kind != ObjectKind::kDirfrag)
       return false;
     std::optional<ObjectAttributes> attributes = object.read_attributes();
@@ -86,6 +87,17 @@ class BatchBuilder : private engine::Output {
     if (attributes->size == 0 && !attributes->backtrace) return false;  // It may be a whiteout.
     get_visitor().visit_data_object(classified.id, object.rados_namespace, &*attributes);
     return true;
+  }
+
+  // The planner needs the size of each file's last object, and reads it over the network unless it is given.
+  // Giving every size is cheaper while files have few objects. An empty object may be a whiteout.
+  void extract_later_object(PgReader::Object& object, cephfs::ObjectId id) {
+    constexpr uint64_t kMaxSizedObjectsPerFile = 8;
+    const bool gives_size = request_.format != BatchFormat::kRaw &&
+                            batch_.listed_count <= (other_object_count_ + 1) * kMaxSizedObjectsPerFile;
+    const std::optional<ObjectAttributes> attributes = gives_size ? object.read_attributes() : std::nullopt;
+    get_visitor().visit_data_object(id, object.rados_namespace,
+                                    attributes && attributes->size > 0 ? &*attributes : nullptr);
   }
 
   bool extract_dirfrag(PgReader::Object& object, cephfs::DirfragId id, const ObjectAttributes& attributes) {
@@ -109,6 +121,7 @@ class BatchBuilder : private engine::Output {
   EvidenceExtractor extractor_;
   RawRecorder recorder_{batch_.records};
   uint64_t read_bytes_ = 0;
+  uint64_t other_object_count_ = 0;  // Objects other than later data objects.
 };
 
 }  // namespace

@@ -77,12 +77,22 @@ class ClassStore : public lab::MemoryStore {
 };
 
 // The scanner may omit the ancestor claims that others beat, so only the best of each is compared.
-std::vector<std::pair<InodeNumber, std::string>> normalize_evidence(const ScanResult& result) {
+std::vector<std::pair<InodeNumber, std::string>> normalize_evidence(const ScanResult& result,
+                                                                    store::ObjectReader& reader) {
   std::vector<std::pair<InodeNumber, std::string>> records;
   std::map<std::tuple<InodeNumber, InodeNumber, std::string>, std::pair<uint64_t, uint64_t>> best_claims;
   for (const auto& [inode, payload] : result.evidence) {
-    const auto record = deserialize<merge::Evidence>(payload);
-    if (const auto* claim = std::get_if<merge::AncestorClaim>(&record)) {
+    auto record = deserialize<merge::Evidence>(payload);
+    if (auto* object = std::get_if<merge::DataObject>(&record);
+        object != nullptr && object->index > 0 && !object->stat) {
+      // Only the class gives these sizes. Where it does, they must be those that the planner would read.
+      const store::ReadResult stored =
+          reader.read_object({.object = {object->pool, object->rados_namespace,
+                                         cephfs::format_object_name(inode, object->index)},
+                              .truncate_sequence = true});
+      object->stat = {stored.size, stored.mtime_ns, stored.truncate_sequence};
+      records.emplace_back(inode, serialize(record));
+    } else if (const auto* claim = std::get_if<merge::AncestorClaim>(&record)) {
       auto& best = best_claims[{inode, claim->parent, claim->name}];
       best = std::max(best, {claim->version, ~claim->descendant});
     } else {
@@ -111,7 +121,7 @@ class OsdPathTest : public testing::Test {
     const ScanResult actual = scan_store(store_, {ScanPath::kOsd});
     EXPECT_EQ(actual.totals.object_counts, expected_.totals.object_counts);
     EXPECT_EQ(actual.totals.dentry_count, expected_.totals.dentry_count);
-    EXPECT_TRUE(normalize_evidence(actual) == normalize_evidence(expected_));
+    EXPECT_TRUE(normalize_evidence(actual, store_) == normalize_evidence(expected_, store_));
     return static_cast<double>(actual.totals.osd_decoded_object_count) / actual.totals.listed_object_count;
   }
 
