@@ -184,7 +184,7 @@ TEST_F(OsdPathTest, ClassOfAnotherBuildIsNotUsed) {
 
 TEST_F(OsdPathTest, AgentPathGivesTheSameEvidenceUnderALowMemoryLimit) {
   const ScanResult actual = scan_store(store_, {ScanPath::kAgent}, {.memory_limit_bytes = 256 << 10});
-  EXPECT_TRUE(normalize_evidence(actual) == normalize_evidence(expected_));
+  EXPECT_TRUE(normalize_evidence(actual, store_) == normalize_evidence(expected_, store_));
 }
 
 }  // namespace
