@@ -21,7 +21,7 @@ find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(GTest REQUIRED)
-pkg_check_modules(SYSTEM_LIBRARIES REQUIRED IMPORTED_TARGET fuse3 liblz4 libxxhash libzstd)
+pkg_check_modules(SYSTEM_LIBRARIES REQUIRED IMPORTED_TARGET fuse3 libxxhash libzstd)
 
 file(GLOB_RECURSE product_sources CONFIGURE_DEPENDS src/*.cc)
 list(FILTER product_sources EXCLUDE REGEX "/src/(cli|osd_class)/")

@@ -1,18 +1,37 @@
 #include "engine/run.h"
 
-#include <lz4.h>
 #include <xxhash.h>
+#include <zstd.h>
 
 #include <cstring>
+#include <memory>
 #include <utility>
 
 namespace nsrebuild::engine {
 namespace {
 
 constexpr size_t kBlockBytes = 16 << 10;
+constexpr int kCompressionLevel = 1;
 constexpr size_t kMaxRecordHeaderBytes = 20;
 
 uint64_t compute_checksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+// Appends the compressed bytes to `output`, and returns their length.
+size_t append_compressed(std::string_view raw, std::string& output) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  const size_t offset = output.size();
+  output.resize(offset + ZSTD_compressBound(raw.size()));
+  const size_t length = ZSTD_compressCCtx(context.get(), output.data() + offset, output.size() - offset, raw.data(), raw.size(), kCompressionLevel);
+  if (ZSTD_isError(length) != 0) throw Error(fmt::format("zstd compression failed: {}", ZSTD_getErrorName(length)));
+  output.resize(offset + length);
+  return length;
+}
+
+// Returns whether `stored` decompresses to exactly raw.size() bytes.
+bool decompress_exactly(std::string_view stored, std::string& raw) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  return ZSTD_decompressDCtx(context.get(), raw.data(), raw.size(), stored.data(), stored.size()) == raw.size();
+}
 
 }  // namespace
 
@@ -28,8 +47,7 @@ std::vector<BlockInfo> decode_index(const RunInfo& run, std::string_view stored)
 std::string decode_block(RunId run_id, const BlockInfo& block, std::string_view stored) {
   std::string raw(block.raw_bytes, '\0');
   if (compute_checksum(stored) != block.checksum ||
-      LZ4_decompress_safe(stored.data(), raw.data(), static_cast<int>(stored.size()),
-                          static_cast<int>(raw.size())) != static_cast<int>(raw.size())) {
+      !decompress_exactly(stored, raw)) {
     throw_corrupt_run(run_id, fmt::format("has a corrupt block at offset {}", block.offset));
   }
   return raw;
@@ -53,12 +71,8 @@ void RunWriter::append_record(uint64_t key, std::string_view payload) {
 void RunWriter::finish_block() {
   if (block_bytes_ == 0) return;
   const size_t offset = run_data_.size();
-  const int raw_bytes = static_cast<int>(std::exchange(block_bytes_, 0));
-  const int capacity = LZ4_compressBound(raw_bytes);
-  run_data_.resize(offset + capacity);
-  const int stored_bytes =
-      LZ4_compress_default(block_.data(), run_data_.data() + offset, raw_bytes, capacity);
-  run_data_.resize(offset + stored_bytes);
+  const size_t raw_bytes = std::exchange(block_bytes_, 0);
+  const size_t stored_bytes = append_compressed({block_.data(), raw_bytes}, run_data_);
   run_index_.push_back({block_keys_, static_cast<uint32_t>(offset), static_cast<uint32_t>(stored_bytes),
                         static_cast<uint32_t>(raw_bytes),
                         compute_checksum(std::string_view(run_data_).substr(offset))});

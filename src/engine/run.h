@@ -1,4 +1,4 @@
-// A run: one immutable object of sorted records. It holds LZ4-compressed blocks, and then their index.
+// A run: one immutable object of sorted records. It holds zstd-compressed blocks, and then their index.
 //
 // RunInfo has the checksum of the index, and the index has the checksum of each block. So a reader detects a
 // damaged, truncated or substituted object.
