@@ -26,7 +26,11 @@ pkg_check_modules(SYSTEM_LIBRARIES REQUIRED IMPORTED_TARGET fuse3 libxxhash libz
 file(GLOB_RECURSE product_sources CONFIGURE_DEPENDS src/*.cc)
 list(FILTER product_sources EXCLUDE REGEX "/src/(cli|osd_class)/")
 add_library(nsrebuild_core STATIC ${product_sources})
-target_include_directories(nsrebuild_core PUBLIC src)
+file(READ src/report/report.html report_template)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/report/report.html)
+file(CONFIGURE OUTPUT generated/report/report_template.h @ONLY
+     CONTENT "#pragma once\nconstexpr char kReportTemplate[] = R\"html(@report_template@)html\";\n")
+target_include_directories(nsrebuild_core PUBLIC src PRIVATE ${CMAKE_BINARY_DIR}/generated)
 target_compile_definitions(nsrebuild_core PUBLIC NSREBUILD_VERSION="${PROJECT_VERSION}")
 target_link_libraries(nsrebuild_core PUBLIC
   absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings absl::time

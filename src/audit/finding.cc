@@ -119,6 +119,11 @@ static_assert(is_indexed_by_finding());
 
 }  // namespace
 
+std::string_view get_severity_name(Severity severity) {
+  constexpr std::array kNames = {"repaired", "review", "lost-found", "lost"};
+  return kNames.at(static_cast<size_t>(severity));
+}
+
 std::span<const FindingInfo> list_findings() { return kFindings; }
 
 const FindingInfo& get_finding_info(Finding finding) { return kFindings.at(static_cast<size_t>(finding)); }

@@ -72,6 +72,7 @@ struct FindingInfo {
   std::string_view action;
 };
 
+std::string_view get_severity_name(Severity severity);
 std::span<const FindingInfo> list_findings();
 const FindingInfo& get_finding_info(Finding finding);
 std::optional<Finding> parse_finding_code(std::string_view code);

@@ -22,6 +22,10 @@ void register_commands(CLI::App& app, CommonOptions& options) {
   register_publish_command(app, options);
   register_agent_command(app, options);
   register_status_command(app, options);
+  register_audit_command(app, options);
+  register_explain_command(app, options);
+  register_report_command(app, options);
+  register_findings_command(app);
   register_verify_command(app, options);
   register_undo_command(app, options);
   register_mount_command(app, options);

@@ -1,8 +1,7 @@
 #include <fmt/format.h>
 
-#include <filesystem>
-
 #include "cli/commands.h"
+#include "cli/plan_access.h"
 #include "cli/request.h"
 #include "job/fence_check.h"
 
@@ -13,13 +12,6 @@ struct PublishCommandOptions {
   PublishOptions publish;
   std::optional<std::string> subtree_path;
 };
-
-// A relative path starts at the filesystem's root too.
-std::string normalize_path(const std::string& path) {
-  std::string normal = std::filesystem::path("/./" + path).lexically_normal();
-  if (normal.size() > 1 && normal.ends_with('/')) normal.pop_back();
-  return normal;
-}
 
 void run_publish(const CommonOptions& options, const PublishCommandOptions& own) {
   const Connection connection(options);
@@ -32,10 +24,10 @@ void run_publish(const CommonOptions& options, const PublishCommandOptions& own)
   }
   if (phase < job::Phase::kActivating) job::require_not_stale(job);
   if (!own.publish.is_confirmed) confirm_publication(job);
-  const recovery::Request request =
-      own.subtree_path
-          ? recovery::Request{recovery::RequestKind::kPublishSubtree, normalize_path(*own.subtree_path)}
-          : own.publish.make_request();
+  const recovery::Request request = own.subtree_path
+                                        ? recovery::Request{recovery::RequestKind::kPublishSubtree,
+                                                            normalize_path_argument(*own.subtree_path)}
+                                        : own.publish.make_request();
   print_outcome(job, run_with_progress(job, request, options), options, false);
 }
 

@@ -1,0 +1,60 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/plan_access.h"
+#include "report/audit_log.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+struct AuditOptions {
+  std::vector<std::string> codes;
+  std::optional<std::string> inode;
+  std::optional<std::string> path;
+};
+
+report::AuditFilter make_filter(const AuditOptions& options) {
+  report::AuditFilter filter;
+  for (const std::string& code : options.codes) {
+    const std::optional<audit::Finding> finding = audit::parse_finding_code(code);
+    if (!finding)
+      throw Error(fmt::format("unknown finding code '{}'; `nsrebuild findings` lists them", code),
+                  ExitCode::kUsage);
+    filter.findings.insert(*finding);
+  }
+  if (options.inode) filter.inode = parse_inode_argument(*options.inode);
+  if (options.path) filter.path = normalize_path_argument(*options.path);
+  return filter;
+}
+
+void run_audit(const CommonOptions& options, const AuditOptions& audit_options) {
+  const report::AuditFilter filter = make_filter(audit_options);
+  const CommittedPlan plan(options);
+  report::for_each_audit_record(*plan.datasets, filter, [](const audit::AuditRecord& record) {
+    fmt::print("{}\n", report::make_record_json(record).dump());
+  });
+  if (std::fflush(stdout) != 0) throw fmt::system_error(errno, "cannot write the audit log");
+  if (!filter.is_empty()) return;
+  try {
+    plan.job.get_control_object().update_control(
+        [](job::Control& control) { control.is_audit_exported = true; });
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != EPERM) throw;  // A read-only client may read the log too.
+  }
+}
+
+}  // namespace
+
+void register_audit_command(CLI::App& app, CommonOptions& options) {
+  const auto audit_options = std::make_shared<AuditOptions>();
+  CLI::App& command = add_command(app, options, "audit", "Print a job's audit log as JSON Lines");
+  add_job_option(command, options);
+  command.add_option("--code", audit_options->codes, "Only this finding code; repeatable")->delimiter(',');
+  command.add_option("--inode", audit_options->inode, "Only this inode: 0x and hex digits, or decimal");
+  command.add_option("--path", audit_options->path, "Only what is or was at or below this path");
+  command.callback([&options, audit_options] { run_audit(options, *audit_options); });
+}
+
+}  // namespace nsrebuild::cli

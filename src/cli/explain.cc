@@ -1,0 +1,105 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "cli/plan_access.h"
+#include "report/audit_log.h"
+#include "report/path_lookup.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+using audit::AuditRecord;
+using report::format_inode;
+
+// A path names the inode that has it after the repair, and the one that had it before.
+std::vector<cephfs::InodeNumber> find_inodes(const CommittedPlan& plan, const std::string& target) {
+  if (!target.starts_with('/')) return {parse_inode_argument(target)};
+  const std::string path = normalize_path_argument(target);
+  std::vector<cephfs::InodeNumber> inodes;
+  for (const report::TreeVersion version : {report::TreeVersion::kRepaired, report::TreeVersion::kDamaged}) {
+    const auto inode =
+        report::find_path_inode(*plan.datasets, plan.job.get_backend().store,
+                                plan.job.get_parameters().settings.metadata_pool, path, version);
+    if (inode && (inodes.empty() || inodes.front() != *inode)) inodes.push_back(*inode);
+  }
+  if (inodes.empty()) {
+    throw Error(
+        fmt::format(
+            "{0} is in neither the damaged nor the repaired tree; paths start at the filesystem's root, "
+            "and `nsrebuild audit --path` also searches last known paths",
+            escape_name(path)),
+        ExitCode::kRefused);
+  }
+  return inodes;
+}
+
+void print_claims(const AuditRecord& record) {
+  const auto print_claim = [](std::string_view mark, const merge::Claim& claim) {
+    fmt::print("  {:<7} version {:<10} {:<21} '{}' in {}\n", mark, claim.version,
+               merge::get_source_name(claim.source), escape_name(claim.name), format_inode(claim.parent));
+  };
+  fmt::print("Claims, strongest first:\n");
+  for (const merge::Claim& claim : record.claims) print_claim(claim == record.winner ? "winner" : "", claim);
+  if (record.winner && std::count(record.claims.begin(), record.claims.end(), *record.winner) == 0) {
+    fmt::print("The name went to {}:\n",
+               record.other_inode != 0 ? "inode " + format_inode(record.other_inode) : "a null dentry");
+    print_claim("winner", *record.winner);
+  }
+  fmt::print("Rule: {}\n", merge::get_rule_name(record.rule));
+}
+
+void print_explanation(cephfs::InodeNumber inode, const std::vector<AuditRecord>& records) {
+  if (records.empty())
+    return fmt::print("Inode {} has no finding: the recovery decided nothing about it.\n",
+                      format_inode(inode));
+  const AuditRecord* previous = nullptr;
+  for (const AuditRecord& record : records) {
+    if (previous == nullptr || previous->path != record.path || previous->winner != record.winner) {
+      fmt::print("Inode {} ({})\n", format_inode(inode), report::get_type_name(record.file_type));
+      if (!record.path.empty()) fmt::print("Path: {}\n", escape_name(record.path));
+      if (!record.previous_path.empty())
+        fmt::print("Last known path: {}\n", escape_name(record.previous_path));
+      if (!record.claims.empty()) print_claims(record);
+    }
+    const audit::FindingInfo& info = audit::get_finding_info(record.finding);
+    fmt::print("{}: {} {}{}\n", info.code, info.problem, info.action,
+               record.detail.empty() ? "" : " (" + record.detail + ")");
+    if (record.likely_ownership)
+      fmt::print("  Likely uid:gid and mode: {}\n", report::format_ownership(*record.likely_ownership));
+    previous = &record;
+  }
+}
+
+void run_explain(const CommonOptions& options, const std::string& target) {
+  const CommittedPlan plan(options);
+  nlohmann::ordered_json documents = nlohmann::ordered_json::array();
+  for (const cephfs::InodeNumber inode : find_inodes(plan, target)) {
+    std::vector<AuditRecord> records;
+    report::for_each_audit_record(*plan.datasets, {.inode = inode},
+                                  [&](const AuditRecord& record) { records.push_back(record); });
+    if (!options.is_json()) print_explanation(inode, records);
+    documents.push_back({{"inode", format_inode(inode)}, {"records", nlohmann::ordered_json::array()}});
+    for (const AuditRecord& record : records)
+      documents.back()["records"].push_back(report::make_record_json(record));
+  }
+  if (options.is_json()) print_json(documents);
+}
+
+}  // namespace
+
+void register_explain_command(CLI::App& app, CommonOptions& options) {
+  const auto target = std::make_shared<std::string>();
+  CLI::App& command =
+      add_command(app, options, "explain", "Show an inode's competing claims, the rule and the result");
+  add_job_option(command, options);
+  command
+      .add_option("TARGET", *target,
+                  "A path from the filesystem's root, before or after the repair, or an inode number")
+      ->required();
+  command.callback([&options, target] { run_explain(options, *target); });
+}
+
+}  // namespace nsrebuild::cli

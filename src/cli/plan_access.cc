@@ -1,0 +1,36 @@
+#include "cli/plan_access.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "base/text.h"
+#include "report/audit_log.h"
+
+namespace nsrebuild::cli {
+
+CommittedPlan::CommittedPlan(const CommonOptions& options)
+    : connection(options), job(job::RecoveryJob::open(connection.get_backend(), options.selector)) {
+  if (!job.read_plan_summary()) {
+    throw Error(
+        fmt::format("job {} has no plan yet; `nsrebuild status` shows its progress", job.get_number()),
+        ExitCode::kRefused);
+  }
+  datasets = job.get_engine_job().open_datasets();
+}
+
+cephfs::InodeNumber parse_inode_argument(const std::string& text) {
+  if (const auto inode = report::parse_inode(text)) return *inode;
+  throw Error(
+      fmt::format("'{}' is not an inode number (0x and hex digits, or decimal) or a path that starts with /",
+                  escape_name(text)),
+      ExitCode::kUsage);
+}
+
+std::string normalize_path_argument(const std::string& path) {
+  std::string normal = std::filesystem::path("/./" + path).lexically_normal();
+  if (normal.size() > 1 && normal.back() == '/') normal.pop_back();
+  return normal;
+}
+
+}  // namespace nsrebuild::cli

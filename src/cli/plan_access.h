@@ -1,0 +1,25 @@
+// What the commands that read a committed plan share.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cli/command.h"
+
+namespace nsrebuild::cli {
+
+struct CommittedPlan {
+  // Throws Error(kRefused) if the selected job does not exist or has no plan yet.
+  explicit CommittedPlan(const CommonOptions& options);
+
+  Connection connection;
+  job::RecoveryJob job;
+  std::unique_ptr<engine::DatasetReader> datasets;
+};
+
+// Both throw Error(kUsage) for an invalid argument.
+cephfs::InodeNumber parse_inode_argument(const std::string& text);
+// Returns an absolute path without `.`, `..` or a trailing slash. A relative one starts at the root.
+std::string normalize_path_argument(const std::string& path);
+
+}  // namespace nsrebuild::cli

@@ -1,0 +1,39 @@
+// Reads the audit log of a committed plan, and formats its records.
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "audit/audit_record.h"
+#include "engine/task.h"
+
+namespace nsrebuild::report {
+
+// A record matches if it meets every condition that is set.
+struct AuditFilter {
+  std::set<audit::Finding> findings;
+  std::optional<cephfs::InodeNumber> inode;
+  std::optional<std::string> path;  // The record's path or previous path is this one or lies below it.
+
+  bool is_empty() const { return findings.empty() && !inode && !path; }
+};
+
+// The order is the same for the same damage, however the job ran.
+void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
+                           const std::function<void(const audit::AuditRecord&)>& consume);
+
+nlohmann::ordered_json make_record_json(const audit::AuditRecord& record);
+
+// Inode numbers exceed the integers that many JSON readers hold exactly, so they are always text:
+// "0x1000000002a".
+std::string format_inode(cephfs::InodeNumber inode);
+// Accepts "0x" and hex digits as Ceph prints them, or a decimal number as `ls -i` does.
+std::optional<cephfs::InodeNumber> parse_inode(std::string_view text);
+std::string_view get_type_name(uint8_t file_type);
+// For example "1001:2002 0640".
+std::string format_ownership(const merge::Ownership& ownership);
+
+}  // namespace nsrebuild::report

@@ -1,0 +1,69 @@
+#include "report/html_report.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <fmt/ostream.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "report/audit_log.h"
+#include "report/report_template.h"
+
+namespace nsrebuild::report {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// A path starts with '/', '<' or '~', so no spreadsheet takes a field for a formula.
+std::string quote_csv_path(std::string_view path) {
+  return '"' + absl::StrReplaceAll(escape_name(path), {{"\"", "\"\""}}) + '"';
+}
+
+void append_bounded(Json& rows, Json row) {
+  if (rows.size() < kMaxListedEntryCount) rows.push_back(std::move(row));
+}
+
+}  // namespace
+
+void write_report(engine::DatasetReader& plan, const Json& job, const std::string& csv_name,
+                  std::ostream& html, std::ostream& csv) {
+  AuditFilter filter{{audit::Finding::kAttributesLost}};
+  Json findings = Json::array();
+  for (const audit::FindingInfo& info : audit::list_findings()) {
+    if (info.severity == audit::Severity::kLostFound) filter.findings.insert(info.finding);
+    findings.push_back({{"code", info.code},
+                        {"severity", audit::get_severity_name(info.severity)},
+                        {"problem", info.problem},
+                        {"action", info.action}});
+  }
+
+  Json lost_found = Json::array();
+  Json lost_attributes = Json::array();
+  csv << "last_known_path,current_path,reason,type,size,inode\r\n";
+  for_each_audit_record(plan, filter, [&](const audit::AuditRecord& record) {
+    const std::string_view type = get_type_name(record.file_type);
+    if (record.finding == audit::Finding::kAttributesLost) {
+      return append_bounded(
+          lost_attributes,
+          Json::array({escape_name(record.path), type,
+                       record.likely_ownership ? format_ownership(*record.likely_ownership) : ""}));
+    }
+    const std::string_view code = audit::get_finding_info(record.finding).code;
+    fmt::print(csv, "{},{},{},{},{},{}\r\n", quote_csv_path(record.previous_path),
+               quote_csv_path(record.path), code, type, record.size, format_inode(record.inode));
+    append_bounded(lost_found, Json::array({escape_name(record.previous_path), escape_name(record.path), code,
+                                            type, record.size}));
+  });
+
+  const Json data = {{"job", job},
+                     {"findings", findings},
+                     {"csv_name", escape_name(csv_name)},
+                     {"lost_found", lost_found},
+                     {"lost_attributes", lost_attributes}};
+  // No name can end the script element, and the page inserts names only as text nodes.
+  html << absl::StrReplaceAll(kReportTemplate,
+                              {{"REPORT_DATA", absl::StrReplaceAll(data.dump(), {{"<", "\\u003c"}})}});
+}
+
+}  // namespace nsrebuild::report
