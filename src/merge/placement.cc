@@ -228,8 +228,15 @@ class InodePlacer {
     if (location_ != nullptr) placement_.parent = location_->parent;
     if (widest >= Scope::kVersion) placement_.link.dentry = make_dentry(name, widest == Scope::kDentry);
     if (notes_.empty()) return;
+    if (placement_.lost_reason == Finding::kCycle) {
+      // The cut link leads only to the directory itself. An older claim tells users where it was.
+      const auto older = absl::c_find_if(resolution_.claims,
+                                         [&](const Claim& claim) { return claim.parent != shown->parent; });
+      if (older != resolution_.claims.end()) shown = &*older;
+    }
     FindingGroup& group = placement_.link.findings =
-        make_group(shown != nullptr ? shown->parent : 0, name, primary_verdict_);
+        shown != nullptr ? make_group(shown->parent, shown->name, primary_verdict_)
+                         : make_group(0, "", primary_verdict_);
     absl::c_stable_sort(notes_,
                         [](const auto& left, const auto& right) { return left.finding < right.finding; });
     absl::c_unique_copy(notes_, std::back_inserter(group.notes),

@@ -125,6 +125,7 @@ TEST_F(FindingTest, CycleIsCutAtItsWeakestEdge) {
   fs.write_backtrace(kMetadataPool, directory_a, {{directory_b, "inner", 200}, {kRoot, "b", 1}});
   recover_and_verify();
   EXPECT_EQ(outcome.get_record(directory_a, Finding::kCycle).rule, Rule::kWeakestEdge);
+  EXPECT_EQ(outcome.get_record(directory_a, Finding::kCycle).previous_path, "/a");
   EXPECT_EQ(find_inode(format_lost_path("cycle", directory_a, "inner") + "/b/nested"), nested);
 }
 
