@@ -32,8 +32,8 @@ void add_damage_command(CLI::App& app, const ConnectionOptions& connection) {
 
     filesystem.fail_filesystem();
     if (options->shard.index == 0) filesystem.store_parameters(parameters, damage);
-    const WriteCounts counts = (restores ? restore_damage : inject_damage)(filesystem.get_store(), parameters,
-                                                                           damage, options->shard);
+    const WriteCounts counts = (restores ? restore_damage : inject_damage)(
+        filesystem.get_store(), parameters, damage, filesystem.add_placement(options->shard));
     output->print_result({{"damage", describe_damage(damage)},
                           {"written_objects", counts.written_count},
                           {"removed_objects", counts.removed_count}});

@@ -21,7 +21,8 @@ void add_generate_command(CLI::App& app, const ConnectionOptions& connection) {
 
     filesystem.fail_filesystem();
     if (options->shard.index == 0) filesystem.store_parameters(parameters, std::nullopt);
-    const WriteCounts counts = write_filesystem(filesystem.get_store(), parameters, {}, options->shard);
+    const WriteCounts counts =
+        write_filesystem(filesystem.get_store(), parameters, {}, filesystem.add_placement(options->shard));
     output->print_result({{"namespace", description},
                           {"written_objects", counts.written_count},
                           {"removed_objects", counts.removed_count}});

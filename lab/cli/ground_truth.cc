@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "lab/generator/namespace_tree.h"
+#include "store/placement.h"
 
 namespace nsrebuild::lab {
 namespace {
@@ -108,6 +109,21 @@ LabFilesystem::LabFilesystem(const ConnectionOptions& options, const std::string
     : monitor_(get_lab_options(options)),
       connection_(connect_without_backoff(options)),
       info_(connection_.cluster->get_filesystem(name)) {}
+
+Shard LabFilesystem::add_placement(Shard shard) {
+  if (shard.count == 1) return shard;
+  std::map<store::PoolId, std::map<uint32_t, int32_t>> primaries;  // By the last position of each PG.
+  for (const store::PoolId pool : {info_.metadata_pool, info_.data_pools.front()}) {
+    for (const store::PgPlacement& pg : connection_.cluster->list_pg_placements(pool))
+      primaries[pool][pg.range.last] = pg.primary_osd;
+  }
+  shard.find_primary_osd = [primaries = std::move(primaries)](const store::ObjectId& object) {
+    return primaries.at(object.pool)
+        .lower_bound(store::compute_position(object.rados_namespace, object.name))
+        ->second;
+  };
+  return shard;
+}
 
 void LabFilesystem::fail_filesystem() {
   if (info_.joinable || !info_.up_ranks.empty()) {

@@ -64,6 +64,8 @@ class LabFilesystem {
 
   store::ObjectStore& get_store() { return *connection_.store; }
   const store::FilesystemInfo& get_info() const { return info_; }
+  // Returns `shard` with find_primary_osd set, if there are several shards.
+  Shard add_placement(Shard shard);
   // Runs `ceph fs fail` unless the filesystem is down already.
   void fail_filesystem();
 

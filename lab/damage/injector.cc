@@ -1,6 +1,9 @@
 #include "lab/damage/injector.h"
 
+#include <algorithm>
 #include <atomic>
+#include <mutex>
+#include <random>
 
 #include "lab/damage/filesystem_image.h"
 #include "lab/damage/object_reads.h"
@@ -65,13 +68,40 @@ class Synchronizer {
     const std::vector<store::ObjectId> system_objects = image_.list_system_objects();
     run_shard(shard_, system_objects.size(),
               [&](uint64_t index) { write_batch({system_objects[index]}, get_current); });
-    run_work_units(image_.get_tree(), shard_,
-                   [&](const WorkUnit& unit) { write_batch(image_.list_unit_objects(unit), get_current); });
+    std::mutex mutex;
+    std::vector<store::ObjectId> collected;
+    run_work_units(image_.get_tree(), shard_, [&](const WorkUnit& unit) {
+      std::vector<store::ObjectId> objects = image_.list_unit_objects(unit);
+      if (!shard_.find_primary_osd) return write_batch(objects, get_current);
+      const std::lock_guard lock(mutex);
+      std::move(objects.begin(), objects.end(), std::back_inserter(collected));
+      if (collected.size() >= kMaxCollectedObjectCount)
+        write_by_osd(std::exchange(collected, {}), get_current);
+    });
+    write_by_osd(std::move(collected), get_current);
   }
 
   WriteCounts get_counts() const { return {written_count_, removed_count_}; }
 
  private:
+  static constexpr size_t kMaxCollectedObjectCount = 1 << 19;
+  static constexpr size_t kBurstObjectCount = 256;
+
+  // Each shard has its own order of bursts, so that the shards do not meet at one OSD.
+  void write_by_osd(std::vector<store::ObjectId> objects, const ContentsSource& get_current) {
+    std::map<int32_t, std::vector<store::ObjectId>> by_osd;
+    std::vector<std::vector<store::ObjectId>> bursts;
+    for (store::ObjectId& object : objects) {
+      std::vector<store::ObjectId>& burst = by_osd[shard_.find_primary_osd(object)];
+      burst.push_back(std::move(object));
+      if (burst.size() == kBurstObjectCount) bursts.push_back(std::exchange(burst, {}));
+    }
+    for (auto& [osd, burst] : by_osd) bursts.push_back(std::move(burst));
+    std::shuffle(bursts.begin(), bursts.end(), std::mt19937(shard_.index));
+    run_shard({.thread_count = shard_.thread_count}, bursts.size(),
+              [&](uint64_t index) { write_batch(bursts[index], get_current); });
+  }
+
   void write_batch(const std::vector<store::ObjectId>& objects, const ContentsSource& get_current) {
     const std::vector<ObjectContents> current = get_current(objects);
     std::vector<store::WriteRequest> requests;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "base/serialize.h"
 #include "store/object_store.h"
@@ -29,6 +30,9 @@ struct Shard {
   uint32_t index = 0;
   uint32_t count = 1;
   uint32_t thread_count = 1;
+  // Returns an object's primary OSD. If set, each OSD's objects are written together, in bursts that cost a
+  // small host much less than single operations do.
+  std::function<int32_t(const store::ObjectId&)> find_primary_osd;
 };
 
 }  // namespace nsrebuild::lab
