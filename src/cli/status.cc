@@ -22,8 +22,7 @@ struct FenceStatus {
 FenceStatus read_fence_status(const job::RecoveryJob& job, job::Phase phase) {
   FenceStatus status;
   if (phase >= job::Phase::kRepaired) return status;
-  store::Cluster& cluster = job.get_backend().cluster;
-  status.stale_reason = job.find_stale_reason(cluster.get_filesystem(job.get_parameters().filesystem_name));
+  status.stale_reason = job.query_stale_reason();
   if (phase == job::Phase::kReopening) return status;
   status.fenced = job.read_plan_summary() ? publish::list_fenced_directories(job, kMaxFencedDirectoryCount)
                                           : publish::FencedDirectories{{{"/", true}}};

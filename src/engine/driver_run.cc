@@ -229,6 +229,7 @@ void DriverRun::execute_stage(const Stage& stage, const StageDescriptor& descrip
 
   Scheduler scheduler(context_.runtime, term_.channel, stage, std::move(launch), [&](Commit commit) {
     const auto time_us = static_cast<uint64_t>(context_.runtime.get_wall_time().count());
+    spdlog::debug("phase {}: stage {} accepts a commit", stage.definition.phase, stage.definition.name);
     append_entry(CommitAccepted{stage.index, time_us, std::move(commit)});
   });
   Duration progress_time = context_.runtime.get_monotonic_time();

@@ -151,6 +151,10 @@ std::optional<std::string> RecoveryJob::find_stale_reason(const store::Filesyste
   return std::nullopt;
 }
 
+std::optional<std::string> RecoveryJob::query_stale_reason() const {
+  return find_stale_reason(backend_.cluster.get_filesystem(parameters_.filesystem_name));
+}
+
 void RecoveryJob::delete_state() const { engine_job_.delete_job(); }
 
 planner::PlanSummary decode_plan_summary(std::string_view bytes) {

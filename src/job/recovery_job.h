@@ -95,6 +95,8 @@ class RecoveryJob {
   // Returns why the job's evidence no longer describes `filesystem`: an MDS holds or has held a rank since
   // the job was created, or the pools or ranks differ. Returns nullopt if it still does.
   std::optional<std::string> find_stale_reason(const store::FilesystemInfo& filesystem) const;
+  // The same, for the filesystem's current MDS map.
+  std::optional<std::string> query_stale_reason() const;
 
   // Deletes all of the job's objects. An interrupted deletion can be repeated.
   void delete_state() const;

@@ -63,9 +63,7 @@ bool MountLease::renew() {
   const job::Control result = job_.get_control_object().update_control([&](job::Control& control) {
     if (control.is_lease_holder(lease_id_)) ++control.mount->renewal_count;
   });
-  store::Cluster& cluster = job_.get_backend().cluster;
-  return result.is_lease_holder(lease_id_) &&
-         !job_.find_stale_reason(cluster.get_filesystem(job_.get_parameters().filesystem_name));
+  return result.is_lease_holder(lease_id_) && !job_.query_stale_reason();
 }
 
 void MountLease::record_client_writes() {

@@ -1,6 +1,7 @@
 #include "publish/object_writer.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -99,7 +100,8 @@ Action choose_action(const ObjectChange& change, const Observation& object, Writ
     return object.exists && change.part_index == 0 ? Action::kTouch : Action::kNone;
   }
   const Action action = choose_revert_action(change, object);
-  return mode == WriteMode::kRevert || action == Action::kConflict ? action : Action::kNone;
+  if (action != Action::kConflict) return mode == WriteMode::kCheckRevert ? Action::kNone : action;
+  return mode == WriteMode::kRollBack ? choose_action(change, object, WriteMode::kInvalidate) : action;
 }
 
 void add_entries(const std::map<std::string, ValueChange>& changes, Side side,
@@ -218,6 +220,7 @@ class BatchWriter {
       }
       requests.push_back(make_write_request(pending, mode_));
     }
+    spdlog::debug("writing {} objects of the filesystem", requests.size());
     const std::vector<store::WriteResult> results = store_.write_batch(requests);
     std::vector<PendingChange> remaining;
     for (size_t index = 0; index < results.size(); ++index) {

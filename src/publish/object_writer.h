@@ -17,6 +17,7 @@ enum class WriteMode : uint8_t {
   kApply,        // Write the planned contents.
   kRevert,       // Write the prior contents, and invalidate the guards of pending kApply writes.
   kCheckRevert,  // Write nothing, but throw if kRevert would.
+  kRollBack,     // Like kRevert, but like kInvalidate for an object that another program has modified.
   kInvalidate,   // Keep the contents, and invalidate the guards of pending writes.
 };
 

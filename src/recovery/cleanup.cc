@@ -9,7 +9,7 @@ namespace nsrebuild::recovery {
 void clean_up_job(const job::RecoveryJob& job, bool discards_audit_log) {
   using job::Phase;
   const std::string& name = job.get_parameters().filesystem_name;
-  const bool is_stale = job.find_stale_reason(job.get_backend().cluster.get_filesystem(name)).has_value();
+  const bool is_stale = job.query_stale_reason().has_value();
   job.get_control_object().update_control([&](job::Control& control) {
     const bool has_changes = control.has_started_publication || control.has_client_writes;
     const bool is_over = control.phase == Phase::kFinished || control.phase >= Phase::kUndone || is_stale;

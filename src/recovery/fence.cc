@@ -1,5 +1,7 @@
 #include "recovery/fence.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
 
 #include "cephfs/session_map.h"
@@ -34,6 +36,7 @@ AddressSet read_session_addresses(store::ObjectReader& reader, const merge::Sett
 
 void blocklist_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                        const AddressSet& addresses) {
+  spdlog::debug("phase fence: blocklisting {} clients", addresses.size());
   if (addresses.empty()) return;
   coordinator.confirm_lease();
   job.get_backend().cluster.blocklist_addresses(std::vector(addresses.begin(), addresses.end()),

@@ -87,7 +87,7 @@ std::string drive_request(engine::Coordinator& coordinator, const job::RecoveryJ
                           const Request& request) {
   if (request.kind == RequestKind::kUndo) return undo_job(coordinator, job);
   if (request.kind != RequestKind::kAbandon) return recover_filesystem(coordinator, job, request);
-  invalidate_pending_writes(coordinator);
+  roll_back_abandoned_job(coordinator, job);
   return "The job is abandoned.";
 }
 

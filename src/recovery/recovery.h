@@ -38,7 +38,7 @@ enum class RequestKind : uint8_t {
   kRepair,          // kRecover, but the filesystem stays not joinable.
   kRecover,         // All seven phases.
   kUndo,
-  kAbandon,  // Fence the job's delayed writers.
+  kAbandon,  // Fence the job's delayed writers, and roll back what can be.
 };
 
 struct Request {

@@ -115,7 +115,7 @@ void abandon_job(const job::RecoveryJob& job, Phase phase, const engine::WorkerO
   } catch (const Error& error) {
     // A corrupt plan is a reason to abandon a job, so it must not prevent the next one.
     if (error.get_exit_code() != ExitCode::kFailure) throw;
-    spdlog::warn("cannot fence the delayed writes of job {}: {}", job.get_number(), error.what());
+    spdlog::warn("cannot roll back job {}: {}", job.get_number(), error.what());
   }
 }
 

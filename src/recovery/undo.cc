@@ -31,13 +31,11 @@ void require_no_client_writes(const job::Control& control) {
 
 std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::ControlObject control_object(coordinator.get_store(), job.get_location());
-  store::Cluster& cluster = job.get_backend().cluster;
   const job::Control initial = control_object.require_phase(Phase::kPlanning, Phase::kUndone);
   require_no_client_writes(initial);
   if (!initial.has_started_publication) return "The job has not changed the filesystem.";
   if (initial.phase == Phase::kUndone) return "The job is already undone.";
-  if (const auto reason =
-          job.find_stale_reason(cluster.get_filesystem(job.get_parameters().filesystem_name))) {
+  if (const auto reason = job.query_stale_reason()) {
     throw Error("cannot undo: " + *reason, ExitCode::kRefused);
   }
 
@@ -50,7 +48,7 @@ std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& j
     if (control.phase != Phase::kUndoing) job::require_phase(control, initial.phase, initial.phase);
     control.phase = Phase::kUndoing;
   });
-  publish::revoke_mount_lease(control_object, cluster);
+  publish::revoke_mount_lease(control_object, job.get_backend().cluster);
   visit_planned_objects(coordinator, "undo", WriteMode::kRevert, Phase::kUndoing);
   job::enforce_fence(coordinator, job);
   control_object.advance_phase(Phase::kUndoing, Phase::kUndone);
@@ -63,8 +61,14 @@ job::Control mark_abandoned(const job::RecoveryJob& job) {
   return control;
 }
 
-void invalidate_pending_writes(engine::Coordinator& coordinator) {
-  visit_planned_objects(coordinator, "invalidate", WriteMode::kInvalidate, Phase::kAbandoned);
+void roll_back_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  const job::Control control = job::ControlObject(coordinator.get_store(), job.get_location())
+                                   .require_phase(Phase::kAbandoned, Phase::kAbandoned);
+  if (control.has_client_writes || job.query_stale_reason()) {
+    visit_planned_objects(coordinator, "invalidate", WriteMode::kInvalidate, Phase::kAbandoned);
+  } else {
+    visit_planned_objects(coordinator, "roll_back", WriteMode::kRollBack, Phase::kAbandoned);
+  }
 }
 
 }  // namespace nsrebuild::recovery

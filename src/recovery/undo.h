@@ -15,7 +15,9 @@ std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& j
 // lease.
 job::Control mark_abandoned(const job::RecoveryJob& job);
 
-// Gives each planned object of an abandoned job a new version, so that the writes already started fail.
-void invalidate_pending_writes(engine::Coordinator& coordinator);
+// Gives each planned object of an abandoned job a new version, so that the writes already started fail. Also
+// restores its prior contents, unless an MDS or a client may have built on the planned ones: a half-written
+// move is poorer evidence for the next job than the original damage.
+void roll_back_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::recovery

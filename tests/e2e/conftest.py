@@ -24,6 +24,12 @@ def pytest_addoption(parser):
         help="keep the directory of a failed test's cluster, for `nsrebuild-lab start`",
     )
     parser.addoption(
+        "--fault-objects",
+        type=int,
+        default=8000,
+        help="the size of the generated namespace in the fault tests (default: %(default)s)",
+    )
+    parser.addoption(
         "--seeds",
         default="0:3",
         metavar="FIRST:END",

@@ -82,13 +82,13 @@ class Cluster:
         """Returns the parsed output of the command with `--format json`."""
         return json.loads(self.run_nsrebuild(command, "--format", "json", *arguments, **options).stdout)
 
-    def start_nsrebuild(self, command, *arguments):
+    def start_nsrebuild(self, command, *arguments, environment=None):
         """Returns a Popen that ends with the cluster at the latest. Its output goes to its `log_path`."""
         log_path = self.directory / "log" / f"{command}-{len(self._processes)}.log"
         with log_path.open("wb") as log_file:
             process = subprocess.Popen(
                 [NSREBUILD, command, "--fs", self.filesystem_name, *map(str, arguments)],
-                env=self.environment,
+                env={**self.environment, **(environment or {})},
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

@@ -212,6 +212,8 @@ TEST_P(ObjectWriterTest, StopsAtAnObjectThatAnotherProgramModified) {
   EXPECT_THAT([&] { run_to_end(WriteMode::kApply); }, reports_conflict);
   EXPECT_THAT([&] { run_to_end(WriteMode::kCheckRevert); }, reports_conflict);
   EXPECT_EQ(dump_contents(), expected);
+  run_to_end(WriteMode::kRollBack);
+  EXPECT_EQ(dump_contents().at(object_).omap_header, "foreign");
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, ObjectWriterTest,

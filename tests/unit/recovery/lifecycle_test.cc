@@ -82,10 +82,10 @@ TEST_F(LifecycleTest, MdsDuringTheScanPreventsThePlan) {
   EXPECT_TRUE(is_unchanged());
 }
 
-TEST_F(LifecycleTest, RestartRecoversAPartlyPublishedFilesystem) {
+TEST_F(LifecycleTest, RestartRollsBackAPartlyPublishedJob) {
   const job::RecoveryJob first = make_plan();
-  run_partly(first, RequestKind::kRecover, 0);
-  const PoolContents before = store_.dump_pool(parameters_.metadata_pool);
+  run_partly(first, RequestKind::kRecover, 20);
+  EXPECT_FALSE(is_unchanged());
   const job::RecoveryJob second = start_job({.restart = true});
   for (const auto& change : read_dataset<planner::ObjectChange>(first, planner::kObjectChangesDataset)) {
     if (!change.prior_version) continue;
@@ -96,6 +96,15 @@ TEST_F(LifecycleTest, RestartRecoversAPartlyPublishedFilesystem) {
   EXPECT_TRUE(is_unchanged());
   run_request(second, RequestKind::kRecover);
   expect_recovered();
+}
+
+TEST_F(LifecycleTest, StaleJobIsNotRolledBack) {
+  run_partly(make_plan(), RequestKind::kRecover, 20);
+  start_mds();
+  stop_mds();
+  const PoolContents expected = dump_filesystem();
+  EXPECT_EQ(start_job().get_number(), 2);
+  EXPECT_TRUE(dump_filesystem() == expected);
 }
 
 // Each run object that survives the plan's commit is damaged in turn.
@@ -126,8 +135,6 @@ TEST_F(LifecycleTest, DamagedPlanStopsPublicationBeforeAnyWrite) {
 TEST_F(LifecycleTest, UndoRestoresEveryByteFromEveryPointOfPublication) {
   const job::RecoveryJob job = make_plan();
   const lab::MemoryStore planned_store = store_;
-  std::atomic<int> write_count = 0;
-  hooked_.before_write = [&](const auto& request) { write_count += is_in_filesystem(request.object); };
   run_request(job, RequestKind::kRepair);
   EXPECT_FALSE(is_unchanged());
   run_request(job, RequestKind::kUndo);

@@ -1,0 +1,68 @@
+// An LD_PRELOAD library that injects faults into a test's own processes, without privileges.
+//
+// FAULT_STOP_AT: the process stops itself (SIGSTOP) after its first log line that contains this text.
+// FAULT_CUT_OFF_DIRECTORY: while the file <directory>/<pid> exists, the process's TCP traffic is held in both
+// directions, as in a network partition. Its other threads and its clocks keep running.
+#include <dlfcn.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <string>
+#include <string_view>
+
+namespace {
+
+template <class Function>
+Function* find_original(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+bool is_tcp_socket(int descriptor) {
+  int protocol = 0;
+  socklen_t length = sizeof(protocol);
+  return getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &length) == 0 && protocol == IPPROTO_TCP;
+}
+
+void wait_while_cut_off(int descriptor) {
+  constexpr useconds_t kPollIntervalUs = 20'000;
+  static const char* const directory = std::getenv("FAULT_CUT_OFF_DIRECTORY");
+  if (directory == nullptr) return;
+  const int saved_errno = errno;
+  const std::string path = std::string(directory) + "/" + std::to_string(getpid());
+  while (access(path.c_str(), F_OK) == 0 && is_tcp_socket(descriptor)) usleep(kPollIntervalUs);
+  errno = saved_errno;
+}
+
+}  // namespace
+
+// Ceph's messenger receives with read and sends with sendmsg.
+extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
+  static auto* const original = find_original<decltype(read)>("read");
+  wait_while_cut_off(descriptor);
+  return original(descriptor, buffer, length);
+}
+
+extern "C" ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
+  static auto* const original = find_original<decltype(sendmsg)>("sendmsg");
+  wait_while_cut_off(descriptor);
+  return original(descriptor, message, flags);
+}
+
+// spdlog writes the text of a line with one fwrite.
+extern "C" size_t fwrite(const void* buffer, size_t size, size_t count, FILE* stream) {
+  static auto* const original = find_original<decltype(fwrite)>("fwrite");
+  static const char* const stop_text = std::getenv("FAULT_STOP_AT");
+  static std::atomic<bool> has_stopped = false;
+  const size_t written_count = original(buffer, size, count, stream);
+  const std::string_view text(static_cast<const char*>(buffer), size * count);
+  if (stop_text != nullptr && text.find(stop_text) != std::string_view::npos && !has_stopped.exchange(true)) {
+    raise(SIGSTOP);
+  }
+  return written_count;
+}
