@@ -13,6 +13,9 @@ void ProgressPrinter::print_progress(const engine::JobStatus& status) {
   constexpr std::chrono::seconds kRepeatInterval{5};
   if (status.state != engine::RequestState::kRunning) return;
   const engine::Progress& progress = status.progress;
+  // The first report may be that of an earlier coordinator.
+  if (!first_update_time_us_) first_update_time_us_ = progress.update_time_us;
+  if (progress.update_time_us == first_update_time_us_) return;
   const bool is_due = Clock::now() - line_time_ >= kRepeatInterval;
   if (progress.wait_reasons != wait_reasons_ || is_due) {
     wait_reasons_ = progress.wait_reasons;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ class ProgressPrinter {
 
   Clock::time_point start_time_ = Clock::now();
   Clock::time_point line_time_ = start_time_;
+  std::optional<uint64_t> first_update_time_us_;
   std::string phase_;
   std::vector<std::string> wait_reasons_;
 };

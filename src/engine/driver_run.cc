@@ -55,8 +55,9 @@ void DriverRun::recover_from_failure(const Failure& failure) {
     if (std::none_of(runs.begin(), runs.end(), [&](const RunInfo& run) { return run.id == failure.run_id; }))
       continue;
     if (stage.is_sealed) {
-      throw Error(fmt::format("{}. It was sealed with stage {}, and cannot be recomputed", failure.message,
-                              stage.definition.name));
+      throw Error(
+          fmt::format("{}. It was sealed with stage {}, and cannot be recomputed; --restart starts a new job",
+                      failure.message, stage.definition.name));
     }
     spdlog::warn("{}; recomputing that part of stage {}", failure.message, stage.definition.name);
     revoke_runs(stage, failure.run_id);

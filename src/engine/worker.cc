@@ -83,7 +83,9 @@ void Worker::run_control_thread() {
     try {
       exchange_messages();
     } catch (const std::exception& exception) {
-      if (!is_recoverable(exception)) {
+      // An agent waits for space, but a command that cannot even register must tell its operator.
+      const bool is_pool_full = classify_exception(exception).kind == FailureKind::kPoolFull;
+      if (!is_recoverable(exception) || (is_pool_full && !info_.is_agent)) {
         const std::lock_guard lock(mutex_);
         error_ = std::current_exception();
         break;

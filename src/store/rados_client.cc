@@ -17,6 +17,8 @@ namespace nsrebuild::store {
 namespace {
 
 constexpr int kMonitorCommandTimeoutFactor = 6;
+// How long an OSD waits for acknowledgements, which nobody uses. OSDs count it in whole seconds.
+constexpr std::chrono::milliseconds kNotificationTimeout{1000};
 
 std::string describe_errno(int error_number) { return std::generic_category().message(error_number); }
 
@@ -133,8 +135,31 @@ RadosClient::RadosClient(const ConnectionOptions& options)
   }
 }
 
-// Pending notifications refer to `io_contexts_`, so the client stops first.
-RadosClient::~RadosClient() { rados_.shutdown(); }
+// librados crashes if a notification completes during the shutdown. One that is still pending after its
+// timeout is on a silent OSD. It refers to `io_contexts_`, so the client stops before they are destroyed.
+RadosClient::~RadosClient() {
+  std::unique_lock lock(notification_mutex_);
+  notification_ended_.wait_for(lock, kNotificationTimeout * 2, [this] { return notification_count_ == 0; });
+  lock.unlock();
+  rados_.shutdown();
+}
+
+void RadosClient::send_notification(const ObjectId& object, std::string_view payload) {
+  librados::IoCtx& io_context = get_io_context(object.pool, object.rados_namespace);
+  librados::bufferlist buffer = make_buffer(payload);
+  const std::unique_ptr<librados::AioCompletion> completion(
+      librados::Rados::aio_create_completion(this, [](librados::completion_t /*completion*/, void* client) {
+        static_cast<RadosClient*>(client)->add_notification_count(-1);
+      }));
+  add_notification_count(1);
+  io_context.aio_notify(object.name, completion.get(), buffer, kNotificationTimeout.count(), nullptr);
+}
+
+void RadosClient::add_notification_count(int amount) {
+  const std::lock_guard lock(notification_mutex_);
+  notification_count_ += amount;
+  notification_ended_.notify_all();
+}
 
 librados::IoCtx& RadosClient::get_io_context(PoolId pool, const std::string& rados_namespace) {
   const std::lock_guard lock(mutex_);
@@ -144,6 +169,8 @@ librados::IoCtx& RadosClient::get_io_context(PoolId pool, const std::string& rad
       throw StoreError(fmt::format("cannot open pool {}: {}", pool, describe_errno(-result)), -result);
     }
     io_context.set_namespace(rados_namespace);
+    // Otherwise librados holds every write to a full pool back until the timeout, watches included.
+    io_context.set_pool_full_try();
   }
   return io_context;
 }

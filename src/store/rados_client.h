@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -25,6 +26,9 @@ class RadosClient {
   // The result is valid as long as this client, and must not be reconfigured.
   librados::IoCtx& get_io_context(PoolId pool, const std::string& rados_namespace);
 
+  // Does not wait for the watchers.
+  void send_notification(const ObjectId& object, std::string_view payload);
+
   // Returns the command's output. Throws StoreError if it fails.
   std::string run_monitor_command(const nlohmann::json& command);
 
@@ -37,12 +41,16 @@ class RadosClient {
 
  private:
   std::string describe_pg(PoolId pool, uint32_t position);
+  void add_notification_count(int amount);
 
   std::string client_name_;
   std::chrono::seconds operation_timeout_;
   librados::Rados rados_;
   std::mutex mutex_;
   std::map<std::pair<PoolId, std::string>, librados::IoCtx> io_contexts_;
+  std::mutex notification_mutex_;
+  std::condition_variable notification_ended_;
+  int64_t notification_count_ = 0;  // Sent and not yet complete.
 };
 
 class RadosClientPool {

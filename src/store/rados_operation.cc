@@ -139,8 +139,7 @@ WriteOperation::WriteOperation(librados::IoCtx& io_context, const WriteRequest& 
     operation.mtime2(&mtime);
   }
   completion_.start_operation(io_context, [&](librados::AioCompletion* completion) {
-    // Without FULL_TRY, librados holds a write to a full pool back until the timeout.
-    return io_context.aio_operate(request.object.name, completion, &operation, librados::OPERATION_FULL_TRY);
+    return io_context.aio_operate(request.object.name, completion, &operation);
   });
 }
 

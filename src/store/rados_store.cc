@@ -147,7 +147,7 @@ class RadosStore : public ObjectStore {
   }
 
   void notify_watchers(const ObjectId& object, std::string_view payload) override {
-    send_rados_notification(clients_->get_first_client(), object, payload);
+    clients_->get_first_client().send_notification(object, payload);
   }
 
  private:

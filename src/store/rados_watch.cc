@@ -90,12 +90,4 @@ std::unique_ptr<Watch> start_rados_watch(std::shared_ptr<RadosClientPool> client
   return std::make_unique<RadosWatch>(std::move(clients), object, std::move(on_notify));
 }
 
-void send_rados_notification(RadosClient& client, const ObjectId& object, std::string_view payload) {
-  constexpr uint64_t kAcknowledgementTimeoutMs = 2000;
-  librados::bufferlist buffer = make_buffer(payload);
-  const std::unique_ptr<librados::AioCompletion> completion(librados::Rados::aio_create_completion());
-  client.get_io_context(object.pool, object.rados_namespace)
-      .aio_notify(object.name, completion.get(), buffer, kAcknowledgementTimeoutMs, nullptr);
-}
-
 }  // namespace nsrebuild::store

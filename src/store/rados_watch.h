@@ -13,6 +13,4 @@ namespace nsrebuild::store {
 std::unique_ptr<Watch> start_rados_watch(std::shared_ptr<RadosClientPool> clients, const ObjectId& object,
                                          std::function<void(std::string_view)> on_notify);
 
-void send_rados_notification(RadosClient& client, const ObjectId& object, std::string_view payload);
-
 }  // namespace nsrebuild::store

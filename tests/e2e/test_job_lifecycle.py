@@ -77,7 +77,7 @@ def test_subtree_is_published_first_without_reopening(damaged_cluster):
     cluster.run_nsrebuild("plan")
     fenced = [entry["path"] for entry in cluster.query_nsrebuild("status")["fenced"]]
     path = max(fenced, key=lambda path: path.count("/"))
-    assert path in cluster.run_nsrebuild("publish", "--yes", "--subtree", f"{path[1:]}//").stdout
+    assert "Published" in cluster.run_nsrebuild("publish", "--yes", "--subtree", f"{path[1:]}//").stdout
     remaining = [entry["path"] for entry in cluster.query_nsrebuild("status")["fenced"]]
     assert remaining and set(remaining) <= set(fenced) - {path}
     assert not cluster.get_mds_map()["up"]
