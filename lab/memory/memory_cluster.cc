@@ -133,6 +133,10 @@ std::vector<std::string> MemoryCluster::list_inactive_pgs(store::PoolId pool) {
   return get_state().inactive_pgs[pool];
 }
 
+std::vector<std::optional<uint64_t>> MemoryCluster::query_pg_versions(store::PoolId pool) {
+  return std::vector<std::optional<uint64_t>>(get_pool(pool).pg_count);  // It does not know the store.
+}
+
 uint32_t MemoryCluster::count_up_osds() { return get_state().osd_hosts.size(); }
 
 void MemoryCluster::blocklist_addresses(std::span<const std::string> addresses,

@@ -47,6 +47,7 @@ class MemoryCluster : public store::Cluster {
                                    uint32_t pg_count) override;
   std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override;
   std::vector<std::string> list_inactive_pgs(store::PoolId pool) override;
+  std::vector<std::optional<uint64_t>> query_pg_versions(store::PoolId pool) override;
   uint32_t count_up_osds() override;
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override;
   uint64_t wait_for_latest_osd_map() override;

@@ -34,6 +34,9 @@ class SimulatedCluster : public store::Cluster {
   std::vector<std::string> list_inactive_pgs(store::PoolId pool) override {
     return call_monitor(&Cluster::list_inactive_pgs, pool);
   }
+  std::vector<std::optional<uint64_t>> query_pg_versions(store::PoolId pool) override {
+    return call_monitor(&Cluster::query_pg_versions, pool);
+  }
   uint32_t count_up_osds() override { return call_monitor(&Cluster::count_up_osds); }
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override {
     node_.run_operation(1, [&](size_t) { cluster_.blocklist_addresses(addresses, duration); });

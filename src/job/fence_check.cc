@@ -4,15 +4,18 @@
 
 namespace nsrebuild::job {
 
+void throw_stale_job(const RecoveryJob& job, const std::string& reason) {
+  throw Error(fmt::format("job {0} is stale: {1}. To start a new job, run `ceph fs fail {2}` and then "
+                          "`nsrebuild recover --fs {2}`",
+                          job.get_number(), reason, job.get_parameters().filesystem_name),
+              ExitCode::kRefused);
+}
+
 store::FilesystemInfo require_not_stale(const RecoveryJob& job) {
-  const std::string& name = job.get_parameters().filesystem_name;
-  store::FilesystemInfo filesystem = job.get_backend().cluster.get_filesystem(name);
-  if (const std::optional<std::string> reason = job.find_stale_reason(filesystem)) {
-    throw Error(fmt::format("job {0} is stale: {1}. To start a new job, run `ceph fs fail {2}` and then "
-                            "`nsrebuild recover --fs {2}`",
-                            job.get_number(), *reason, name),
-                ExitCode::kRefused);
-  }
+  store::FilesystemInfo filesystem =
+      job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  if (const std::optional<std::string> reason = job.find_stale_reason(filesystem))
+    throw_stale_job(job, *reason);
   return filesystem;
 }
 

@@ -7,6 +7,9 @@
 
 namespace nsrebuild::job {
 
+// Throws the Error(kRefused) that tells the operator to start a new job.
+[[noreturn]] void throw_stale_job(const RecoveryJob& job, const std::string& reason);
+
 // Throws Error(kRefused) if `job` is stale. Otherwise returns the filesystem's MDS map.
 store::FilesystemInfo require_not_stale(const RecoveryJob& job);
 

@@ -40,7 +40,9 @@ class ObjectTask {
         batch.push_back(deserialize<ObjectChange>(cursor->get_payload()));
       }
       if (stage_.scope != ObjectScope::kAll) remove_out_of_scope(batch);
-      write_changes(context_.get_store(), batch, stage_.mode,
+      // Only the gate uses the attempt's store, because a cancelled attempt must still remove its
+      // placeholders.
+      write_changes(job_.get_backend().store, batch, stage_.mode,
                     [this](std::span<const ObjectChange* const> changes) { return pass_gate(changes); });
       context_.add_counter("objects", std::count_if(batch.begin(), batch.end(), [](const auto& change) {
                              return change.part_index == 0;

@@ -184,7 +184,7 @@ class BatchWriter {
     std::vector<bool> is_skipped;
     try {
       is_skipped = gate_(changes);
-    } catch (const Error&) {
+    } catch (...) {
       skip_changes(std::vector<bool>(pending_.size(), true));
       throw;
     }

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/text.h"
+#include "job/pool_versions.h"
 #include "planner/planner.h"
 #include "publish/publish.h"
 #include "recovery/fence.h"
@@ -67,7 +68,10 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const Phase phase = control.require_phase(Phase::kPlanning, Phase::kFinished).phase;
   if (!coordinator.get_value(job::kPlanValue)) make_plan(coordinator, job);
-  if (request.kind == RequestKind::kPlan) return "The plan is committed.";
+  if (request.kind == RequestKind::kPlan) {
+    job::record_pool_versions(coordinator, job);
+    return "The plan is committed.";
+  }
 
   if (request.kind == RequestKind::kPublishSubtree) {
     if (phase > Phase::kPublishing) return "Every directory is already published.";

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cerrno>
 
+#include "job/pool_versions.h"
 #include "recovery/recovery.h"
 #include "recovery/undo.h"
 
@@ -84,7 +85,8 @@ void check_state_pool(const job::Backend& backend, const store::PoolInfo& pool,
 bool is_resumable(const job::RecoveryJob& job, Phase phase, const store::FilesystemInfo& filesystem) {
   if (phase == Phase::kFinished || phase >= Phase::kUndone) return false;
   if (phase == Phase::kActivating && !filesystem.up_ranks.empty()) return true;
-  const std::optional<std::string> reason = job.find_stale_reason(filesystem);
+  std::optional<std::string> reason = job.find_stale_reason(filesystem);
+  if (!reason) reason = job::find_modified_pg(job);
   if (reason && filesystem.up_ranks.empty() && phase < Phase::kRepaired) {
     spdlog::warn("job {} is stale and is replaced: {}", job.get_number(), *reason);
   }

@@ -100,6 +100,9 @@ class Cluster {
   // The ids of the PGs that the OSD map shows to be inactive: fewer than min_size of their OSDs are up. A PG
   // that is inactive for another reason shows as a StoreError with ETIMEDOUT when it is accessed.
   virtual std::vector<std::string> list_inactive_pgs(PoolId pool) = 0;
+  // By PG index, a number that every write to the PG raises. nullopt if its primary OSD does not answer, or
+  // if this client lacks the OSD capability "allow *".
+  virtual std::vector<std::optional<uint64_t>> query_pg_versions(PoolId pool) = 0;
   virtual uint32_t count_up_osds() = 0;
 
   // Blocklists each of `addresses` ("ip:port/nonce") for `duration`, then calls wait_for_latest_osd_map.

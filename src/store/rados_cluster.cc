@@ -56,6 +56,18 @@ Json find_element(const Json& array, const char* key, const Json& value) {
   return element == array.end() ? Json() : *element;
 }
 
+// Calls `run_command` with each index below `count`. Ceph's commands have no asynchronous form.
+void run_concurrently(size_t count, const std::function<void(size_t)>& run_command) {
+  constexpr size_t kMaxConcurrentCommands = 512;
+  std::atomic<size_t> next_index = 0;
+  const auto run_commands = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++) run_command(index);
+  };
+  std::vector<std::future<void>> workers(std::min(kMaxConcurrentCommands, count));
+  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, run_commands);
+  for (std::future<void>& worker : workers) worker.get();
+}
+
 class RadosCluster : public Cluster {
  public:
   explicit RadosCluster(std::shared_ptr<RadosClientPool> clients) : clients_(std::move(clients)) {}
@@ -152,23 +164,29 @@ class RadosCluster : public Cluster {
     return pg_ids;
   }
 
+  std::vector<std::optional<uint64_t>> query_pg_versions(PoolId pool) override {
+    std::vector<std::optional<uint64_t>> versions(get_pool(pool).pg_count);
+    run_concurrently(versions.size(), [&](size_t pg_index) {
+      const std::string pg_id = format_pg_id(pool, pg_index);
+      const Json command = {{"prefix", "query"}, {"pgid", pg_id}, {"format", "json"}};
+      librados::bufferlist output;
+      librados::Rados& rados = clients_->get_first_client().get_rados();
+      if (rados.pg_command(pg_id.c_str(), command.dump(), {}, &output, nullptr) < 0) return;
+      versions[pg_index] = Json::parse(output.to_str()).at("info").at("last_user_version");
+    });
+    return versions;
+  }
+
   uint32_t count_up_osds() override { return run_query({{"prefix", "osd stat"}}).at("num_up_osds"); }
 
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override {
     // A command takes one address and waits for a Paxos round. Concurrent commands share a round.
-    constexpr size_t kMaxConcurrentCommands = 512;
-    std::atomic<size_t> next_index = 0;
-    const auto run_commands = [&] {
-      for (size_t index = next_index++; index < addresses.size(); index = next_index++) {
-        run_command({{"prefix", "osd blocklist"},
-                     {"blocklistop", "add"},
-                     {"addr", addresses[index]},
-                     {"expire", static_cast<double>(duration.count())}});
-      }
-    };
-    std::vector<std::future<void>> workers(std::min(kMaxConcurrentCommands, addresses.size()));
-    for (std::future<void>& worker : workers) worker = std::async(std::launch::async, run_commands);
-    for (std::future<void>& worker : workers) worker.get();
+    run_concurrently(addresses.size(), [&](size_t index) {
+      run_command({{"prefix", "osd blocklist"},
+                   {"blocklistop", "add"},
+                   {"addr", addresses[index]},
+                   {"expire", static_cast<double>(duration.count())}});
+    });
     wait_for_latest_osd_map();
   }
 

@@ -109,21 +109,19 @@ def test_fault_in_each_phase(damaged_cluster, victim, fault):
 def test_every_process_is_killed_in_each_phase(damaged_cluster):
     cluster = damaged_cluster
     expected_result, _ = run_reference_repair(cluster)
-    completed_stages = {}
-    for log_line in faults.PHASE_LOG_LINES.values():
+    for phase, log_line in faults.PHASE_LOG_LINES.items():
         agents = [faults.start_agent(cluster, f"host{index}") for index in range(AGENT_COUNT)]
-        # A silent agent cannot take over from the coordinator that the previous iteration killed.
-        for agent in agents:
-            agent.send_signal(signal.SIGSTOP)
         command = faults.start_until_logged(cluster, log_line, "recover", *REPAIR_OPTIONS)
         for process in [command, *agents]:
             process.kill()
-        stages = cluster.query_nsrebuild("status")["stages"]
-        completed_stages.update({stage["name"]: stage["start_time"] for stage in stages if stage["is_complete"]})
-    status = cluster.query_nsrebuild("recover", *REPAIR_OPTIONS)
-    assert faults.read_result(cluster, status) == expected_result
-    assert status["job"] == 2
-    assert completed_stages.items() <= {stage["name"]: stage["start_time"] for stage in status["stages"]}.items()
+        interrupted = cluster.query_nsrebuild("status")
+        status = cluster.query_nsrebuild("recover", *REPAIR_OPTIONS, *faults.WORKER_OPTIONS)
+        assert faults.read_result(cluster, status) == expected_result, phase
+        assert (interrupted["state"], interrupted["job"]) == ("running", status["job"])
+        completed_stages = [stage for stage in interrupted["stages"] if stage["is_complete"]]
+        assert completed_stages == status["stages"][: len(completed_stages)]
+        assert completed_stages or phase in ("fence", "scan")
+        undo_repair(cluster)
     assert_filesystem_opens(cluster)
 
 

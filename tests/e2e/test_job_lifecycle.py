@@ -149,6 +149,19 @@ def test_plan_is_not_published_after_an_mds_ran_and_stopped(damaged_cluster):
     assert read_all_versions(cluster) == expected_versions
 
 
+def test_plan_is_replaced_after_new_damage(start_cluster):
+    cluster = start_cluster(ranks=2)
+    cluster.run_lab("generate", "--objects", OBJECT_COUNT)
+    assert cluster.query_nsrebuild("plan")["plan"]["object_change_count"] == 0
+    cluster.stop_daemons("osd")
+    cluster.start_daemons("osd")
+    assert cluster.query_nsrebuild("plan")["job"] == 1
+    cluster.run_lab("damage", "--lost-dirfrags", 3, "--renames", 0, "--destroyed-journals", 0)
+    assert "is stale" in cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
+    cluster.run_nsrebuild("recover", "--yes", "--keep-offline")
+    assert_recovered(cluster, job_number=2)
+
+
 def test_damaged_shuffle_runs_are_recomputed(damaged_cluster):
     cluster = damaged_cluster
     log_line = faults.PHASE_LOG_LINES["connect"]
