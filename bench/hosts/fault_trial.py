@@ -44,7 +44,12 @@ def run_recovery(phase: str, ready_pipe: TextIO) -> dict[str, Any]:
             ready_pipe.close()
             time.sleep(HOLD_SECONDS)
             process.send_signal(signal.SIGCONT)
-    return {"exit_code": process.wait(), "seconds": round(time.monotonic() - start_time, 1), "held_at": held_at, "log": lines}
+    return {
+        "exit_code": process.wait(),
+        "seconds": round(time.monotonic() - start_time, 1),
+        "held_at": held_at,
+        "log": lines,
+    }
 
 
 def run_trial(arguments: argparse.Namespace, ready_pipe: TextIO) -> None:
@@ -54,8 +59,13 @@ def run_trial(arguments: argparse.Namespace, ready_pipe: TextIO) -> None:
         record.update(run_recovery(arguments.phase, ready_pipe))
         status = query_nsrebuild("status")
         report = query_nsrebuild("verify")
-        record.update(scan=status.get("scan"), plan=status.get("plan"), coordinator_host=status.get("coordinator_host"),
-                      digest=report.get("digest"), consistent=report.get("consistent"))
+        record.update(
+            scan=status.get("scan"),
+            plan=status.get("plan"),
+            coordinator_host=status.get("coordinator_host"),
+            digest=report.get("digest"),
+            consistent=report.get("consistent"),
+        )
         record["undo_error"] = query_nsrebuild("undo", "--yes").get("error")
         record["undone_digest"] = query_nsrebuild("verify").get("digest")
         record["end_time"] = time.time()

@@ -115,8 +115,11 @@ void resolve_fragments(const InodeEvidence& evidence, Resolution& resolution) {
   DirectoryState& directory = resolution.directory;
   const DirectorySummary* recorded = resolution.summary ? &*resolution.summary->directory : nullptr;
   directory.dir_hash = recorded != nullptr ? recorded->dir_hash : infer_dir_hash(directory.fragments);
-  directory.frag_tree =
-      choose_frag_tree(recorded != nullptr ? recorded->frag_tree : FragTree{}, directory.fragments);
+  // An MDS that starts from a reset journal reads only the unsplit fragment of a base inode.
+  if (!cephfs::is_base_inode(resolution.inode)) {
+    directory.frag_tree =
+        choose_frag_tree(recorded != nullptr ? recorded->frag_tree : FragTree{}, directory.fragments);
+  }
   if (recorded != nullptr && !(recorded->frag_tree == directory.frag_tree)) {
     resolution.findings.push_back({Finding::kFragTreeChanged});
   }
@@ -183,9 +186,11 @@ Usage sum_stored_usage(const Resolution& resolution) {
   return total;
 }
 
-FragTree split_rebuilt_leaves(const DirectoryState& directory, std::span<const uint32_t> new_entry_hashes) {
+FragTree split_rebuilt_leaves(const Resolution& resolution, std::span<const uint32_t> new_entry_hashes) {
+  const DirectoryState& directory = resolution.directory;
   FragTree frag_tree = directory.frag_tree;
-  if (new_entry_hashes.size() <= kMaxEntriesPerFragment) return frag_tree;
+  if (new_entry_hashes.size() <= kMaxEntriesPerFragment || cephfs::is_base_inode(resolution.inode))
+    return frag_tree;
   const std::vector<Frag> leaves = frag_tree.get_leaves();
   std::vector<size_t> entry_counts(leaves.size());
   for (const uint32_t hash : new_entry_hashes) {

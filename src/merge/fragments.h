@@ -31,7 +31,7 @@ bool has_settled_fnode(const FragmentSummary& fragment);
 Usage sum_stored_usage(const Resolution& resolution);
 
 // Returns the fragtree with each leaf split that has no stored keys and would get too many new entries.
-cephfs::FragTree split_rebuilt_leaves(const DirectoryState& directory,
+cephfs::FragTree split_rebuilt_leaves(const Resolution& resolution,
                                       std::span<const uint32_t> new_entry_hashes);
 
 }  // namespace nsrebuild::merge

@@ -79,7 +79,9 @@ class LostFoundBuilder {
                : cephfs::decode_dentry(stored.omap.front().second).get_inode_number();
   }
 
-  bool is_root_directory(InodeNumber inode) {
+  // The MDS lets no client remove or rename a directory inside the lost+found of cephfs-data-scan.
+  bool is_reusable_directory(InodeNumber inode) {
+    if (inode == cephfs::kLostAndFoundInode) return false;
     const auto row = open_key<DirectoryRow>(kDirectoryRowsDataset, inode).read_last(get_inode_key(inode));
     const bool has_attributes = row && row->ownership && row->ownership->permissions != 0;
     return row && row->accepts_entries() && (!has_attributes || row->ownership->uid == 0);
@@ -91,7 +93,7 @@ class LostFoundBuilder {
       const std::string candidate = attempt == 0 ? name : fmt::format("{}.{}", name, attempt);
       const InodeNumber existing = parent.is_new ? 0 : find_entry(parent.inode, candidate);
       if (existing == 0) return create_directory(parent, candidate);
-      if (is_root_directory(existing)) return {existing, parent.path + "/" + candidate};
+      if (is_reusable_directory(existing)) return {existing, parent.path + "/" + candidate};
     }
   }
 

@@ -123,8 +123,7 @@ class PathTracer {
     if (resolution->summary) delta -= merge::get_summary_usage(*resolution->summary);
     for (const Ancestor& ancestor : chain) deltas_[ancestor.inode] += delta;
     const InodeNumber inode = resolution->inode;
-    const cephfs::FragTree frag_tree =
-        merge::split_rebuilt_leaves(resolution->directory, tally.new_entry_hashes);
+    const cephfs::FragTree frag_tree = merge::split_rebuilt_leaves(*resolution, tally.new_entry_hashes);
     emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{RepairedEntries{tally.usage, frag_tree}});
     if (!tally.mark.is_repair) return;
     PlannedDirectory planned{inode, format_path(chain, ""), {}, tally.mark.is_relocated, frag_tree};

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-pytest.register_assert_rewrite("harness")
+pytest.register_assert_rewrite("cases", "harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.process import BUILD_DIRECTORY  # noqa: E402

@@ -87,8 +87,7 @@ def varied_cluster(start_cluster):
 def stop_filesystem(cluster):
     """Returns the tree that a stock client saw."""
     tree = cluster.snapshot_tree()
-    cluster.flush_journals()
-    cluster.fail_filesystem()
+    cluster.fail_flushed_filesystem()
     return tree
 
 

@@ -124,7 +124,7 @@ def test_plan_changes_nothing_on_a_healthy_filesystem(start_cluster, workload_se
             cluster.flush_journals()
     expected = cluster.snapshot_tree()
     cluster.wait_until_purged()
-    cluster.fail_filesystem()
+    cluster.fail_flushed_filesystem()
     versions = objects.read_namespace_versions(cluster)
 
     cluster.run_nsrebuild("plan")

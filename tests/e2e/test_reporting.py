@@ -81,7 +81,9 @@ def test_audit_filters_and_explain(planned_cluster):
         assert "neither" in cluster.run_nsrebuild("explain", "/absent", expected_code=3).stderr
         if cluster.query_nsrebuild("status")["phase"] != "finished":
             cluster.run_nsrebuild("publish", "--yes")
-    for record in map(json.loads, cluster.run_nsrebuild("audit", "--code=name-collision").stdout.splitlines()):
+    for record in map(
+        json.loads, cluster.run_nsrebuild("audit", "--code=name-collision").stdout.splitlines()
+    ):
         text = cluster.run_nsrebuild("explain", record["inode"]).stdout
         assert record["winner_inode"] in text and "highest-version" in text and "\x1b" not in text
 
@@ -95,8 +97,16 @@ def test_audit_filters_and_explain(planned_cluster):
 def browser(tmp_path):
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
-    for argument in ("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking",
-                     "disable-component-update", "disable-sync", f"user-data-dir={tmp_path / 'profile'}"):
+    for argument in (
+        "headless",
+        "disable-gpu",
+        "disable-quic",
+        "no-first-run",
+        "disable-background-networking",
+        "disable-component-update",
+        "disable-sync",
+        f"user-data-dir={tmp_path / 'profile'}",
+    ):
         options.add_argument(f"--{argument}")
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
@@ -126,7 +136,11 @@ def test_report_shows_hostile_names_as_text(planned_cluster, browser, tmp_path):
 
     *counts, total = (int(text.replace(",", "")) for text in read_column(browser, "objects", 2))
     pools = (planned_cluster.metadata_pool, planned_cluster.data_pool)
-    assert sum(counts) == total == sum(len(objects.read_object_versions(planned_cluster, pool)) for pool in pools)
+    assert (
+        sum(counts)
+        == total
+        == sum(len(objects.read_object_versions(planned_cluster, pool)) for pool in pools)
+    )
     assert read_column(browser, "timeline", 1)[:2] == ["scan", "resolve"]
 
 

@@ -46,10 +46,10 @@ def repin_fragmented_subtrees(cluster):
                 client.setxattr(path, "ceph.dir.pin", b"%d" % parent_rank, 0)
 
 
-def run_scrub(cluster, paths):
+def run_scrub(cluster, paths, options=()):
     """Rank 0 starts every scrub, and forwards to other ranks what they are authoritative for."""
     for path in paths:
-        result = cluster.run_mds_command(0, "scrub start", path=path, scrubops=["recursive", "force"])
+        result = cluster.run_mds_command(0, "scrub start", path=path, scrubops=["recursive", "force", *options])
         assert result["return_code"] == 0, f"scrub of {path}: {result}"
 
     def is_finished():
@@ -109,13 +109,7 @@ def assert_no_inode_reuse(cluster, tree):
 def assert_recovery_changes_nothing(cluster):
     """Flushes, stops and recovers the filesystem, and checks that no dirfrag or data object was written."""
     assert_no_mds_damage(cluster)
-
-    def flush_and_read_versions():
-        cluster.flush_journals()
-        return read_namespace_versions(cluster)
-
-    wait_until(lambda: flush_and_read_versions() == flush_and_read_versions(), "the MDS stops writing")
-    cluster.fail_filesystem()
+    cluster.fail_flushed_filesystem()
     before = read_namespace_versions(cluster)
     cluster.recover_filesystem()
     after = read_namespace_versions(cluster)

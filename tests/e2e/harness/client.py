@@ -10,7 +10,11 @@ import sys
 from harness.process import E2E_DIRECTORY
 
 # The tests need not run as root, so the client leaves permission checks to the MDS, which allows everything.
-DEFAULT_CONF = {"client_permissions": "false", "client_dirsize_rbytes": "false"}
+DEFAULT_CONF = {
+    "client_permissions": "false",
+    "client_acl_type": "posix_acl",
+    "client_dirsize_rbytes": "false",
+}
 
 
 class Client:

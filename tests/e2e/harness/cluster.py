@@ -260,6 +260,28 @@ class Cluster:
         self.run_monitor_command("fs fail", fs_name=self.filesystem_name)
         self.start_daemons("mds")
 
+    def fail_flushed_filesystem(self):
+        """Stops the filesystem with no update left in a journal. No client may be mounted."""
+
+        def has_updates(rank):
+            command = (
+                "cephfs-journal-tool",
+                f"--rank={self.filesystem_name}:{rank}",
+                "event",
+                "get",
+                "summary",
+            )
+            return "UPDATE" in self.run_tool(*command).stdout
+
+        # An MDS journals statistics some time after a flush, so only a stopped one is known to be done.
+        for _ in range(20):
+            self.flush_journals()
+            self.fail_filesystem()
+            if not any(map(has_updates, range(self.rank_count))):
+                return
+            self.replay_journals()
+        raise AssertionError("the MDS daemons keep journaling updates")
+
     def replay_journals(self):
         """Recovers from a crash as Ceph itself does: MDS daemons take the ranks and replay their journals."""
         self.fail_filesystem()

@@ -132,7 +132,11 @@ Listings list_tree(Filesystem& filesystem) {
     if (!is_new || !listing->second) continue;
     for (const auto& [name, inode] : *listing->second) {
       const Entry entry = filesystem.lookup_entry(directory, name);
-      EXPECT_EQ(entry.store.inode.number, inode);
+      // A publication between the listing and the lookup may have given the name to another inode.
+      if (entry.store.inode.number != inode) {
+        EXPECT_EQ(list_names(filesystem, directory).value().at(name), entry.store.inode.number);
+        continue;
+      }
       if (entry.store.inode.is_directory()) stack.push_back(inode);
     }
   }

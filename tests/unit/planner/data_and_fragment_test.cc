@@ -150,6 +150,25 @@ TEST_F(FragmentTest, TwoInodesWithOneNameInTwoFragmentsCollide) {
   EXPECT_EQ(outcome.get_record(rival, Finding::kNameCollision).rule, merge::Rule::kLowestInode);
 }
 
+TEST_F(FindingTest, RebuiltDirectoryCoversItsAccountedMtime) {
+  const cephfs::Fnode fnode{.version = 500, .accounted_fragstat = {.mtime = {5000, 7}}};
+  fs.write_object({.object = get_dirfrag(directory_b), .omap_header = cephfs::encode_fnode(fnode)});
+  fs.remove_dentry(directory_a, "b");
+  recover_and_verify();
+  EXPECT_EQ(get_inode("/a/b").dirstat.mtime, fnode.accounted_fragstat.mtime);
+}
+
+TEST_F(FindingTest, AlternateNameSurvivesUnlessTheNameChanges) {
+  for (const auto& [parent, name] : {std::pair{directory_a, "file"}, std::pair{directory_b, "nested"}}) {
+    fs.edit_dentry(parent, name, [](cephfs::Dentry& dentry) { dentry.alternate_name = "long ciphertext"; });
+  }
+  fs.write_backtrace(kDataPool, file, {{directory_c, "file", 101}, {kRoot, "c", 100}});
+  fs.write_backtrace(kDataPool, nested, {{directory_c, "other", 101}, {kRoot, "c", 100}});
+  recover_and_verify();
+  EXPECT_EQ(tree.at("/c/file").alternate_name, "long ciphertext");
+  EXPECT_EQ(tree.at("/c/other").alternate_name, "");
+}
+
 TEST_F(FindingTest, RebuiltDirectoryIsSplitIntoBoundedFragments) {
   for (int index = 0; index < 25000; ++index) {
     fs.write_backtrace(kDataPool, fs.allocate_inode(),

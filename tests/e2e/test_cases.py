@@ -1,0 +1,69 @@
+"""Recovers each kind of damage in cases/."""
+
+import importlib
+import pkgutil
+
+import pytest
+
+import cases
+from harness.checks import assert_scrub_clean, assert_usable
+from harness.tree import (
+    ALL_FIELDS,
+    DATA_FIELDS,
+    LOST_AND_FOUND,
+    assert_trees_equal,
+    is_within,
+)
+
+for module in pkgutil.iter_modules(cases.__path__):
+    importlib.import_module(f"cases.{module.name}")
+
+# nlink is checked against the names that exist.
+KEPT_FIELDS = tuple(field for field in ALL_FIELDS if field != "nlink")
+
+
+def build_case(start_cluster, name):
+    build, cluster_options = cases.CASES[name]
+    cluster = start_cluster(**cluster_options)
+    return cluster, build(cluster)
+
+
+def select_kept_attributes(tree, expectation):
+    return {
+        path: entry
+        for path, entry in tree.items()
+        if not any(is_within(path, root) for root in expectation.reset_attributes)
+    }
+
+
+def split_lost_and_found(tree):
+    """Returns the tree without, and the entries within, /lost+found and /lost+found.1."""
+    lost = {path: entry for path, entry in tree.items() if path.startswith(LOST_AND_FOUND)}
+    return {path: entry for path, entry in tree.items() if path not in lost}, lost
+
+
+def summarize_files(tree):
+    return sorted((entry.inode, entry.content) for entry in tree.values() if not entry.is_directory)
+
+
+@pytest.mark.parametrize("name", cases.CASES)
+def test_case_is_recovered(start_cluster, name):
+    cluster, expectation = build_case(start_cluster, name)
+
+    cluster.recover_filesystem()
+
+    assert expectation.codes <= {record["code"] for record in cluster.read_audit_log()}
+    tree, lost = split_lost_and_found(cluster.snapshot_tree())
+    assert_trees_equal(tree, expectation.tree, DATA_FIELDS)
+    assert_trees_equal(
+        select_kept_attributes(tree, expectation),
+        select_kept_attributes(expectation.tree, expectation),
+        KEPT_FIELDS,
+    )
+    if expectation.lost_found is not None:
+        assert summarize_files(lost) == summarize_files(expectation.lost_found)
+    assert_scrub_clean(cluster)
+    if expectation.check_further:
+        with cluster.mount_client() as client:
+            expectation.check_further(client)
+    assert_usable(cluster)
