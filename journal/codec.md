@@ -85,3 +85,9 @@ Two traps in the capture script: a write of 0 bytes aborts the libcephfs of 16 a
 Running `recover` on those two clusters found a bug outside the codec. A split resets `fragstat.mtime` in every leaf
 and leaves the old value in one leaf's `accounted_fragstat`, which is what scrub sums. A directory inode rebuilt
 from `fragstat` alone failed scrub. Ceph 16 writes the same fnodes.
+
+## Fuzzing
+
+All 19 targets ran for 10 minutes each under ASan and UBSan, 489 million inputs in total, with no crash, timeout or
+allocation above 16 MiB. The fuzzer found nothing that the tests had not. The bugs above were wrong verdicts, not
+memory errors, and it took exhaustive mutation with a count of each verdict to see them.
