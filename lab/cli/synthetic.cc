@@ -58,10 +58,12 @@ Json describe_costs(const NamespaceTree& tree, const engine::Progress& progress,
                     const std::vector<ProcessUsage>& processes) {
   Json stages = Json::array();
   uint64_t written_bytes = 0;
+  uint64_t spilled_bytes = 0;
   uint64_t scan_bytes = 0;
   uint64_t object_count = 0;
   for (const engine::StageStatus& stage : progress.stages) {
     written_bytes += stage.written_bytes;
+    spilled_bytes += stage.spilled_bytes;
     if (stage.name == scan::kScanStageName) {
       scan_bytes = stage.written_bytes;
       object_count = stage.counters.at(scan::kListedObjectsCounter);
@@ -85,6 +87,7 @@ Json describe_costs(const NamespaceTree& tree, const engine::Progress& progress,
           {"generation_us_per_object", divide_rounded(total.generation_us, object_count)},
           {"scan_bytes_per_inode", divide_rounded(scan_bytes, tree.count_nodes())},
           {"state_bytes_per_inode", divide_rounded(written_bytes, tree.count_nodes())},
+          {"spilled_bytes_per_inode", divide_rounded(spilled_bytes, tree.count_nodes())},
           {"state_bytes", written_bytes},
           {"peak_coordinator_memory_mib", processes.front().peak_memory_bytes >> 20},
           {"peak_agent_memory_mib", total.peak_memory_bytes >> 20}};

@@ -25,6 +25,7 @@ Json make_stage_json(const engine::StageStatus& stage, uint64_t update_time_us) 
           {"completed_task_count", stage.completed_task_count},
           {"written_records", stage.written_records},
           {"written_bytes", stage.written_bytes},
+          {"spilled_bytes", stage.spilled_bytes},
           {"counters", stage.counters}};
 }
 

@@ -154,6 +154,7 @@ class Attempt::Execution : public TaskContext {
 
   void propose_commit(bool is_last) {
     commit_.runs = outputs_.flush_outputs();
+    commit_.spilled_bytes = outputs_.take_spilled_bytes();
     attempt_.add_commit(std::exchange(commit_, {}), is_last);
   }
 

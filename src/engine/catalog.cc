@@ -36,6 +36,7 @@ StageStatus Stage::get_status() const {
       .completed_task_count = completed_task_count,
       .progress_ppm = is_complete() ? 1'000'000 : static_cast<uint64_t>(1e6 * covered_tasks / task_count),
       .written_bytes = written_bytes,
+      .spilled_bytes = spilled_bytes,
       .counters = result.counters};
   for (const auto& [dataset, record_count] : result.record_counts) status.written_records += record_count;
   return status;
@@ -106,6 +107,7 @@ void Catalog::apply_commit(const CommitAccepted& accepted) {
   for (const auto& [name, value] : commit.maxima) {
     stage.result.maxima[name] = std::max(stage.result.maxima[name], value);
   }
+  stage.spilled_bytes += commit.spilled_bytes;
   for (const auto& [dataset, runs] : commit.runs) {
     for (const RunInfo& run : runs) {
       stage.runs[dataset].push_back(run);

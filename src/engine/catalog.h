@@ -45,6 +45,7 @@ struct Stage {
   double covered_tasks = 0;  // Counts the committed fraction of each task.
   uint64_t end_time_us = 0;
   uint64_t written_bytes = 0;
+  uint64_t spilled_bytes = 0;
   StageResult result;
   RunsByDataset runs;
   bool is_sealed = false;

@@ -169,19 +169,24 @@ void OutputSet::reserve_memory(size_t bytes) {
         std::max_element(buffers_.begin(), buffers_.end(), [](const auto& left, const auto& right) {
           return left.second->get_reserved_bytes() < right.second->get_reserved_bytes();
         });
-    spill_buffer(largest->first, *largest->second);
+    spilled_bytes_ += spill_buffer(largest->first, *largest->second);
   }
   buffer_bytes_ += bytes;
 }
 
-void OutputSet::spill_buffer(const std::string& dataset, Buffer& buffer) {
+uint64_t OutputSet::spill_buffer(const std::string& dataset, Buffer& buffer) {
   buffer_bytes_ -= buffer.get_reserved_bytes();
   buffer.drain_records(writer_);
-  finish_sequence(dataset);
+  return finish_sequence(dataset);
 }
 
-void OutputSet::finish_sequence(const std::string& dataset) {
-  for (const RunInfo& run : writer_.finish_sequence()) runs_[dataset].push_back(run);
+uint64_t OutputSet::finish_sequence(const std::string& dataset) {
+  uint64_t bytes = 0;
+  for (const RunInfo& run : writer_.finish_sequence()) {
+    runs_[dataset].push_back(run);
+    bytes += get_object_bytes(run);
+  }
+  return bytes;
 }
 
 }  // namespace nsrebuild::engine

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "engine/run.h"
 
@@ -21,17 +22,21 @@ class OutputSet {
   void finish_sorted_output() { finish_sequence(sorted_dataset_); }
   // Makes every record durable, and returns the runs that were written since the last call.
   RunsByDataset flush_outputs();
+  // Returns the size of the runs that were written since the last call because the buffers were full.
+  uint64_t take_spilled_bytes() { return std::exchange(spilled_bytes_, 0); }
 
  private:
   class Buffer;
 
   // Accounts for an allocation of `bytes`, after spilling buffers until it fits.
   void reserve_memory(size_t bytes);
-  void spill_buffer(const std::string& dataset, Buffer& buffer);
-  void finish_sequence(const std::string& dataset);
+  // These two return the size of the runs that they finish.
+  uint64_t spill_buffer(const std::string& dataset, Buffer& buffer);
+  uint64_t finish_sequence(const std::string& dataset);
 
   const uint64_t buffer_limit_bytes_;
   uint64_t buffer_bytes_ = 0;
+  uint64_t spilled_bytes_ = 0;
   RunWriter writer_;
   std::map<std::string, std::unique_ptr<Buffer>, std::less<>> buffers_;
   std::string sorted_dataset_;

@@ -32,7 +32,8 @@ struct Commit {
   RunsByDataset runs;
   std::map<std::string, uint64_t, std::less<>> counters;
   std::map<std::string, uint64_t, std::less<>> maxima;
-  NSREBUILD_FIELDS(pieces, runs, counters, maxima)
+  uint64_t spilled_bytes = 0;
+  NSREBUILD_FIELDS(pieces, runs, counters, maxima, spilled_bytes)
 };
 
 // What all attempts of a stage share.

@@ -28,10 +28,11 @@ struct StageStatus {
   uint64_t progress_ppm = 0;  // Parts per million of the stage's key ranges that are committed.
   uint64_t remaining_us = 0;  // An estimate; 0 if unknown.
   uint64_t written_records = 0;
-  uint64_t written_bytes = 0;                // As stored, after compression.
+  uint64_t written_bytes = 0;  // As stored, after compression.
+  uint64_t spilled_bytes = 0;  // The part of written_bytes that was written early because memory was full.
   std::map<std::string, uint64_t> counters;  // The committed counters so far.
   NSREBUILD_FIELDS(name, phase, start_time_us, end_time_us, task_count, completed_task_count, progress_ppm,
-                   remaining_us, written_records, written_bytes, counters)
+                   remaining_us, written_records, written_bytes, spilled_bytes, counters)
 };
 
 struct SlowTask {

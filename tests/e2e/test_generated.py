@@ -89,7 +89,7 @@ def recover_with_agents(cluster, agent_count, *agent_arguments):
     """Returns the `verify` digest of the recovered filesystem, which no MDS has served yet, and the status."""
     cluster.stop_daemons("mds")
     agents = [cluster.start_nsrebuild("agent", *agent_arguments) for _ in range(agent_count)]
-    cluster.recover_filesystem("--keep-offline", timeout=900)
+    cluster.recover_filesystem("--keep-offline", "--restart", timeout=900)
     for agent in agents:
         assert agent.poll() is None, agent.log_path.read_text()
         agent.terminate()
@@ -100,19 +100,20 @@ def recover_with_agents(cluster, agent_count, *agent_arguments):
 @pytest.mark.timeout(3600)
 def test_recovery_is_correct_with_spill_and_independent_of_the_agent_count(start_cluster, request):
     """`--generated-objects 2000000` gives 400 lost dirfrags, 20,000 renames, 2,000 ties and 10 cycles."""
-    cluster = start_cluster(ranks=4, osds=4)
     object_count = request.config.getoption("generated_objects")
+    # A PG's evidence must exceed the memory limit.
+    cluster = start_cluster(ranks=4, osds=4, pgs=max(2, object_count // 125_000))
     namespace = query_lab(cluster, "generate", "--objects", object_count, "--seed", 3)["namespace"]
     damage = run_shards(cluster, "damage")[0]["damage"]
     assert damage["lost_dirfrags"] == object_count // 5000 and damage["renames"] == object_count // 100
 
     digest, status = recover_with_agents(cluster, AGENT_COUNT, "--threads", 2)
-    print(json.dumps(status))
+    assert status["agent_count"] == AGENT_COUNT
     assert assert_checker_passes(cluster, namespace) >= damage["cycles"] > 0
 
     run_shards(cluster, "damage", "--restore")
     spilled_digest, status = recover_with_agents(cluster, AGENT_COUNT, "--memory-limit", "16MiB")
-    print(json.dumps(status))
+    assert sum(stage["spilled_bytes"] for stage in status["stages"]) > 0
     assert_checker_passes(cluster, namespace)
     assert spilled_digest == digest
 
