@@ -25,7 +25,11 @@ pkg_check_modules(SYSTEM_LIBRARIES REQUIRED IMPORTED_TARGET fuse3 libxxhash libz
 
 file(GLOB_RECURSE product_sources CONFIGURE_DEPENDS src/*.cc)
 list(FILTER product_sources EXCLUDE REGEX "/src/(cli|osd_class)/")
-add_library(nsrebuild_core STATIC ${product_sources})
+file(GLOB_RECURSE product_headers CONFIGURE_DEPENDS src/*.h)
+add_custom_command(OUTPUT build_id.cc DEPENDS ${product_sources} ${product_headers}
+  COMMAND ${CMAKE_COMMAND} -DSOURCE_ROOT=${PROJECT_SOURCE_DIR}/src -DOUTPUT=build_id.cc
+          -P ${PROJECT_SOURCE_DIR}/src/engine/build_id.cmake)
+add_library(nsrebuild_core STATIC ${product_sources} build_id.cc)
 file(READ src/report/report.html report_template)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/report/report.html)
 file(CONFIGURE OUTPUT generated/report/report_template.h @ONLY

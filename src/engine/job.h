@@ -55,10 +55,15 @@ class Coordinator : public StageRunner {
 // transient StoreError, after which the driver runs again.
 using Driver = std::function<std::string(Coordinator&, std::string_view request)>;
 
-// The code of a job. It is the same in every process.
+// A hash of the source code of tasks and drivers.
+std::string get_build_id();
+
+// The code of a job.
 struct Program {
   TaskRegistry functions;
   Driver driver;
+  // Only agents with the command's build id work on a request. A later request may have another one.
+  std::string build_id = get_build_id();
 };
 
 struct WorkerOptions {

@@ -16,14 +16,15 @@ struct Control {
   bool is_deleted = false;
   uint64_t request_number = 0;
   std::string request;
+  std::string build_id;
   RequestState state = RequestState::kNone;
   uint64_t epoch = 0;  // Increases whenever the lease is acquired or revoked.
   WorkerId owner = 0;
   uint64_t write_count = 0;
   uint64_t log_length = 0;
   uint64_t worker_count = 0;  // Sets how often agents poll this record.
-  NSREBUILD_FIELDS(job_id, is_deleted, request_number, request, state, epoch, owner, write_count, log_length,
-                   worker_count)
+  NSREBUILD_FIELDS(job_id, is_deleted, request_number, request, build_id, state, epoch, owner, write_count,
+                   log_length, worker_count)
   bool operator==(const Control&) const = default;
 };
 

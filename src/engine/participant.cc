@@ -76,7 +76,7 @@ void Participant::run_agent() {
         spdlog::warn("{}", failure->message);
       next_poll_time = now + std::max(kAgentPollInterval,
                                       kPollIntervalPerAgent * static_cast<int64_t>(control.worker_count));
-      if (!is_lease_expired(control)) continue;
+      if (!is_lease_expired(control) || control.build_id != program_.build_id) continue;
       next_poll_time = now;
       acquire_lease(control, control);
     } catch (const std::exception& exception) {
@@ -89,10 +89,11 @@ void Participant::run_agent() {
 
 std::optional<uint64_t> Participant::submit_request(const Control& control, std::string_view request) {
   const bool is_running = control.state == RequestState::kRunning;
-  if (is_running && control.request == request) return control.request_number;
-  // An agent may have taken over and finished the request since it was submitted.
-  if (submitted_number_ == control.request_number && control.request == request)
+  // An agent may have taken over and finished the request since this process submitted it.
+  if (control.request == request && control.build_id == program_.build_id &&
+      (is_running || submitted_number_ == control.request_number)) {
     return control.request_number;
+  }
   if (is_running && !is_lease_expired(control)) {
     if (!other_request_ || other_request_->request_number != control.request_number) other_request_ = control;
     if (control == *other_request_) return std::nullopt;
@@ -101,6 +102,7 @@ std::optional<uint64_t> Participant::submit_request(const Control& control, std:
   }
   Control desired = control;
   desired.request = request;
+  desired.build_id = program_.build_id;
   submitted_number_ = ++desired.request_number;
   acquire_lease(control, desired);
   return std::nullopt;

@@ -14,7 +14,7 @@ class Participant {
         program_(program),
         options_(options),
         wakeup_(context_.runtime.create_event()),
-        worker_(context_, program.functions, options, is_agent) {}
+        worker_(context_, program, options, is_agent) {}
 
   // See Job::run_agent and Job::run_request.
   void run_agent();

@@ -81,10 +81,11 @@ struct AttemptReport {
 struct WorkerInfo {
   WorkerId id = 0;
   std::string host;
+  std::string build_id;
   uint32_t thread_count = 0;
   uint64_t thread_memory_bytes = 0;
   bool is_agent = false;  // False for the worker in an operator's command.
-  NSREBUILD_FIELDS(id, host, thread_count, thread_memory_bytes, is_agent)
+  NSREBUILD_FIELDS(id, host, build_id, thread_count, thread_memory_bytes, is_agent)
 };
 
 struct Report {

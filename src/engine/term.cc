@@ -22,7 +22,7 @@ Term::Term(const JobContext& context, const Driver& driver, const Control& contr
       driver_wakeup_(context.runtime.create_event()),
       renewal_wakeup_(context.runtime.create_event()),
       lease_(context_, control, is_stopped_),
-      channel_(context_, control.epoch, *driver_wakeup_),
+      channel_(context_, control, *driver_wakeup_),
       renewal_thread_(context.runtime.start_thread([this] { run_renewal_thread(); })),
       driver_thread_(context.runtime.start_thread(
           [this, &driver, request = control.request] { run_driver_thread(driver, request); })) {}

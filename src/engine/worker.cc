@@ -10,22 +10,24 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::milliseconds(40);
 constexpr uint64_t kMinThreadMemoryBytes = 16 << 20;
 
-WorkerInfo describe_worker(Runtime& runtime, const WorkerOptions& options, bool is_agent) {
+WorkerInfo describe_worker(Runtime& runtime, const Program& program, const WorkerOptions& options,
+                           bool is_agent) {
   // The rest is for librados, stacks and the allocator's free lists.
   const uint64_t memory_bytes = options.memory_limit_bytes / 4 * 3;
   const auto thread_count = static_cast<uint32_t>(
       std::max<uint64_t>(1, std::min<uint64_t>(options.thread_count, memory_bytes / kMinThreadMemoryBytes)));
-  return {runtime.generate_random(), options.host, thread_count, memory_bytes / thread_count, is_agent};
+  return {runtime.generate_random(),   options.host, program.build_id, thread_count,
+          memory_bytes / thread_count, is_agent};
 }
 
 std::string get_inbox_key(WorkerId id) { return fmt::format("{:016x}", id); }
 
 }  // namespace
 
-Worker::Worker(JobContext context, const TaskRegistry& functions, const WorkerOptions& options, bool is_agent)
+Worker::Worker(JobContext context, const Program& program, const WorkerOptions& options, bool is_agent)
     : context_(std::move(context)),
-      functions_(functions),
-      info_(describe_worker(context_.runtime, options, is_agent)),
+      functions_(program.functions),
+      info_(describe_worker(context_.runtime, program, options, is_agent)),
       wakeup_(context_.runtime.create_event()) {
   threads_.push_back(context_.runtime.start_thread([this] { run_control_thread(); }));
   for (uint32_t index = 0; index < info_.thread_count; ++index) {

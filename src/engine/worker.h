@@ -15,7 +15,7 @@ namespace nsrebuild::engine {
 // Runs from construction to destruction. The public methods are thread-safe.
 class Worker {
  public:
-  Worker(JobContext context, const TaskRegistry& functions, const WorkerOptions& options, bool is_agent);
+  Worker(JobContext context, const Program& program, const WorkerOptions& options, bool is_agent);
   ~Worker();
 
   WorkerId get_id() const { return info_.id; }

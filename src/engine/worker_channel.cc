@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "engine/job_object.h"
-
 namespace nsrebuild::engine {
 namespace {
 
@@ -13,9 +11,10 @@ constexpr Duration kDiscoveryTimeout = std::chrono::milliseconds(300);
 
 }  // namespace
 
-WorkerChannel::WorkerChannel(JobContext context, uint64_t epoch, Event& on_report)
+WorkerChannel::WorkerChannel(JobContext context, const Control& control, Event& on_report)
     : context_(std::move(context)),
-      epoch_(epoch),
+      epoch_(control.epoch),
+      build_id_(control.build_id),
       on_report_(on_report),
       wakeup_(context_.runtime.create_event()),
       thread_(context_.runtime.start_thread([this] { run_poll_thread(); })) {}
@@ -100,6 +99,13 @@ std::optional<WorkerId> WorkerChannel::receive_report(std::string_view encoded, 
   if (!report || report->job_id != context_.job_id) return std::nullopt;
   const WorkerId id = report->worker.id;
   const std::lock_guard lock(mutex_);
+  if (report->worker.build_id != build_id_) {
+    if (report->worker.is_agent && mismatched_hosts_.insert(report->worker.host).second) {
+      spdlog::warn("the agent on {} gets no tasks: its build {} differs from this build {}",
+                   report->worker.host, report->worker.build_id, build_id_);
+    }
+    return std::nullopt;
+  }
   Peer& peer = peers_[id];
   if (report->sequence <= peer.report.sequence) return std::nullopt;
   const bool may_be_stale = is_polled && peer.report.sequence == 0;

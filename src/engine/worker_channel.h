@@ -7,7 +7,7 @@
 #include <mutex>
 #include <set>
 
-#include "engine/protocol.h"
+#include "engine/job_object.h"
 
 namespace nsrebuild::engine {
 
@@ -15,7 +15,7 @@ namespace nsrebuild::engine {
 class WorkerChannel {
  public:
   // `on_report` is notified when take_reports has something to return.
-  WorkerChannel(JobContext context, uint64_t epoch, Event& on_report);
+  WorkerChannel(JobContext context, const Control& control, Event& on_report);
   ~WorkerChannel();
 
   // The latest report of each worker with a new one. A worker that timed out has is_gone set.
@@ -51,6 +51,7 @@ class WorkerChannel {
 
   const JobContext context_;
   const uint64_t epoch_;
+  const std::string build_id_;
   Event& on_report_;
   const std::unique_ptr<Event> wakeup_;
   std::atomic<bool> is_stopping_ = false;
@@ -61,6 +62,7 @@ class WorkerChannel {
   std::set<WorkerId> changed_peers_;
   std::optional<Duration> first_poll_time_;
   std::string poll_error_;
+  std::set<std::string> mismatched_hosts_;
 
   std::unique_ptr<Thread> thread_;
 };

@@ -201,6 +201,23 @@ TEST_F(JobFaultTest, BlockedAttemptOfALiveAgentIsCopied) {
   });
 }
 
+TEST_F(JobFaultTest, AgentOfAnotherBuildNeitherWorksNorTakesOver) {
+  run_script([&] {
+    program_.build_id = "old";
+    start_agents(2);
+    program_.build_id = "new";
+    lab::Node* command = start_command().node;
+    simulator_.sleep_for(seconds(20));
+    command->crash_node();
+    simulator_.sleep_for(seconds(60));
+    EXPECT_EQ(job_.get_status().progress.coordinator_host, "admin");
+    EXPECT_EQ(job_.get_status().progress.agent_count, 0);
+    program_.build_id = "newer";
+    start_command();
+    wait_for_success();
+  });
+}
+
 TEST_F(JobFaultTest, AgentTakesOverFromACrashedCoordinatorWithin15Seconds) {
   run_script([&] {
     start_agents(4);

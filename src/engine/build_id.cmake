@@ -1,0 +1,10 @@
+# A script for `cmake -P`. Writes OUTPUT, which defines get_build_id() as a hash of the sources below SOURCE_ROOT.
+file(GLOB_RECURSE paths ${SOURCE_ROOT}/*.cc ${SOURCE_ROOT}/*.h)
+set(build_id "")
+list(FILTER paths EXCLUDE REGEX "/src/(cli|osd_class)/.*cc$")
+foreach(path ${paths})
+  file(SHA256 ${path} file_hash)
+  string(SHA256 build_id "${build_id}${file_hash}")
+endforeach()
+string(SUBSTRING ${build_id} 0 12 build_id)
+file(WRITE ${OUTPUT} "#include \"engine/job.h\"\nstd::string nsrebuild::engine::get_build_id() { return \"${build_id}\"; }\n")
