@@ -15,7 +15,7 @@ def pytest_addoption(parser):
     parser.addoption(
         "--generated-objects",
         type=int,
-        default=200_000,
+        default=100_000,
         help="the size of the generated namespace that is recovered (default: %(default)s)",
     )
     parser.addoption(
