@@ -1,5 +1,6 @@
 #include "engine/runtime.h"
 
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <condition_variable>
@@ -50,6 +51,10 @@ class SystemMutex : public Mutex {
 
 class SystemRuntime : public Runtime {
  public:
+  // By default glibc raises its mmap threshold to the largest block freed, and then keeps freed runs and sort
+  // arrays in each thread's arena. That added 200 MiB to an agent's peak: see journal/synthetic-costs.md.
+  SystemRuntime() { mallopt(M_MMAP_THRESHOLD, 256 << 10); }
+
   std::unique_ptr<Thread> start_thread(std::function<void()> body) override {
     return std::make_unique<SystemThread>(std::move(body));
   }

@@ -103,6 +103,10 @@ def recover_with_agents(cluster, agent_count, *agent_arguments):
     return cluster.query_nsrebuild("verify", timeout=900)["digest"], status
 
 
+def count_spilled_bytes(status):
+    return sum(stage["spilled_bytes"] for stage in status["stages"])
+
+
 @pytest.mark.timeout(3600)
 def test_recovery_is_correct_with_spill_and_independent_of_the_agent_count(start_cluster, request):
     """`--generated-objects 2000000` gives 400 lost dirfrags, 20,000 renames, 2,000 ties and 10 cycles."""
@@ -119,12 +123,14 @@ def test_recovery_is_correct_with_spill_and_independent_of_the_agent_count(start
 
     run_shards(cluster, "damage", "--restore")
     spilled_digest, status = recover_with_agents(cluster, AGENT_COUNT, "--memory-limit", "16MiB")
-    assert sum(stage["spilled_bytes"] for stage in status["stages"]) > 0
+    # A small namespace may be divided so finely among the agents that each share fits into memory.
+    assert count_spilled_bytes(status) > 0 or object_count < 2_000_000
     assert_checker_passes(cluster, namespace)
     assert spilled_digest == digest
 
     run_shards(cluster, "damage", "--restore")
-    assert recover_with_agents(cluster, 1, "--threads", 4)[0] == digest
+    single_digest, status = recover_with_agents(cluster, 1, "--memory-limit", "16MiB")
+    assert count_spilled_bytes(status) > 0 and single_digest == digest
 
     second_digest, status = recover_with_agents(cluster, 0)
     assert status["plan"]["object_change_count"] == 0 and second_digest == digest
