@@ -18,19 +18,24 @@ uint64_t compute_checksum(std::string_view bytes) { return XXH3_64bits(bytes.dat
 
 // Appends the compressed bytes to `output`, and returns their length.
 size_t append_compressed(std::string_view raw, std::string& output) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
   const size_t offset = output.size();
   output.resize(offset + ZSTD_compressBound(raw.size()));
-  const size_t length = ZSTD_compressCCtx(context.get(), output.data() + offset, output.size() - offset, raw.data(), raw.size(), kCompressionLevel);
-  if (ZSTD_isError(length) != 0) throw Error(fmt::format("zstd compression failed: {}", ZSTD_getErrorName(length)));
+  const size_t length = ZSTD_compressCCtx(context.get(), output.data() + offset, output.size() - offset,
+                                          raw.data(), raw.size(), kCompressionLevel);
+  if (ZSTD_isError(length) != 0)
+    throw Error(fmt::format("zstd compression failed: {}", ZSTD_getErrorName(length)));
   output.resize(offset + length);
   return length;
 }
 
 // Returns whether `stored` decompresses to exactly raw.size() bytes.
 bool decompress_exactly(std::string_view stored, std::string& raw) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  return ZSTD_decompressDCtx(context.get(), raw.data(), raw.size(), stored.data(), stored.size()) == raw.size();
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  return ZSTD_decompressDCtx(context.get(), raw.data(), raw.size(), stored.data(), stored.size()) ==
+         raw.size();
 }
 
 }  // namespace
@@ -46,8 +51,7 @@ std::vector<BlockInfo> decode_index(const RunInfo& run, std::string_view stored)
 
 std::string decode_block(RunId run_id, const BlockInfo& block, std::string_view stored) {
   std::string raw(block.raw_bytes, '\0');
-  if (compute_checksum(stored) != block.checksum ||
-      !decompress_exactly(stored, raw)) {
+  if (compute_checksum(stored) != block.checksum || !decompress_exactly(stored, raw)) {
     throw_corrupt_run(run_id, fmt::format("has a corrupt block at offset {}", block.offset));
   }
   return raw;
