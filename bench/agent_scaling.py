@@ -73,7 +73,9 @@ def measure_recovery(cluster: DamagedCluster, agent_count: int) -> dict[str, obj
         "coordinator_memory_mib": status["peak_coordinator_memory_bytes"] >> 20,
         "coordinator_operations": status["coordinator_store_operations"],
         "operations_per_second": round(status["coordinator_store_operations"] / wall_seconds),
-        "stages": {stage["name"]: [stage["task_count"], round(stage["seconds"], 2)] for stage in status["stages"]},
+        "stages": {
+            stage["name"]: [stage["task_count"], round(stage["seconds"], 2)] for stage in status["stages"]
+        },
     }
 
 
@@ -90,7 +92,9 @@ def main() -> None:
         cluster = DamagedCluster(directory, arguments.build_directory.resolve())
         try:
             if not cluster.is_created():
-                cluster.create_cluster(["--osds=4", "--pgs=256", "--ranks=4"], [f"--objects={arguments.objects}"], [])
+                cluster.create_cluster(
+                    ["--osds=4", "--pgs=256", "--ranks=4"], [f"--objects={arguments.objects}"], []
+                )
             for agent_count in arguments.agent_counts:
                 print(json.dumps(measure_recovery(cluster, agent_count)), flush=True)
         finally:

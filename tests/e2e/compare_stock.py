@@ -1,4 +1,4 @@
-"""Runs Ceph's own procedure on the damage in cases/, and prints one JSON line per case for docs/comparison.md.
+"""Runs Ceph's own procedure on the damage in cases/. Prints one JSON line per case for docs/comparison.md.
 
     PYTHONPATH=bench /usr/bin/python3 tests/e2e/compare_stock.py [CASE...]
 """

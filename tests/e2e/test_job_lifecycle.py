@@ -188,7 +188,9 @@ def test_full_state_pool_pauses_the_job(start_cluster, phase):
     faults.generate_damaged_filesystem(cluster, OBJECT_COUNT)
 
     def set_quota(byte_count):
-        cluster.run_monitor_command("osd pool set-quota", pool=STATE_POOL, field="max_bytes", val=str(byte_count))
+        cluster.run_monitor_command(
+            "osd pool set-quota", pool=STATE_POOL, field="max_bytes", val=str(byte_count)
+        )
 
         def is_full():
             pools = cluster.run_monitor_command("osd dump")["pools"]
@@ -239,8 +241,14 @@ def test_cleanup_keeps_an_audit_log_that_is_not_exported(damaged_cluster):
     cluster.recover_filesystem()
     assert cluster.query_nsrebuild("status", "--job", 1)["plan"]["findings"]
     assert "not been exported" in cluster.run_nsrebuild("cleanup", expected_code=faults.EXIT_REFUSED).stderr
-    assert cluster.query_nsrebuild("cleanup", "--discard-audit-log") == {"deleted_job": 2, "remaining_jobs": [1]}
-    assert cluster.query_nsrebuild("cleanup", "--discard-audit-log") == {"deleted_job": 1, "remaining_jobs": []}
+    assert cluster.query_nsrebuild("cleanup", "--discard-audit-log") == {
+        "deleted_job": 2,
+        "remaining_jobs": [1],
+    }
+    assert cluster.query_nsrebuild("cleanup", "--discard-audit-log") == {
+        "deleted_job": 1,
+        "remaining_jobs": [],
+    }
     agent.terminate()
     faults.resume_until_exit(agent)
     assert cluster.list_objects(STATE_POOL, rados.LIBRADOS_ALL_NSPACES) == ["fs1"]

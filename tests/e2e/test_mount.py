@@ -138,7 +138,12 @@ def test_permissions_and_acls_are_enforced_and_inherited(cluster):
 
         def is_permitted(user, script):
             command = ["sh", "-c", script]
-            return subprocess.run(command, cwd=mount.directory, user=user, group=user, extra_groups=[]).returncode == 0
+            return (
+                subprocess.run(
+                    command, cwd=mount.directory, user=user, group=user, extra_groups=[]
+                ).returncode
+                == 0
+            )
 
         assert not is_permitted(ACL_USER, "cat private")
         assert is_permitted(ACL_USER, "cat granted")
@@ -296,8 +301,11 @@ def test_paused_mount_writes_nothing(cluster, successor):
     stop_filesystem(cluster)
     cluster.run_nsrebuild("plan")
     with Mount(cluster, "--read-write") as mount, contextlib.ExitStack() as stack:
-        assert "lease" in cluster.run_nsrebuild("mount", cluster.directory, "--read-write", expected_code=3).stderr
-        # The writer is another process, because a fork would close this one's descriptors on the paused mount.
+        assert (
+            "lease"
+            in cluster.run_nsrebuild("mount", cluster.directory, "--read-write", expected_code=3).stderr
+        )
+        # The writer is another process: a fork would close this one's descriptors on the paused mount.
         script = "f = open('file', 'r+b', 0); f.write(b'too late'); print(flush=True); input(); f.close()"
         writer = subprocess.Popen(
             ["/usr/bin/python3", "-c", script],

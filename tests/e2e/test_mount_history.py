@@ -122,7 +122,7 @@ def publish_with_faults(cluster, recorder, path, fragments):
 
 
 def create_damaged_tree(cluster):
-    """Returns the directories to access by path; the large one's path and fragments; and the lost one's path."""
+    """Returns the directories to access by path; the large one's path and fragments; the lost one's path."""
     cluster.run_lab(
         "generate",
         *("--files", 135_000, "--largest-directory", LARGE_DIRECTORY_SIZE),
@@ -131,7 +131,9 @@ def create_damaged_tree(cluster):
     with Mount(cluster) as mount:
         names, subdirectories = list_tree(mount)
         large = max(names, key=lambda path: len(names[path]))
-        unrelated = [path for path in sorted(names) if not is_within(path, large) and not is_within(large, path)]
+        unrelated = [
+            path for path in sorted(names) if not is_within(path, large) and not is_within(large, path)
+        ]
         lost = next(path for path in unrelated if subdirectories[path])
         fragments = list_fragments(cluster, (mount / large).stat().st_ino)
         lost_inode = (mount / lost).stat().st_ino
@@ -149,7 +151,9 @@ def test_no_mixed_view_and_no_misplaced_write(start_cluster):
     cluster = start_cluster(osds=2)
     directories, large, fragments, lost = create_damaged_tree(cluster)
     below_lost = [directory for path, directory in directories.items() if is_within(path, lost)]
-    healthy = [directory for directory in directories.values() if directory.old_names == directory.repaired_names]
+    healthy = [
+        directory for directory in directories.values() if directory.old_names == directory.repaired_names
+    ]
     assert len(healthy) + len(below_lost) + 1 == len(directories)
 
     mounts = Mounts(cluster)
@@ -174,7 +178,8 @@ def test_no_mixed_view_and_no_misplaced_write(start_cluster):
             assert publisher.wait(timeout=200) == 0
         mounts.restart_mount("writer")
         wait_until(
-            lambda: {event.path for event in recorder.events if event.result == "accepted"} == directories.keys(),
+            lambda: {event.path for event in recorder.events if event.result == "accepted"}
+            == directories.keys(),
             "each directory accepts a write",
         )
         wait_for_calls(recorder)
@@ -188,7 +193,9 @@ def test_no_mixed_view_and_no_misplaced_write(start_cluster):
 
     assert_no_problems(find_violations(events, directories), "the history breaks P5")
     counts = collections.Counter(event.result for event in events if event.path == large)
-    print(len(events), "calls; on the large directory:", counts, "; synced files:", len(recorder.synced_files))
+    print(
+        len(events), "calls; on the large directory:", counts, "; synced files:", len(recorder.synced_files)
+    )
     assert all(counts[result] for result in ("old", "repaired", "refused", "accepted")), counts
     with cluster.mount_client() as client:
         for path, (inode, content) in recorder.synced_files.items():

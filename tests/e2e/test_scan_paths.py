@@ -41,7 +41,9 @@ def run_plan(cluster, scan_path):
 
 
 def add_erasure_coded_pool(cluster):
-    cluster.run_tool("ceph", "osd", "erasure-code-profile", "set", "ec", "k=2", "m=1", "crush-failure-domain=osd")
+    cluster.run_tool(
+        "ceph", "osd", "erasure-code-profile", "set", "ec", "k=2", "m=1", "crush-failure-domain=osd"
+    )
     cluster.run_tool("ceph", "osd", "pool", "create", "ec", 4, 4, "erasure", "ec")
     cluster.run_tool("ceph", "osd", "pool", "set", "ec", "allow_ec_overwrites", "true")
     cluster.run_tool("ceph", "fs", "add_data_pool", cluster.filesystem_name, "ec")
@@ -129,7 +131,11 @@ def test_agent_reads_the_pgs_of_osds_that_lack_or_refuse_the_class(start_class_c
 
 def test_objects_that_a_primary_has_not_recovered_are_not_missed(start_class_cluster):
     """OSD 0 returns as a primary before it has the objects that were written while it was down."""
-    conf = {"osd_pool_default_min_size": 1, "osd_async_recovery_min_cost": 10**6, "osd_recovery_delay_start": 3600}
+    conf = {
+        "osd_pool_default_min_size": 1,
+        "osd_async_recovery_min_cost": 10**6,
+        "osd_recovery_delay_start": 3600,
+    }
     cluster = start_class_cluster(osds=2, replicas=2, conf=conf)
     cluster.stop_daemons("osd.0")
     cluster.run_tool("ceph", "osd", "down", 0)

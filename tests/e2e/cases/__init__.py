@@ -10,7 +10,7 @@ CASES = {}
 class Expectation:
     tree: dict  # Outside lost+found: the names, inode numbers, types and contents.
     codes: set  # The audit log has at least these finding codes.
-    reset_attributes: tuple = ()  # The paths, with their subtrees, that may lose their owner, mode and xattrs.
+    reset_attributes: tuple = ()  # The subtrees that may lose their owner, mode and xattrs.
     # The files in lost+found, by former path. None if it depends on how far the MDS got with purging.
     lost_found: dict = dataclasses.field(default_factory=dict)
     check_further: Callable = None  # Receives a client. It must leave the tree as it found it.

@@ -49,7 +49,9 @@ def repin_fragmented_subtrees(cluster):
 def run_scrub(cluster, paths, options=()):
     """Rank 0 starts every scrub, and forwards to other ranks what they are authoritative for."""
     for path in paths:
-        result = cluster.run_mds_command(0, "scrub start", path=path, scrubops=["recursive", "force", *options])
+        result = cluster.run_mds_command(
+            0, "scrub start", path=path, scrubops=["recursive", "force", *options]
+        )
         assert result["return_code"] == 0, f"scrub of {path}: {result}"
 
     def is_finished():

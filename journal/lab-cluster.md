@@ -1,0 +1,41 @@
+# One real cluster per test
+
+## The problem
+
+The tests kill MDS daemons, fail filesystems, blocklist clients and read cluster-wide logs. On a shared cluster they
+would disturb one another, so the question was whether a private cluster can be cheap enough.
+
+## Start-up
+
+A monitor, 2 OSDs, 4 active ranks and a standby start in 5.1 s (real Ceph, one run, 32 cores, data on tmpfs).
+From that run's log: the monitor answers after 0.3 s, formatting the OSDs ends at 2.1 s, booting them at 4.6 s, and
+pools, filesystem and four ranks take 0.2 s more. The settings were not measured one by one.
+
+- Monitor commands go through one librados connection instead of the `ceph` program.
+- OSDs are formatted in parallel with the monitor, without contacting it.
+- `paxos_propose_interval` and the monitor and MDS ticks are short. Failure detection is not shortened, since a
+  loaded host would then evict healthy daemons.
+- `bdev_aio_max_queue_depth = 128` keeps many OSDs within the host's `fs.aio-max-nr` of 65,536.
+- `mds_bal_interval = 0` turns the balancer off, so only pins move subtrees.
+
+## Wrong guesses
+
+- `mds_bal_fragment_interval = 0` was meant to split directories at once. It disables splitting. With 1, three of
+  four scrubs after a plain journal replay never ended: rank 0 asks the other rank for dirfrag `*` of a split
+  directory and retries forever. The check now repins such directories.
+- The workload hung in four of seven runs with no request in any MDS. The client's stack showed it waiting for a
+  rename that had already failed.
+- An unlinked file in a snapshot does not stay a stray; a removed directory does.
+- The oracle first read journals with `cephfs-journal-tool event get json`, and reported a correctly placed file as
+  misplaced. That output has no dentries for imports. With a decoder of its own, the report went away.
+- A respawning MDS repeats its recent log lines, so old errors looked new.
+
+## What the random workload found in nsrebuild
+
+- With no damage at all, a file had nlink 3 where journal replay gave 2. The MDS does not store the last changes of
+  a removed directory, so its dirfrag kept an unlinked hard link. Links in a deleted directory are now removed.
+- An empty file with no backtrace and a surviving hard link was dropped. The link is now promoted.
+- Open: with seed 122 a directory went to lost+found as `unlinked`, with its subtree, although a descendant's
+  backtrace named its true location. Only a journal had its inode. The likely cause is that the damage removed its
+  key from a parent whose fnode is newer than that claim, which the rule for superseded journal entries reads as an
+  unlink. Nothing was lost.
