@@ -114,13 +114,17 @@ def test_every_process_is_killed_in_each_phase(damaged_cluster):
         command = faults.start_until_logged(cluster, log_line, "recover", *REPAIR_OPTIONS)
         for process in [command, *agents]:
             process.kill()
+        kill_time = time.time()
         interrupted = cluster.query_nsrebuild("status")
         status = cluster.query_nsrebuild("recover", *REPAIR_OPTIONS, *faults.WORKER_OPTIONS)
         assert faults.read_result(cluster, status) == expected_result, phase
         assert (interrupted["state"], interrupted["job"]) == ("running", status["job"])
-        completed_stages = [stage for stage in interrupted["stages"] if stage["is_complete"]]
-        assert completed_stages == status["stages"][: len(completed_stages)]
-        assert completed_stages or phase in ("fence", "scan")
+        # `status` lags behind the commits, so the stages' stored end times show what was not repeated.
+        phases = list(faults.PHASE_LOG_LINES)
+        earlier_phases = set(phases[1 : phases.index(phase)])
+        earlier_stages = [stage for stage in status["stages"] if stage["phase"] in earlier_phases]
+        assert {stage["phase"] for stage in earlier_stages} == earlier_phases
+        assert all(stage["start_time"] + stage["seconds"] <= kill_time for stage in earlier_stages), phase
         undo_repair(cluster)
     assert_filesystem_opens(cluster)
 

@@ -94,12 +94,13 @@ def generate_damaged_filesystem(cluster, object_count):
 
 
 def read_result(cluster, status=None):
-    """Returns what must not depend on faults: the tree's digest and the record counts."""
+    """Returns what must not depend on faults: the tree's digest, the record counts and the audit log."""
     status = status or cluster.query_nsrebuild("status")
     return {
         "digest": cluster.query_nsrebuild("verify", *WORKER_OPTIONS)["digest"],
         "scan": status["scan"],
         "plan": status["plan"],
+        "audit_log": cluster.read_audit_log(),
     }
 
 
