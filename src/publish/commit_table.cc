@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "merge/inode_key.h"
 
@@ -29,8 +30,7 @@ std::vector<job::CommitBand> make_commit_bands(const std::map<uint32_t, uint64_t
                                                uint64_t directories_per_shard) {
   std::vector<job::CommitBand> bands;
   uint64_t band_size = 0;
-  for (auto level = directory_counts.rbegin(); level != directory_counts.rend(); ++level) {
-    const auto [depth, count] = *level;
+  for (const auto& [depth, count] : boost::adaptors::reverse(directory_counts)) {
     if (!bands.empty() && band_size + count <= directories_per_shard) {
       bands.back().min_depth = depth;
       band_size += count;
