@@ -174,15 +174,15 @@ void Worker::receive_assignment(std::string_view encoded) {
   }
   is_request_running_ = true;
   is_report_due_ |= assignment->epoch > epoch_ || assignment_sequence_ == 0;
-  apply_assignment(std::move(*assignment));
+  apply_assignment(*assignment);
 }
 
-void Worker::apply_assignment(Assignment assignment) {
+void Worker::apply_assignment(const Assignment& assignment) {
   if (assignment.epoch != epoch_) cancel_attempts_except({});
   cancel_attempts_except(assignment.attempts);
   epoch_ = assignment.epoch;
   assignment_sequence_ = assignment.sequence;
-  for (AttemptOrder& order : assignment.attempts) {
+  for (const AttemptOrder& order : assignment.attempts) {
     if (order.pieces.empty() && !attempts_.contains(order.id)) continue;
     std::shared_ptr<Attempt>& attempt = attempts_[order.id];
     if (!attempt) {

@@ -34,7 +34,7 @@ class Worker {
   void receive_assignment(std::string_view encoded);
 
   // These require mutex_.
-  void apply_assignment(Assignment assignment);
+  void apply_assignment(const Assignment& assignment);
   void cancel_attempts_except(const std::vector<AttemptOrder>& orders);
   Report build_report();
 
