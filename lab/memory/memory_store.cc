@@ -134,6 +134,7 @@ MemoryStore::MemoryStore(const MemoryStore& other)
     : contents_(other.copy_contents()), watches_(std::make_shared<WatchRegistry>()) {}
 
 MemoryStore& MemoryStore::operator=(const MemoryStore& other) {
+  if (this == &other) return *this;
   Contents contents = other.copy_contents();
   const std::lock_guard lock(mutex_);
   contents_ = std::move(contents);

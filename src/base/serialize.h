@@ -164,7 +164,7 @@ void consume_serialized(std::string_view& input, T& value) {
     std::apply([&](auto&... fields) { (consume_serialized(input, fields), ...); }, value.tie_fields());
   } else if constexpr (kIsInstance<T, std::optional>) {
     value.reset();
-    if (consume_varint(input) != 0) consume_serialized(input, value.emplace());
+    if (consume_varint(input) != 0) consume_serialized(input, value.emplace(typename T::value_type{}));
   } else if constexpr (kIsInstance<T, std::variant>) {
     const uint64_t index = consume_varint(input);
     if (index >= std::variant_size_v<T>) throw SerializationError("stored record has an unknown type");

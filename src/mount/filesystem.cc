@@ -102,9 +102,8 @@ std::unique_ptr<FileHandle> Filesystem::open_file(InodeNumber inode, bool is_for
     require_write_access();
     writer_.require_writable(entry);
   }
-  std::shared_ptr<OpenFile> file = nodes_.share_open_file(inode, [&] {
-    return std::shared_ptr<OpenFile>(new OpenFile(store_, tree_, writer_, total_dirty_bytes_, entry));
-  });
+  std::shared_ptr<OpenFile> file = nodes_.share_open_file(
+      inode, [&] { return std::make_shared<OpenFile>(store_, tree_, writer_, total_dirty_bytes_, entry); });
   file->reload_entry();  // Another handle may have been flushed and released since get_entry.
   return std::make_unique<FileHandle>(std::move(file), read_ahead_pool_);
 }

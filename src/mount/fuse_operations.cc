@@ -274,7 +274,7 @@ void handle_listxattr(fuse_req_t request, fuse_ino_t inode, size_t capacity) {
     std::string names;
     for (const auto& [name, value] : entry.store.xattrs) {
       const bool is_hidden = name.starts_with("trusted.") && get_caller(request).uid != 0;
-      if (!is_hidden && !name.empty()) names.append(name.c_str()).push_back('\0');
+      if (!is_hidden && !name.empty()) names.append(name, 0, name.find('\0')).push_back('\0');
     }
     reply_xattr(request, names, capacity);
   });

@@ -267,7 +267,8 @@ TEST(ReadAheadTest, ReturnsTheRightBytesAndSurvivesFailedPrefetches) {
   lab::MemoryStore memory;
   auto inode = std::make_shared<cephfs::Inode>(
       cephfs::make_inode(0x10000000000, S_IFREG, {}, cephfs::make_default_layout(2)));
-  std::string expected(21'000'001, '\0');
+  std::string expected;
+  expected.resize(21'000'001);
   std::generate(expected.begin(), expected.end(), std::minstd_rand());
   inode->size = expected.size();
   write_file_extents(memory, *inode, {{0, expected}});

@@ -151,7 +151,7 @@ verify::Report SmallFilesystem::verify_tree() {
 }
 
 std::map<std::string, cephfs::Dentry> SmallFilesystem::read_tree() {
-  static const std::regex kBucket("^/lost\\+found[^/]*/[^/]+$");
+  static const std::regex bucket_pattern("^/lost\\+found[^/]*/[^/]+$");
   const auto read_root =
       read_object({kMetadataPool, "", cephfs::format_base_inode_object_name(cephfs::kRootInode)});
   std::vector<std::pair<std::string, cephfs::InodeStore>> directories = {
@@ -160,7 +160,7 @@ std::map<std::string, cephfs::Dentry> SmallFilesystem::read_tree() {
   while (!directories.empty()) {
     const auto directory = std::move(directories.back());
     directories.pop_back();
-    const bool holds_buckets = std::regex_match(directory.first, kBucket);
+    const bool holds_buckets = std::regex_match(directory.first, bucket_pattern);
     for (const cephfs::Frag leaf : directory.second.frag_tree.get_leaves()) {
       planner::for_each_omap_entry(store_, get_dirfrag(directory.second.inode.number, leaf),
                                    [&](std::string& omap_key, std::string& value) {

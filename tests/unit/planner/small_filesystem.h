@@ -53,7 +53,7 @@ class SmallFilesystem {
   // Replaces the journal of rank 0 with one update event.
   void write_journal(const cephfs::MetaBlob& metablob);
   void write_log(InodeNumber log_inode, const std::vector<std::string>& payloads);
-  void write_object(store::WriteRequest request) { store_.write_object(request); }
+  void write_object(const store::WriteRequest& request) { store_.write_object(request); }
   store::ReadResult read_object(const store::ObjectId& object);
   lab::MemoryStore& get_store() { return store_; }
 
