@@ -316,6 +316,8 @@ def test_paused_mount_writes_nothing(cluster, successor):
         )
         writer.stdout.readline()
         mount.process.send_signal(signal.SIGSTOP)
+        # Until every thread has stopped, one could still serve the close.
+        os.waitid(os.P_PID, mount.process.pid, os.WSTOPPED)
         writer.stdin.write(b"\n")
         writer.stdin.flush()
         if successor == "mount":
