@@ -131,7 +131,7 @@ RecoveryOutcome SmallFilesystem::recover(const recovery::JobOptions& options) {
   recovery::JobOptions new_job_options = options;
   new_job_options.restart = true;
   const job::RecoveryJob job = recovery::start_job({store_, cluster_}, {"cephfs"}, new_job_options);
-  recovery::run_request(job, {recovery::RequestKind::kRepair}, {.thread_count = 2});
+  recovery::run_request(job, {recovery::RequestKind::kRepair}, options.worker);
   RecoveryOutcome outcome{job.read_plan_summary().value()};
   const auto datasets = job.get_engine_job().open_datasets();
   for (auto cursor = datasets->open_cursor(audit::kAuditDataset, {}); cursor->is_valid(); cursor->advance()) {
