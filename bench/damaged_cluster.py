@@ -19,6 +19,8 @@ class DamagedCluster:
     def __init__(self, directory: Path, build_directory: Path) -> None:
         self.directory = directory / "cluster"
         self.build_directory = build_directory
+        # A symbolic link to the build directory of the measured nsrebuild and its object class.
+        self.product_directory = directory / "product"
         self.conf_path = self.directory / "ceph.conf"
         self._saved_directory = directory / "saved"
         self._description_path = directory / "description.json"
@@ -29,6 +31,7 @@ class DamagedCluster:
     def create_cluster(
         self, start_arguments: list[str], generate_arguments: list[str], damage_arguments: list[str]
     ) -> None:
+        self.select_product(self.build_directory)
         self.run_lab("start", str(self.directory), *start_arguments)
         threads = f"--threads={min(os.cpu_count() or 1, 256)}"
         description = {
@@ -44,6 +47,12 @@ class DamagedCluster:
 
     def get_description(self) -> Any:
         return json.loads(self._description_path.read_text())
+
+    def select_product(self, build_directory: Path) -> None:
+        """The OSDs load the object class of `build_directory` at their next start."""
+        self.product_directory.parent.mkdir(parents=True, exist_ok=True)
+        self.product_directory.unlink(missing_ok=True)
+        self.product_directory.symlink_to(build_directory.resolve())
 
     def restore_damage(self) -> None:
         """Starts every daemon on the saved disks, with empty OSD caches, and waits until all PGs answer."""

@@ -25,10 +25,11 @@ class Case:
     method: str
     process_count: int
     is_warm: bool
+    is_baseline: bool
 
     def get_name(self) -> str:
         count = f":{self.process_count}" if self.process_count else ""
-        return f"{self.method}{count}{'/warm' if self.is_warm else ''}"
+        return f"{self.method}{count}{'/warm' * self.is_warm}{'/baseline' * self.is_baseline}"
 
 
 @dataclasses.dataclass
@@ -44,7 +45,7 @@ class Measurement:
 
 
 def run_nsrebuild(cluster: DamagedCluster, command: str, *arguments: str, accepted_code: int = 0) -> str:
-    program = str(cluster.build_directory / "nsrebuild")
+    program = str(cluster.product_directory / "nsrebuild")
     return cluster.run_program(
         program, command, "--fs", FILESYSTEM_NAME, *arguments, accepted_code=accepted_code
     )

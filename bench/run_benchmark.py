@@ -15,15 +15,17 @@ from measurement import METHODS, Case, Measurement, measure_case
 from report import format_run, format_summary
 
 DEFAULT_CASES = "stock:128 read agent osd read/warm agent/warm osd/warm"
+# `cephfs-data-scan scan_links` exits at the first dentry that it cannot decode.
+DEFAULT_DAMAGE_OPTIONS = "--corrupt-dirfrags=0"
 # Ceph's thread counts for SSDs, which an OSD on a file does not detect, and its default memory target.
 OSD_OPTIONS = ["osd_op_num_shards=8", "osd_op_num_threads_per_shard=2", "osd_memory_target=4G"]
 
 
 def parse_case(text: str) -> Case:
-    match = re.fullmatch(r"([a-z]+)(?::(\d+))?(/warm)?", text)
+    match = re.fullmatch(r"([a-z]+)(?::(\d+))?(/warm)?(/baseline)?", text)
     if not match or match[1] not in METHODS or (match[1] == "stock" and not int(match[2] or 0)):
-        raise argparse.ArgumentTypeError(f"'{text}' is not METHOD[:N][/warm]; stock needs N")
-    return Case(match[1], int(match[2] or 0), bool(match[3]))
+        raise argparse.ArgumentTypeError(f"'{text}' is not METHOD[:N][/warm][/baseline]; stock needs N")
+    return Case(match[1], int(match[2] or 0), bool(match[3]), bool(match[4]))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,15 +43,19 @@ def parse_arguments() -> argparse.Namespace:
     add("--osds", type=int, default=8, help="default: %(default)s")
     add("--pgs", type=int, default=128, help="per pool (default: %(default)s)")
     add("--generate-options", type=shlex.split, default=[], help="for `nsrebuild-lab generate`")
-    add("--damage-options", type=shlex.split, default=[], help="for `nsrebuild-lab damage`")
+    add("--damage-options", type=shlex.split, default=DEFAULT_DAMAGE_OPTIONS, help="default: %(default)s")
     add("--directory", type=Path, help="keep the cluster here, or reuse the one that is here as it is")
     add("--build-directory", type=Path, default=Path(__file__).resolve().parents[1] / "build")
+    add("--baseline-directory", type=Path, help="the build directory of the cases that end in /baseline")
     add("--output", type=Path, help="write every measurement to this JSON file")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if any(case.is_baseline for case in arguments.cases) and not arguments.baseline_directory:
+        parser.error("a case that ends in /baseline needs --baseline-directory")
+    return arguments
 
 
 def create_cluster(cluster: DamagedCluster, arguments: argparse.Namespace) -> None:
-    options = [*OSD_OPTIONS, f"osd_class_dir={cluster.build_directory}/rados-classes"]
+    options = [*OSD_OPTIONS, f"osd_class_dir={cluster.product_directory}/rados-classes"]
     options += ["osd_class_load_list=*", "osd_class_default_list=*"]
     cluster.create_cluster(
         [
@@ -69,6 +75,7 @@ def run_rounds(cluster: DamagedCluster, arguments: argparse.Namespace) -> None:
     print(json.dumps(cluster.get_description()), flush=True)
     results: dict[Case, list[Measurement]] = {}
     for case in arguments.cases * arguments.repeats:
+        cluster.select_product(arguments.baseline_directory if case.is_baseline else cluster.build_directory)
         results.setdefault(case, []).append(measure_case(cluster, case))
         print(format_run(case, results[case][-1]), flush=True)
     if arguments.repeats > 1:

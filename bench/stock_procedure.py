@@ -37,8 +37,7 @@ class StockProcedure:
             self._run_workers("scan_extents")
         with self._time_phase("scan_inodes"):
             self._run_workers("scan_inodes")
-        with self._time_phase("scan_links"):
-            self._run_data_scan("scan_links", may_fail=True)
+        self._scan_links()
         if runs_cleanup:
             with self._time_phase("cleanup"):
                 self._run_workers("cleanup")
@@ -57,6 +56,16 @@ class StockProcedure:
         with ThreadPoolExecutor(len(ranks)) as executor:
             list(executor.map(reset_journal, ranks))
         self._run_tool("cephfs-table-tool", f"{self.filesystem_name}:all", "reset", "session")
+
+    def _scan_links(self) -> None:
+        """In 16.2.15, a pass that removes an injected dentry as a duplicate exits with ENOENT before it
+        updates the inode tables. A second pass finds no duplicate and completes."""
+        failure_count = len(self.failed_commands)
+        with self._time_phase("scan_links"):
+            self._run_data_scan("scan_links", may_fail=True)
+        if len(self.failed_commands) > failure_count:
+            with self._time_phase("scan_links_repeated"):
+                self._run_data_scan("scan_links", may_fail=True)
 
     def _run_workers(self, *arguments: str) -> None:
         def run_worker(index: int) -> None:
