@@ -5,8 +5,8 @@
 #include <tuple>
 
 #include "base/text.h"
-#include "lab/damage/object_reads.h"
 #include "lab/generator/metadata.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::lab {
 namespace {
@@ -150,7 +150,7 @@ std::vector<std::vector<StoredEntry>> StoredTree::read_ranges(const std::vector<
     }
   }
 
-  const std::vector<store::ReadResult> objects = read_all_pages(reader_, requests);
+  const std::vector<store::ReadResult> objects = store::read_all_pages(reader_, requests);
   std::vector<std::vector<StoredEntry>> entries(ranges.size());
   std::vector<DirectoryTotals> totals(ranges.size());
   for (size_t request = 0; request < requests.size(); ++request) {

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "lab/damage/filesystem_image.h"
-#include "lab/damage/object_reads.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::lab {
 namespace {
@@ -171,7 +171,7 @@ WriteCounts restore_damage(store::ObjectStore& store, const NamespaceParameters&
       request.omap_header = true;
       request.omap_range.emplace();
     }
-    return read_all_pages(store, requests);
+    return store::read_all_pages(store, requests);
   });
   return synchronizer.get_counts();
 }

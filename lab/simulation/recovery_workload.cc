@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "audit/audit_record.h"
 #include "lab/checker/checker.h"
 #include "lab/damage/injector.h"
 #include "lab/memory/memory_cluster.h"
 #include "lab/simulation/simulated_cluster.h"
+#include "merge/audit_record.h"
 #include "recovery/agent.h"
 #include "recovery/recovery.h"
 
@@ -160,7 +160,7 @@ class RecoveryWorkload : public Workload {
     std::string log;
     try {
       const auto datasets = find_first_job()->open_datasets();
-      for (const auto cursor = datasets->open_cursor(audit::kAuditDataset, {}); cursor->is_valid();
+      for (const auto cursor = datasets->open_cursor(merge::kAuditDataset, {}); cursor->is_valid();
            cursor->advance()) {
         append_serialized(log, std::pair(cursor->get_key(), cursor->get_payload()));
       }

@@ -1,6 +1,6 @@
 #include "lab/synthetic/agent_roster.h"
 
-#include "lab/damage/object_reads.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::lab {
 
@@ -24,7 +24,7 @@ void AgentRoster::report_usage(const std::string& name, const ProcessUsage& usag
 }
 
 std::vector<std::optional<ProcessUsage>> AgentRoster::list_agents() {
-  const auto results = read_all_pages(store_, {{.object = object_, .omap_range = store::OmapRange{}}});
+  const auto results = store::read_all_pages(store_, {{.object = object_, .omap_range = store::OmapRange{}}});
   std::vector<std::optional<ProcessUsage>> agents;
   for (const auto& [name, value] : results.front().omap) {
     agents.push_back(value.empty() ? std::nullopt : std::optional(deserialize<ProcessUsage>(value)));

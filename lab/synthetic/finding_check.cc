@@ -43,7 +43,7 @@ void add_rename_findings(const History& history, const ExpectedTree& expected, c
   }
 }
 
-bool has_expected_winner(const ExpectedTree& expected, const audit::AuditRecord& record) {
+bool has_expected_winner(const ExpectedTree& expected, const merge::AuditRecord& record) {
   const std::optional<Node> node = expected.get_tree().locate_inode(record.inode);
   const std::optional<Placement> placement = node ? expected.get_placement(*node) : std::nullopt;
   if (!placement || record.claims.empty()) return false;
@@ -73,8 +73,8 @@ FindingCheck check_findings(const History& history, const planner::PlanSummary& 
     check.cycle_count += finding.first == Finding::kCycle ? 1 : 0;
   }
 
-  audit::AuditRecord record;
-  for (auto cursor = datasets.open_cursor(audit::kAuditDataset, {}); cursor->is_valid(); cursor->advance()) {
+  merge::AuditRecord record;
+  for (auto cursor = datasets.open_cursor(merge::kAuditDataset, {}); cursor->is_valid(); cursor->advance()) {
     std::string_view payload = cursor->get_payload();
     consume_serialized(payload, record);
     const audit::FindingInfo& info = audit::get_finding_info(record.finding);

@@ -1,9 +1,9 @@
 #include "cephfs/frag.h"
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 #include <span>
+
+#include "base/jenkins_hash.h"
 
 namespace nsrebuild::cephfs {
 namespace {
@@ -51,38 +51,6 @@ uint32_t hash_linux(std::string_view name) {
   uint32_t hash = 0;
   for (const uint8_t byte : name) hash = (hash + (byte << 4) + (byte >> 4)) * 11;
   return hash;
-}
-
-// Bob Jenkins' public-domain lookup2, with initial value 0.
-uint32_t hash_jenkins(std::string_view name) {
-  constexpr uint32_t kGoldenRatio = 0x9e3779b9;
-  using Block = std::array<uint32_t, 3>;
-  uint32_t a = kGoldenRatio;
-  uint32_t b = kGoldenRatio;
-  uint32_t c = 0;
-  const auto mix_round = [&](int a_shift, int b_shift, int c_shift) {
-    a = (a - b - c) ^ (c >> a_shift);
-    b = (b - c - a) ^ (a << b_shift);
-    c = (c - a - b) ^ (b >> c_shift);
-  };
-  const auto mix_block = [&](const Block& block) {
-    a += block[0];
-    b += block[1];
-    c += block[2];
-    mix_round(13, 8, 13);
-    mix_round(12, 16, 5);
-    mix_round(3, 10, 15);
-  };
-  const auto length = static_cast<uint32_t>(name.size());
-  for (Block block; name.size() >= sizeof(Block); name.remove_prefix(sizeof(Block))) {
-    std::memcpy(block.data(), name.data(), sizeof(Block));
-    mix_block(block);
-  }
-  Block last_block{};
-  name.copy(reinterpret_cast<char*>(last_block.data()), name.size());
-  last_block[2] = (last_block[2] << 8) + length;
-  mix_block(last_block);
-  return c;
 }
 
 }  // namespace
@@ -134,7 +102,7 @@ FragTree make_frag_tree(std::vector<Frag> leaves) {
 
 uint32_t hash_dentry_name(uint8_t dir_hash, std::string_view name) {
   if (!is_valid_dir_hash(dir_hash)) return UINT32_MAX;
-  return dir_hash == kJenkinsDirHash ? hash_jenkins(name) : hash_linux(name);
+  return dir_hash == kJenkinsDirHash ? hash_rjenkins(name) : hash_linux(name);
 }
 
 }  // namespace nsrebuild::cephfs

@@ -32,7 +32,7 @@ report::AuditFilter make_filter(const AuditOptions& options) {
 void run_audit(const CommonOptions& options, const AuditOptions& audit_options) {
   const report::AuditFilter filter = make_filter(audit_options);
   const CommittedPlan plan(options);
-  report::for_each_audit_record(*plan.datasets, filter, [](const audit::AuditRecord& record) {
+  report::for_each_audit_record(*plan.datasets, filter, [](const merge::AuditRecord& record) {
     fmt::print("{}\n", report::make_record_json(record).dump());
   });
   if (std::fflush(stdout) != 0) throw fmt::system_error(errno, "cannot write the audit log");

@@ -11,7 +11,7 @@
 namespace nsrebuild::cli {
 namespace {
 
-using audit::AuditRecord;
+using merge::AuditRecord;
 using report::format_inode;
 
 // A path names the inode that has it after the repair, and the one that had it before.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/omap_paging.h"
+
 namespace nsrebuild::engine {
 namespace {
 
@@ -59,7 +61,7 @@ Catalog Catalog::load_log(const JobContext& context) {
     }
     ++log_index;
   };
-  visit_omap(context.store, context.get_object_id(kJobObjectName), "log.", apply_batch);
+  store::for_each_omap_entry(context.store, context.get_object_id(kJobObjectName), "log.", apply_batch);
   if (log_index != log_length) throw_corrupt_job_key(get_log_key(log_index));
   return catalog;
 }

@@ -35,18 +35,4 @@ bool swap_control(const JobContext& context, const Control& expected, const Cont
       .applied;
 }
 
-void visit_omap(store::ObjectReader& store, const store::ObjectId& object, const std::string& prefix,
-                const std::function<void(const std::string& key, const std::string& value)>& consume) {
-  store::ReadRequest request{.object = object, .omap_range = store::OmapRange{.start_after = prefix}};
-  while (true) {
-    const store::ReadResult page = store.read_object(request);
-    for (const auto& [key, value] : page.omap) {
-      if (!key.starts_with(prefix)) return;
-      consume(key, value);
-    }
-    if (!page.has_more_omap || page.omap.empty()) return;
-    request.omap_range->start_after = page.omap.back().first;
-  }
-}
-
 }  // namespace nsrebuild::engine

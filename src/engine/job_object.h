@@ -78,8 +78,4 @@ Control read_control(const JobContext& context);
 bool swap_control(const JobContext& context, const Control& expected, const Control& desired,
                   OmapValues values = {});
 
-// Calls `consume` for each omap entry of `object` whose key starts with `prefix`, in key order.
-void visit_omap(store::ObjectReader& store, const store::ObjectId& object, const std::string& prefix,
-                const std::function<void(const std::string& key, const std::string& value)>& consume);
-
 }  // namespace nsrebuild::engine

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/omap_paging.h"
+
 namespace nsrebuild::engine {
 namespace {
 
@@ -57,11 +59,12 @@ void WorkerChannel::poll_inboxes() {
   }
   const Duration poll_time = context_.runtime.get_monotonic_time();
   for (uint64_t index = 0; index < kInboxCount; ++index) {
-    visit_omap(context_.store, get_inbox_object(context_, index), "",
-               [&](const std::string&, const std::string& encoded) {
-                 // A live worker answers the first assignment of an epoch at once.
-                 if (const auto worker_id = receive_report(encoded, true)) send_assignment(*worker_id, {});
-               });
+    store::for_each_omap_entry(context_.store, get_inbox_object(context_, index), "",
+                               [&](const std::string&, const std::string& encoded) {
+                                 // A live worker answers the first assignment of an epoch at once.
+                                 if (const auto worker_id = receive_report(encoded, true))
+                                   send_assignment(*worker_id, {});
+                               });
   }
   write_mailboxes(poll_time);
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "audit/audit_record.h"
+#include "merge/audit_record.h"
 #include "merge/entry_change.h"
 #include "merge/names.h"
 
@@ -15,7 +15,7 @@ namespace nsrebuild::merge {
 struct FindingGroup {
   InodeNumber parent = 0;  // With `name`, the location that the findings are about; 0 if there is none.
   std::string name;
-  audit::AuditRecord record;
+  AuditRecord record;
   std::vector<FindingNote> notes;
   NSREBUILD_FIELDS(parent, name, record, notes)
 };

@@ -5,6 +5,7 @@
 #include "job/control.h"
 #include "mount/tree.h"
 #include "mount/write_log.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -48,13 +49,10 @@ class Settlement {
 
   // The orphan directory stays unchanged, so a repeated call skips the inodes that it has moved.
   void move_orphans(const store::ObjectId& orphan_directory) {
-    store::ReadRequest request{.object = orphan_directory, .omap_range = store::OmapRange{}};
-    for (;;) {
-      const store::ReadResult page = store_.read_object(request);
-      for (const auto& [key, value] : page.omap) move_to_stray_directory(cephfs::decode_dentry(value));
-      if (!page.has_more_omap) return;
-      request.omap_range->start_after = page.omap.back().first;
-    }
+    store::for_each_omap_entry(store_, orphan_directory, "",
+                               [&](const std::string&, const std::string& value) {
+                                 move_to_stray_directory(cephfs::decode_dentry(value));
+                               });
   }
 
   void queue_directory(InodeNumber inode) {

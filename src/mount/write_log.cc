@@ -4,6 +4,7 @@
 
 #include "mount/errno_error.h"
 #include "publish/object_claim.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -14,43 +15,31 @@ constexpr std::string_view kModifiedPrefix = "modified/";
 constexpr char kReservedInodeCountKey[] = "reserved_inode_count";
 constexpr uint64_t kInodeReservationSize = 1024;
 
-void read_prefixed_keys(store::ObjectReader& store, const store::ObjectId& object, std::string_view prefix,
-                        const std::function<void(const std::string& key, std::string_view value)>& consume) {
-  store::ReadRequest request{.object = object, .omap_range = store::OmapRange{std::string(prefix)}};
-  for (;;) {
-    const store::ReadResult page = store.read_object(request);
-    for (const auto& [key, value] : page.omap) {
-      if (!key.starts_with(prefix)) return;
-      consume(key, value);
-    }
-    if (!page.has_more_omap) return;
-    request.omap_range->start_after = page.omap.back().first;
-  }
-}
-
 }  // namespace
 
 std::vector<std::string> replay_write_log(store::ObjectStore& store, const store::ObjectId& control_object,
                                           const std::function<void()>& confirm_lease) {
   std::vector<std::string> keys;
-  read_prefixed_keys(store, control_object, kSlotPrefix, [&](const std::string& key, std::string_view value) {
-    if (const uint64_t version = consume_varint(value); version != kLogFormatVersion) {
-      throw Error(
-          fmt::format("the mount's log has format version {}; expected {}", version, kLogFormatVersion));
-    }
-    confirm_lease();
-    apply_transaction(store, deserialize<TransactionRecord>(value));
-    keys.push_back(key);
-  });
+  store::for_each_omap_entry(
+      store, control_object, kSlotPrefix, [&](const std::string& key, std::string_view value) {
+        if (const uint64_t version = consume_varint(value); version != kLogFormatVersion) {
+          throw Error(
+              fmt::format("the mount's log has format version {}; expected {}", version, kLogFormatVersion));
+        }
+        confirm_lease();
+        apply_transaction(store, deserialize<TransactionRecord>(value));
+        keys.push_back(key);
+      });
   return keys;
 }
 
 std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
                                                    const store::ObjectId& control_object, bool& has_orphans) {
   std::vector<InodeNumber> directories;
-  read_prefixed_keys(store, control_object, kModifiedPrefix, [&](const std::string&, std::string_view value) {
-    directories.push_back(deserialize<InodeNumber>(value));
-  });
+  store::for_each_omap_entry(store, control_object, kModifiedPrefix,
+                             [&](const std::string&, std::string_view value) {
+                               directories.push_back(deserialize<InodeNumber>(value));
+                             });
   has_orphans = std::erase_if(directories, is_orphan_directory) > 0;
   return directories;
 }

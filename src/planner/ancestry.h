@@ -53,7 +53,7 @@ struct Ancestor {
 };
 
 // Returns the path of `name` in the first directory of `chain`, or of that directory if `name` is empty. See
-// audit::AuditRecord for the format.
+// merge::AuditRecord for the format.
 std::string format_path(std::span<const Ancestor> chain, std::string_view name);
 
 class Ancestry {

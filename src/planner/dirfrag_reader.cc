@@ -14,17 +14,6 @@ const std::string* find_omap_value(const store::ReadResult& result, std::string_
   return found != result.omap.end() && found->first == key ? &found->second : nullptr;
 }
 
-void for_each_omap_entry(store::ObjectReader& reader, const store::ObjectId& object,
-                         const std::function<void(std::string&, std::string&)>& consume) {
-  store::ReadRequest request{.object = object, .omap_range = store::OmapRange{}};
-  for (bool has_more = true; has_more;) {
-    store::ReadResult page = reader.read_object(request);
-    has_more = page.has_more_omap && !page.omap.empty();
-    if (has_more) request.omap_range->start_after = page.omap.back().first;
-    for (auto& [key, value] : page.omap) consume(key, value);
-  }
-}
-
 store::ReadRequest& ReadBatch::get_request(const store::ObjectId& object) {
   const auto [entry, is_new] = indexes_.emplace(object, requests_.size());
   if (is_new) requests_.push_back({.object = object});

@@ -1,7 +1,6 @@
 // Batched reads of chosen keys of dirfrags. The filesystem is fenced, so they hold what the scan saw.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -15,10 +14,6 @@ store::ObjectId get_dirfrag_object(int64_t metadata_pool, cephfs::DirfragId dirf
 
 // Returns the value of `key` in result.omap, or null.
 const std::string* find_omap_value(const store::ReadResult& result, std::string_view key);
-
-// Calls consume(key, value) for every omap entry of `object`, in key order.
-void for_each_omap_entry(store::ObjectReader& reader, const store::ObjectId& object,
-                         const std::function<void(std::string&, std::string&)>& consume);
 
 // Combines what several callers need from the same object into one read.
 class ReadBatch {

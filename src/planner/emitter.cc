@@ -46,8 +46,8 @@ void Emitter::emit_primary_link(InodeNumber inode, InodeNumber parent, const std
   emit_findings({std::move(link.findings), parent, name, child_owner});
 }
 
-void Emitter::emit_audit_record(const audit::AuditRecord& record) {
-  emit_record(audit::kAuditDataset, record.inode, record);
+void Emitter::emit_audit_record(const merge::AuditRecord& record) {
+  emit_record(merge::kAuditDataset, record.inode, record);
   context_.add_counter(get_finding_counter(record.finding), 1);
 }
 

@@ -46,7 +46,7 @@ class Emitter {
   // Emits the dentry, the backtraces and the findings of `link`, at `name` in `parent`.
   void emit_primary_link(InodeNumber inode, InodeNumber parent, const std::string& name, uint64_t version,
                          merge::PrimaryLink link, const std::optional<merge::Ownership>& child_owner);
-  void emit_audit_record(const audit::AuditRecord& record);
+  void emit_audit_record(const merge::AuditRecord& record);
 
  private:
   engine::TaskContext& context_;

@@ -6,15 +6,14 @@
 #include "base/text.h"
 #include "merge/dentry_builder.h"
 #include "merge/fragments.h"
+#include "planner/change_parts.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::planner {
 namespace {
 
 using cephfs::Dentry;
 using cephfs::format_dentry_key;
-
-// Of prior and planned bytes. The MDS writes up to 10 MiB to a dirfrag at a time.
-constexpr size_t kMaxPartBytes = 16 << 20;
 
 store::ObjectId get_target_object(const EditTarget& target) {
   return {target.pool, "",
@@ -49,33 +48,6 @@ const merge::DentryAddress* find_source_address(const Edit& edit) {
 std::optional<ValueChange> compare_values(const std::string* prior, std::optional<std::string> planned) {
   ValueChange change{prior != nullptr ? std::optional(*prior) : std::nullopt, std::move(planned)};
   return change.prior == change.planned ? std::nullopt : std::optional(std::move(change));
-}
-
-std::vector<ObjectChange> split_into_parts(ObjectChange change) {
-  std::vector<ObjectChange> parts;
-  size_t part_bytes = 0;
-  for (auto entry = change.omap.begin(); entry != change.omap.end(); ++entry) {
-    const auto& [prior, planned] = entry->second;
-    const size_t entry_bytes =
-        entry->first.size() + (prior ? prior->size() : 0) + (planned ? planned->size() : 0);
-    if (part_bytes > 0 && part_bytes + entry_bytes > kMaxPartBytes) {
-      ObjectChange& part = parts.emplace_back(ObjectChange{.inode = change.inode,
-                                                           .index = change.index,
-                                                           .object = change.object,
-                                                           .directory = change.directory,
-                                                           .prior_version = change.prior_version,
-                                                           .prior_mtime_ns = change.prior_mtime_ns});
-      while (change.omap.begin() != entry) part.omap.insert(change.omap.extract(change.omap.begin()));
-      part_bytes = 0;
-    }
-    part_bytes += entry_bytes;
-  }
-  parts.push_back(std::move(change));
-  for (size_t index = 0; index < parts.size(); ++index) {
-    parts[index].part_index = index;
-    parts[index].part_count = parts.size();
-  }
-  return parts;
 }
 
 class ObjectBuilder {
@@ -197,8 +169,9 @@ class ObjectBuilder {
     };
     for (const auto& [omap_key, value] : planned_values_) order_head(omap_key);
     if (!fragment_->stored || fragment_->stored->newest_snap_id == 0) return;
-    for_each_omap_entry(reader_, change_.object,
-                        [&](const std::string& omap_key, const std::string&) { order_head(omap_key); });
+    store::for_each_omap_entry(
+        reader_, change_.object, "",
+        [&](const std::string& omap_key, const std::string&) { order_head(omap_key); });
   }
 
   void finish_leaf() {
@@ -238,9 +211,10 @@ class ObjectBuilder {
   }
 
   void finish_leftover() {
-    for_each_omap_entry(reader_, change_.object, [&](const std::string& key, const std::string& value) {
-      set_change(change_.omap, key, &value, std::nullopt);
-    });
+    store::for_each_omap_entry(reader_, change_.object, "",
+                               [&](const std::string& key, const std::string& value) {
+                                 set_change(change_.omap, key, &value, std::nullopt);
+                               });
     change_.omap_header = compare_values(find_prior_header(), std::nullopt);
     if (fragment_->role != FragmentEdit::kRemoved) return;
     change_.removes_object = true;

@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "audit/audit_record.h"
 #include "cephfs/frag.h"
 #include "cephfs/snapshot.h"
+#include "merge/audit_record.h"
 #include "merge/evidence.h"
 #include "store/object_store.h"
 
@@ -32,7 +32,7 @@ constexpr std::string_view kSnapshotsDataset = "plan_snapshots";
 constexpr std::string_view kDirectoryRowsDataset = "directory_rows";
 
 inline constexpr std::array kPlanDatasets = {kObjectChangesDataset, kPlannedDirectoriesDataset,
-                                             kSnapshotsDataset, audit::kAuditDataset};
+                                             kSnapshotsDataset, merge::kAuditDataset};
 
 // A value before and after publication; std::nullopt is absence. The two differ.
 struct ValueChange {
@@ -47,9 +47,8 @@ struct ObjectChange {
   uint64_t index = 0;  // The frag, or 0.
   store::ObjectId object;
   // A change larger than one write allows has several parts, which touch different keys and sort in order.
-  // The last part holds every field other than `omap`.
+  // Only the last part has `data`, `omap_header` and `xattrs`.
   uint32_t part_index = 0;
-  uint32_t part_count = 1;
   // The directory whose publication includes this object: a dirfrag's or base inode's own directory, or a
   // file's parent. If it has no PlannedDirectory, the change only updates statistics.
   InodeNumber directory = 0;
@@ -61,15 +60,15 @@ struct ObjectChange {
   std::optional<ValueChange> omap_header;  // An empty header is absent.
   std::map<std::string, ValueChange> omap;
   std::map<std::string, ValueChange> xattrs;
-  NSREBUILD_FIELDS(inode, index, object, part_index, part_count, directory, prior_version, prior_mtime_ns,
-                   removes_object, data, omap_header, omap, xattrs)
+  NSREBUILD_FIELDS(inode, index, object, part_index, directory, prior_version, prior_mtime_ns, removes_object,
+                   data, omap_header, omap, xattrs)
 };
 
 // A directory that is rebuilt or moved, or whose entries or fragments are repaired. An ancestor whose only
 // change is its statistics has none.
 struct PlannedDirectory {
   InodeNumber inode = 0;
-  std::string path;                    // In the repaired tree, as in audit::AuditRecord.
+  std::string path;                    // In the repaired tree, as in merge::AuditRecord.
   std::vector<InodeNumber> ancestors;  // In the repaired tree, nearest first. Its size is the depth.
   bool is_rebuilt_or_moved = false;    // Its own dentry is new, so everything below it is fenced.
   // The repaired fragtree. It may reach the parent's dentry only with the parent's statistics.

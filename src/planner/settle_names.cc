@@ -7,6 +7,7 @@
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
 #include "planner/stages.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -132,7 +133,7 @@ class NameSettler {
           state.add_snapshot_dentry({name, key->last, 0, std::move(value)});
         }
       };
-      for_each_omap_entry(context_.get_store(), get_object(parent, fragment.frag), collect_entry);
+      store::for_each_omap_entry(context_.get_store(), get_object(parent, fragment.frag), "", collect_entry);
     }
     return states;
   }

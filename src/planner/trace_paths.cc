@@ -151,7 +151,7 @@ class PathTracer {
   }
 
   void serve_request(AuditRequest& request, Chain chain) {
-    audit::AuditRecord& record = request.findings.record;
+    merge::AuditRecord& record = request.findings.record;
     const std::string path = chain.empty() ? "" : format_path(chain, request.findings.name);
     const bool is_lost = !record.path.empty();
     const std::string project =

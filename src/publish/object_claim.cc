@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/jenkins_hash.h"
 #include "publish/object_writer.h"
-#include "store/placement.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -15,7 +15,7 @@ constexpr uint32_t kClaimShardCount = 64;
 // The shard object and the omap key of the claim on `object`.
 std::pair<store::ObjectId, std::string> locate_claim(const engine::JobLocation& location,
                                                      const store::ObjectId& object) {
-  const uint32_t shard = store::hash_rjenkins(object.name) % kClaimShardCount;
+  const uint32_t shard = hash_rjenkins(object.name) % kClaimShardCount;
   return {{location.pool, location.rados_namespace, fmt::format("claimed.{}", shard)},
           fmt::format("{}/{}/{}", object.pool, object.rados_namespace, object.name)};
 }

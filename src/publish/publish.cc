@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "base/path.h"
 #include "job/pool_versions.h"
 #include "publish/commit_table.h"
 #include "publish/object_stage.h"

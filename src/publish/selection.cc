@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
+#include "base/path.h"
 #include "merge/inode_key.h"
 
 namespace nsrebuild::publish {
-
-bool is_within_subtree(std::string_view path, std::string_view root) {
-  if (root.ends_with('/')) root.remove_suffix(1);
-  return path.starts_with(root) && (path.size() == root.size() || path[root.size()] == '/');
-}
 
 absl::flat_hash_set<cephfs::InodeNumber> select_planned_directories(
     engine::Table& planned_directories, std::span<const cephfs::InodeNumber> inodes,

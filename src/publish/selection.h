@@ -12,9 +12,6 @@
 
 namespace nsrebuild::publish {
 
-// Whether `path` is the absolute path `root` or lies below it.
-bool is_within_subtree(std::string_view path, std::string_view root);
-
 // Returns those of `inodes` that have a PlannedDirectory in `planned_directories`, and lie within
 // `subtree_path` if that is set.
 absl::flat_hash_set<cephfs::InodeNumber> select_planned_directories(

@@ -1,7 +1,6 @@
 // Plans the changes to the ranks' own objects, which reopening writes:
 //   - journals and purge queues become empty. Their old objects are removed, so that neither an MDS nor a
-//   later
-//     recovery can read an old entry, even after losing the new header;
+//     later recovery can read an old entry, even after losing the new header;
 //   - inode tables and the snap table agree with the repaired tree;
 //   - session maps become empty, and open file tables, which are only hints, are removed.
 // They are part of the plan, so their prior contents are saved before anything is written.

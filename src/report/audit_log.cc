@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/path.h"
 #include "base/text.h"
 
 namespace nsrebuild::report {
@@ -13,15 +14,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-bool is_at_or_below(std::string_view path, std::string_view directory) {
-  return path.starts_with(directory) &&
-         (path.size() == directory.size() || directory == "/" || path[directory.size()] == '/');
-}
-
-bool matches_filter(const audit::AuditRecord& record, const AuditFilter& filter) {
+bool matches_filter(const merge::AuditRecord& record, const AuditFilter& filter) {
   return (filter.findings.empty() || filter.findings.contains(record.finding)) &&
-         (!filter.path || is_at_or_below(record.path, *filter.path) ||
-          is_at_or_below(record.previous_path, *filter.path));
+         (!filter.path || is_within_subtree(record.path, *filter.path) ||
+          is_within_subtree(record.previous_path, *filter.path));
 }
 
 std::string format_source_object(const merge::Claim& claim) {
@@ -48,16 +44,16 @@ Json make_claim_json(const merge::Claim& claim) {
 }  // namespace
 
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
-                           const std::function<void(const audit::AuditRecord&)>& consume) {
+                           const std::function<void(const merge::AuditRecord&)>& consume) {
   engine::KeyRange range;
   if (filter.inode) range = {merge::get_inode_key(*filter.inode), merge::get_inode_key(*filter.inode)};
-  for (auto cursor = plan.open_cursor(audit::kAuditDataset, range); cursor->is_valid(); cursor->advance()) {
-    const auto record = deserialize<audit::AuditRecord>(cursor->get_payload());
+  for (auto cursor = plan.open_cursor(merge::kAuditDataset, range); cursor->is_valid(); cursor->advance()) {
+    const auto record = deserialize<merge::AuditRecord>(cursor->get_payload());
     if (matches_filter(record, filter)) consume(record);
   }
 }
 
-Json make_record_json(const audit::AuditRecord& record) {
+Json make_record_json(const merge::AuditRecord& record) {
   Json document = {{"code", audit::get_finding_info(record.finding).code},
                    {"inode", format_inode(record.inode)}};
   if (record.inode != 0) document["type"] = get_type_name(record.file_type);

@@ -7,8 +7,8 @@
 #include <set>
 #include <string>
 
-#include "audit/audit_record.h"
 #include "engine/task.h"
+#include "merge/audit_record.h"
 
 namespace nsrebuild::report {
 
@@ -23,9 +23,9 @@ struct AuditFilter {
 
 // The order is the same for the same damage, however the job ran.
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
-                           const std::function<void(const audit::AuditRecord&)>& consume);
+                           const std::function<void(const merge::AuditRecord&)>& consume);
 
-nlohmann::ordered_json make_record_json(const audit::AuditRecord& record);
+nlohmann::ordered_json make_record_json(const merge::AuditRecord& record);
 
 // Inode numbers exceed the integers that many JSON readers hold exactly, so they are always text:
 // "0x1000000002a".

@@ -1,4 +1,4 @@
-// The second stage of the scan: journals, purge queues and tables.
+// The third stage of the scan: journals, purge queues and tables.
 #pragma once
 
 #include "engine/stage.h"

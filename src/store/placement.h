@@ -10,9 +10,6 @@
 
 namespace nsrebuild::store {
 
-// Ceph's "rjenkins" string hash: Jenkins' lookup2 with initial value 0.
-uint32_t hash_rjenkins(std::string_view text);
-
 uint32_t reverse_bits(uint32_t value);
 
 // The listing position of an object that has no locator key.

@@ -4,9 +4,9 @@
 
 #include "lab/checker/checker.h"
 #include "lab/damage/injector.h"
-#include "lab/damage/object_reads.h"
 #include "lab/memory/memory_store.h"
 #include "lab/synthetic/synthetic_store.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::lab {
 namespace {
@@ -28,11 +28,11 @@ std::map<store::ObjectId, MemoryObject> read_pool(store::ObjectReader& reader, s
     reader.list_objects(pool, range, [&](store::ListPage& page) {
       next_position = page.next_position;
       for (const store::ObjectId& id : page.objects) {
-        const store::ReadResult result = read_all_pages(reader, {{.object = id,
-                                                                  .data = store::ByteRange{},
-                                                                  .xattrs = true,
-                                                                  .omap_header = true,
-                                                                  .omap_range = store::OmapRange{}}})
+        const store::ReadResult result = store::read_all_pages(reader, {{.object = id,
+                                                                         .data = store::ByteRange{},
+                                                                         .xattrs = true,
+                                                                         .omap_header = true,
+                                                                         .omap_range = store::OmapRange{}}})
                                              .front();
         const MemoryObject object{.mtime_ns = result.mtime_ns,
                                   .data = result.data,

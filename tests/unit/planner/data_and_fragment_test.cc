@@ -150,6 +150,25 @@ TEST_F(FragmentTest, TwoInodesWithOneNameInTwoFragmentsCollide) {
   EXPECT_EQ(outcome.get_record(rival, Finding::kNameCollision).rule, merge::Rule::kLowestInode);
 }
 
+TEST_F(FragmentTest, LeftoverFragmentLargerThanOneWriteIsRemoved) {
+  std::vector<std::string> names;
+  for (int index = 0; names.size() < 20; ++index) {
+    const std::string name = std::to_string(index);
+    if (!left_leaf.contains(cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, name))) continue;
+    names.push_back(name);
+    fs.add_file(directory_c, name);
+    fs.edit_dentry(directory_c, name,
+                   [](cephfs::Dentry& dentry) { dentry.store.xattrs["user.large"].resize(1 << 20); });
+    copy_to_leaf(name, left_leaf);
+  }
+  // The root fragment is newer, so the merge was complete except for the removal of the old leaf.
+  fs.write_object(
+      {.object = get_dirfrag(directory_c), .omap_header = cephfs::encode_fnode({.version = 600})});
+  recover_and_verify();
+  EXPECT_FALSE(fs.read_object(get_dirfrag(directory_c, left_leaf)).exists);
+  for (const std::string& name : names) EXPECT_NE(find_inode("/c/" + name), 0);
+}
+
 TEST_F(FindingTest, RebuiltDirectoryCoversItsAccountedMtime) {
   const cephfs::Fnode fnode{.version = 500, .accounted_fragstat = {.mtime = {5000, 7}}};
   fs.write_object({.object = get_dirfrag(directory_b), .omap_header = cephfs::encode_fnode(fnode)});

@@ -28,7 +28,7 @@ class FindingTest : public ::testing::Test {
     }
     const RecoveryOutcome second = fs.recover(options);
     EXPECT_EQ(second.summary.object_change_count, 0);
-    for (const audit::AuditRecord& record : second.audit_log) {
+    for (const merge::AuditRecord& record : second.audit_log) {
       EXPECT_EQ(record.finding, Finding::kDataUnreferenced)
           << audit::get_finding_info(record.finding).code << " " << record.path;
     }

@@ -105,7 +105,7 @@ TEST_F(FindingTest, DeepChainIsRebuiltFromOneBacktrace) {
 TEST_F(FindingTest, CollisionLoserGoesToLostFoundWithItsSubtree) {
   fs.write_backtrace(kDataPool, file, {{directory_a, "b", 120}, {kRoot, "a", 100}});
   recover_and_verify();
-  const audit::AuditRecord& record = outcome.get_record(directory_b, Finding::kNameCollision);
+  const merge::AuditRecord& record = outcome.get_record(directory_b, Finding::kNameCollision);
   EXPECT_EQ(record.other_inode, file);
   EXPECT_EQ(record.previous_path, "/a/b");
   EXPECT_EQ(find_inode("/a/b"), file);

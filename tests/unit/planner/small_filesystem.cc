@@ -7,6 +7,7 @@
 
 #include "cephfs/journal.h"
 #include "planner/dirfrag_reader.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::testing {
 
@@ -20,13 +21,13 @@ store::ObjectId get_data_object(InodeNumber file, uint64_t index, store::PoolId 
 
 std::set<std::string> RecoveryOutcome::list_codes(InodeNumber inode) const {
   std::set<std::string> codes;
-  for (const audit::AuditRecord& record : audit_log) {
+  for (const merge::AuditRecord& record : audit_log) {
     if (record.inode == inode) codes.emplace(audit::get_finding_info(record.finding).code);
   }
   return codes;
 }
 
-const audit::AuditRecord& RecoveryOutcome::get_record(InodeNumber inode, audit::Finding finding) const {
+const merge::AuditRecord& RecoveryOutcome::get_record(InodeNumber inode, audit::Finding finding) const {
   const auto found = absl::c_find_if(
       audit_log, [&](const auto& record) { return record.inode == inode && record.finding == finding; });
   return audit_log.at(found - audit_log.begin());
@@ -134,8 +135,8 @@ RecoveryOutcome SmallFilesystem::recover(const recovery::JobOptions& options) {
   recovery::run_request(job, {recovery::RequestKind::kRepair}, options.worker);
   RecoveryOutcome outcome{job.read_plan_summary().value()};
   const auto datasets = job.get_engine_job().open_datasets();
-  for (auto cursor = datasets->open_cursor(audit::kAuditDataset, {}); cursor->is_valid(); cursor->advance()) {
-    outcome.audit_log.push_back(deserialize<audit::AuditRecord>(cursor->get_payload()));
+  for (auto cursor = datasets->open_cursor(merge::kAuditDataset, {}); cursor->is_valid(); cursor->advance()) {
+    outcome.audit_log.push_back(deserialize<merge::AuditRecord>(cursor->get_payload()));
   }
   return outcome;
 }
@@ -162,16 +163,16 @@ std::map<std::string, cephfs::Dentry> SmallFilesystem::read_tree() {
     directories.pop_back();
     const bool holds_buckets = std::regex_match(directory.first, bucket_pattern);
     for (const cephfs::Frag leaf : directory.second.frag_tree.get_leaves()) {
-      planner::for_each_omap_entry(store_, get_dirfrag(directory.second.inode.number, leaf),
-                                   [&](std::string& omap_key, std::string& value) {
-                                     const cephfs::DentryKey key = cephfs::parse_dentry_key(omap_key).value();
-                                     if (!key.is_head()) return;
-                                     const std::string path = directory.first + "/" +
-                                                              (holds_buckets ? "*" : std::string(key.name));
-                                     const cephfs::Dentry& dentry = tree[path] = cephfs::decode_dentry(value);
-                                     if (dentry.is_primary() && dentry.store.inode.is_directory())
-                                       directories.emplace_back(path, dentry.store);
-                                   });
+      store::for_each_omap_entry(store_, get_dirfrag(directory.second.inode.number, leaf), "",
+                                 [&](std::string& omap_key, std::string& value) {
+                                   const cephfs::DentryKey key = cephfs::parse_dentry_key(omap_key).value();
+                                   if (!key.is_head()) return;
+                                   const std::string path =
+                                       directory.first + "/" + (holds_buckets ? "*" : std::string(key.name));
+                                   const cephfs::Dentry& dentry = tree[path] = cephfs::decode_dentry(value);
+                                   if (dentry.is_primary() && dentry.store.inode.is_directory())
+                                     directories.emplace_back(path, dentry.store);
+                                 });
     }
   }
   return tree;

@@ -7,11 +7,11 @@
 #include <string>
 #include <vector>
 
-#include "audit/audit_record.h"
 #include "cephfs/backtrace.h"
 #include "cephfs/journal_event.h"
 #include "lab/memory/memory_cluster.h"
 #include "lab/memory/memory_store.h"
+#include "merge/audit_record.h"
 #include "recovery/recovery.h"
 #include "verify/verify.h"
 
@@ -26,10 +26,10 @@ constexpr uint64_t kInitialVersion = 100;
 
 struct RecoveryOutcome {
   planner::PlanSummary summary;
-  std::vector<audit::AuditRecord> audit_log;
+  std::vector<merge::AuditRecord> audit_log;
 
   std::set<std::string> list_codes(InodeNumber inode) const;
-  const audit::AuditRecord& get_record(InodeNumber inode, audit::Finding finding) const;
+  const merge::AuditRecord& get_record(InodeNumber inode, audit::Finding finding) const;
 };
 
 class SmallFilesystem {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "publish/selection.h"
+#include "base/path.h"
 
 namespace nsrebuild::publish {
 namespace {

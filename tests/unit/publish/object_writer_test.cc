@@ -36,7 +36,6 @@ class ObjectWriterTest : public ::testing::TestWithParam<std::tuple<Operation, u
     for (uint32_t index = 0; index < part_count; ++index) {
       ObjectChange& part = changes_[index];
       part.part_index = index;
-      part.part_count = part_count;
       const std::string prefix = std::to_string(index);
       part.omap = {{prefix + "changed", make_value("old", "new")},
                    {prefix + "added", make_value(nullptr, "new")},

@@ -187,7 +187,7 @@ TEST_F(LifecycleTest, CleanupDeletesOnlyAFinishedJobWithAnExportedAuditLog) {
   stop_mds();
   const job::RecoveryJob second = make_plan();
   EXPECT_THAT(job::RecoveryJob::list_numbers(backend_, selector_), ElementsAre(1, 2));
-  EXPECT_FALSE(read_dataset<audit::AuditRecord>(first, audit::kAuditDataset).empty());
+  EXPECT_FALSE(read_dataset<merge::AuditRecord>(first, merge::kAuditDataset).empty());
 
   expect_error(ExitCode::kRefused, "not been exported", [&] { recovery::clean_up_job(first, false); });
   first.get_control_object().update_control([](job::Control& control) { control.is_audit_exported = true; });

@@ -1,11 +1,11 @@
 // The order of publication, subtrees, and the publisher's side of the writing mount.
 #include <mutex>
 
+#include "base/path.h"
 #include "job_fixture.h"
 #include "publish/commit_table.h"
 #include "publish/fenced_subtrees.h"
 #include "publish/object_claim.h"
-#include "publish/selection.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -60,7 +60,7 @@ class PublicationTest : public JobFixture {
   bool is_fenced(const std::string& path) {
     const auto fenced = publish::list_fenced_directories(job_, 1000).directories;
     return std::any_of(fenced.begin(), fenced.end(), [&](const publish::FencedDirectory& directory) {
-      return directory.includes_descendants ? publish::is_within_subtree(path, directory.path)
+      return directory.includes_descendants ? is_within_subtree(path, directory.path)
                                             : path == directory.path;
     });
   }

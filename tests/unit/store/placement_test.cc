@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/jenkins_hash.h"
+
 namespace nsrebuild::store {
 namespace {
 

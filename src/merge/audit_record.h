@@ -1,5 +1,5 @@
 // The audit log is the dataset kAuditDataset of the committed plan. Its records are keyed by
-// merge::get_inode_key(inode); those about journals and tables have inode 0.
+// get_inode_key(inode); those about journals and tables have inode 0.
 #pragma once
 
 #include <optional>
@@ -10,12 +10,12 @@
 #include "merge/claim.h"
 #include "merge/evidence.h"
 
-namespace nsrebuild::audit {
+namespace nsrebuild::merge {
 
 constexpr std::string_view kAuditDataset = "audit";
 
 struct AuditRecord {
-  Finding finding = Finding::kDentryRestored;
+  audit::Finding finding = audit::Finding::kDentryRestored;
   cephfs::InodeNumber inode = 0;
   uint8_t file_type = 0;  // d_type
   uint64_t size = 0;
@@ -23,14 +23,14 @@ struct AuditRecord {
   // private directory with `~mds<rank>`. Either path may be empty.
   std::string path;           // In the repaired tree. For a finding about a link, the link's path.
   std::string previous_path;  // The last known path of an inode in lost+found or removed from the tree.
-  std::vector<merge::Claim> claims;  // Strongest first; one per distinct (parent, name, source).
-  std::optional<merge::Claim> winner;
-  merge::Rule rule = merge::Rule::kOnlyClaim;
-  cephfs::InodeNumber other_inode = 0;               // The inode that kept the name in a collision, or 0.
-  std::string detail;                                // Valid UTF-8, for example "size 10 -> 4096".
-  std::optional<merge::Ownership> likely_ownership;  // For kAttributesLost.
+  std::vector<Claim> claims;  // Strongest first; one per distinct (parent, name, source).
+  std::optional<Claim> winner;
+  Rule rule = Rule::kOnlyClaim;
+  cephfs::InodeNumber other_inode = 0;        // The inode that kept the name in a collision, or 0.
+  std::string detail;                         // Valid UTF-8, for example "size 10 -> 4096".
+  std::optional<Ownership> likely_ownership;  // For kAttributesLost.
   NSREBUILD_FIELDS(finding, inode, file_type, size, path, previous_path, claims, winner, rule, other_inode,
                    detail, likely_ownership)
 };
 
-}  // namespace nsrebuild::audit
+}  // namespace nsrebuild::merge

@@ -1,0 +1,48 @@
+#include "store/omap_paging.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace nsrebuild::store {
+namespace {
+
+// Passes the pages after the key `start_after` to `consume`, until it returns false.
+void for_each_page(ObjectReader& reader, const ObjectId& object, std::string start_after,
+                   const std::function<bool(ReadResult&)>& consume) {
+  ReadRequest request{.object = object, .omap_range = OmapRange{std::move(start_after)}};
+  for (bool has_more = true; has_more;) {
+    ReadResult page = reader.read_object(request);
+    has_more = page.has_more_omap && !page.omap.empty();
+    if (has_more) request.omap_range->start_after = page.omap.back().first;
+    if (!consume(page)) return;
+  }
+}
+
+}  // namespace
+
+void for_each_omap_entry(ObjectReader& reader, const ObjectId& object, std::string_view prefix,
+                         const std::function<void(std::string&, std::string&)>& consume) {
+  for_each_page(reader, object, std::string(prefix), [&](ReadResult& page) {
+    for (auto& [key, value] : page.omap) {
+      if (!key.starts_with(prefix)) return false;
+      consume(key, value);
+    }
+    return true;
+  });
+}
+
+std::vector<ReadResult> read_all_pages(ObjectReader& reader, const std::vector<ReadRequest>& requests) {
+  std::vector<ReadResult> results = reader.read_batch(requests);
+  for (size_t index = 0; index < results.size(); ++index) {
+    ReadResult& result = results[index];
+    if (!std::exchange(result.has_more_omap, false) || result.omap.empty()) continue;
+    for_each_page(reader, requests[index].object, result.omap.back().first, [&](ReadResult& page) {
+      std::move(page.omap.begin(), page.omap.end(), std::back_inserter(result.omap));
+      return true;
+    });
+  }
+  return results;
+}
+
+}  // namespace nsrebuild::store

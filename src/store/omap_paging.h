@@ -1,0 +1,21 @@
+// Reads of omaps that may exceed the page that an OSD returns at a time.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/object_store.h"
+
+namespace nsrebuild::store {
+
+// Calls `consume` for each omap entry of `object` whose key extends `prefix`, in key order. It may move from
+// its arguments.
+void for_each_omap_entry(ObjectReader& reader, const ObjectId& object, std::string_view prefix,
+                         const std::function<void(std::string& key, std::string& value)>& consume);
+
+// Like ObjectReader::read_batch, but follows each omap_range to the end of the omap.
+std::vector<ReadResult> read_all_pages(ObjectReader& reader, const std::vector<ReadRequest>& requests);
+
+}  // namespace nsrebuild::store
