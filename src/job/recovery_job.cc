@@ -7,6 +7,9 @@
 namespace nsrebuild::job {
 namespace {
 
+// Each new watch rewrites the list of all watchers of its object.
+constexpr uint64_t kWatchObjectCount = 32;
+
 // Consumes the leading format version of `bytes`, which holds `subject`.
 void consume_format_version(std::string_view& bytes, uint32_t expected_version, std::string_view subject) {
   const uint64_t version = consume_varint(bytes);
@@ -52,15 +55,31 @@ void JobCounter::raise_number(uint64_t number) const {
     if (result.exists) request.require_version = result.version;
     if (store_->write_object(request).applied) break;
   }
-  store_->notify_watchers(object_, "");
+  notify_agents();
 }
 
-std::unique_ptr<store::Watch> JobCounter::watch_number(const std::function<void()>& on_change) const {
-  return store_->watch_object(object_, [on_change](std::string_view /*payload*/) { on_change(); });
+void JobCounter::notify_agents() const {
+  for (uint64_t index = 0; index < kWatchObjectCount; ++index)
+    store_->notify_watchers(get_watch_object(index), "");
+}
+
+std::unique_ptr<store::Watch> JobCounter::watch_number(uint64_t random_number,
+                                                       const std::function<void()>& on_change) const {
+  const store::ObjectId object = get_watch_object(random_number % kWatchObjectCount);
+  store_->write_object({.object = object, .require_absent = true});
+  return store_->watch_object(object, [on_change](std::string_view /*payload*/) { on_change(); });
+}
+
+store::ObjectId JobCounter::get_watch_object(uint64_t index) const {
+  return {object_.pool, "", fmt::format("{}.watch{}", object_.name, index)};
 }
 
 engine::JobLocation JobCounter::get_job_location(uint64_t number) const {
   return {object_.pool, fmt::format("{}.job{}", object_.name, number)};
+}
+
+engine::JobLocation JobCounter::get_verification_location() const {
+  return {object_.pool, object_.name + ".verify"};
 }
 
 RecoveryJob::RecoveryJob(const Backend& backend, uint64_t number, engine::JobLocation location,

@@ -59,11 +59,17 @@ class JobCounter {
 
   uint64_t read_number() const;  // 0 before the first job.
   void raise_number(uint64_t number) const;
-  // `on_change` may be missed or repeated. Requires read_number() > 0.
-  std::unique_ptr<store::Watch> watch_number(const std::function<void()>& on_change) const;
+  void notify_agents() const;  // Calls each watcher's `on_change`. raise_number includes it.
+  // `on_change` may be missed or repeated. `random_number` spreads the watchers over several objects.
+  std::unique_ptr<store::Watch> watch_number(uint64_t random_number,
+                                             const std::function<void()>& on_change) const;
   engine::JobLocation get_job_location(uint64_t number) const;
+  engine::JobLocation get_verification_location() const;
+  bool operator==(const JobCounter&) const = default;
 
  private:
+  store::ObjectId get_watch_object(uint64_t index) const;
+
   store::ObjectStore* store_;
   store::ObjectId object_;
 };
@@ -73,6 +79,9 @@ class RecoveryJob {
  public:
   // Returns nullopt if the job does not exist. Throws Error(kRefused) if the filesystem does not.
   static std::optional<RecoveryJob> find(const Backend& backend, const JobSelector& selector);
+  // Like find, but without a monitor query.
+  static std::optional<RecoveryJob> find_by_number(const Backend& backend, const JobCounter& counter,
+                                                   uint64_t number);
   // Like find, but throws Error(kRefused) if the job does not exist.
   static RecoveryJob open(const Backend& backend, const JobSelector& selector);
   // Creates the job after `previous_number` (0 if there is no job), or joins it if a concurrent caller has.
@@ -102,8 +111,6 @@ class RecoveryJob {
   void delete_state() const;
 
  private:
-  static std::optional<RecoveryJob> find_by_number(const Backend& backend, const JobCounter& counter,
-                                                   uint64_t number);
   RecoveryJob(const Backend& backend, uint64_t number, engine::JobLocation location, engine::Job engine_job);
 
   Backend backend_;

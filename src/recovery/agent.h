@@ -1,4 +1,4 @@
-// The agent: serves the newest job of a filesystem, and waits while there is none.
+// The agent: serves the newest job and the verifications of a filesystem, and waits while there are none.
 #pragma once
 
 #include "job/recovery_job.h"

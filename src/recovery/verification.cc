@@ -8,13 +8,6 @@
 namespace nsrebuild::recovery {
 namespace {
 
-constexpr std::chrono::milliseconds kStopPollInterval{200};
-constexpr int kStopPollsPerJobPoll = 10;
-
-engine::JobLocation get_location(store::PoolId state_pool, const store::FilesystemInfo& filesystem) {
-  return {state_pool, fmt::format("fs{}.verify", filesystem.id)};
-}
-
 engine::Program make_verification_program(store::Cluster& cluster, const engine::Job& job) {
   engine::Program program;
   verify::register_tasks(program.functions);
@@ -33,8 +26,9 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
                                  const std::function<void(const engine::JobStatus&)>& on_progress) {
   const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(selector.filesystem_name);
   require_stopped(filesystem);
-  const engine::JobLocation location =
-      get_location(prepare_state_pool(backend, filesystem, selector.get_state_pool_name()), filesystem);
+  const job::JobCounter counter(
+      backend.store, prepare_state_pool(backend, filesystem, selector.get_state_pool_name()), filesystem.id);
+  const engine::JobLocation location = counter.get_verification_location();
   // An interrupted verification is never resumed: the filesystem may have changed since.
   if (const auto previous = engine::Job::open_existing(backend.store, location, backend.runtime)) {
     previous->delete_job();
@@ -44,6 +38,7 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
                                  {filesystem.in_ranks.begin(), filesystem.in_ranks.end()}};
   const engine::Job job = engine::Job::create_or_join(
       backend.store, location, serialize(std::pair(settings, scan_options)), backend.runtime);
+  counter.notify_agents();
   std::string outcome;
   try {
     outcome =
@@ -62,25 +57,15 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   return deserialize<verify::Report>(outcome);
 }
 
-void serve_verifications(const job::Backend& backend, const job::JobSelector& selector,
-                         const engine::WorkerOptions& options) {
-  std::optional<engine::JobLocation> location;
-  for (int poll_index = 0; !options.should_stop(); ++poll_index) {
-    backend.runtime.sleep_for(kStopPollInterval);
-    if (poll_index % kStopPollsPerJobPoll != 0) continue;
-    try {
-      if (!location) {
-        const std::optional<store::PoolInfo> pool = backend.cluster.find_pool(selector.get_state_pool_name());
-        if (!pool) continue;
-        location = get_location(pool->id, backend.cluster.get_filesystem(selector.filesystem_name));
-      }
-      if (const auto job = engine::Job::open_existing(backend.store, *location, backend.runtime)) {
-        job->run_agent(make_verification_program(backend.cluster, *job), options);
-      }
-    } catch (const std::exception& error) {
-      spdlog::debug("cannot serve a verification: {}", error.what());
-      location.reset();
+void serve_verification(const job::Backend& backend, const job::JobCounter& counter,
+                        const engine::WorkerOptions& options) {
+  try {
+    if (const auto job =
+            engine::Job::open_existing(backend.store, counter.get_verification_location(), backend.runtime)) {
+      job->run_agent(make_verification_program(backend.cluster, *job), options);
     }
+  } catch (const std::exception& error) {
+    spdlog::debug("cannot serve a verification: {}", error.what());
   }
 }
 

@@ -13,8 +13,8 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
                                  const scan::ScanOptions& scan_options = {},
                                  const std::function<void(const engine::JobStatus&)>& on_progress = {});
 
-// Runs the tasks of the filesystem's verifications until options.should_stop, which must be set.
-void serve_verifications(const job::Backend& backend, const job::JobSelector& selector,
-                         const engine::WorkerOptions& options);
+// Runs the tasks of the current verification, if there is one, until it ends or options.should_stop.
+void serve_verification(const job::Backend& backend, const job::JobCounter& counter,
+                        const engine::WorkerOptions& options);
 
 }  // namespace nsrebuild::recovery

@@ -89,6 +89,8 @@ class Cluster {
   // Throws StoreError with ENOENT if the pool does not exist.
   PoolInfo get_pool(PoolId pool);
   std::optional<PoolInfo> find_pool(const std::string& name);
+  // Cheap enough to poll: it runs no monitor command. It may still return true after the pool's deletion.
+  virtual bool has_pool(const std::string& name) { return find_pool(name).has_value(); }
   // nullopt if the monitors have no statistics for the pool, as when no ceph-mgr has run.
   virtual std::optional<PoolUsage> get_pool_usage(PoolId pool) = 0;
   // Creates a replicated pool with the size, min_size and CRUSH rule of `model`, tagged with the application

@@ -105,6 +105,11 @@ class RadosCluster : public Cluster {
     return pools;
   }
 
+  // If its own OSD map lacks the pool, librados only asks a monitor for the number of the latest map.
+  bool has_pool(const std::string& name) override {
+    return clients_->get_first_client().get_rados().pool_lookup(name.c_str()) >= 0;
+  }
+
   std::optional<PoolUsage> get_pool_usage(PoolId pool) override {
     const Json usage = find_element(run_query({{"prefix", "df"}}).at("pools"), "id", pool);
     if (usage.is_null()) return std::nullopt;

@@ -1,6 +1,7 @@
 """Pausing, sharing, replacing, undoing and deleting a job, and damage to the job's own state."""
 
 import signal
+import time
 
 import pytest
 import rados
@@ -98,6 +99,31 @@ def test_sigint_pauses_the_job_for_all_agents(damaged_cluster):
     cluster.recover_filesystem()
     assert_scrub_clean(cluster)
     assert cluster.query_nsrebuild("status")["job"] == 1
+
+
+def test_idle_agent_sends_no_monitor_command_and_joins_each_job(start_cluster):
+    # At this level a monitor logs each command that it receives.
+    cluster = start_cluster(ranks=2, conf={"debug_mon": 1, "mon_allow_pool_delete": "true"})
+    faults.generate_damaged_filesystem(cluster, OBJECT_COUNT)
+
+    def count_commands():
+        text = next(cluster.directory.glob("log/mon.*.log")).read_text()
+        return text.count('"fs dump"') + text.count('"osd pool ls"')
+
+    agent = faults.start_agent(cluster, "host0")
+    for round_number in (1, 2):
+        # The second round begins with a watch on a deleted pool.
+        cluster.run_nsrebuild("plan")
+        wait_until(
+            lambda: agent.log_path.read_text().count("serving job 1") == round_number, "the agent joins"
+        )
+        cluster.run_monitor_command(
+            "osd pool rm", pool=STATE_POOL, pool2=STATE_POOL, yes_i_really_really_mean_it=True
+        )
+    time.sleep(6)
+    expected_count = count_commands()
+    time.sleep(3)
+    assert count_commands() == expected_count > 0 and agent.poll() is None
 
 
 def test_two_operators_get_one_job(damaged_cluster):
@@ -251,5 +277,6 @@ def test_cleanup_keeps_an_audit_log_that_is_not_exported(damaged_cluster):
     }
     agent.terminate()
     faults.resume_until_exit(agent)
-    assert cluster.list_objects(STATE_POOL, rados.LIBRADOS_ALL_NSPACES) == ["fs1"]
+    counter, watch_object = sorted(cluster.list_objects(STATE_POOL, rados.LIBRADOS_ALL_NSPACES))
+    assert counter == "fs1" and watch_object.startswith("fs1.watch")
     assert_scrub_clean(cluster)
