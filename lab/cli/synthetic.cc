@@ -1,5 +1,6 @@
 // `synthetic` plans the recovery of a computed filesystem and reports what that cost. `synthetic-agent` is an
 // agent process for it.
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -22,6 +23,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr char kStatePoolName[] = "nsrebuild.synthetic";
+constexpr std::chrono::seconds kProgressInterval{10};
+constexpr std::chrono::seconds kAgentStopTimeout{30};
 
 struct SyntheticOptions {
   uint32_t rank_count = 4;
@@ -83,6 +86,7 @@ Json describe_costs(const NamespaceTree& tree, const engine::Progress& progress,
   return {{"stages", stages},
           {"objects", object_count},
           {"wall_seconds", divide_rounded(wall_us, 1'000'000)},
+          {"cpu_seconds", divide_rounded(total.cpu_us, 1'000'000)},
           {"cpu_us_per_object", divide_rounded(total.cpu_us - total.generation_us, object_count)},
           {"generation_us_per_object", divide_rounded(total.generation_us, object_count)},
           {"scan_bytes_per_inode", divide_rounded(scan_bytes, tree.count_nodes())},
@@ -93,23 +97,35 @@ Json describe_costs(const NamespaceTree& tree, const engine::Progress& progress,
           {"peak_agent_memory_mib", total.peak_memory_bytes >> 20}};
 }
 
-// Ends the run, and waits until every agent has stopped.
-std::vector<ProcessUsage> collect_agent_usage(AgentRoster& roster) {
+// Ends the run, and appends the usage of each agent that stops. Returns the number of the others.
+size_t collect_agent_usage(AgentRoster& roster, std::vector<ProcessUsage>& usages) {
   roster.end_run();
-  std::vector<ProcessUsage> usages;
-  wait_until("every agent has reported its usage", [&] {
-    usages.clear();
-    for (const std::optional<ProcessUsage>& usage : roster.list_agents()) {
-      if (!usage) return false;
-      usages.push_back(*usage);
-    }
-    return true;
-  });
-  return usages;
+  const auto deadline = std::chrono::steady_clock::now() + kAgentStopTimeout;
+  std::vector<std::optional<ProcessUsage>> agents = roster.list_agents();
+  while (absl::c_linear_search(agents, std::nullopt) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    agents = roster.list_agents();
+  }
+  for (const std::optional<ProcessUsage>& usage : agents) {
+    if (usage) usages.push_back(*usage);
+  }
+  return absl::c_count(agents, std::nullopt);
 }
 
-Json run_plan(const SyntheticParameters& parameters, const SyntheticOptions& options,
-              store::ObjectStore& state_store) {
+void print_progress(const engine::Progress& progress) {
+  if (progress.stages.empty()) return;
+  uint64_t written_bytes = 0;
+  for (const engine::StageStatus& stage : progress.stages) written_bytes += stage.written_bytes;
+  const engine::StageStatus& stage = progress.stages.back();
+  fmt::print(stderr, "{} s: {} {}%, {} MiB written, {} agents of at most {} MiB. {}\n",
+             (progress.update_time_us - progress.stages.front().start_time_us) / 1'000'000, stage.name,
+             stage.progress_ppm / 10'000, written_bytes >> 20, progress.agent_count,
+             progress.peak_agent_memory_bytes >> 20, fmt::join(progress.wait_reasons, "; "));
+}
+
+// Calls `print_result` before it deletes the job's state, which takes long at large sizes.
+void run_plan(const SyntheticParameters& parameters, const SyntheticOptions& options,
+              store::ObjectStore& state_store, const std::function<void(const Json&)>& print_result) {
   SyntheticFilesystem filesystem(parameters, state_store);
   const job::RecoveryJob job =
       recovery::start_job(filesystem.get_backend(), SyntheticFilesystem::get_selector(), {.restart = true});
@@ -118,9 +134,15 @@ Json run_plan(const SyntheticParameters& parameters, const SyntheticOptions& opt
   wait_until(fmt::format("{} agents have started", options.agent_count),
              [&] { return roster.list_agents().size() >= options.agent_count; });
 
-  recovery::run_request(job, {recovery::RequestKind::kPlan}, options.worker);
+  auto progress_time = std::chrono::steady_clock::now();
+  recovery::run_request(job, {recovery::RequestKind::kPlan}, options.worker,
+                        [&](const engine::JobStatus& status) {
+                          if (std::chrono::steady_clock::now() < progress_time + kProgressInterval) return;
+                          progress_time = std::chrono::steady_clock::now();
+                          print_progress(status.progress);
+                        });
   std::vector<ProcessUsage> processes{filesystem.measure_usage()};
-  for (const ProcessUsage& usage : collect_agent_usage(roster)) processes.push_back(usage);
+  const size_t unreported_agent_count = collect_agent_usage(roster, processes);
 
   const planner::PlanSummary summary = job.read_plan_summary().value();
   const FindingCheck check =
@@ -132,14 +154,19 @@ Json run_plan(const SyntheticParameters& parameters, const SyntheticOptions& opt
   }
   result.update(describe_costs(filesystem.get_history().get_tree(),
                                job.get_engine_job().get_status().progress, processes));
+  result["unreported_agents"] = unreported_agent_count;
   result["check"] = {{"duplicate_primaries", check.duplicate_primary_count},
                      {"name_collisions", check.name_collision_count},
                      {"cycles", check.cycle_count},
                      {"compared_winners", check.compared_winner_count},
                      {"mismatch_count", check.mismatch_count},
                      {"mismatches", check.mismatches}};
+  print_result(result);
+  std::fflush(stdout);
   job.delete_state();
-  return result;
+  if (check.mismatch_count != 0) {
+    throw Error("the findings differ from the injected damage", ExitCode::kInconsistent);
+  }
 }
 
 void run_agent(const ConnectionOptions& connection, engine::WorkerOptions worker) {
@@ -191,11 +218,8 @@ void add_synthetic_commands(CLI::App& app, const ConnectionOptions& connection) 
     parameters.damage = damage_options->get_parameters(parameters.namespace_parameters);
 
     MemoryStore memory_store;
-    const Json result = run_plan(parameters, *options, pool ? *pool->connection.store : memory_store);
-    output->print_result(result);
-    if (result["check"]["mismatch_count"] != 0) {
-      throw Error("the findings differ from the injected damage", ExitCode::kInconsistent);
-    }
+    run_plan(parameters, *options, pool ? *pool->connection.store : memory_store,
+             [&](const Json& result) { output->print_result(result); });
   });
 
   CLI::App* agent_command =

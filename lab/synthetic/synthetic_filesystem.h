@@ -23,6 +23,7 @@ struct ProcessUsage {
   uint64_t generation_us = 0;  // The part of cpu_us that computed synthetic objects.
   uint64_t peak_memory_bytes = 0;
   NSREBUILD_FIELDS(cpu_us, generation_us, peak_memory_bytes)
+  bool operator==(const ProcessUsage&) const = default;
 };
 
 class SyntheticFilesystem {

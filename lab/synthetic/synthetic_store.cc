@@ -14,7 +14,7 @@ namespace {
 
 // osd_max_pgls and osd_max_omap_entries_per_request
 constexpr uint64_t kPageSize = 1024;
-constexpr size_t kMaxPartlyReadCount = 16;
+constexpr size_t kMaxPartlyReadEntryCount = 80'000;  // About 50 MiB.
 
 // Adds the CPU time of the calling thread during its lifetime to a total.
 class CpuTimer {
@@ -117,7 +117,10 @@ void SyntheticStore::list_objects(store::PoolId pool, store::HashRange range,
 ObjectContents SyntheticStore::take_object(const store::ObjectId& object) {
   if (object.pool == image_.get_tree().get_parameters().metadata_pool) {
     const std::lock_guard lock(mutex_);
-    if (auto entry = partly_read_dirfrags_.extract(object.name)) return std::move(entry.mapped());
+    if (auto entry = partly_read_dirfrags_.extract(object.name)) {
+      partly_read_entry_count_ -= entry.mapped().omap.size();
+      return std::move(entry.mapped());
+    }
   }
   return image_.build_object(object);
 }
@@ -139,11 +142,18 @@ store::ReadResult SyntheticStore::read_synthetic(const store::ReadRequest& reque
     return result;
   }
   if (request.xattrs) result.xattrs = object.xattrs;
-  const std::lock_guard lock(mutex_);
-  if (partly_read_dirfrags_.size() >= kMaxPartlyReadCount)
-    partly_read_dirfrags_.erase(partly_read_dirfrags_.begin());
-  partly_read_dirfrags_[request.object.name] = std::move(object);
+  cache_dirfrag(request.object.name, std::move(object));
   return result;
+}
+
+void SyntheticStore::cache_dirfrag(const std::string& name, ObjectContents dirfrag) {
+  const std::lock_guard lock(mutex_);
+  while (partly_read_entry_count_ > kMaxPartlyReadEntryCount) {
+    partly_read_entry_count_ -=
+        partly_read_dirfrags_.extract(partly_read_dirfrags_.begin()).mapped().omap.size();
+  }
+  const auto [entry, is_new] = partly_read_dirfrags_.try_emplace(name, std::move(dirfrag));
+  if (is_new) partly_read_entry_count_ += entry->second.omap.size();
 }
 
 std::vector<store::ReadResult> SyntheticStore::read_batch(std::span<const store::ReadRequest> requests) {

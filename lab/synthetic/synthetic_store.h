@@ -38,6 +38,7 @@ class SyntheticStore : public store::ObjectStore {
   void append_slot_objects(store::PoolId pool, uint64_t slot, std::vector<store::ObjectId>& objects) const;
   store::ReadResult read_synthetic(const store::ReadRequest& request);
   ObjectContents take_object(const store::ObjectId& object);
+  void cache_dirfrag(const std::string& name, ObjectContents dirfrag);
 
   const FilesystemImage& image_;
   store::ObjectStore& other_pools_;
@@ -46,6 +47,7 @@ class SyntheticStore : public store::ObjectStore {
 
   std::mutex mutex_;
   std::map<std::string, ObjectContents> partly_read_dirfrags_;  // Kept so that the next page is cheap.
+  size_t partly_read_entry_count_ = 0;
 };
 
 }  // namespace nsrebuild::lab

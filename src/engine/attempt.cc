@@ -14,11 +14,18 @@ namespace {
 // An attempt with less remaining time finishes sooner than its rest could be redistributed.
 constexpr Duration kMinYieldedWork = std::chrono::milliseconds(200);
 
-// Shares of a thread's memory.
-constexpr double kOutputShare = 0.5;
+// Shares of a thread's memory. An input lowers the outputs' share when it is opened.
 constexpr double kFunctionShare = 0.25;
-constexpr double kCursorShare = 0.05;
-constexpr double kTableShare = 0.1;
+constexpr double kOutputShare = 0.6;
+
+struct InputShares {
+  double input = 0;
+  double outputs = 0;
+};
+constexpr InputShares kCursorShares{0.04, 0.5};
+constexpr InputShares kBulkCursorShares{0.25, 0.25};  // Decoded blocks and indexes take up to 0.2 more.
+constexpr InputShares kTableShares{0.25, 0.3};
+constexpr InputShares kMergeShares{0.4, 0.25};
 
 template <class Map>
 uint64_t& find_or_insert(Map& values, std::string_view name) {
@@ -86,11 +93,16 @@ class Attempt::Execution : public TaskContext {
   }
 
   std::unique_ptr<Cursor> open_cursor(std::string_view dataset, KeyRange range) override {
-    return open_run_cursor(context_, find_runs(dataset), range, get_memory_share(kCursorShare));
+    return open_run_cursor(context_, find_runs(dataset), range, reserve_input_memory(kCursorShares));
+  }
+
+  std::unique_ptr<Cursor> open_bulk_cursor(std::string_view dataset) override {
+    return open_run_cursor(context_, find_runs(dataset), get_range(),
+                           reserve_input_memory(kBulkCursorShares));
   }
 
   std::unique_ptr<Table> open_table(std::string_view dataset) override {
-    return open_run_table(context_, find_runs(dataset), get_memory_share(kTableShare));
+    return open_run_table(context_, find_runs(dataset), reserve_input_memory(kTableShares));
   }
 
   bool checkpoint(uint64_t next_key) override {
@@ -106,6 +118,11 @@ class Attempt::Execution : public TaskContext {
  private:
   uint64_t get_memory_share(double share) const {
     return static_cast<uint64_t>(share * static_cast<double>(memory_bytes_));
+  }
+
+  uint64_t reserve_input_memory(InputShares shares) {
+    outputs_.limit_memory(get_memory_share(shares.outputs));
+    return get_memory_share(shares.input);
   }
 
   TaskFunction find_function(const TaskRegistry& functions) {
@@ -131,7 +148,7 @@ class Attempt::Execution : public TaskContext {
     auto runs =
         std::make_shared<std::vector<RunInfo>>(deserialize<std::vector<RunInfo>>(get_task_parameters()));
     const auto cursor =
-        open_run_cursor(context_, std::move(runs), get_range(), get_memory_share(kOutputShare));
+        open_run_cursor(context_, std::move(runs), get_range(), reserve_input_memory(kMergeShares));
     RunWriter& writer = outputs_.get_sorted_output(get_stage_parameters());
     while (cursor->is_valid() && checkpoint(cursor->get_key())) {
       for (const uint64_t key = cursor->get_key(); cursor->is_valid() && cursor->get_key() == key;

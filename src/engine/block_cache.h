@@ -1,4 +1,5 @@
-// A least-recently-used cache of decoded blocks and indexes. Not thread-safe.
+// A least-recently-used cache of decoded blocks and indexes. Every lookup in a run needs its index, so blocks
+// are evicted first. Not thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,21 +25,26 @@ class BlockCache {
   Value find_value(Key key) {
     const auto found = entries_by_key_.find(key);
     if (found == entries_by_key_.end()) return {};
-    entries_.splice(entries_.begin(), entries_, found->second);
+    Entries& entries = select_entries(found->second->second);
+    entries.splice(entries.begin(), entries, found->second);
     return found->second->second;
   }
 
   void insert_value(Key key, const Value& value) {
     if (get_value_bytes(value) > capacity_bytes_ || entries_by_key_.contains(key)) return;
-    entries_.emplace_front(key, value);
-    entries_by_key_[key] = entries_.begin();
-    for (size_bytes_ += get_value_bytes(value); size_bytes_ > capacity_bytes_; entries_.pop_back()) {
-      size_bytes_ -= get_value_bytes(entries_.back().second);
-      entries_by_key_.erase(entries_.back().first);
+    Entries& entries = select_entries(value);
+    entries_by_key_[key] = entries.emplace(entries.begin(), key, value);
+    for (size_bytes_ += get_value_bytes(value); size_bytes_ > capacity_bytes_;) {
+      Entries& evicted = blocks_.empty() ? indexes_ : blocks_;
+      size_bytes_ -= get_value_bytes(evicted.back().second);
+      entries_by_key_.erase(evicted.back().first);
+      evicted.pop_back();
     }
   }
 
  private:
+  using Entries = std::list<std::pair<Key, Value>>;  // Most recently used first.
+
   static constexpr size_t kEntryOverheadBytes = 192;
 
   static size_t get_value_bytes(const Value& value) {
@@ -46,10 +52,13 @@ class BlockCache {
            (value.block ? value.block->size() : value.index->capacity() * sizeof(BlockInfo));
   }
 
+  Entries& select_entries(const Value& value) { return value.block ? blocks_ : indexes_; }
+
   const uint64_t capacity_bytes_;
   uint64_t size_bytes_ = 0;
-  std::list<std::pair<Key, Value>> entries_;  // Most recently used first.
-  absl::flat_hash_map<Key, decltype(entries_)::iterator> entries_by_key_;
+  Entries blocks_;
+  Entries indexes_;
+  absl::flat_hash_map<Key, Entries::iterator> entries_by_key_;
 };
 
 }  // namespace nsrebuild::engine

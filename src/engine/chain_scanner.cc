@@ -84,7 +84,7 @@ bool ChainScanner::decode_next_block() {
 void ChainScanner::pop_block() {
   if (fetched_count_ > 0) {
     --fetched_count_;
-    fetched_bytes_ -= blocks_.front().info.raw_bytes;
+    fetched_bytes_ -= blocks_.front().get_memory_bytes();
   }
   blocks_.pop_front();
 }
@@ -117,7 +117,7 @@ void ChainScanner::plan_index_read(const RunInfo& run, std::vector<RunRead>& rea
     add_blocks(run.id, *index);
     if (offset != 0) return;
     fill_blocks(fetched_count_, blocks_.size(), 0, data);
-    while (fetched_count_ < blocks_.size()) fetched_bytes_ += blocks_[fetched_count_++].info.raw_bytes;
+    while (fetched_count_ < blocks_.size()) fetched_bytes_ += blocks_[fetched_count_++].get_memory_bytes();
   };
   reads.push_back({run.id, {offset, get_object_bytes(run) - offset}, on_data});
 }
@@ -128,8 +128,8 @@ void ChainScanner::plan_block_reads(std::vector<RunRead>& reads) {
   size_t read_begin = 0;
   while (fetched_count_ < blocks_.size() && fetched_bytes_ <= state_.readahead_bytes) {
     Block& block = blocks_[fetched_count_++];
-    fetched_bytes_ += block.info.raw_bytes;
     block.decoded = state_.cache.find_value({block.run_id, block.info.offset}).block;
+    fetched_bytes_ += block.get_memory_bytes();
     if (block.decoded) continue;
     if (reads.size() == first_read_index ||
         block.info.offset > reads.back().bytes.offset + reads.back().bytes.length + kMaxGapBytes) {

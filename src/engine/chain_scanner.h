@@ -35,7 +35,7 @@ struct RunRead {
 struct ScanState {
   KeySelection selection;
   BlockCache& cache;
-  uint64_t readahead_bytes = 0;  // Per scanner, in decoded bytes.
+  uint64_t readahead_bytes = 0;  // Per scanner.
   // Calls plan_reads on every scanner, and completes the reads.
   std::function<void()> fetch_blocks;
 };
@@ -71,6 +71,8 @@ class ChainScanner {
     BlockInfo info;
     std::string stored;
     std::shared_ptr<const std::string> decoded;  // Set instead of `stored` after a cache hit.
+
+    uint64_t get_memory_bytes() const { return decoded ? info.raw_bytes : info.stored_bytes; }
   };
 
   void invalidate();

@@ -141,6 +141,11 @@ std::vector<RunInfo> DriverRun::merge_dataset(std::string_view dataset) {
   return merge_dataset(dataset, wait_for_workers().max_fan_in);
 }
 
+std::vector<RunInfo> DriverRun::merge_bulk_dataset(std::string_view dataset) {
+  return merge_dataset(
+      dataset, choose_bulk_input_fan_in(catalog_.resolve_runs(dataset, visible_stages_), wait_for_workers()));
+}
+
 std::vector<RunInfo> DriverRun::merge_dataset(std::string_view dataset, uint64_t target_fan_in) {
   while (true) {
     std::vector<RunInfo> runs = catalog_.resolve_runs(dataset, visible_stages_);
@@ -178,7 +183,10 @@ StageResult DriverRun::run_stage(const StageSpec& spec) {
 
 const Stage& DriverRun::complete_stage(const StageSpec& spec, const Stage* stage) {
   StageDescriptor descriptor{spec.function, spec.parameters};
-  for (const std::string& dataset : spec.inputs) descriptor.datasets[dataset] = merge_dataset(dataset);
+  for (const std::string& dataset : spec.inputs) {
+    const bool is_bulk = spec.has_bulk_input && dataset == spec.inputs.front();
+    descriptor.datasets[dataset] = is_bulk ? merge_bulk_dataset(dataset) : merge_dataset(dataset);
+  }
   const std::vector<RunInfo> input_runs = list_runs(descriptor.datasets);
   if (stage == nullptr && spec.tasks.empty() && input_runs.empty()) return start_stage({.name = spec.name});
 

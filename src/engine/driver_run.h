@@ -54,6 +54,7 @@ class DriverRun : public Coordinator {
   // Merges `dataset` until its fan-in is at most `target_fan_in`, and returns its runs.
   std::vector<RunInfo> merge_dataset(std::string_view dataset, uint64_t target_fan_in);
   std::vector<RunInfo> merge_dataset(std::string_view dataset);
+  std::vector<RunInfo> merge_bulk_dataset(std::string_view dataset);
   // `stage` is null if it has not started.
   const Stage& complete_stage(const StageSpec& spec, const Stage* stage);
   void run_merge(const Stage& merge, const std::vector<RunInfo>& runs);

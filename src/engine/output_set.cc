@@ -138,12 +138,17 @@ class OutputSet::Buffer : public Output {
   uint64_t reserved_bytes_ = 0;
 };
 
-// A run that is being written exists twice, because the store copies it.
 OutputSet::OutputSet(const JobContext& context, uint64_t memory_bytes)
-    : buffer_limit_bytes_(memory_bytes - 2 * std::min(kMaxRunBytes, memory_bytes / 8)),
-      writer_(context, std::min(kMaxRunBytes, memory_bytes / 8)) {}
+    : max_run_bytes_(std::min(kMaxRunBytes, memory_bytes / 12)), writer_(context, max_run_bytes_) {
+  limit_memory(memory_bytes);
+}
 
 OutputSet::~OutputSet() = default;
+
+// A run that is being written exists twice, because the store copies it.
+void OutputSet::limit_memory(uint64_t memory_bytes) {
+  buffer_limit_bytes_ = std::min(buffer_limit_bytes_, memory_bytes - 2 * max_run_bytes_);
+}
 
 Output& OutputSet::get_output(std::string_view dataset) {
   auto found = buffers_.find(dataset);

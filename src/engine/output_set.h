@@ -15,6 +15,8 @@ class OutputSet {
   OutputSet(const JobContext& context, uint64_t memory_bytes);
   ~OutputSet();
 
+  // Lowers the bound of the constructor to `memory_bytes`, which must be at least a third of it.
+  void limit_memory(uint64_t memory_bytes);
   Output& get_output(std::string_view dataset);
   // Bypasses the buffers, for records that are already sorted. An attempt may use it for one dataset only.
   RunWriter& get_sorted_output(std::string_view dataset);
@@ -34,7 +36,8 @@ class OutputSet {
   uint64_t spill_buffer(const std::string& dataset, Buffer& buffer);
   uint64_t finish_sequence(const std::string& dataset);
 
-  const uint64_t buffer_limit_bytes_;
+  const uint64_t max_run_bytes_;
+  uint64_t buffer_limit_bytes_ = UINT64_MAX;
   uint64_t buffer_bytes_ = 0;
   uint64_t spilled_bytes_ = 0;
   RunWriter writer_;

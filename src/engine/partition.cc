@@ -15,6 +15,10 @@ constexpr uint64_t kMaxFanIn = 192;
 // A task has several cursors. Each needs a decoded block, an index and some readahead per chain.
 constexpr uint64_t kThreadBytesPerChain = 128 << 10;
 constexpr uint64_t kLookupFanIn = 4;
+constexpr uint64_t kMaxBulkFanIn = 2048;
+// A quarter of this is readahead. With less, the reads would cost more than a merge stage.
+constexpr uint64_t kThreadBytesPerBulkChain = 256 << 10;
+constexpr uint64_t kMinBulkSliceBytes = 256 << 10;  // What one task reads of one chain.
 
 constexpr double kChainCostUs = 300;          // Reading one run's index and first blocks.
 constexpr double kTaskCostUs = 2000;          // Starting a task, and writing its runs.
@@ -52,12 +56,14 @@ uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
 Capacity measure_capacity(std::span<const WorkerInfo> workers) {
   const bool has_agents =
       std::any_of(workers.begin(), workers.end(), [](const auto& worker) { return worker.is_agent; });
-  Capacity capacity{0, kMaxFanIn};
+  Capacity capacity{0, kMaxFanIn, kMaxBulkFanIn};
   for (const WorkerInfo& worker : workers) {
     if (has_agents && !worker.is_agent) continue;
     capacity.thread_count += worker.thread_count;
     capacity.max_fan_in =
         std::clamp(worker.thread_memory_bytes / kThreadBytesPerChain, kMinFanIn, capacity.max_fan_in);
+    capacity.max_bulk_fan_in =
+        std::min(capacity.max_bulk_fan_in, worker.thread_memory_bytes / kThreadBytesPerBulkChain);
   }
   capacity.thread_count = std::max<uint64_t>(capacity.thread_count, 1);
   return capacity;
@@ -113,6 +119,13 @@ double estimate_join_cost_us(const std::vector<RunInfo>& runs, uint64_t key_coun
   for (const RunInfo& run : runs) scan_cost_us += estimate_work_us(run, kSkipCostPerRecordUs);
   return std::min(scan_cost_us / static_cast<double>(key_count + 1),
                   kChainCostUs * static_cast<double>(measure_fan_in(runs)));
+}
+
+uint64_t choose_bulk_input_fan_in(const std::vector<RunInfo>& runs, const Capacity& capacity) {
+  uint64_t bytes = 0;
+  for (const RunInfo& run : runs) bytes += run.data_bytes;
+  return std::max(capacity.max_fan_in,
+                  std::min(capacity.max_bulk_fan_in, bytes / capacity.thread_count / kMinBulkSliceBytes));
 }
 
 uint64_t choose_side_input_fan_in(const std::vector<RunInfo>& runs, uint64_t task_count, uint64_t key_count,

@@ -11,7 +11,8 @@ namespace nsrebuild::engine {
 // The workers that a stage is planned for.
 struct Capacity {
   uint64_t thread_count = 1;
-  uint64_t max_fan_in = 0;  // The most chains that one cursor may merge.
+  uint64_t max_fan_in = 0;       // The most chains that one cursor may merge.
+  uint64_t max_bulk_fan_in = 0;  // The same for TaskContext::open_bulk_cursor.
 };
 
 Capacity measure_capacity(std::span<const WorkerInfo> workers);
@@ -27,6 +28,9 @@ std::vector<KeyRange> cut_key_space(const std::vector<RunInfo>& runs, double rec
 
 // The cost per key of seeking `key_count` ascending keys in `runs`.
 double estimate_join_cost_us(const std::vector<RunInfo>& runs, uint64_t key_count);
+
+// The fan-in up to which a stage reads its bulk input without a merge stage.
+uint64_t choose_bulk_input_fan_in(const std::vector<RunInfo>& runs, const Capacity& capacity);
 
 // The fan-in to which a side input is merged, before `task_count` tasks look up about `key_count` keys in it.
 uint64_t choose_side_input_fan_in(const std::vector<RunInfo>& runs, uint64_t task_count, uint64_t key_count,

@@ -114,7 +114,7 @@ class RunTable : public Table {
   RunTable(JobContext context, SharedRuns runs, uint64_t memory_bytes)
       : context_(std::move(context)),
         runs_(std::move(runs)),
-        readahead_bytes_(memory_bytes / 3),
+        readahead_bytes_(memory_bytes / 8),
         cache_(memory_bytes - readahead_bytes_) {}
 
   void lookup_keys(std::span<const uint64_t> keys,

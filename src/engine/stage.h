@@ -35,6 +35,8 @@ struct StageSpec {
   std::vector<std::string> joined_inputs;
   // Estimated microseconds of work per record of `inputs`, including waits for I/O. It sets the task count.
   uint32_t record_cost_us = 1;
+  // The tasks read inputs.front() with open_bulk_cursor, which allows a higher fan-in without a merge stage.
+  bool has_bulk_input = false;
 
   // Explicit tasks. They are stored when the stage first starts, so they may differ between driver runs.
   std::vector<TaskSpec> tasks;

@@ -81,6 +81,9 @@ class TaskContext : public DatasetReader {
   // Bytes that the task function may use for its own batches and caches.
   virtual uint64_t get_memory_budget() const = 0;
   virtual store::ObjectStore& get_store() = 0;
+  // Opens StageSpec::inputs.front() over get_range(), in a stage that sets has_bulk_input. The cursor takes
+  // memory from the outputs, so a task may have only one.
+  virtual std::unique_ptr<Cursor> open_bulk_cursor(std::string_view dataset) = 0;
 
   virtual Output& get_output(std::string_view dataset) = 0;
   // Counters are summed, and maxima combined, over the committed attempts of the stage.

@@ -20,6 +20,7 @@ struct Stage {
   std::vector<std::string_view> side_inputs;
   std::vector<std::string_view> joined_inputs;
   uint32_t record_cost_us;
+  bool has_bulk_input = false;
 };
 
 // resolve_inodes has the system evidence as an input so that it runs even on empty pools.
@@ -29,7 +30,8 @@ const Stage kResolveInodes{"resolve-inodes",
                            {merge::kEvidenceDataset, merge::kSystemEvidenceDataset},
                            {},
                            {},
-                           1};
+                           1,
+                           true};
 const Stage kRequireParents{
     "require-parents", "resolve", require_parents, {kRequiredParentsDataset}, {kDirectoryRowsDataset}, {}, 2};
 const Stage kSettleNames{"settle-names",
@@ -116,7 +118,8 @@ class StageSequence {
                            .inputs = {stage.inputs.begin(), stage.inputs.end()},
                            .side_inputs = {stage.side_inputs.begin(), stage.side_inputs.end()},
                            .joined_inputs = {stage.joined_inputs.begin(), stage.joined_inputs.end()},
-                           .record_cost_us = stage.record_cost_us};
+                           .record_cost_us = stage.record_cost_us,
+                           .has_bulk_input = stage.has_bulk_input};
     if (stage.inputs.empty()) spec.tasks.push_back({.description = spec.name});
     engine::StageResult result = runner_.run_stage(spec);
     for (const auto& [name, count] : result.counters) totals_.counters[name] += count;

@@ -41,7 +41,7 @@ class InodeResolver {
       : context_(context), emitter_(context), settings_(emitter_.get_settings()) {}
 
   void run() {
-    const auto cursor = context_.open_cursor(merge::kEvidenceDataset, context_.get_range());
+    const auto cursor = context_.open_bulk_cursor(merge::kEvidenceDataset);
     std::vector<uint64_t> system_keys = list_system_directory_keys(settings_, context_.get_range());
     InodeEvidence evidence;
     size_t batch_count = 0;

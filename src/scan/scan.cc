@@ -60,8 +60,7 @@ void run_chain_task(engine::TaskContext& context) {
   AncestorCache cache(writer, kCacheBytes);
   std::vector<cephfs::BackpointerView> links;
   uint64_t chain_count = 0;
-  for (const auto cursor = context.open_cursor(kAncestorChainsDataset, context.get_range());
-       cursor->is_valid();) {
+  for (const auto cursor = context.open_bulk_cursor(kAncestorChainsDataset); cursor->is_valid();) {
     const uint64_t key = cursor->get_key();
     if (chain_count >= kChainsPerCheckpoint) {
       chain_count = 0;
@@ -110,7 +109,8 @@ ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const 
   runner.run_stage({.name = kChainStageName,
                     .function = kChainStageName,
                     .phase = kPhase,
-                    .inputs = {kAncestorChainsDataset}});
+                    .inputs = {kAncestorChainsDataset},
+                    .has_bulk_input = true});
   engine::StageResult system = runner.run_stage({.name = kSystemStageName,
                                                  .function = kSystemStageName,
                                                  .phase = kPhase,
