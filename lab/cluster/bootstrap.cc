@@ -12,7 +12,7 @@ namespace nsrebuild::lab {
 using namespace std::chrono_literals;
 
 void wait_until(std::string_view description, const std::function<bool()>& is_done) {
-  const auto deadline = std::chrono::steady_clock::now() + 2min;
+  const auto deadline = std::chrono::steady_clock::now() + 5min;
   while (!is_done()) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw Error(fmt::format("timed out waiting until {}", description));

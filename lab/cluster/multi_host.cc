@@ -44,8 +44,12 @@ void wait_for_monitors(const Host& host, std::string_view description,
 
 void bootstrap_filesystem(const Host& host) {
   const ClusterSpec& spec = host.get_spec();
-  wait_for_monitors(host, "all OSDs are up",
-                    [&](MonitorClient& monitor) { return count_up_osds(monitor) == spec.osd_count; });
+  // Of many hosts a few may never come up. Those that come up later get their PGs then.
+  const auto lenient_time = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+  wait_for_monitors(host, "the OSDs are up", [&](MonitorClient& monitor) {
+    const int tolerated_count = std::chrono::steady_clock::now() < lenient_time ? 0 : spec.osd_count / 50;
+    return count_up_osds(monitor) >= spec.osd_count - tolerated_count;
+  });
   MonitorClient monitor(host.get_connection_options());
   mark_lab_cluster(monitor);
   create_filesystem(spec, monitor);

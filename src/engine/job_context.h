@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <string>
 
 #include "engine/job.h"
@@ -12,12 +13,21 @@ namespace nsrebuild::engine {
 // Timeouts decide only when work is repeated, never whether a result is accepted.
 constexpr Duration kLeaseRenewalInterval = std::chrono::milliseconds(500);
 constexpr Duration kLeaseTimeout = std::chrono::seconds(5);
-constexpr Duration kHeartbeatInterval = std::chrono::seconds(1);
-constexpr Duration kWorkerTimeout = std::chrono::seconds(5);
+constexpr Duration kMinHeartbeatInterval = std::chrono::seconds(1);
+constexpr Duration kMinWorkerTimeout = std::chrono::seconds(5);
 // The lease and worker timeouts grow by this many times the latency of the read that would end them.
 constexpr int kLatencyFactor = 4;
 constexpr Duration kCheckpointInterval = std::chrono::seconds(7);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+
+// The inboxes get at most 333 heartbeats per second, for any number of workers.
+constexpr Duration get_heartbeat_interval(uint64_t worker_count) {
+  return std::max<Duration>(kMinHeartbeatInterval, std::chrono::milliseconds(3 * worker_count));
+}
+
+constexpr Duration get_worker_timeout(Duration heartbeat_interval) {
+  return kMinWorkerTimeout + 2 * (heartbeat_interval - kMinHeartbeatInterval);
+}
 
 struct JobContext {
   store::ObjectStore& store;

@@ -22,7 +22,7 @@ struct Control {
   WorkerId owner = 0;
   uint64_t write_count = 0;
   uint64_t log_length = 0;
-  uint64_t worker_count = 0;  // Sets how often agents poll this record.
+  uint64_t worker_count = 0;  // Sets how often agents poll this record and send heartbeats.
   NSREBUILD_FIELDS(job_id, is_deleted, request_number, request, build_id, state, epoch, owner, write_count,
                    log_length, worker_count)
   bool operator==(const Control&) const = default;

@@ -9,10 +9,9 @@ namespace nsrebuild::engine {
 namespace {
 
 constexpr Duration kBalanceInterval = std::chrono::milliseconds(50);
-// An attempt with no progress for this long is copied. Each copy of a task multiplies the timeout by 4.
-constexpr Duration kStallTimeout = std::chrono::seconds(3);
-constexpr int kMaxStallExponent = 4;
+// An attempt with no progress for this many heartbeats is copied. Each copy of a task multiplies that by 4.
 constexpr int kStallFactor = 3;
+constexpr int kMaxStallExponent = 4;
 constexpr size_t kMinCopyLimit = 4;
 constexpr size_t kAttemptsPerCopy = 20;
 constexpr int kProgressSmoothingFactor = 8;
@@ -61,7 +60,7 @@ void Scheduler::run_round() {
   if (is_balance_due || !queue_.is_empty()) {
     std::vector<WorkerState*> idle_threads = list_idle_threads(now);
     if (!queue_.is_empty() && !idle_threads.empty()) start_attempts(idle_threads, now);
-    if (is_balance_due && queue_.is_empty() && !idle_threads.empty()) {
+    if (is_balance_due && !idle_threads.empty()) {
       copy_stalled_attempts(idle_threads.size(), now);
       request_yields(idle_threads.size(), now);
     }
@@ -188,11 +187,25 @@ std::vector<Scheduler::WorkerState*> Scheduler::list_idle_threads(Duration now) 
   return idle_threads;
 }
 
+std::string_view Scheduler::get_data_host(const RunningAttempt& attempt) const {
+  return stage_.definition.tasks[attempt.ordered_pieces[attempt.piece_index].task_index].preferred_host;
+}
+
+HostLoad Scheduler::measure_host_load() const {
+  size_t thread_count = 0;
+  for (const auto& [id, worker] : workers_) thread_count += worker.is_live ? worker.info.thread_count : 0;
+  HostLoad load(thread_count, queue_.get_host_count());
+  for (const auto& [id, attempt] : attempts_) {
+    if (!attempt.is_stalled) load.add_attempt(get_data_host(attempt));
+  }
+  return load;
+}
+
 void Scheduler::start_attempts(std::vector<WorkerState*>& idle_threads, Duration now) {
   std::vector<std::string_view> hosts;
   hosts.reserve(idle_threads.size());
   for (const WorkerState* worker : idle_threads) hosts.emplace_back(worker->info.host);
-  const std::vector<std::vector<Piece>> piece_lists = queue_.distribute_pieces(hosts);
+  const std::vector<std::vector<Piece>> piece_lists = queue_.distribute_pieces(hosts, measure_host_load());
   for (size_t index = 0; index < piece_lists.size(); ++index) {
     const std::vector<Piece>& pieces = piece_lists[index];
     if (pieces.empty()) continue;
@@ -210,12 +223,17 @@ void Scheduler::start_attempts(std::vector<WorkerState*>& idle_threads, Duration
 }
 
 // When the OSDs are overloaded every attempt is slow, and copies would add to the load. So the timeout
-// follows the other attempts' pace, and only a few attempts have copies at one time.
+// follows the other attempts' pace, and only a few attempts have copies at one time: one per data host.
 void Scheduler::copy_stalled_attempts(size_t idle_thread_count, Duration now) {
-  const Duration timeout = std::max(kStallTimeout, kStallFactor * mean_progress_interval_);
-  const size_t copied_count =
-      std::count_if(stalled_attempts_.begin(), stalled_attempts_.end(),
-                    [&](AttemptId id) { return workers_[attempts_[id].worker_id].is_live; });
+  const Duration timeout =
+      kStallFactor * std::max(channel_.get_heartbeat_interval(), mean_progress_interval_);
+  size_t copied_count = 0;
+  std::set<std::string_view> copied_hosts;
+  for (const AttemptId id : stalled_attempts_) {
+    if (!workers_[attempts_[id].worker_id].is_live) continue;
+    ++copied_count;
+    copied_hosts.insert(get_data_host(attempts_[id]));
+  }
   const size_t max_copied_count = kMinCopyLimit + attempts_.size() / kAttemptsPerCopy;
   size_t copy_limit =
       std::min(idle_thread_count, max_copied_count - std::min(max_copied_count, copied_count));
@@ -225,6 +243,7 @@ void Scheduler::copy_stalled_attempts(size_t idle_thread_count, Duration now) {
     int& copy_count = copy_counts_[attempt.ordered_pieces[attempt.piece_index].task_index];
     if (now - attempt.progress_time < timeout * (1 << (2 * std::min(copy_count, kMaxStallExponent))))
       continue;
+    if (queue_.get_host_count() > 1 && !copied_hosts.insert(get_data_host(attempt)).second) continue;
     ++copy_count;
     --copy_limit;
     stall_attempt(id);
@@ -233,9 +252,11 @@ void Scheduler::copy_stalled_attempts(size_t idle_thread_count, Duration now) {
 
 // Asks the attempts with the most remaining time to yield, one per idle thread.
 void Scheduler::request_yields(size_t idle_thread_count, Duration now) {
+  HostLoad load = measure_host_load();
   std::vector<std::pair<double, AttemptId>> candidates;
   for (const auto& [id, attempt] : attempts_) {
     if (attempt.yield_request_time) {
+      load.add_attempt(get_data_host(attempt));
       if (now - *attempt.yield_request_time < kYieldTimeout && --idle_thread_count == 0) return;
     } else if (!attempt.is_stalled && now - attempt.start_time >= kMinAgeForYield) {
       const double fraction = attempt.progress_fraction > 0 ? attempt.progress_fraction : 0.5;
@@ -244,10 +265,13 @@ void Scheduler::request_yields(size_t idle_thread_count, Duration now) {
     }
   }
   std::sort(candidates.rbegin(), candidates.rend());
-  candidates.resize(std::min(candidates.size(), idle_thread_count));
   for (const auto& [remaining_us, id] : candidates) {
-    attempts_[id].yield_request_time = now;
-    changed_workers_.insert(attempts_[id].worker_id);
+    RunningAttempt& attempt = attempts_[id];
+    if (load.count_free_slots(get_data_host(attempt)) == 0) continue;
+    load.add_attempt(get_data_host(attempt));
+    attempt.yield_request_time = now;
+    changed_workers_.insert(attempt.worker_id);
+    if (--idle_thread_count == 0) return;
   }
 }
 
@@ -309,7 +333,7 @@ void Scheduler::describe_attempts(Progress& progress) const {
         SlowTask{workers_.at(attempt->worker_id).info.host,
                  describe_task(stage_, attempt->ordered_pieces[attempt->piece_index].task_index),
                  static_cast<uint64_t>((now - attempt->start_time).count())});
-    if (now - attempt->progress_time < kWorkerTimeout) continue;
+    if (now - attempt->progress_time < get_worker_timeout(channel_.get_heartbeat_interval())) continue;
     progress.wait_reasons.push_back(fmt::format("{} on {}: no progress for {} s", task.description, task.host,
                                                 (now - attempt->progress_time) / std::chrono::seconds(1)));
   }

@@ -69,6 +69,9 @@ class Scheduler {
   void stall_attempt(AttemptId id);
   void remove_attempt(AttemptId id);
 
+  // The preferred host of the piece that `attempt` is working on.
+  std::string_view get_data_host(const RunningAttempt& attempt) const;
+  HostLoad measure_host_load() const;
   std::vector<WorkerState*> list_idle_threads(Duration now);
   void start_attempts(std::vector<WorkerState*>& idle_threads, Duration now);
   void copy_stalled_attempts(size_t idle_thread_count, Duration now);

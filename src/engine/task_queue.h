@@ -4,6 +4,7 @@
 #include <set>
 
 #include "engine/catalog.h"
+#include "engine/host_load.h"
 
 namespace nsrebuild::engine {
 
@@ -12,6 +13,8 @@ class TaskQueue {
   explicit TaskQueue(const Stage& stage);
 
   bool is_empty() const { return queued_tasks_.empty(); }
+  // The number of distinct preferred hosts in the stage.
+  size_t get_host_count() const { return host_count_; }
   // Queues the part of `piece` that no commit covers.
   void add_piece(const Piece& piece);
   void remove_piece(const Piece& piece);
@@ -21,8 +24,9 @@ class TaskQueue {
   void mark_failed(uint32_t task_index) { tasks_[task_index].has_failed = true; }
 
   // Removes pieces and returns them as one list per idle thread. `thread_hosts` has each idle thread's host.
-  // A thread gets other hosts' tasks only if its own host has none.
-  std::vector<std::vector<Piece>> distribute_pieces(const std::vector<std::string_view>& thread_hosts);
+  // A thread gets other hosts' tasks only if its own host has none, and while `load` allows it.
+  std::vector<std::vector<Piece>> distribute_pieces(const std::vector<std::string_view>& thread_hosts,
+                                                    HostLoad load);
 
  private:
   struct Task {
@@ -32,10 +36,15 @@ class TaskQueue {
     bool has_failed = false;
   };
 
+  // How many of `thread_count` idle threads the queued tasks can occupy.
+  size_t count_usable_threads(size_t thread_count, const HostLoad& load) const;
   std::vector<Piece> list_pieces(size_t thread_count) const;
   // Adds pieces to the attempts of their preferred hosts, and returns the other pieces.
   std::vector<Piece> deal_local_pieces(const std::vector<std::string_view>& thread_hosts,
+                                       size_t usable_thread_count,
                                        std::vector<std::vector<Piece>>& attempts) const;
+  void deal_remote_pieces(std::span<const Piece> pieces, const HostLoad& load,
+                          std::span<std::vector<Piece>*> attempts) const;
   std::string_view get_preferred_host(const Piece& piece) const {
     return stage_.definition.tasks[piece.task_index].preferred_host;
   }
@@ -43,6 +52,7 @@ class TaskQueue {
   const Stage& stage_;
   std::vector<Task> tasks_;
   std::set<uint32_t> queued_tasks_;
+  size_t host_count_ = 0;
 };
 
 }  // namespace nsrebuild::engine

@@ -51,6 +51,7 @@ void Worker::observe_control(const Control& control) {
   const std::lock_guard lock(mutex_);
   if (control.epoch < epoch_) return;
   is_request_running_ = control.state == RequestState::kRunning;
+  heartbeat_interval_ = get_heartbeat_interval(control.worker_count);
   if (control.epoch > epoch_) apply_assignment({.epoch = control.epoch});
 }
 
@@ -117,7 +118,7 @@ void Worker::exchange_messages() {
   }
   if (is_report_due && watch_) send_report();
   if (now >= next_heartbeat_time_) {
-    next_heartbeat_time_ = now + kHeartbeatInterval;
+    next_heartbeat_time_ = now + heartbeat_interval_.load();
     if (is_request_running || !watch_) send_heartbeat();
   }
   const Duration until_heartbeat = next_heartbeat_time_ - context_.runtime.get_monotonic_time();
@@ -133,7 +134,9 @@ void Worker::send_heartbeat() {
                                          [this](std::string_view encoded) { receive_assignment(encoded); });
   }
   std::unique_lock lock(mutex_);
-  const bool is_urgent = is_first || !attempts_.empty();
+  // In a large job, the coordinator polls the inboxes more often than a worker writes to them.
+  const bool is_urgent =
+      is_first || (!attempts_.empty() && heartbeat_interval_.load() == kMinHeartbeatInterval);
   const std::string report = encode_record(build_report());
   lock.unlock();
   const store::ObjectId inbox = get_inbox_object(context_, info_.id);

@@ -43,6 +43,7 @@ class Worker {
   const WorkerInfo info_;
   const std::unique_ptr<Event> wakeup_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<Duration> heartbeat_interval_ = kMinHeartbeatInterval;
 
   // Used by the control thread only.
   std::unique_ptr<store::Watch> watch_;

@@ -17,6 +17,7 @@ WorkerChannel::WorkerChannel(JobContext context, const Control& control, Event& 
     : context_(std::move(context)),
       epoch_(control.epoch),
       build_id_(control.build_id),
+      initial_worker_count_(control.worker_count),
       on_report_(on_report),
       wakeup_(context_.runtime.create_event()),
       thread_(context_.runtime.start_thread([this] { run_poll_thread(); })) {}
@@ -39,7 +40,7 @@ void WorkerChannel::run_poll_thread() {
       const std::lock_guard lock(mutex_);
       poll_error_ = error;
     }
-    wakeup_->wait_for(error.empty() ? kHeartbeatInterval : kRetryDelay);
+    wakeup_->wait_for(error.empty() ? kMinHeartbeatInterval : kRetryDelay);
   }
   watches_.clear();
 }
@@ -68,10 +69,11 @@ void WorkerChannel::poll_inboxes() {
   }
   write_mailboxes(poll_time);
 
+  const Duration worker_timeout = get_worker_timeout(get_heartbeat_interval());
   const std::lock_guard lock(mutex_);
   if (!first_poll_time_) first_poll_time_ = context_.runtime.get_monotonic_time();
   const Duration timeout =
-      kWorkerTimeout + kLatencyFactor * (context_.runtime.get_monotonic_time() - poll_time) / kInboxCount;
+      worker_timeout + kLatencyFactor * (context_.runtime.get_monotonic_time() - poll_time) / kInboxCount;
   // Only a complete poll shows that a worker is silent, and not this process cut off.
   for (auto& [id, peer] : peers_) {
     if (!peer.is_live || poll_time - peer.last_seen_time < timeout) continue;
@@ -84,12 +86,13 @@ void WorkerChannel::poll_inboxes() {
 
 // Stores each assignment whose notification a live worker has evidently not received.
 void WorkerChannel::write_mailboxes(Duration poll_time) {
+  const Duration heartbeat_interval = get_heartbeat_interval();
   std::vector<store::WriteRequest> requests;
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, peer] : peers_) {
       if (peer.is_live && !peer.assignment.empty() && peer.last_seen_time > peer.assignment_time &&
-          poll_time - peer.assignment_time > kHeartbeatInterval) {
+          poll_time - peer.assignment_time > heartbeat_interval) {
         requests.push_back({.object = get_mailbox_object(context_, id), .replace_data = peer.assignment});
       }
     }
@@ -155,6 +158,11 @@ std::vector<WorkerInfo> WorkerChannel::list_live_workers() const {
     if (peer.is_live) workers.push_back(peer.report.worker);
   }
   return workers;
+}
+
+Duration WorkerChannel::get_heartbeat_interval() const {
+  const std::lock_guard lock(mutex_);
+  return engine::get_heartbeat_interval(std::max<uint64_t>(initial_worker_count_, peers_.size()));
 }
 
 bool WorkerChannel::is_discovery_complete() const {

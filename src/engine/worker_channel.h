@@ -23,6 +23,8 @@ class WorkerChannel {
   // Makes take_reports return the latest report of every live worker.
   void replay_reports();
   std::vector<WorkerInfo> list_live_workers() const;
+  // At least the interval that any worker uses.
+  Duration get_heartbeat_interval() const;
   // Whether a worker is live, and the others that registered earlier have had time to answer.
   bool is_discovery_complete() const;
   // Sets the fields that describe the workers.
@@ -52,6 +54,7 @@ class WorkerChannel {
   const JobContext context_;
   const uint64_t epoch_;
   const std::string build_id_;
+  const uint64_t initial_worker_count_;
   Event& on_report_;
   const std::unique_ptr<Event> wakeup_;
   std::atomic<bool> is_stopping_ = false;

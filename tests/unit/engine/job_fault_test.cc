@@ -1,5 +1,6 @@
 // Runs the histogram job in the simulator with one scripted fault at a time. All times are virtual, so the
 // assertions on durations are deterministic.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -186,6 +187,26 @@ TEST_F(JobFaultTest, FewAttemptsAreCopiedWhenAllAreSlow) {
     wait_for_success();
   });
   EXPECT_LE(start_count, 120);
+}
+
+TEST_F(JobFaultTest, IdleAgentsDoNotOverloadASlowHost) {
+  parameters_ = {.item_count = 40'000, .task_count = 400, .host_count = 100, .items_per_read = 1};
+  int reader_count = 0;
+  int max_reader_count = 0;
+  program_.functions["generate"] = [&, generate = program_.functions["generate"]](TaskContext& context) {
+    if (context.get_range().first / 100 % parameters_.host_count != 0) return generate(context);
+    max_reader_count = std::max(max_reader_count, ++reader_count);
+    const absl::Cleanup leave = [&] { --reader_count; };
+    simulator_.sleep_for(seconds(2 * reader_count));
+    generate(context);
+  };
+  run_script([&] {
+    start_agents(100);
+    start_command();
+    wait_for_success();
+  });
+  // Two attempts, a copy, and a cancelled attempt that has not returned yet.
+  EXPECT_THAT(max_reader_count, testing::AllOf(testing::Ge(2), testing::Le(4)));
 }
 
 TEST_F(JobFaultTest, BlockedAttemptOfALiveAgentIsCopied) {
