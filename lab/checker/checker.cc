@@ -6,13 +6,14 @@
 #include <algorithm>
 #include <mutex>
 
-#include "lab/checker/inode_checks.h"
+#include "lab/checker/lost_and_found.h"
 #include "lab/generator/metadata.h"
 
 namespace nsrebuild::lab {
 namespace {
 
-constexpr std::string_view kLostAndFoundName = "lost+found";
+// By node index. nullopt if the directory is not at its expected path.
+using StoredDirectories = absl::node_hash_map<uint64_t, std::optional<cephfs::InodeStore>>;
 
 // What the work units of a shard share.
 struct CheckContext {
@@ -20,47 +21,9 @@ struct CheckContext {
   const NamespaceTree& tree;
   const ExpectedTree& expected;
   const InodeChecker& inode_checker;
-  cephfs::InodeStore root;
-  std::map<cephfs::InodeNumber, StoredEntry> lost_entries;
+  LostAndFound& lost_and_found;
+  StoredDirectories top_directories;  // The root and its children, which every unit would look up.
 };
-
-// Walks /lost+found down to the generated inodes. The directories above them have other inode numbers.
-void read_lost_and_found(CheckContext& context, CheckReport& report) {
-  constexpr size_t kMaxEntryCount = 10'000;
-  constexpr size_t kMaxDepth = 16;
-  StoredTree stored_tree(context.reader, context.tree.get_parameters().metadata_pool, report);
-  std::vector<cephfs::InodeStore> level;
-  if (auto top = stored_tree.lookup_names({{&context.root, std::string(kLostAndFoundName)}}).front()) {
-    if (top->inode.uid != 0 || (top->inode.mode & 077) != 0) {
-      report.add_violation(Violation::kWrongAttributes, "lost+found is accessible to users other than root");
-    }
-    level.push_back(std::move(*top));
-  }
-  for (size_t depth = 0; !level.empty(); ++depth) {
-    std::vector<DirectoryRange> ranges;
-    ranges.reserve(level.size());
-    for (const cephfs::InodeStore& directory : level) ranges.push_back({&directory, {}});
-    std::vector<cephfs::InodeStore> next_level;
-    for (std::vector<StoredEntry>& entries : stored_tree.read_ranges(ranges)) {
-      if (entries.size() > kMaxEntryCount) {
-        report.add_violation(
-            Violation::kDamagedDirfrag,
-            fmt::format("lost+found directory {:#x} has {} entries", entries.front().parent, entries.size()));
-      }
-      for (StoredEntry& entry : entries) {
-        const cephfs::InodeNumber number = entry.store.inode.number;
-        const bool is_generated = context.tree.locate_inode(number).has_value();
-        if (!is_generated && entry.store.inode.is_directory() && depth < kMaxDepth) {
-          context.inode_checker.check_allocation(number, report);
-          next_level.push_back(std::move(entry.store));
-        } else if (!is_generated || depth == 0 || !context.lost_entries.try_emplace(number, entry).second) {
-          report.add_violation(Violation::kUnexpectedEntry, describe_dentry(entry.parent, entry.name));
-        }
-      }
-    }
-    level = std::move(next_level);
-  }
-}
 
 void check_strays(const CheckContext& context, CheckReport& report) {
   const NamespaceParameters& parameters = context.tree.get_parameters();
@@ -79,8 +42,17 @@ class UnitChecker {
   explicit UnitChecker(const CheckContext& context)
       : context_(context),
         tree_(context.tree),
-        stored_tree_(context.reader, tree_.get_parameters().metadata_pool, report_) {
-    stored_directories_[0] = context.root;
+        stored_tree_(context.reader, tree_.get_parameters().metadata_pool, report_),
+        stored_directories_(context.top_directories) {}
+
+  StoredDirectories resolve_top_directories() {
+    const Directory root = tree_.locate_node(0).get_directory();
+    std::vector<Node> directories;
+    for (uint32_t child = 0; child < root.child_count; ++child) {
+      directories.push_back(tree_.locate_node(tree_.get_child(root, child).index));
+    }
+    resolve_directories(directories);
+    return stored_directories_;
   }
 
   CheckReport check_unit(const WorkUnit& unit) {
@@ -115,20 +87,16 @@ class UnitChecker {
   using PendingDirectories = std::map<uint64_t, std::pair<cephfs::InodeNumber, Location>>;
 
   void match_lost_entry(const Node& node) {
-    const cephfs::InodeNumber number = get_inode_number(node);
     const std::optional<Placement> placement = context_.expected.get_placement(node);
-    const auto stored = context_.lost_entries.find(number);
-    const bool is_stored = stored != context_.lost_entries.end();
-    if (!placement || placement->lost_reason == LostReason::kNone) {
-      if (is_stored) report_.add_violation(Violation::kNeedlessLostAndFound, stored->second.name);
-      return;
-    }
-    const std::string name = fmt::format("{:x}.{}", number, placement->location.name);
-    if (!is_stored || stored->second.name != name) {
-      return report_.add_violation(Violation::kMissingEntry, fmt::format("'{}' in lost+found", name));
+    if (!placement || placement->lost_reason == LostReason::kNone) return;
+    const StoredEntry* stored = context_.lost_and_found.find_entry(node, *placement);
+    if (stored == nullptr) {
+      return report_.add_violation(
+          Violation::kMissingEntry,
+          fmt::format("'{}' in lost+found", LostAndFound::format_name(node, *placement)));
     }
     ++report_.lost_and_found_count;
-    matches_.push_back({node, placement->location, &stored->second});
+    matches_.push_back({node, placement->location, stored});
   }
 
   // Adds `node` and its expected ancestors to `pending`, up to one whose stored inode needs no lookup.
@@ -136,9 +104,8 @@ class UnitChecker {
     while (!stored_directories_.contains(node.get_index()) && !pending.contains(node.get_index())) {
       const std::optional<Placement> placement = context_.expected.get_placement(node);
       if (!placement || placement->lost_reason != LostReason::kNone) {
-        const auto lost_entry = context_.lost_entries.find(get_inode_number(node));
-        std::optional<cephfs::InodeStore>& stored = stored_directories_[node.get_index()];
-        if (placement && lost_entry != context_.lost_entries.end()) stored = lost_entry->second.store;
+        const StoredEntry* entry = placement ? context_.lost_and_found.find_entry(node, *placement) : nullptr;
+        stored_directories_[node.get_index()] = entry != nullptr ? std::optional(entry->store) : std::nullopt;
         return;
       }
       pending[node.get_index()] = {get_inode_number(node), placement->location};
@@ -231,8 +198,7 @@ class UnitChecker {
   const NamespaceTree& tree_;
   CheckReport report_;
   StoredTree stored_tree_;
-  // By node index. nullopt if the directory is not at its expected path.
-  absl::node_hash_map<uint64_t, std::optional<cephfs::InodeStore>> stored_directories_;
+  StoredDirectories stored_directories_;
   std::vector<MatchedEntry> matches_;
   std::vector<cephfs::DirfragId>
       replaced_dirfrags_;  // Generated leaves that the stored fragtree does not have.
@@ -250,14 +216,13 @@ CheckReport check_filesystem(store::ObjectReader& reader, const NamespaceParamet
       StoredTree(reader, parameters.metadata_pool, report).read_base_inode(cephfs::kRootInode);
   if (!root) return report;
 
-  // Every shard needs lost+found, but only the first reports on its structure.
-  CheckContext context{reader, image.get_tree(), expected, inode_checker, std::move(*root), {}};
-  read_lost_and_found(context, report);
-  if (shard.index == 0) {
-    check_strays(context, report);
-  } else {
-    report = {};
-  }
+  const bool is_first_shard = shard.index == 0;
+  LostAndFound lost_and_found(reader, image.get_tree(), expected, inode_checker, *root,
+                              is_first_shard ? &report : nullptr);
+  CheckContext context{reader,        image.get_tree(), expected,
+                       inode_checker, lost_and_found,   {{0, std::move(root)}}};
+  context.top_directories = UnitChecker(context).resolve_top_directories();
+  if (is_first_shard) check_strays(context, report);
 
   std::mutex mutex;
   run_work_units(image.get_tree(), shard, [&](const WorkUnit& unit) {

@@ -1,5 +1,6 @@
 #include "lab/cli/commands.h"
 #include "lab/cli/ground_truth.h"
+#include "lab/damage/history.h"
 #include "lab/damage/injector.h"
 
 namespace nsrebuild::lab {
@@ -11,18 +12,28 @@ void add_generate_command(CLI::App& app, const ConnectionOptions& connection) {
   const auto options = std::make_shared<ShardOptions>(*command);
   const auto output = std::make_shared<OutputOptions>(*command);
   const auto namespace_options = std::make_shared<NamespaceOptions>(*command);
-  command->callback([&connection, options, output, namespace_options] {
+  const auto damage_options = std::make_shared<DamageOptions>(*command);
+  const CLI::Option* damaged_option =
+      command->add_flag("--damaged")
+          ->description("Write the namespace as `damage` would leave it. Any damage option implies this");
+  command->callback([&connection, options, output, namespace_options, damage_options, damaged_option] {
     LabFilesystem filesystem(connection, options->filesystem_name);
     NamespaceParameters parameters = namespace_options->get_parameters();
     parameters.rank_count = filesystem.get_info().in_ranks.size();
     parameters.metadata_pool = filesystem.get_info().metadata_pool;
     parameters.data_pool = filesystem.get_info().data_pools.front();
     const nlohmann::ordered_json description = describe_namespace(parameters);  // Validates the parameters.
+    std::optional<DamageParameters> damage;
+    if (damaged_option->count() > 0 || damage_options->has_explicit_option()) {
+      damage = damage_options->get_parameters(parameters);
+      const History history(parameters, *damage);  // Validates the damage.
+    }
 
     filesystem.fail_filesystem();
-    if (options->shard.index == 0) filesystem.store_parameters(parameters, std::nullopt);
+    if (options->shard.index == 0) filesystem.store_parameters(parameters, damage);
     const WriteCounts counts =
-        write_filesystem(filesystem.get_store(), parameters, {}, filesystem.add_placement(options->shard));
+        write_filesystem(filesystem.get_store(), parameters, damage.value_or(DamageParameters{}),
+                         filesystem.add_placement(options->shard));
     output->print_result({{"namespace", description},
                           {"written_objects", counts.written_count},
                           {"removed_objects", counts.removed_count}});
