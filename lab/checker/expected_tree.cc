@@ -44,7 +44,7 @@ std::optional<Location> ExpectedTree::find_location(const Node& node) const {
     const auto add_claim_if = [&](bool survives, EvidenceSource source) {
       if (survives) add_claim(destination, rename->name, rename->version, source);
     };
-    add_claim_if(rename->witness.has_value(), EvidenceSource::kDescendantBacktrace);
+    add_claim_if(rename->flushed_child.has_value(), EvidenceSource::kDescendantBacktrace);
     add_claim_if(has_backtrace && rename->is_backtrace_flushed, EvidenceSource::kOwnBacktrace);
     add_claim_if(rename->is_destination_flushed && history_.is_dentry_readable(destination, rename->name),
                  EvidenceSource::kDentry);
@@ -71,17 +71,20 @@ bool ExpectedTree::is_winning_parent(const Node& directory) const {
 }
 
 bool ExpectedTree::loses_name(const Node& file, const Location& location) const {
-  std::optional<uint64_t> rival_index;
-  if (const std::optional<Rename> rename = history_.find_rename(file)) rival_index = rename->victim;
-  if (const std::optional<Rename> collision = history_.find_collision(file)) rival_index = collision->subject;
-  if (!rival_index) return false;
+  std::optional<uint64_t> competitor_index;
+  if (const std::optional<Rename> rename = history_.find_rename(file))
+    competitor_index = rename->replaced_file;
+  if (const std::optional<Rename> collision = history_.find_collision(file))
+    competitor_index = collision->subject;
+  if (!competitor_index) return false;
 
-  const Node rival = get_tree().locate_node(*rival_index);
-  const Location rival_location = find_location(rival).value();
-  if (rival_location.parent != location.parent || rival_location.name != location.name) return false;
+  const Node competitor = get_tree().locate_node(*competitor_index);
+  const Location competitor_location = find_location(competitor).value();
+  if (competitor_location.parent != location.parent || competitor_location.name != location.name)
+    return false;
   // The highest version wins, then the strongest source, then the lowest inode.
-  return std::tuple(location.version, location.source, get_inode_number(rival)) <
-         std::tuple(rival_location.version, rival_location.source, get_inode_number(file));
+  return std::tuple(location.version, location.source, get_inode_number(competitor)) <
+         std::tuple(competitor_location.version, competitor_location.source, get_inode_number(file));
 }
 
 bool ExpectedTree::is_cut_from_cycle(const Node& directory) const {

@@ -31,7 +31,7 @@ auto get_counts(const cephfs::FragStat& fragstat, const cephfs::NestStat& rstat)
                     rstat.subdirectory_count);
 }
 
-bool overlaps(cephfs::Frag first, cephfs::Frag second) {
+bool do_frags_overlap(cephfs::Frag first, cephfs::Frag second) {
   return first.contains(second) || second.contains(first);
 }
 
@@ -52,7 +52,7 @@ class DirectoryTotals {
     rstat_.ctime = std::max(rstat_.ctime, fnode.rstat.ctime);
   }
 
-  bool matches(const cephfs::Inode& inode) const {
+  bool matches_inode(const cephfs::Inode& inode) const {
     return get_counts(inode.dirstat, inode.rstat) == get_counts(dirstat_, rstat_) &&
            get_counts(inode.dirstat, inode.accounted_rstat) == get_counts(dirstat_, rstat_) &&
            inode.dirstat.mtime >= dirstat_.mtime && inode.rstat.ctime >= rstat_.ctime;
@@ -141,7 +141,7 @@ std::vector<std::vector<StoredEntry>> StoredTree::read_ranges(const std::vector<
   std::vector<std::pair<size_t, cephfs::Frag>> leaves;  // The range and the leaf of each request.
   for (size_t index = 0; index < ranges.size(); ++index) {
     for (const cephfs::Frag leaf : ranges[index].directory->frag_tree.get_leaves()) {
-      const bool needs_entries = overlaps(leaf, ranges[index].range);
+      const bool needs_entries = do_frags_overlap(leaf, ranges[index].range);
       if (!needs_entries && !is_first_range(ranges[index])) continue;
       requests.push_back({.object = get_object_id(ranges[index].directory->inode.number, leaf),
                           .omap_header = true,
@@ -161,7 +161,7 @@ std::vector<std::vector<StoredEntry>> StoredTree::read_ranges(const std::vector<
   }
   for (size_t index = 0; index < ranges.size(); ++index) {
     const cephfs::Inode& inode = ranges[index].directory->inode;
-    if (is_first_range(ranges[index]) && !totals[index].matches(inode)) {
+    if (is_first_range(ranges[index]) && !totals[index].matches_inode(inode)) {
       report_.add_violation(Violation::kWrongStatistics,
                             fmt::format("directory {:#x} disagrees with its fnodes", inode.number));
     }

@@ -1,6 +1,7 @@
 #include "lab/checker/checker.h"
 #include "lab/cli/commands.h"
-#include "lab/cli/ground_truth.h"
+#include "lab/cli/lab_filesystem.h"
+#include "lab/cli/options.h"
 
 namespace nsrebuild::lab {
 namespace {

@@ -1,5 +1,6 @@
 #include "lab/cli/commands.h"
-#include "lab/cli/ground_truth.h"
+#include "lab/cli/lab_filesystem.h"
+#include "lab/cli/options.h"
 #include "lab/damage/history.h"
 #include "lab/damage/injector.h"
 

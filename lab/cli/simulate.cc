@@ -1,7 +1,7 @@
 #include <thread>
 
 #include "lab/cli/commands.h"
-#include "lab/cli/ground_truth.h"
+#include "lab/cli/options.h"
 #include "lab/simulation/campaign.h"
 #include "lab/simulation/histogram_workload.h"
 #include "lab/simulation/recovery_workload.h"

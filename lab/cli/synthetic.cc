@@ -10,8 +10,9 @@
 #include <thread>
 
 #include "lab/cli/commands.h"
-#include "lab/cli/ground_truth.h"
+#include "lab/cli/options.h"
 #include "lab/cluster/bootstrap.h"
+#include "lab/cluster/monitor_client.h"
 #include "lab/memory/memory_store.h"
 #include "lab/synthetic/agent_roster.h"
 #include "lab/synthetic/finding_check.h"

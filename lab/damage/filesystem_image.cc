@@ -185,7 +185,7 @@ void FilesystemImage::add_xattrs(const Node& node, ObjectContents& object) const
     backtrace.ancestors.push_back(
         {get_inode_number(parent), tree.get_name(node), get_backtrace_version(tree, node)});
     const Rename* parent_rename = history_.find_directory_rename(parent.get_directory());
-    if (parent_rename != nullptr && parent_rename->witness == node.get_index()) {
+    if (parent_rename != nullptr && parent_rename->flushed_child == node.get_index()) {
       append_renamed_path(parent, *parent_rename, backtrace);
     } else {
       append_ancestors(parent, tree.get_random(node.get_index()), backtrace);

@@ -127,10 +127,10 @@ Rename History::get_file_rename(uint64_t ordinal) const {
   rename.destination = anchor.get_directory().index;
   rename.version = get_inode_version(tree_.get_random(rename.subject)) + (is_tied ? 0 : 2);
   if (collides) {
-    rename.victim = anchor.get_index();
+    rename.replaced_file = anchor.get_index();
     rename.name = tree_.get_name(anchor);
-    const uint64_t victim_version = get_inode_version(tree_.get_random(anchor.get_index()));
-    if (!is_tied) rename.version = std::max(rename.version, victim_version + ordinal % 2 * 2);
+    const uint64_t replaced_version = get_inode_version(tree_.get_random(anchor.get_index()));
+    if (!is_tied) rename.version = std::max(rename.version, replaced_version + ordinal % 2 * 2);
   } else {
     rename.name = absl::StrCat("delivery_", ordinal, ".final.cram");
   }
@@ -162,7 +162,7 @@ std::optional<Rename> History::find_collision(const Node& node) const {
   const std::optional<uint64_t> stratum = find_stratum(*node.file);
   if (!stratum || get_anchor_file(*stratum) != *node.file) return std::nullopt;
   Rename rename = get_file_rename(get_paired_stratum(*stratum));
-  return rename.victim ? std::optional(std::move(rename)) : std::nullopt;
+  return rename.replaced_file ? std::optional(std::move(rename)) : std::nullopt;
 }
 
 uint32_t History::count_incoming_slots(const Directory& directory) const {
@@ -211,10 +211,10 @@ void History::add_directory_rename(Rename rename) {
 // reversed, and the reversal of `top` was lost.
 bool History::try_add_cycle(uint64_t random) {
   const Node bottom = tree_.locate_directory(random % tree_.count_directories());
-  // Only a witness survives the loss of the metadata pool. Its cycle has two members, because the versions
-  // that descendants record for further members would not determine the cut.
-  const bool uses_witness = parameters_.loses_metadata_pool || derive_random(random, 0) % 4 == 0;
-  const size_t length = uses_witness ? 2 : 2 + derive_random(random, 1) % 3;
+  // Only a child's backtrace survives the loss of the metadata pool. Its cycle has two members, because the
+  // versions that descendants record for further members would not determine the cut.
+  const bool uses_child_backtrace = parameters_.loses_metadata_pool || derive_random(random, 0) % 4 == 0;
+  const size_t length = uses_child_backtrace ? 2 : 2 + derive_random(random, 1) % 3;
   if (bottom.path.size() < length + 2) return false;
   const std::span<const Directory> members = std::span(bottom.path).last(length);
   const Directory& top = members.front();
@@ -227,8 +227,8 @@ bool History::try_add_cycle(uint64_t random) {
   Rename rename{.subject = top.index, .destination = bottom.get_index(), .closes_cycle = true};
   rename.name = absl::StrCat("previous_", directory_renames_.size());
   rename.version = get_inode_version(top.random) + 2;
-  if (uses_witness) {
-    rename.witness = find_stable_file(top);
+  if (uses_child_backtrace) {
+    rename.flushed_child = find_stable_file(top);
     rename.version = std::max(rename.version, get_inode_version(members.back().random) + 2);
   } else {
     choose_flushed_writes(derive_random(random, 2), false, rename);
@@ -252,14 +252,15 @@ bool History::try_add_directory_rename(uint64_t random) {
 
   Rename rename{.subject = subject.index, .destination = destination.index};
   rename.name = absl::StrCat("archived_", directory_renames_.size());
-  if (derive_random(random, 1) % 4 == 0) rename.witness = find_stable_file(subject);
-  const bool is_tied = !rename.witness && derive_random(random, 2) % 10 == 0 && find_stable_file(subject);
+  if (derive_random(random, 1) % 4 == 0) rename.flushed_child = find_stable_file(subject);
+  const bool is_tied =
+      !rename.flushed_child && derive_random(random, 2) % 10 == 0 && find_stable_file(subject);
   rename.version = get_inode_version(subject.random) + (is_tied ? 0 : 2);
   // A journal entry has a fixed size, which leaves no room for a large fragtree.
   if (derive_random(random, 3) % 3 == 0 && get_split_bits(tree_, subject) <= 3) {
     rename.journal_rank = derive_random(random, 4) % tree_.get_parameters().rank_count;
   }
-  if (!rename.witness) choose_flushed_writes(derive_random(random, 5), is_tied, rename);
+  if (!rename.flushed_child) choose_flushed_writes(derive_random(random, 5), is_tied, rename);
   if (is_tied && rename.journal_rank) rename.is_destination_flushed = true;  // See raise_unflushed_version.
   if (!is_tied) raise_unflushed_version(rename);
   add_directory_rename(std::move(rename));

@@ -29,9 +29,9 @@ struct Rename {
   bool is_destination_flushed = false;  // The new dentry is stored.
   bool is_backtrace_flushed = false;
   std::optional<uint32_t> journal_rank;
-  std::optional<uint64_t> victim;   // The file that had `name`.
-  std::optional<uint64_t> witness;  // A file in the renamed directory whose backtrace has the new path.
-  bool closes_cycle = false;        // The destination is a descendant of the subject.
+  std::optional<uint64_t> replaced_file;  // The file that had `name`.
+  std::optional<uint64_t> flushed_child;  // A file in the renamed directory whose backtrace has the new path.
+  bool closes_cycle = false;              // The destination is a descendant of the subject.
 };
 
 enum class DirfragDamage : uint8_t { kNone, kLost, kCorruptFnode, kCorruptDentries };
@@ -46,7 +46,7 @@ class History {
   const DamageParameters& get_parameters() const { return parameters_; }
 
   std::optional<Rename> find_rename(const Node& subject) const;
-  // Returns the rename whose victim is `node`.
+  // Returns the rename that takes the name of `node`.
   std::optional<Rename> find_collision(const Node& node) const;
   // Returns the rename of `directory`, if it has one.
   const Rename* find_directory_rename(const Directory& directory) const;

@@ -5,12 +5,15 @@
 
 namespace nsrebuild::lab {
 
-// The SplitMix64 finalizer, applied to a combination of `state` and `counter`.
-inline uint64_t derive_random(uint64_t state, uint64_t counter) {
-  uint64_t value = state + (counter + 1) * 0x9e3779b97f4a7c15;
+// The finalizer of SplitMix64, which is a bijection.
+inline uint64_t mix_bits(uint64_t value) {
   value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
   value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
   return value ^ (value >> 31);
+}
+
+inline uint64_t derive_random(uint64_t state, uint64_t counter) {
+  return mix_bits(state + (counter + 1) * 0x9e3779b97f4a7c15);
 }
 
 // Maps `random` to [0, 1).

@@ -20,8 +20,8 @@ struct MemoryClusterState {
   std::set<std::string> blocklist;
   uint64_t osd_map_epoch = 1;
   std::string client_address = "127.0.0.1:0/1";
-  bool has_standby_daemons =
-      true;  // If set, the failed ranks of a joinable filesystem become active at once.
+  // If set, the failed ranks of a joinable filesystem become active at once.
+  bool has_standby_daemons = true;
 };
 
 // The state after `ceph fs fail` of filesystem "cephfs", with `rank_count` failed ranks, metadata pool 1 and

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <atomic>
 #include <mutex>
-#include <thread>
+
+#include "lab/generator/work_units.h"
 
 namespace nsrebuild::lab {
 
@@ -14,20 +14,16 @@ CampaignResult run_campaign(const WorkloadFactory& create_workload, uint64_t fir
   if (seed_count > 1) spdlog::set_level(spdlog::level::off);
   CampaignResult campaign;
   std::mutex mutex;
-  std::atomic<uint64_t> next_seed = first_seed;
-  const auto run_seeds = [&] {
-    for (uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
-      const ScenarioResult result = run_scenario(*create_workload(seed), seed);
-      const std::lock_guard lock(mutex);
-      if (!result.violations.empty()) campaign.violations[seed] = result.violations;
-      for (size_t fault = 0; fault < result.fault_counts.size(); ++fault)
-        campaign.fault_counts[fault] += result.fault_counts[fault];
-      campaign.operation_count += result.operation_count;
+  run_shard({.thread_count = thread_count}, seed_count, [&](uint64_t index) {
+    const uint64_t seed = first_seed + index;
+    const ScenarioResult result = run_scenario(*create_workload(seed), seed);
+    const std::lock_guard lock(mutex);
+    if (!result.violations.empty()) campaign.violations[seed] = result.violations;
+    for (size_t fault = 0; fault < result.fault_counts.size(); ++fault) {
+      campaign.fault_counts[fault] += result.fault_counts[fault];
     }
-  };
-  std::vector<std::jthread> threads(thread_count);
-  for (std::jthread& thread : threads) thread = std::jthread(run_seeds);
-  threads.clear();
+    campaign.operation_count += result.operation_count;
+  });
   spdlog::set_level(log_level);
   return campaign;
 }

@@ -5,18 +5,12 @@
 #include <vector>
 
 #include "engine/range_set.h"
+#include "lab/generator/random.h"
 
 namespace nsrebuild::lab {
 namespace {
 
 constexpr size_t kLookupBatchSize = 4096;
-
-// The finalizer of SplitMix64, which is a bijection.
-uint64_t mix_bits(uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
 
 uint64_t get_key_index(const HistogramParameters& parameters, uint64_t item) {
   return item % 10 == 0 ? 0 : mix_bits(item) % parameters.key_count;

@@ -16,8 +16,8 @@ struct HistogramParameters {
   uint64_t task_count = 8;
   uint64_t host_count = 4;  // Task n prefers the host "host<n % host_count>".
   uint64_t payload_bytes = 16;
-  uint64_t items_per_read =
-      0;  // If not 0, "generate" reads an object after this many items, as a scan would.
+  // If not 0, "generate" reads an object after this many items, as a scan would.
+  uint64_t items_per_read = 0;
   NSREBUILD_FIELDS(item_count, key_count, task_count, host_count, payload_bytes, items_per_read)
 };
 

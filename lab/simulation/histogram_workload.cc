@@ -11,13 +11,13 @@ constexpr HistogramParameters kParameters{
 
 }  // namespace
 
-void HistogramWorkload::run_command(Node& node, const engine::WorkerOptions& options) {
+void HistogramWorkload::run_command(SimulatedNode& node, const engine::WorkerOptions& options) {
   const auto job = engine::Job::create_or_join(node, kLocation, "", node.get_process());
   const std::string outcome = job.run_request(program_, serialize(kParameters), options);
   if (outcome != read_total()) report_violation(fmt::format("a command returned '{}'", outcome));
 }
 
-void HistogramWorkload::run_agent(Node& node, const engine::WorkerOptions& options) {
+void HistogramWorkload::run_agent(SimulatedNode& node, const engine::WorkerOptions& options) {
   if (const auto job = engine::Job::open_existing(node, kLocation, node.get_process()))
     job->run_agent(program_, options);
 }

@@ -10,8 +10,8 @@ namespace nsrebuild::lab {
 class HistogramWorkload : public Workload {
  public:
   store::ObjectStore& get_store() override { return store_; }
-  void run_command(Node& node, const engine::WorkerOptions& options) override;
-  void run_agent(Node& node, const engine::WorkerOptions& options) override;
+  void run_command(SimulatedNode& node, const engine::WorkerOptions& options) override;
+  void run_agent(SimulatedNode& node, const engine::WorkerOptions& options) override;
   bool is_sealed() override { return read_total().has_value(); }
   bool is_finished() override;
   void check_result() override;

@@ -32,31 +32,31 @@ std::string_view get_fault_name(Fault fault) {
   return kNames[static_cast<size_t>(fault)];
 }
 
-void Node::crash_node() {
+void SimulatedNode::crash_node() {
   is_crashed_ = true;
   thaw_node();
 }
 
-void Node::thaw_node() {
+void SimulatedNode::thaw_node() {
   is_frozen_ = false;
   process_.resume_process();
 }
 
-bool Node::is_reachable() const {
+bool SimulatedNode::is_reachable() const {
   return !is_crashed_ && network_.simulator_.get_time() >= partition_end_time_;
 }
 
-void Node::throw_timeout() {
+void SimulatedNode::throw_timeout() {
   if (!is_crashed_) network_.simulator_.sleep_for(network_.simulator_.draw_duration({}, seconds(3)));
   throw store::StoreError("simulated timeout", ETIMEDOUT);
 }
 
-void Node::transmit_message() {
+void SimulatedNode::transmit_message() {
   network_.simulator_.sleep_for(network_.simulator_.draw_duration({}, network_.options_.max_latency));
   if (!is_reachable()) throw_timeout();
 }
 
-void Node::inject_fault(Fault fault) {
+void SimulatedNode::inject_fault(Fault fault) {
   Simulator& simulator = network_.simulator_;
   if (fault == Fault::kTimeout || fault == Fault::kLateWrite) throw_timeout();
   if (fault == Fault::kCrash) crash_node();
@@ -76,9 +76,9 @@ void Node::inject_fault(Fault fault) {
   transmit_message();
 }
 
-void Node::run_operation(size_t step_count, const std::function<void(size_t)>& apply_step,
-                         const std::function<std::function<void()>(size_t)>& copy_step,
-                         uint64_t fault_weight) {
+void SimulatedNode::run_operation(size_t step_count, const std::function<void(size_t)>& apply_step,
+                                  const std::function<std::function<void()>(size_t)>& copy_step,
+                                  uint64_t fault_weight) {
   Simulator& simulator = network_.simulator_;
   transmit_message();
   ++network_.operation_count_;
@@ -99,8 +99,8 @@ void Node::run_operation(size_t step_count, const std::function<void(size_t)>& a
   transmit_message();
 }
 
-void Node::list_objects(store::PoolId pool, store::HashRange range,
-                        const std::function<bool(store::ListPage&)>& consume) {
+void SimulatedNode::list_objects(store::PoolId pool, store::HashRange range,
+                                 const std::function<bool(store::ListPage&)>& consume) {
   for (bool has_more = true; has_more;) {
     store::ListPage page;
     run_operation(1, [&](size_t) {
@@ -115,7 +115,7 @@ void Node::list_objects(store::PoolId pool, store::HashRange range,
   }
 }
 
-std::vector<store::ReadResult> Node::read_batch(std::span<const store::ReadRequest> requests) {
+std::vector<store::ReadResult> SimulatedNode::read_batch(std::span<const store::ReadRequest> requests) {
   std::vector<store::ReadResult> results(requests.size());
   run_operation(requests.size(), [&](size_t index) {
     results[index] = network_.store_.read_object(requests[index]);
@@ -126,7 +126,7 @@ std::vector<store::ReadResult> Node::read_batch(std::span<const store::ReadReque
   return results;
 }
 
-std::vector<store::WriteResult> Node::write_batch(std::span<const store::WriteRequest> requests) {
+std::vector<store::WriteResult> SimulatedNode::write_batch(std::span<const store::WriteRequest> requests) {
   std::vector<store::WriteResult> results(requests.size());
   store::ObjectStore& store = network_.store_;
   const bool has_version_guard = std::any_of(requests.begin(), requests.end(),
@@ -138,8 +138,8 @@ std::vector<store::WriteResult> Node::write_batch(std::span<const store::WriteRe
   return results;
 }
 
-std::unique_ptr<store::Watch> Node::watch_object(const store::ObjectId& object,
-                                                 std::function<void(std::string_view)> on_notify) {
+std::unique_ptr<store::Watch> SimulatedNode::watch_object(const store::ObjectId& object,
+                                                          std::function<void(std::string_view)> on_notify) {
   auto watch = std::make_unique<SimulatedWatch>(std::move(on_notify));
   const auto deliver = [this, callback = std::weak_ptr(watch->callback)](std::string_view payload) {
     Simulator& simulator = network_.simulator_;
@@ -157,17 +157,17 @@ std::unique_ptr<store::Watch> Node::watch_object(const store::ObjectId& object,
 }
 
 // Like a real notification, it neither waits nor fails.
-void Node::notify_watchers(const store::ObjectId& object, std::string_view payload) {
+void SimulatedNode::notify_watchers(const store::ObjectId& object, std::string_view payload) {
   if (is_reachable()) network_.store_.notify_watchers(object, payload);
 }
 
 void Network::crash_all_nodes() {
-  for (Node& node : nodes_) node.crash_node();
+  for (SimulatedNode& node : nodes_) node.crash_node();
 }
 
 void Network::release_faults() {
   options_.max_fault_count = 0;
-  for (Node& node : nodes_) node.thaw_node();
+  for (SimulatedNode& node : nodes_) node.thaw_node();
   for (const auto& write : std::exchange(held_writes_, {})) write();
 }
 

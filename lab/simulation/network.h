@@ -1,6 +1,6 @@
 // Connects simulated processes to a store, with latency and with faults.
 //
-// A fault may strike any operation: before it, after it, or between any two requests of a batch.
+// A fault may occur before or after any operation, or between any two requests of a batch.
 #pragma once
 
 #include <array>
@@ -42,9 +42,9 @@ struct NetworkOptions {
 class Network;
 
 // One process, and its connection to the store.
-class Node : public store::ObjectStore {
+class SimulatedNode : public store::ObjectStore {
  public:
-  Node(Network& network, SimulatedProcess& process) : network_(network), process_(process) {}
+  SimulatedNode(Network& network, SimulatedProcess& process) : network_(network), process_(process) {}
 
   SimulatedProcess& get_process() { return process_; }
   bool should_stop() const { return is_crashed_ || is_signalled_; }
@@ -88,7 +88,7 @@ class Network {
   Network(Simulator& simulator, store::ObjectStore& store, NetworkOptions options)
       : simulator_(simulator), store_(store), options_(std::move(options)) {}
 
-  Node& add_node() { return nodes_.emplace_back(*this, simulator_.create_process()); }
+  SimulatedNode& add_node() { return nodes_.emplace_back(*this, simulator_.create_process()); }
   void crash_all_nodes();
   // Ends fault injection, thaws the frozen processes, and applies the writes that were held until now.
   void release_faults();
@@ -97,7 +97,7 @@ class Network {
   const FaultCounts& get_fault_counts() const { return fault_counts_; }
 
  private:
-  friend class Node;
+  friend class SimulatedNode;
 
   bool is_fault_due();
   std::optional<Fault> draw_fault(bool is_write, uint64_t weight);
@@ -107,7 +107,7 @@ class Network {
   Simulator& simulator_;
   store::ObjectStore& store_;
   NetworkOptions options_;
-  std::deque<Node> nodes_;
+  std::deque<SimulatedNode> nodes_;
   std::vector<std::function<void()>> held_writes_;
   uint64_t operation_count_ = 0;
   FaultCounts fault_counts_{};

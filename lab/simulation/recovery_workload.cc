@@ -90,13 +90,13 @@ class RecoveryWorkload : public Workload {
 
   store::ObjectStore& get_store() override { return store_; }
 
-  void run_command(Node& node, const engine::WorkerOptions& options) override {
+  void run_command(SimulatedNode& node, const engine::WorkerOptions& options) override {
     run_process(node, [&](const job::Backend& backend) {
       recovery::run_request(recovery::start_job(backend, kSelector, {}), {}, options);
     });
   }
 
-  void run_agent(Node& node, const engine::WorkerOptions& options) override {
+  void run_agent(SimulatedNode& node, const engine::WorkerOptions& options) override {
     run_process(node,
                 [&](const job::Backend& backend) { recovery::serve_jobs(backend, kSelector, options); });
   }
@@ -140,7 +140,7 @@ class RecoveryWorkload : public Workload {
   MemoryStore& get_repaired_store() { return repaired_store_; }
 
  private:
-  void run_process(Node& node, const std::function<void(const job::Backend&)>& body) {
+  void run_process(SimulatedNode& node, const std::function<void(const job::Backend&)>& body) {
     DefectiveStore store(node, defect_, volatile_runs_, kPgCount);
     SimulatedCluster cluster(node, cluster_);
     try {

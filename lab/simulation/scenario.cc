@@ -13,7 +13,7 @@ using std::chrono::seconds;
 constexpr Duration kJobTimeout = std::chrono::hours(6);
 constexpr Duration kSupervisionInterval = milliseconds(250);
 // Long enough for a thawed process to act, and for a lease to expire.
-constexpr Duration kAftermathDuration = seconds(15);
+constexpr Duration kLateEffectTimeout = seconds(15);
 
 class Scenario {
  public:
@@ -28,7 +28,7 @@ class Scenario {
     if (running_count_ != 0) workload_.report_violation("a process is deadlocked");
     if (workload_.is_finished()) workload_.check_final_state();
     return {workload_.get_violations(), network_.get_fault_counts(), network_.get_operation_count(),
-            job_duration_, simulator_.get_schedule_digest()};
+            simulator_.get_schedule_digest()};
   }
 
  private:
@@ -36,7 +36,7 @@ class Scenario {
   struct Role {
     bool is_agent = false;
     engine::WorkerOptions options;
-    Node* node = nullptr;
+    SimulatedNode* node = nullptr;
     Duration start_time{};
   };
 
@@ -83,15 +83,14 @@ class Scenario {
       }
       simulator_.sleep_for(kSupervisionInterval);
     }
-    job_duration_ = simulator_.get_time();
     if (workload_.is_finished()) workload_.check_result();
     network_.release_faults();
-    simulator_.sleep_for(kAftermathDuration);
+    simulator_.sleep_for(kLateEffectTimeout);
     network_.crash_all_nodes();
   }
 
   void start_role(Role& role) {
-    Node& node = network_.add_node();
+    SimulatedNode& node = network_.add_node();
     role.node = &node;
     engine::WorkerOptions options = role.options;
     options.should_stop = [&node] { return node.should_stop(); };
@@ -119,7 +118,6 @@ class Scenario {
   Network network_;
   std::vector<Role> roles_;
   uint64_t running_count_ = 0;
-  Duration job_duration_{};
 };
 
 }  // namespace

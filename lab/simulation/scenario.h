@@ -8,14 +8,14 @@
 
 namespace nsrebuild::lab {
 
-// A job, its store and its invariants. The methods that take a Node run in that node's process.
+// A job, its store and its invariants. The methods that take a SimulatedNode run in that node's process.
 class Workload {
  public:
   virtual ~Workload() = default;
   virtual store::ObjectStore& get_store() = 0;
-  virtual void run_command(Node& node, const engine::WorkerOptions& options) = 0;
+  virtual void run_command(SimulatedNode& node, const engine::WorkerOptions& options) = 0;
   // Returns at once if there is no job yet.
-  virtual void run_agent(Node& node, const engine::WorkerOptions& options) = 0;
+  virtual void run_agent(SimulatedNode& node, const engine::WorkerOptions& options) = 0;
   virtual bool is_sealed() = 0;
   virtual bool is_finished() = 0;
   // Called once the job has finished, before frozen processes and late writes are released.
@@ -34,7 +34,6 @@ struct ScenarioResult {
   std::vector<std::string> violations;
   FaultCounts fault_counts{};
   uint64_t operation_count = 0;
-  Duration job_duration{};  // Virtual.
   uint64_t schedule_digest = 0;
 };
 

@@ -1,4 +1,4 @@
-// Sends one process's monitor commands through its Node, so that they have latency and faults too.
+// Sends one process's monitor commands through its SimulatedNode, so that they have latency and faults too.
 #pragma once
 
 #include "lab/simulation/network.h"
@@ -8,7 +8,7 @@ namespace nsrebuild::lab {
 
 class SimulatedCluster : public store::Cluster {
  public:
-  SimulatedCluster(Node& node, store::Cluster& cluster) : node_(node), cluster_(cluster) {}
+  SimulatedCluster(SimulatedNode& node, store::Cluster& cluster) : node_(node), cluster_(cluster) {}
 
   std::string get_fsid() override { return call_monitor(&Cluster::get_fsid); }
   std::vector<store::FilesystemInfo> list_filesystems() override {
@@ -52,7 +52,7 @@ class SimulatedCluster : public store::Cluster {
     return result;
   }
 
-  Node& node_;
+  SimulatedNode& node_;
   store::Cluster& cluster_;
 };
 

@@ -33,9 +33,9 @@ void add_rename_findings(const History& history, const ExpectedTree& expected, c
       history.is_dentry_readable(subject.get_parent().get_directory(), tree.get_name(subject))) {
     findings.emplace(Finding::kDuplicatePrimary, get_inode_number(subject));
   }
-  if (rename.victim) {
+  if (rename.replaced_file) {
     add_if_lost(expected, subject, findings);
-    add_if_lost(expected, tree.locate_node(*rename.victim), findings);
+    add_if_lost(expected, tree.locate_node(*rename.replaced_file), findings);
   }
   for (Node member = destination; rename.closes_cycle && member.path.size() >= subject.path.size();
        member = member.get_parent()) {

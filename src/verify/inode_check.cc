@@ -49,7 +49,7 @@ class InodeChecker {
     bool is_reported_unreachable = false;
   };
 
-  void report(std::string_view code, std::string detail) {
+  void report_inode_violation(std::string_view code, std::string detail) {
     report_violation(context_, code, state_.inode, std::move(detail));
   }
 
@@ -68,14 +68,15 @@ class InodeChecker {
   void report_unreachable(std::string_view evidence) {
     if (!needs_unreachable_report()) return;
     state_.is_reported_unreachable = true;
-    report("unreachable_inode", fmt::format("it has {} but no primary dentry", evidence));
+    report_inode_violation("unreachable_inode", fmt::format("it has {} but no primary dentry", evidence));
   }
 
   void add_fact(PrimaryLink link) {
     if (state_.link) {
-      return report("duplicate_primary",
-                    fmt::format("linked at {} and at {}", format_link(state_.link->parent, state_.link->name),
-                                format_link(link.parent, link.name)));
+      return report_inode_violation(
+          "duplicate_primary",
+          fmt::format("linked at {} and at {}", format_link(state_.link->parent, state_.link->name),
+                      format_link(link.parent, link.name)));
     }
     ++(link.is_directory ? directory_count_ : file_count_);
     if (link.is_directory) {
@@ -98,14 +99,16 @@ class InodeChecker {
     const auto leaf = std::lower_bound(state_.leaves.begin(), state_.leaves.end(), fragment.frag);
     if (leaf == state_.leaves.end() || *leaf != fragment.frag) {
       if (fragment.head_dentry_count == 0) return;
-      return report("hidden_fragment",
-                    fmt::format("{} has {} dentries but is no leaf of a directory's fragtree", name,
-                                fragment.head_dentry_count));
+      return report_inode_violation(
+          "hidden_fragment", fmt::format("{} has {} dentries but is no leaf of a directory's fragtree", name,
+                                         fragment.head_dentry_count));
     }
     state_.is_leaf_present[leaf - state_.leaves.begin()] = true;
-    if (!fragment.has_valid_fnode) report("corrupt_fnode", fmt::format("{} has no valid fnode", name));
+    if (!fragment.has_valid_fnode)
+      report_inode_violation("corrupt_fnode", fmt::format("{} has no valid fnode", name));
     if ((fragment.misplaced_hashes >> state_.link->dir_hash & 1) != 0) {
-      report("misplaced_dentry", fmt::format("{} has a name that hashes to another fragment", name));
+      report_inode_violation("misplaced_dentry",
+                             fmt::format("{} has a name that hashes to another fragment", name));
     }
   }
 
@@ -114,10 +117,11 @@ class InodeChecker {
     const PrimaryLink& link = *state_.link;
     if (backtrace.version > link.version &&
         (backtrace.parent != link.parent || backtrace.name != link.name)) {
-      report("stale_location",
-             fmt::format("linked at {} with version {}, but its backtrace names {} with version {}",
-                         format_link(link.parent, link.name), link.version,
-                         format_link(backtrace.parent, backtrace.name), backtrace.version));
+      report_inode_violation(
+          "stale_location",
+          fmt::format("linked at {} with version {}, but its backtrace names {} with version {}",
+                      format_link(link.parent, link.name), link.version,
+                      format_link(backtrace.parent, backtrace.name), backtrace.version));
     }
   }
 
@@ -133,9 +137,9 @@ class InodeChecker {
     if (belongs_to_stopped_rank()) return;
     for (size_t index = 0; index < state_.leaves.size(); ++index) {
       if (state_.is_leaf_present[index]) continue;
-      report("missing_fragment",
-             fmt::format("{} is absent or empty",
-                         cephfs::format_object_name(state_.inode, state_.leaves[index].value)));
+      report_inode_violation("missing_fragment", fmt::format("{} is absent or empty",
+                                                             cephfs::format_object_name(
+                                                                 state_.inode, state_.leaves[index].value)));
     }
   }
 

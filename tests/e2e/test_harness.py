@@ -78,7 +78,7 @@ def test_checks_detect_damage_on_any_rank(start_cluster, fault):
 
 
 def test_lab_refuses_a_foreign_directory(tmp_path):
-    (tmp_path / "precious").touch()
+    (tmp_path / "unrelated").touch()
     assert "neither empty nor a lab" in run_program(NSREBUILD_LAB, "start", tmp_path, expected_code=3).stderr
     assert "not a lab" in run_program(NSREBUILD_LAB, "stop", tmp_path, "--delete", expected_code=3).stderr
-    assert os.listdir(tmp_path) == ["precious"]
+    assert os.listdir(tmp_path) == ["unrelated"]

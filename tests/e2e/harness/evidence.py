@@ -35,9 +35,8 @@ class Evidence:
 
     def __init__(self):
         self.versions = collections.defaultdict(dict)  # Inode -> location -> highest version.
-        self.occupants = collections.defaultdict(
-            set
-        )  # Location -> inodes that claim it. None is a null dentry.
+        # Location -> inodes that claim it. None is a null dentry.
+        self.occupants = collections.defaultdict(set)
         self.linked_inodes = set()  # The targets of remote dentries.
         self.existing_inodes = set()  # The inodes that have an entry, data or a backtrace.
         self.named_inodes = set()  # The inodes of stored dentries and dirty journal entries.

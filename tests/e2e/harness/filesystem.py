@@ -9,7 +9,7 @@ import sys
 
 import cephfs
 
-from harness.tree import Entry, summarize_content
+from harness.tree import make_entry
 
 MAX_XATTR_SIZE = 1 << 16
 
@@ -116,29 +116,16 @@ class Filesystem:
                     raise
 
     def _read_entry(self, path, status):
-        file_type = stat.S_IFMT(status.st_mode)
-        if file_type == stat.S_IFREG:
-            content = summarize_content(self.read_file(path))
-        elif file_type == stat.S_IFLNK:
-            content = self.readlink(path, 4097)[: status.st_size]
-        else:
-            content = str(status.st_rdev).encode()
         length, names = self.llistxattr(path)
         xattrs = {
             os.fsdecode(name): self.lgetxattr(path, name, MAX_XATTR_SIZE)
             for name in names[:length].split(b"\0")
             if name
         }
-        is_directory = file_type == stat.S_IFDIR
-        return Entry(
-            status.st_ino,
-            file_type,
-            stat.S_IMODE(status.st_mode),
-            status.st_uid,
-            status.st_gid,
-            0 if is_directory else status.st_nlink,
-            0 if is_directory else status.st_size,
-            content,
+        return make_entry(
+            status,
+            lambda: self.read_file(path),
+            lambda: self.readlink(path, 4097)[: status.st_size],
             xattrs,
             status.st_mtime,
         )

@@ -2,12 +2,11 @@
 
 import datetime
 import os
-import stat
 import tempfile
 from pathlib import Path
 
 from harness.process import run_program, wait_until
-from harness.tree import Entry, summarize_content
+from harness.tree import make_entry
 
 
 def is_fuse_accessible():
@@ -58,29 +57,10 @@ class Mount:
 
 def read_entry(path):
     status = path.lstat()
-    file_type = stat.S_IFMT(status.st_mode)
-    if file_type == stat.S_IFREG:
-        content = summarize_content(path.read_bytes())
-    elif file_type == stat.S_IFLNK:
-        content = os.readlink(bytes(path))
-    else:
-        content = str(status.st_rdev).encode()
-    is_directory = file_type == stat.S_IFDIR
-    return Entry(
-        status.st_ino,
-        file_type,
-        stat.S_IMODE(status.st_mode),
-        status.st_uid,
-        status.st_gid,
-        0 if is_directory else status.st_nlink,
-        0 if is_directory else status.st_size,
-        content,
-        {
-            name: os.getxattr(path, name, follow_symlinks=False)
-            for name in os.listxattr(path, follow_symlinks=False)
-        },
-        datetime.datetime.fromtimestamp(int(status.st_mtime)),
-    )
+    names = os.listxattr(path, follow_symlinks=False)
+    xattrs = {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
+    mtime = datetime.datetime.fromtimestamp(int(status.st_mtime))
+    return make_entry(status, path.read_bytes, lambda: os.readlink(bytes(path)), xattrs, mtime)
 
 
 def snapshot_directory(directory, root="/"):

@@ -34,6 +34,30 @@ def summarize_content(data):
     return data if len(data) <= MAX_INLINE_CONTENT else b"sha256:" + hashlib.sha256(data).hexdigest().encode()
 
 
+def make_entry(status, read_data, read_symlink, xattrs, mtime):
+    """`status` is an lstat result. Calls `read_data` for a regular file and `read_symlink` for a symlink."""
+    file_type = stat.S_IFMT(status.st_mode)
+    if file_type == stat.S_IFREG:
+        content = summarize_content(read_data())
+    elif file_type == stat.S_IFLNK:
+        content = read_symlink()
+    else:
+        content = str(status.st_rdev).encode()
+    is_directory = file_type == stat.S_IFDIR
+    return Entry(
+        status.st_ino,
+        file_type,
+        stat.S_IMODE(status.st_mode),
+        status.st_uid,
+        status.st_gid,
+        0 if is_directory else status.st_nlink,
+        0 if is_directory else status.st_size,
+        content,
+        xattrs,
+        mtime,
+    )
+
+
 def is_within(path, directory):
     return path == directory or path.startswith(directory.rstrip("/") + "/")
 

@@ -36,7 +36,7 @@ class FailingStore : public lab::MemoryStore {
 class JobFaultTest : public testing::Test {
  protected:
   struct Command {
-    lab::Node* node = nullptr;
+    lab::SimulatedNode* node = nullptr;
     std::optional<std::string> outcome;  // Or the error message.
     ExitCode exit_code = ExitCode::kSuccess;
   };
@@ -48,8 +48,9 @@ class JobFaultTest : public testing::Test {
     });
   }
 
-  lab::Node& start_process(std::function<void(const Job&, const WorkerOptions&)> body, std::string host) {
-    lab::Node& node = network_.add_node();
+  lab::SimulatedNode& start_process(std::function<void(const Job&, const WorkerOptions&)> body,
+                                    std::string host) {
+    lab::SimulatedNode& node = network_.add_node();
     simulator_.start_fiber(&node.get_process(),
                            [this, &node, body = std::move(body), host = std::move(host)] {
                              body(*Job::open_existing(node, location_, node.get_process()),
@@ -59,8 +60,8 @@ class JobFaultTest : public testing::Test {
   }
 
   // The agents start one after the other, within half a second.
-  std::vector<lab::Node*> start_agents(uint64_t count) {
-    std::vector<lab::Node*> nodes(count);
+  std::vector<lab::SimulatedNode*> start_agents(uint64_t count) {
+    std::vector<lab::SimulatedNode*> nodes(count);
     for (uint64_t index = 0; index < count; ++index) {
       Program program = program_;
       program.functions["generate"] = [this, index](TaskContext& context) {
@@ -227,7 +228,7 @@ TEST_F(JobFaultTest, AgentOfAnotherBuildNeitherWorksNorTakesOver) {
     program_.build_id = "old";
     start_agents(2);
     program_.build_id = "new";
-    lab::Node* command = start_command().node;
+    lab::SimulatedNode* command = start_command().node;
     simulator_.sleep_for(seconds(20));
     command->crash_node();
     simulator_.sleep_for(seconds(60));
@@ -242,7 +243,7 @@ TEST_F(JobFaultTest, AgentOfAnotherBuildNeitherWorksNorTakesOver) {
 TEST_F(JobFaultTest, AgentTakesOverFromACrashedCoordinatorWithin15Seconds) {
   run_script([&] {
     start_agents(4);
-    lab::Node* command = start_command().node;
+    lab::SimulatedNode* command = start_command().node;
     simulator_.sleep_for(milliseconds(27'500));
     command->crash_node();
     EXPECT_LT(wait_for_success(), seconds(1) + kTotalWork / 4 + seconds(15));
@@ -358,7 +359,7 @@ TEST_F(JobFaultTest, MissingSealedRunFailsTheRequest) {
 
 TEST_F(JobFaultTest, CoordinatorThatLostItsLeaseCannotWrite) {
   int run_count = 0;
-  lab::Node* first_node = nullptr;
+  lab::SimulatedNode* first_node = nullptr;
   program_.driver = [&](Coordinator& coordinator, std::string_view) {
     const std::string run_number = std::to_string(++run_count);
     if (run_count == 1) first_node->get_process().pause_process();

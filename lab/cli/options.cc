@@ -1,30 +1,13 @@
-#include "lab/cli/ground_truth.h"
+#include "lab/cli/options.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <cmath>
 #include <thread>
 
 #include "lab/generator/namespace_tree.h"
-#include "store/placement.h"
 
 namespace nsrebuild::lab {
-namespace {
-
-const ConnectionOptions& get_lab_options(const ConnectionOptions& options) {
-  require_lab_cluster(options);
-  return options;
-}
-
-// The lab's bulk operations saturate the OSDs on purpose.
-store::RadosConnection connect_without_backoff(ConnectionOptions options) {
-  options.target_latency = {};
-  options.operation_timeout = std::chrono::minutes(5);
-  return store::connect_to_rados(options);
-}
-
-}  // namespace
 
 NamespaceOptions::NamespaceOptions(CLI::App& command) {
   CLI::App* group = command.add_option_group("Namespace");
@@ -103,55 +86,6 @@ ShardOptions::ShardOptions(CLI::App& command) {
   command.parse_complete_callback([this] {
     if (shard.index >= shard.count) throw CLI::ValidationError("--shard", "must be below --shard-count");
   });
-}
-
-LabFilesystem::LabFilesystem(const ConnectionOptions& options, const std::string& name)
-    : monitor_(get_lab_options(options)),
-      connection_(connect_without_backoff(options)),
-      info_(connection_.cluster->get_filesystem(name)) {}
-
-Shard LabFilesystem::add_placement(Shard shard) {
-  if (shard.count == 1) return shard;
-  std::map<store::PoolId, std::map<uint32_t, int32_t>> primaries;  // By the last position of each PG.
-  for (const store::PoolId pool : {info_.metadata_pool, info_.data_pools.front()}) {
-    for (const store::PgPlacement& pg : connection_.cluster->list_pg_placements(pool))
-      primaries[pool][pg.range.last] = pg.primary_osd;
-  }
-  shard.find_primary_osd = [primaries = std::move(primaries)](const store::ObjectId& object) {
-    return primaries.at(object.pool)
-        .lower_bound(store::compute_position(object.rados_namespace, object.name))
-        ->second;
-  };
-  return shard;
-}
-
-void LabFilesystem::fail_filesystem() {
-  if (info_.joinable || !info_.up_ranks.empty()) {
-    monitor_.run_command({{"prefix", "fs fail"}, {"fs_name", info_.name}});
-  }
-  connection_.cluster->wait_for_latest_osd_map();  // It blocklists the MDS daemons.
-}
-
-std::string LabFilesystem::get_key() const { return fmt::format("nsrebuild/parameters/v1/{}/", info_.id); }
-
-LabFilesystem::StoredParameters LabFilesystem::load_parameters() {
-  const nlohmann::json values = monitor_.run_command({{"prefix", "config-key dump"}, {"key", get_key()}});
-  if (!values.contains(get_key())) {
-    throw Error(
-        fmt::format("filesystem '{}' has no generated namespace: run `nsrebuild-lab generate`", info_.name),
-        ExitCode::kRefused);
-  }
-  return deserialize<StoredParameters>(absl::HexStringToBytes(values.at(get_key()).get<std::string>()));
-}
-
-NamespaceParameters LabFilesystem::load_namespace_parameters() { return load_parameters().first; }
-
-std::optional<DamageParameters> LabFilesystem::load_damage_parameters() { return load_parameters().second; }
-
-void LabFilesystem::store_parameters(const NamespaceParameters& parameters,
-                                     const std::optional<DamageParameters>& damage) {
-  const std::string value = absl::BytesToHexString(serialize(StoredParameters{parameters, damage}));
-  monitor_.run_command({{"prefix", "config-key set"}, {"key", get_key()}, {"val", value}});
 }
 
 nlohmann::ordered_json describe_namespace(const NamespaceParameters& parameters) {

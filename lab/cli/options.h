@@ -1,5 +1,4 @@
-// What the generate, damage, check and synthetic commands share: their options, and the parameters that they
-// keep in the monitors' key-value store.
+// The options that the generate, damage, check and synthetic commands share, and their description as JSON.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -7,7 +6,6 @@
 #include <optional>
 #include <string>
 
-#include "lab/cluster/monitor_client.h"
 #include "lab/damage/parameters.h"
 #include "lab/generator/parameters.h"
 
@@ -54,35 +52,6 @@ struct ShardOptions {
   explicit ShardOptions(CLI::App& command);
   std::string filesystem_name = "cephfs";
   Shard shard;
-};
-
-// A filesystem of a lab cluster.
-class LabFilesystem {
- public:
-  // Throws Error with ExitCode::kRefused if the cluster is not a lab or has no such filesystem.
-  LabFilesystem(const ConnectionOptions& options, const std::string& name);
-
-  store::ObjectStore& get_store() { return *connection_.store; }
-  const store::FilesystemInfo& get_info() const { return info_; }
-  // Returns `shard` with find_primary_osd set, if there are several shards.
-  Shard add_placement(Shard shard);
-  // Runs `ceph fs fail` unless the filesystem is down already.
-  void fail_filesystem();
-
-  // Throws Error with ExitCode::kRefused if nothing was generated.
-  NamespaceParameters load_namespace_parameters();
-  std::optional<DamageParameters> load_damage_parameters();
-  void store_parameters(const NamespaceParameters& parameters, const std::optional<DamageParameters>& damage);
-
- private:
-  using StoredParameters = std::pair<NamespaceParameters, std::optional<DamageParameters>>;
-
-  std::string get_key() const;
-  StoredParameters load_parameters();
-
-  MonitorClient monitor_;
-  store::RadosConnection connection_;
-  store::FilesystemInfo info_;
 };
 
 nlohmann::ordered_json describe_namespace(const NamespaceParameters& parameters);
