@@ -79,8 +79,8 @@ struct ReadRequest {
   bool truncate_sequence = false;
   bool omap_header = false;
   std::optional<OmapRange> omap_range;
-  std::vector<std::string> omap_keys;  // Exclusive with omap_range.
-  std::optional<ClassCall> class_call;
+  std::vector<std::string> omap_keys;   // Exclusive with omap_range.
+  std::optional<ClassCall> class_call;  // The result then has no size and no mtime.
 };
 
 struct ReadResult {

@@ -69,7 +69,8 @@ uint64_t ReadOperation::estimate_data_size(const ReadRequest& request) {
 
 ReadOperation::ReadOperation(librados::IoCtx& io_context, const ReadRequest& request) {
   librados::ObjectReadOperation operation;
-  operation.stat2(&size_, &mtime_, nullptr);
+  // An OSD checks each grant by itself, so `allow class NAME` permits a call only without a read beside it.
+  if (!request.class_call) operation.stat2(&size_, &mtime_, nullptr);
   if (request.truncate_sequence) operation.getxattr("", &object_info_, nullptr);
   if (request.data) operation.read(request.data->offset, request.data->length, &data_, nullptr);
   if (request.xattrs) operation.getxattrs(&xattrs_, nullptr);
