@@ -6,8 +6,8 @@
 namespace nsrebuild::engine {
 namespace {
 
-// The suffix is the version of the formats in docs/job-state.md.
-constexpr std::string_view kJobVersion = "nsrebuild " NSREBUILD_VERSION ", job format 1";
+// The version of the engine's formats in docs/job-state.md. The release that wrote a job does not matter.
+constexpr std::string_view kEngineFormat = "engine format 1";
 constexpr uint64_t kReaderMemoryBytes = 32 << 20;
 
 class CatalogReader : public DatasetReader {
@@ -58,11 +58,10 @@ std::optional<Job> Job::open_existing(store::ObjectStore& store, const JobLocati
                                       Runtime& runtime) {
   OmapValues values = read_job_keys({store, runtime, location}, {kVersionKey, kParametersKey, kControlKey});
   if (values.empty()) return std::nullopt;
-  if (values[kVersionKey] != kJobVersion) {
-    throw Error(
-        fmt::format("the job was created by '{}', but this is '{}'; run the same version on every host",
-                    escape_name(values[kVersionKey]), kJobVersion),
-        ExitCode::kRefused);
+  if (values[kVersionKey] != kEngineFormat) {
+    throw Error(fmt::format("the job has '{}', but this nsrebuild reads '{}'; install a newer release",
+                            escape_name(values[kVersionKey]), kEngineFormat),
+                ExitCode::kRefused);
   }
   const auto control = decode_job_key<Control>(values, kControlKey);
   const auto parameters = decode_job_key<std::string>(values, kParametersKey);
@@ -77,7 +76,7 @@ Job Job::create_or_join(store::ObjectStore& store, const JobLocation& location, 
   store.write_object(
       {.object = context.get_object_id(kJobObjectName),
        .require_absent = true,
-       .set_omap = {{kVersionKey, std::string(kJobVersion)},
+       .set_omap = {{kVersionKey, std::string(kEngineFormat)},
                     {kParametersKey, encode_record(parameters)},
                     {kControlKey, encode_record(Control{.job_id = runtime.generate_random()})}}});
   std::optional<Job> job = open_existing(store, location, runtime);

@@ -61,9 +61,8 @@ TEST_F(JobTest, SecondOperatorJoinsTheFirstJob) {
   EXPECT_FALSE(Job::open_existing(store_, {9, "other"}));
 }
 
-TEST_F(JobTest, OtherVersionIsRefused) {
-  store_.write_object(
-      {.object = {9, "job", "job"}, .set_omap = {{"version", "nsrebuild 0.0.1, job format 1"}}});
+TEST_F(JobTest, NewerFormatIsRefused) {
+  store_.write_object({.object = {9, "job", "job"}, .set_omap = {{"version", "engine format 2"}}});
   EXPECT_THAT([&] { Job::open_existing(store_, location_); },
               testing::Throws<Error>(Property(&Error::get_exit_code, ExitCode::kRefused)));
 }

@@ -1,0 +1,82 @@
+"""This build opens the jobs that earlier releases stored. capture_golden_jobs.py describes the archives.
+
+If a test fails, the build has changed a stored format. Fix the build; never capture an archive again.
+"""
+
+import json
+import tarfile
+
+import pytest
+
+from harness import golden
+from harness.faults import hash_pool
+from harness.mount import Mount, is_fuse_accessible
+from harness.process import E2E_DIRECTORY
+
+ARCHIVE_NAMES = []
+
+
+@pytest.fixture(params=ARCHIVE_NAMES)
+def states(request, cluster):
+    """The directory of the extracted archive. `cluster` is stopped, and has an empty state pool."""
+    golden.fail_at_fixed_epoch(cluster)
+    cluster.run_monitor_command("osd pool create", pool=golden.STATE_POOL, pg_num=8)
+    with tarfile.open(E2E_DIRECTORY.parent / f"data/golden-jobs/{request.param}.tar.xz") as archive:
+        archive.extractall(cluster.directory / "states")
+    return cluster.directory / "states"
+
+
+def assert_contains(actual, expected, path=""):
+    """Requires equality, except that a later release may add keys to any JSON object."""
+    if isinstance(expected, dict):
+        for key, value in expected.items():
+            assert_contains(actual[key], value, f"{path}/{key}")
+    elif isinstance(expected, list):
+        assert len(actual) == len(expected), path
+        for index, value in enumerate(expected):
+            assert_contains(actual[index], value, f"{path}/{index}")
+    else:
+        assert actual == expected, path
+
+
+def import_state(cluster, directory):
+    for pool in golden.FILESYSTEM_POOLS:
+        cluster.run_tool("rados", "purge", pool, "--yes-i-really-really-mean-it")
+    for path in directory.iterdir():
+        if path.name != "answers.json":
+            cluster.run_tool("rados", "--pool", path.name, "import", path)
+
+
+def import_and_query_job(cluster, directory):
+    import_state(cluster, directory)
+    expected = json.loads((directory / "answers.json").read_text())
+    assert_contains(golden.query_job(cluster, expected["explain"]), expected)
+
+
+def test_repaired_job_is_undone(cluster, states):
+    import_state(cluster, states / "damaged")
+    damaged_hashes = [hash_pool(cluster, pool) for pool in golden.FILESYSTEM_POOLS]
+    import_and_query_job(cluster, states / "repaired")
+    assert hash_pool(cluster, cluster.metadata_pool) != damaged_hashes[0]
+    cluster.run_nsrebuild("report", "--output", cluster.directory / "report.html")
+    cluster.run_nsrebuild("undo")
+    assert [hash_pool(cluster, pool) for pool in golden.FILESYSTEM_POOLS] == damaged_hashes
+    cluster.run_nsrebuild("cleanup")
+
+
+def test_repaired_job_is_reopened(cluster, states):
+    import_state(cluster, states / "repaired")
+    assert cluster.query_nsrebuild("publish", "--yes")["phase"] == "finished"
+    assert cluster.snapshot_tree()["/fenced/file"].size == 4
+
+
+@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+def test_mount_continues_the_write_log(cluster, states):
+    import_and_query_job(cluster, states / "mounted")
+    with Mount(cluster, "--read-write") as mount:
+        assert (mount / "published/file").read_bytes() == b"data"
+        assert (mount / "published/new").read_bytes() == b"new"
+        (mount / "published/newer").write_bytes(b"")
+        assert (mount / "published/newer").stat().st_ino > (mount / "published/new").stat().st_ino
+        with pytest.raises(OSError):
+            (mount / "fenced/new").write_bytes(b"")
