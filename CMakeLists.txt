@@ -74,3 +74,5 @@ add_library(fault_shim MODULE tests/e2e/fault_shim/fault_shim.cc)
 add_executable(codec-benchmark EXCLUDE_FROM_ALL bench/codec/codec_benchmark.cc tests/unit/cephfs/corpus.cc)
 target_link_libraries(codec-benchmark PRIVATE nsrebuild_core benchmark)
 target_compile_definitions(codec-benchmark PRIVATE NSREBUILD_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
+
+include(packaging/packaging.cmake)

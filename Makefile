@@ -1,49 +1,61 @@
-# make       builds build/nsrebuild and build/nsrebuild-lab
-# make test  runs the unit tests and the end-to-end tests
-# make demo  damages and recovers a throwaway Ceph cluster
-# make bench times the stock procedure and nsrebuild; BENCH_OPTIONS=--help lists the options
-# make lint  runs the formatter check and the linters
-# make fuzz  fuzzes each CephFS decoder for FUZZ_SECONDS
-# Each first installs the missing packages of packaging/packages.txt.
+# make          builds build/nsrebuild and build/nsrebuild-lab
+# make demo     damages and recovers a throwaway Ceph cluster
+# make test     runs the unit tests and the end-to-end tests
+# make package  writes the Debian packages build/nsrebuild_*.deb and build/nsrebuild-osd-class_*.deb
+# make install  installs the files of the package nsrebuild below PREFIX, and honours DESTDIR
+# make bench    times the stock procedure and nsrebuild; BENCH_OPTIONS=--help lists the options
+# make lint     runs the formatter check and the linters
+# make fuzz     fuzzes each CephFS decoder for FUZZ_SECONDS
+# Each first installs the Debian packages of packaging/packages.txt that it needs.
 
 # A compiler process takes up to 1 GiB.
 JOBS ?= $(shell packaging/count-jobs 1024)
+PREFIX ?= /usr/local
+FUZZ_SECONDS ?= 600
+NINJA = ninja -C build -j$(JOBS)
 
-.PHONY: all packages test unit-test e2e-test demo bench lint fuzz clean
+.PHONY: all demo test unit-test e2e-test package install bench lint fuzz clean
 .NOTPARALLEL:
 
-all: build/build.ninja
-	ninja -C build -j$(JOBS) nsrebuild nsrebuild-lab
+all: configure-build
+	$(NINJA) nsrebuild nsrebuild-lab
 
-packages:
-	@packaging/install-packages
+# The suffix is a group of packaging/packages.txt.
+configure-%:
+	@packaging/install-packages $*
+	@test -e build/build.ninja || cmake -S . -B build -G Ninja
 
-build/build.ninja: | packages
-	cmake -S . -B build -G Ninja
+demo: configure-cluster all
+	/usr/bin/python3 tests/e2e/demo.py
 
 test: unit-test e2e-test
 
-unit-test: build/build.ninja
-	ninja -C build -j$(JOBS)
+unit-test: configure-test
+	$(NINJA)
 	tests/run-unit
 
-e2e-test: build/build.ninja
-	ninja -C build -j$(JOBS)
+e2e-test: configure-test
+	$(NINJA)
 	tests/run-e2e
 
-demo: all
-	/usr/bin/python3 tests/e2e/demo.py
+package: configure-build
+	$(NINJA) installed-files
+	rm -f build/nsrebuild*.deb
+	cd build && cpack
 
-bench: build/build.ninja
-	ninja -C build -j$(JOBS)
+install: configure-build
+	$(NINJA) installed-files
+	cmake --install build --prefix '$(PREFIX)' --component nsrebuild
+
+bench: configure-cluster
+	$(NINJA)
 	/usr/bin/python3 bench/run_benchmark.py $(BENCH_OPTIONS)
 
-lint: build/build.ninja
-	ninja -C build build.ninja
+lint: configure-test
+	$(NINJA) build.ninja
 	.ci/lint
 
-FUZZ_SECONDS ?= 600
-fuzz: packages
+fuzz: configure-test
 	tests/fuzz/run $(FUZZ_SECONDS)
 
 clean:

@@ -18,4 +18,6 @@ void register_verify_command(CLI::App& app, CommonOptions& options);
 void register_undo_command(CLI::App& app, CommonOptions& options);
 void register_mount_command(CLI::App& app, CommonOptions& options);
 void register_cleanup_command(CLI::App& app, CommonOptions& options);
+void register_manual_command(CLI::App& app);
+void register_completion_command(CLI::App& app);
 }  // namespace nsrebuild::cli

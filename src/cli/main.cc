@@ -30,6 +30,8 @@ void register_commands(CLI::App& app, CommonOptions& options) {
   register_undo_command(app, options);
   register_mount_command(app, options);
   register_cleanup_command(app, options);
+  register_manual_command(app);
+  register_completion_command(app);
 }
 
 int run_command_line(int argc, char** argv) {
@@ -39,7 +41,7 @@ int run_command_line(int argc, char** argv) {
 
   CLI::App app("Rebuilds the directory tree of a damaged CephFS filesystem from backtraces.", "nsrebuild");
   app.footer(kExitCodeHelp);
-  app.set_version_flag("--version", NSREBUILD_VERSION);
+  app.set_version_flag("--version", fmt::format("{} (build {})", NSREBUILD_VERSION, engine::get_build_id()));
   app.require_subcommand(1);
   CommonOptions options;
   register_commands(app, options);

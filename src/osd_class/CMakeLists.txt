@@ -30,7 +30,7 @@ target_link_libraries(cls_nsrebuild PRIVATE absl::flat_hash_map absl::strings fm
 target_link_options(cls_nsrebuild PRIVATE LINKER:--as-needed,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
 file(MAKE_DIRECTORY ${class_directory})
-file(GLOB stock_classes /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/rados-classes/libcls_*.so)
+file(GLOB stock_classes CONFIGURE_DEPENDS /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/rados-classes/libcls_*.so)
 list(FILTER stock_classes EXCLUDE REGEX "nsrebuild")
 foreach(path ${stock_classes})
   cmake_path(GET path FILENAME name)
