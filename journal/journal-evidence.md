@@ -16,3 +16,23 @@ Both are in `tests/unit/planner/journal_and_link_test.cc`.
 
 A deleted file keeps its hard links only if its newest attributes have `nlink` above 0. Otherwise a stale remote
 dentry, whose removal was in a lost journal, would bring a deleted file back to the live tree.
+
+## The second rule was too strong, and too weak
+
+Seeds 122 and 1010 of the random workload sent a directory to lost+found with its subtree. In 1010 the directory had
+no object; a journal claimed it at version 80 and a descendant's backtrace at 90, both at the same name. Its parent's
+dirfrag was newer and lacked the name. Without the journal the directory would have been linked there as the
+descendant's ancestor, so more evidence gave a worse tree, against P1.
+
+| Option | Result |
+|---|---|
+| Never supersede a directory that has a descendant | If the descendant is an obsolete journal entry too, a removed subtree returns to the live tree with no damage at all |
+| Supersede only by a dirfrag that has as many keys as its fnode counts | Covers a removed key, also for empty files, which were silently dropped. Misses a directory that was renamed in a lost journal |
+| Pass up the tree whether the descendant has stored evidence | Covers the rename. Misses childless entries |
+
+The last two are combined. Writing down the first option's failure showed that the old code had it too: if the
+journal held the removed directory only as clean context, an obsolete entry below it made it exist, and nothing
+checked it against its parent's dirfrag. It now goes to lost+found.
+
+One history stays ambiguous: an inode with no object, renamed in a lost journal to a lost dirfrag, looks exactly
+like one that was deleted and purged. It is dropped, and it has no data.

@@ -35,7 +35,18 @@ pools, filesystem and four ranks take 0.2 s more. The settings were not measured
 - With no damage at all, a file had nlink 3 where journal replay gave 2. The MDS does not store the last changes of
   a removed directory, so its dirfrag kept an unlinked hard link. Links in a deleted directory are now removed.
 - An empty file with no backtrace and a surviving hard link was dropped. The link is now promoted.
-- Open: with seed 122 a directory went to lost+found as `unlinked`, with its subtree, although a descendant's
-  backtrace named its true location. Only a journal had its inode. The likely cause is that the damage removed its
-  key from a parent whose fnode is newer than that claim, which the rule for superseded journal entries reads as an
-  unlink. Nothing was lost.
+- With seeds 122 and 1010 a directory went to lost+found as `unlinked`, although a descendant's backtrace named
+  its location. See [journal-evidence.md](journal-evidence.md).
+
+## What it found in Ceph
+
+Of seeds 1000 to 1049, 47 passed at first. Seed 1010 is above. The other two failed before `recover` ran.
+
+- Seed 1002: `rmdir` gave ENOTEMPTY after the client had removed everything that it listed. After a restart the
+  directory did hold a file. A subtree above it was being exported. The first guess, lagging statistics in the MDS, was
+  wrong: the client's listing was incomplete. The workload now accepts that error from `rmdir`.
+- Seed 1047: the reference replay aborted in `do_rename_rollback` with "newly corrupt dentry", on a dentry with the
+  valid range `[2,head]`. The check runs before the rank has the snap table. Skipping such seeds would have dropped
+  exactly the histories with a rolled-back rename, and turning the check off for the cluster would have hidden a bad
+  `first` written by nsrebuild. So it is off for the reference replay only. The saved crash of that seed then replayed,
+  and `recover` gave the same tree.

@@ -107,6 +107,10 @@ constexpr auto kFindings = std::to_array<FindingInfo>({
      "It is rebuilt."},
     {kSnapTable, "snap-table", kRepaired, "The snap table is unreadable or behind the snapshots in use.",
      "It is rebuilt."},
+    {kNameEncodingLost, "name-encoding-lost", kLost,
+     "A directory whose attributes are lost was probably case-insensitive or encrypted.",
+     "It becomes an ordinary directory. Its entries keep their stored names, which are case-folded or "
+     "encrypted."},
 });
 
 constexpr bool is_indexed_by_finding() {

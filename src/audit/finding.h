@@ -55,6 +55,7 @@ enum class Finding : uint8_t {
   kPurgeQueueDamaged,
   kInodeTable,
   kSnapTable,
+  kNameEncodingLost,
 };
 
 enum class Severity : uint8_t {

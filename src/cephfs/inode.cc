@@ -18,6 +18,15 @@ Inode make_inode(InodeNumber number, uint32_t mode, Time time, const FileLayout&
   return inode;
 }
 
+bool has_name_encoding(const Inode& inode) {
+  // Version 20 appends a list of optional metadata in an envelope. Its only kind is the character map.
+  constexpr size_t kCountOffset = 6;
+  const std::string_view tail = inode.envelope.tail;
+  const bool has_character_map =
+      inode.envelope.version >= 20 && tail.size() > kCountOffset && tail[kCountOffset] != 0;
+  return has_character_map || !inode.fscrypt_auth.empty();
+}
+
 InodeStore decode_inode_store(std::string_view bytes) {
   return wire::decode_prefix<InodeStore>(bytes, "inode");
 }

@@ -119,6 +119,10 @@ struct InodeStore {
 // counts the inode itself. `mode` includes the file type. Directories usually have the default `layout`.
 Inode make_inode(InodeNumber number, uint32_t mode, Time time, const FileLayout& layout = {});
 
+// Whether clients transform the names in the directory `inode`: it is encrypted, or has a character map (case
+// folding and normalization). Subdirectories inherit both.
+bool has_name_encoding(const Inode& inode);
+
 // Returns the d_type that a remote dentry stores for an inode with `mode`, and the reverse.
 constexpr uint8_t get_dentry_type(uint32_t mode) { return (mode & S_IFMT) >> 12; }
 constexpr uint32_t get_file_type(uint8_t dentry_type) { return (uint32_t{dentry_type} << 12) & S_IFMT; }

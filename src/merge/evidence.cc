@@ -29,6 +29,7 @@ uint32_t get_inode_flags(const cephfs::Inode& inode) {
   if (inode.truncate_from != 0) flags |= InodeSummary::kTruncateUntrimmed;
   if (inode.inline_version != cephfs::kNoInlineData) flags |= InodeSummary::kInlineData;
   if (!have_same_counts(inode.rstat, inode.accounted_rstat)) flags |= InodeSummary::kPendingStatistics;
+  if (inode.is_directory() && cephfs::has_name_encoding(inode)) flags |= InodeSummary::kNameEncoding;
   if (!inode.is_directory() && !have_same_counts(inode.rstat, make_file_rstat(inode.size))) {
     flags |= InodeSummary::kWrongStatistics;
   }

@@ -89,6 +89,7 @@ struct InodeSummary {
     kWrongStatistics = 16,    // A non-directory whose rstat is not that of one file of `size` bytes.
     kInvalidFirst = 32,       // The dentry's `first` is not a plausible snapshot id.
     kNeededBySnapshots = 64,  // As a stray, the MDS keeps this inode for past snapshots.
+    kNameEncoding = 128,      // A directory with cephfs::has_name_encoding().
   };
   uint64_t version = 0;
   uint8_t file_type = 0;  // (mode & S_IFMT) >> 12, which equals d_type.
@@ -231,8 +232,9 @@ struct FragmentSummary {
   // The most common (uid, gid) of the primary head dentries, the lowest on a tie. Its permissions are 0.
   std::optional<Ownership> common_owner;
   uint64_t mtime_ns = 0;
+  bool has_alternate_names = false;
   NSREBUILD_FIELDS(frag, has_header, fnode, key_count, usage, max_entry_version, newest_snap_id,
-                   misplaced_hashes, common_owner, mtime_ns)
+                   misplaced_hashes, common_owner, mtime_ns, has_alternate_names)
 };
 
 // Key: the directory. An omap key that is malformed or whose value is corrupt.

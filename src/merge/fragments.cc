@@ -167,6 +167,17 @@ bool has_misplaced_keys(const DirectoryState& directory, const FragmentSummary& 
          (!is_leaf(directory.frag_tree, fragment.frag) || is_misplaced_under(fragment, directory.dir_hash));
 }
 
+bool lacks_counted_entries(const FragmentSummary& fragment) {
+  if (!fragment.fnode) return true;
+  // A corrupt entry still has its key, but only head keys are counted in the fnode.
+  const uint64_t head_count = fragment.newest_snap_id == 0
+                                  ? fragment.key_count
+                                  : fragment.usage.entry_files + fragment.usage.entry_directories;
+  const cephfs::FragStat& counted = fragment.fnode->fragstat;
+  return head_count <
+         static_cast<uint64_t>(counted.file_count) + static_cast<uint64_t>(counted.subdirectory_count);
+}
+
 bool has_settled_fnode(const FragmentSummary& fragment) {
   if (!fragment.fnode || !matches_entries(fragment)) return false;
   const FragmentSummary::Fnode& fnode = *fragment.fnode;

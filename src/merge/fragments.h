@@ -24,6 +24,8 @@ bool is_leaf(const cephfs::FragTree& frag_tree, cephfs::Frag frag);
 bool is_leftover(const cephfs::FragTree& frag_tree, const FragmentSummary& fragment);
 // Whether some of the fragment's keys belong in another object.
 bool has_misplaced_keys(const DirectoryState& directory, const FragmentSummary& fragment);
+// Whether keys may have been lost: the fnode is unreadable, or counts more entries than the object has.
+bool lacks_counted_entries(const FragmentSummary& fragment);
 // Whether the fnode is readable, agrees with the entries and has nothing left to pass to the inode.
 bool has_settled_fnode(const FragmentSummary& fragment);
 

@@ -32,7 +32,7 @@ struct Contender {
   InodeNumber inode = 0;
   Claim claim;
   bool is_remote = false;
-  bool is_journal_only = false;
+  bool is_journal_only = false;  // Nothing but journal entries implies that the link exists.
   std::optional<StoredPrimary> dentry;
   NSREBUILD_FIELDS(inode, claim, is_remote, is_journal_only, dentry)
 };
@@ -40,7 +40,7 @@ struct Contender {
 struct NameContest {
   std::vector<Contender> contenders;  // At most one per inode.
   std::optional<Claim> null_dentry;   // The newest.
-  uint64_t stored_fnode_version = 0;  // Of the name's leaf; 0 if the leaf or the name's value is unreadable.
+  uint64_t stored_fnode_version = 0;  // Of the name's leaf; 0 if damage may have removed the name from it.
   bool is_parent_closed = false;      // The parent cannot have entries.
   // The parent was removed, so it was empty. The MDS does not store the last changes of a removed directory.
   bool is_parent_deleted = false;

@@ -192,6 +192,9 @@ void resolve_directory_state(const InodeEvidence& evidence, const Settings& sett
   }
   if (!directory.restored_snapshots.empty()) resolution.findings.push_back({Finding::kSnapshotRestored});
   if (has_file_data(evidence)) resolution.findings.push_back({Finding::kDataUnreferenced});
+  if (!summary && absl::c_any_of(evidence.fragments, std::mem_fn(&FragmentSummary::has_alternate_names))) {
+    resolution.findings.push_back({Finding::kNameEncodingLost, "its entries have alternate names"});
+  }
   resolve_fragments(evidence, resolution);
 }
 
@@ -252,24 +255,25 @@ bool is_intact_file(const Resolution& resolution) {
          resolution.summary->link_count == 1 && resolution.stored_links.size() == 1 &&
          resolution.remote_links.empty() && resolution.directory.restored_snapshots.empty() &&
          backtrace.status == BacktraceState::kReadable && !backtrace.lacks_first_pool_copy &&
-         backtrace.parent == location->parent && backtrace.name == location->name;
+         backtrace.parent == location->parent && backtrace.name == location->name &&
+         absl::c_all_of(resolution.claims, [](const Claim& claim) {
+           return claim.source == Source::kDentry || claim.source == Source::kOwnBacktrace;
+         });
 }
 
-Resolution resolve_intact_file(InodeNumber inode, const StoredPrimary& dentry, const Settings& settings) {
+Resolution resolve_intact_file(const InodeEvidence& evidence, const Settings& settings) {
+  const StoredPrimary& dentry = evidence.stored_primaries.front();
   const DentryAddress& address = dentry.address;
   const InodeSummary& summary = dentry.summary;
-  const Claim claim{address.parent, address.name, summary.version, Source::kDentry, address.frag.value};
-  Resolution resolution{.inode = inode,
+  Resolution resolution{.inode = evidence.inode,
                         .presence = Presence::kExists,
                         .file_type = summary.file_type,
-                        .claims = {claim},
-                        .location = claim,
-                        .max_version = summary.version,
                         .summary = summary,
                         .source = {address},
                         .stored_links = {{address, get_summary_usage(summary), true}},
                         .backtrace = {BacktraceState::kReadable, address.parent, address.name},
                         .file = {.layout = summary.layout, .size = summary.size}};
+  resolve_location(evidence, settings, resolution);
   if (summary.layout.pool != settings.data_pools.front())
     resolution.file.old_pools = {settings.data_pools.front()};
   return resolution;

@@ -27,10 +27,12 @@ DirectoryRow make_directory_row(const merge::Resolution& resolution) {
   row.is_deleted = resolution.lost_reason == audit::Finding::kDeleted;
   if (resolution.summary && resolution.summary->directory) {
     row.ownership = resolution.summary->directory->ownership;
+    row.has_name_encoding = (resolution.summary->flags & merge::InodeSummary::kNameEncoding) != 0;
     return row;
   }
   for (const merge::FragmentSummary& fragment : resolution.directory.fragments) {
     if (!row.ownership) row.ownership = fragment.common_owner;
+    row.has_name_encoding |= fragment.has_alternate_names;
   }
   return row;
 }

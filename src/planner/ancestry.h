@@ -38,8 +38,9 @@ struct DirectoryRow {
   uint32_t depth = 0;  // The length of its own backtrace, or 0.
   // From its attributes. If those are lost, the most common owner of its entries, with permissions 0.
   std::optional<merge::Ownership> ownership;
-  bool is_deleted = false;  // Its hard links are stale.
-  NSREBUILD_FIELDS(revision, state, link, depth, ownership, is_deleted)
+  bool is_deleted = false;         // Its hard links are stale.
+  bool has_name_encoding = false;  // Its attributes or, if those are lost, its entries say so.
+  NSREBUILD_FIELDS(revision, state, link, depth, ownership, is_deleted, has_name_encoding)
 
   bool accepts_entries() const { return state <= kJournalOnly; }
   bool is_in_tree() const { return state <= kRetainedStray; }

@@ -128,10 +128,12 @@ class LostFoundBuilder {
     const InodeNumber inode = lost.link.dentry->inode;
     const uint64_t version = lost.link.dentry->version;
     if (lost.link.dentry->file_type == DT_DIR) {
-      emitter_.emit_record(
-          kDirectoryRowsDataset, inode,
-          DirectoryRow{
-              DirectoryRow::kPlaced, DirectoryRow::kLive, {parent.inode, name, version}, 0, lost.ownership});
+      emitter_.emit_record(kDirectoryRowsDataset, inode,
+                           DirectoryRow{.revision = DirectoryRow::kPlaced,
+                                        .state = DirectoryRow::kLive,
+                                        .link = {parent.inode, name, version},
+                                        .ownership = lost.ownership,
+                                        .has_name_encoding = lost.has_name_encoding});
     }
     lost.link.findings.record.path = parent.path + "/" + name;
     emitter_.emit_primary_link(inode, parent.inode, name, version, std::move(lost.link), lost.ownership);

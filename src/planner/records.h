@@ -19,8 +19,12 @@ using merge::get_key_inode;
 constexpr std::string_view kResolutionsDataset = "resolutions";
 // Key: the inode. merge::Verdict.
 constexpr std::string_view kVerdictsDataset = "verdicts";
-// Key: the parent of an inode that exists and has no dentry there. The payload is empty.
+// Key: the parent of an inode that exists and has no dentry there. ParentRequirement.
 constexpr std::string_view kRequiredParentsDataset = "required_parents";
+struct ParentRequirement {
+  bool is_journal_only = false;  // The child is known only from a journal, whose entry may be obsolete.
+  NSREBUILD_FIELDS(is_journal_only)
+};
 // Key: a directory's parent. The directory's DirectoryRow::depth.
 constexpr std::string_view kChildDepthsDataset = "child_depths";
 // Key: inode >> kInodeBlockBits, for every inode that any evidence names. The payload is empty.
@@ -84,7 +88,8 @@ constexpr std::string_view kLostInodesDataset = "lost_inodes";
 struct LostInode {
   merge::PrimaryLink link;
   std::optional<merge::Ownership> ownership;  // Of a directory: see DirectoryRow.
-  NSREBUILD_FIELDS(link, ownership)
+  bool has_name_encoding = false;
+  NSREBUILD_FIELDS(link, ownership, has_name_encoding)
 };
 constexpr unsigned kLostReasonShift = 56;
 constexpr uint64_t get_lost_inode_key(Finding reason, InodeNumber inode) {

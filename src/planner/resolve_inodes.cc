@@ -206,8 +206,8 @@ class InodeResolver {
     if (is_linked && resolution.location->parent != 0) {
       enter_claim(*resolution.location, false, resolution.presence == Presence::kJournalOnly);
       if (merge::count_stored_links(resolution, *resolution.location, true) == 0) {
-        context_.get_output(kRequiredParentsDataset)
-            .append_payload(get_inode_key(resolution.location->parent), {});
+        emitter_.emit_record(kRequiredParentsDataset, resolution.location->parent,
+                             ParentRequirement{resolution.presence == Presence::kJournalOnly});
       }
     }
     for (const merge::RemoteLink& link : resolution.remote_links) {

@@ -33,6 +33,7 @@ struct NameState {
   std::vector<StoredHead> misplaced;
   std::map<cephfs::SnapId, merge::JournalSnapshotDentry> snapshot_dentries;  // The newest for each `last`.
   std::optional<cephfs::Frag> stored_leaf;  // Absent if there is nothing to read.
+  bool is_leaf_incomplete = false;
 
   bool is_contested() const {
     return !contest.contenders.empty() || contest.null_dentry || contest.is_parent_deleted ||
@@ -52,6 +53,8 @@ struct NameState {
       // require_parents may have entered the same directory several times.
       if (contest.contenders.empty() || contest.contenders.back().inode != contender->inode) {
         contest.contenders.push_back(std::move(*contender));
+      } else {
+        contest.contenders.back().is_journal_only &= contender->is_journal_only;
       }
     } else if (const auto* null_dentry = std::get_if<merge::JournalNull>(&record.value)) {
       const merge::Claim claim{parent, name, null_dentry->version, merge::Source::kJournal,
@@ -165,6 +168,7 @@ class NameSettler {
     const FragmentSummary* leaf =
         merge::find_fragment(directory, merge::find_name_leaf(directory, state.name));
     if (leaf != nullptr && leaf->fnode) state.contest.stored_fnode_version = leaf->fnode->version;
+    state.is_leaf_incomplete = leaf != nullptr && merge::lacks_counted_entries(*leaf);
     if (leaf != nullptr && leaf->key_count > 0) {
       state.stored_leaf = leaf->frag;
       std::vector<std::string> keys;
@@ -222,7 +226,7 @@ class NameSettler {
       emit_verdict(contender.inode, merge::make_verdict(Verdict::kMisplaced, contender));
       if (!is_vacated(state, stored.frag)) contest.contenders.push_back(std::move(contender));
     }
-    if (absl::c_any_of(state.vacated, std::mem_fn(&VacatedDentry::is_corrupt)))
+    if (state.is_leaf_incomplete || absl::c_any_of(state.vacated, std::mem_fn(&VacatedDentry::is_corrupt)))
       contest.stored_fnode_version = 0;
     for (const auto& [inode, verdict] : merge::settle_name(std::move(contest))) {
       emit_verdict(inode, verdict);

@@ -1,3 +1,4 @@
+#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 #include <xxhash.h>
 
@@ -30,6 +31,19 @@ std::optional<Ownership> infer_ownership(const AuditRequest& request, Chain chai
   // A shared scratch directory does not make its contents writable by everyone.
   likely->permissions &= request.findings.record.file_type == DT_DIR ? S_ISGID | 0775 : 0664;
   return likely;
+}
+
+// A directory whose own dirfrags are lost too shows its name encoding only through an ancestor.
+void add_inherited_name_encoding_note(merge::FindingGroup& findings, Chain chain) {
+  const auto has_finding = [&](Finding finding) {
+    return absl::c_any_of(findings.notes, [&](const auto& note) { return note.finding == finding; });
+  };
+  if (findings.record.file_type == DT_DIR && has_finding(Finding::kAttributesLost) &&
+      !has_finding(Finding::kNameEncodingLost) && absl::c_any_of(chain, [](const Ancestor& ancestor) {
+        return ancestor.row != nullptr && ancestor.row->has_name_encoding;
+      })) {
+    findings.notes.push_back({Finding::kNameEncodingLost, "an ancestor has a name encoding"});
+  }
 }
 
 // Returns the first component of `path` if that is a directory, otherwise "/".
@@ -156,6 +170,7 @@ class PathTracer {
     const bool is_lost = !record.path.empty();
     const std::string project =
         get_project_name(path.empty() ? record.path : path, record.file_type == DT_DIR);
+    add_inherited_name_encoding_note(request.findings, chain);
     for (merge::FindingNote& note : request.findings.notes) {
       (is_lost || note.finding == Finding::kDentryRemoved ? record.previous_path : record.path) = path;
       record.finding = note.finding;

@@ -46,6 +46,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
       return;
     }
     check_placement(key->name);
+    summary_.has_alternate_names |= !dentry.alternate_name.empty();
     if (!key->is_head()) {
       summary_.newest_snap_id = std::max(summary_.newest_snap_id, key->last);
       if (dentry.is_primary())

@@ -1,6 +1,7 @@
 #include "scan/log_reader.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cephfs/purge_queue.h"
 #include "scan/encoding_refusal.h"
@@ -11,6 +12,8 @@ namespace {
 
 constexpr size_t kObjectsPerRead = 2;
 constexpr uint64_t kMaxHeaderBytes = 4096;
+// Before Ceph writes to a log, it deletes at least this many objects after the one that it writes.
+constexpr uint64_t kPrezeroedObjectCount = 2;
 
 // What an entry says about the bounds of its stream.
 struct EntryFacts {
@@ -37,14 +40,16 @@ EntryFacts get_entry_facts(std::string_view payload, bool is_purge_queue) {
 class StreamSurvey {
  public:
   // With a header, `write_position` is known to be within the live stream.
-  StreamSurvey(uint64_t object_size, std::optional<uint64_t> write_position)
+  StreamSurvey(uint64_t object_size, std::span<const uint64_t> object_indexes,
+               std::optional<uint64_t> write_position)
       : object_size_(object_size),
+        object_indexes_(object_indexes),
         has_header_(write_position.has_value()),
         live_end_(write_position.value_or(0)) {}
 
   void add_entry(cephfs::ByteRange entry, const EntryFacts& facts) {
     if (has_ended_) return;
-    if (entry.begin / object_size_ > live_end_ / object_size_ && is_leftover(facts)) {
+    if (follows_prezeroed_objects(entry.begin) && is_leftover(facts)) {
       has_ended_ = true;
       return;
     }
@@ -59,6 +64,16 @@ class StreamSurvey {
   uint64_t get_live_end() const { return live_end_; }
 
  private:
+  // Whether enough consecutive objects are absent between the live entries and `position` to end a stream.
+  bool follows_prezeroed_objects(uint64_t position) const {
+    uint64_t previous = (std::max<uint64_t>(live_end_, 1) - 1) / object_size_;
+    for (auto index = std::upper_bound(object_indexes_.begin(), object_indexes_.end(), previous);
+         index != object_indexes_.end() && *index <= position / object_size_; ++index) {
+      if (*index - std::exchange(previous, *index) > kPrezeroedObjectCount) return true;
+    }
+    return false;
+  }
+
   // A forced reset restarts the stream at a low offset, and leaves the old objects at higher offsets.
   bool is_leftover(const EntryFacts& facts) const {
     if (facts.is_reset) return has_header_;
@@ -67,6 +82,7 @@ class StreamSurvey {
   }
 
   uint64_t object_size_;
+  std::span<const uint64_t> object_indexes_;
   bool has_header_;
   uint64_t live_begin_ = 0;
   uint64_t live_end_;
@@ -134,7 +150,8 @@ void LogReader::delimit_live_entries() {
   // The entries just before write_position date the live stream.
   uint64_t survey_begin = live_range_.begin;
   if (header_) survey_begin = std::max(survey_begin + object_size, header_->write_position) - object_size;
-  StreamSurvey survey(object_size, header_ ? std::optional(header_->write_position) : std::nullopt);
+  StreamSurvey survey(object_size, object_indexes_,
+                      header_ ? std::optional(header_->write_position) : std::nullopt);
   parse_stream(survey_begin, [&](uint64_t position, std::string_view payload) {
     survey.add_entry({position, position + payload.size() + cephfs::kJournalEntryOverhead},
                      get_entry_facts(payload, is_purge_queue_));

@@ -98,6 +98,8 @@ TEST_P(CorpusTest, CaseInsensitiveNamesAreStoredFolded) {
   const Dentry dentry = look_up(is_supported ? "/flushed/case/mixedcase" : "/flushed/case/MixedCase");
   EXPECT_EQ(dentry.alternate_name, is_supported ? "MixedCase" : "");
   EXPECT_EQ(look_up("/flushed/case").store.inode.envelope.tail.empty(), !is_supported);
+  EXPECT_EQ(has_name_encoding(look_up("/flushed/case").store.inode), is_supported);
+  EXPECT_FALSE(has_name_encoding(look_up("/flushed/layout").store.inode));
 }
 
 TEST_P(CorpusTest, ObjectLengthsGiveTheSizeOfAStripedFile) {

@@ -177,6 +177,28 @@ TEST_F(FindingTest, RebuiltDirectoryCoversItsAccountedMtime) {
   EXPECT_EQ(get_inode("/a/b").dirstat.mtime, fnode.accounted_fragstat.mtime);
 }
 
+TEST_F(FindingTest, AlternateNamesRevealALostNameEncoding) {
+  fs.edit_dentry(directory_b, "nested", [](cephfs::Dentry& dentry) { dentry.alternate_name = "Nested"; });
+  fs.remove_dentry(directory_a, "b");
+  fs.remove_dentry(kRoot, "c");
+  recover_and_verify();
+  EXPECT_EQ(outcome.get_record(directory_b, Finding::kNameEncodingLost).path, "/a/b");
+  EXPECT_EQ(outcome.summary.finding_counts.at(Finding::kNameEncodingLost), 1);
+  EXPECT_EQ(tree.at("/a/b/nested").alternate_name, "Nested");
+}
+
+TEST_F(FindingTest, AncestorRevealsALostNameEncoding) {
+  fs.edit_dentry(kRoot, "a", [](cephfs::Dentry& dentry) {
+    dentry.store.inode.envelope.version = 18;
+    dentry.store.inode.fscrypt_auth = "context";
+  });
+  for (const InodeNumber directory : {directory_a, directory_b})
+    fs.write_object({.object = get_dirfrag(directory), .remove = true});
+  recover_and_verify();
+  EXPECT_EQ(outcome.get_record(directory_b, Finding::kNameEncodingLost).path, "/a/b");
+  EXPECT_EQ(outcome.summary.finding_counts.at(Finding::kNameEncodingLost), 1);
+}
+
 TEST_F(FindingTest, AlternateNameSurvivesUnlessTheNameChanges) {
   for (const auto& [parent, name] : {std::pair{directory_a, "file"}, std::pair{directory_b, "nested"}}) {
     fs.edit_dentry(parent, name, [](cephfs::Dentry& dentry) { dentry.alternate_name = "long ciphertext"; });

@@ -8,6 +8,7 @@ namespace nsrebuild::testing {
 namespace {
 
 using ::testing::Contains;
+using ::testing::ElementsAre;
 
 TEST_F(FindingTest, JournalRenameMovesTheFile) {
   cephfs::MetaBlob blob;
@@ -43,6 +44,74 @@ TEST_F(FindingTest, JournalOnlyFileExistsUnlessItsDirfragIsNewer) {
             (Codes{"dentry-restored", "backtrace-missing", "data-missing"}));
   EXPECT_EQ(find_inode("/a/stale"), 0);
   EXPECT_EQ(find_inode("/lost+found"), 0);
+}
+
+TEST_F(FindingTest, DirfragThatLostKeysDoesNotSupersedeTheJournal) {
+  cephfs::MetaBlob blob;
+  blob.add_lump({directory_a}).full_bits.push_back(make_full_bit(directory_a, "file", "file", 50));
+  fs.write_journal(blob);
+  fs.remove_dentry(directory_a, "file");
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), file);
+}
+
+// The directories /a/outer and /a/outer/inner have no object. The dirfrag of /a is complete and newer.
+class UnstoredDirectoryTest : public FindingTest {
+ protected:
+  cephfs::MetaBlob make_creations(uint8_t state) {
+    cephfs::MetaBlob blob;
+    for (const auto& [parent, name, inode] :
+         {std::tuple{directory_a, "outer", outer}, std::tuple{outer, "inner", inner}}) {
+      cephfs::FullBit bit = make_full_bit(directory_a, "b", name, 50);
+      bit.store.inode.number = inode;
+      bit.state = state;
+      blob.add_lump({parent}).full_bits.push_back(bit);
+    }
+    return blob;
+  }
+
+  const InodeNumber outer = fs.allocate_inode();
+  const InodeNumber inner = fs.allocate_inode();
+  const InodeNumber descendant = fs.allocate_inode();
+};
+
+TEST_F(UnstoredDirectoryTest, JournalOnlyAncestorsOfAnObjectAreAtTheirNewestClaims) {
+  fs.write_journal(make_creations(cephfs::FullBit{}.state));
+  fs.write_backtrace(
+      kDataPool, descendant,
+      {{inner, "file", 5}, {outer, "inner", 60}, {directory_a, "outer", 60}, {kRoot, "a", 60}});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/outer/inner/file"), descendant);
+  EXPECT_EQ(get_inode("/a/outer").uid, 1001);
+  EXPECT_EQ(find_inode("/lost+found"), 0);
+}
+
+TEST_F(UnstoredDirectoryTest, ObsoleteJournalEntryDoesNotReturnRemovedAncestorsToTheTree) {
+  cephfs::MetaBlob blob = make_creations(0);
+  cephfs::FullBit bit = make_full_bit(directory_a, "file", "file", 5);
+  bit.store.inode.number = descendant;
+  blob.add_lump({inner}).full_bits.push_back(bit);
+  fs.write_journal(blob);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/outer"), 0);
+  EXPECT_EQ(find_inode(format_lost_path("unlinked", outer, "outer") + "/inner/file"), descendant);
+}
+
+TEST_F(FindingTest, IntactFileThatLosesItsNameHasEveryClaimAudited) {
+  cephfs::MetaBlob blob;
+  blob.add_lump({directory_a}).null_bits.push_back({.name = "file", .version = 300});
+  blob.add_lump({directory_b}).null_bits.push_back({.name = "nested", .version = 300});
+  blob.add_lump({directory_c}).full_bits.push_back(make_full_bit(directory_b, "nested", "older", 7));
+  fs.write_journal(blob);
+  fs.write_backtrace(kDataPool, file, {{directory_a, "file", 90}, {kRoot, "a", 90}});
+  recover_and_verify();
+  using merge::Source;
+  EXPECT_THAT(outcome.get_record(file, Finding::kUnlinked).claims,
+              ElementsAre(merge::Claim{directory_a, "file", kInitialVersion, Source::kDentry},
+                          merge::Claim{directory_a, "file", 90, Source::kOwnBacktrace, kDataPool}));
+  EXPECT_THAT(outcome.get_record(nested, Finding::kUnlinked).claims,
+              Contains(merge::Claim{directory_c, "older", 7, Source::kJournal}));
 }
 
 TEST_F(FindingTest, CleanJournalCopyDoesNotReviveADirectory) {

@@ -182,6 +182,27 @@ TEST_F(LogScanTest, LeftoversOfAForcedResetAreIgnored) {
   EXPECT_THAT(scan_creations(), ElementsAre(1));
 }
 
+TEST_F(LogScanTest, EntriesAfterDamageAtAResetAreSalvaged) {
+  const std::string reset = cephfs::encode_journal_event({cephfs::ResetJournalEvent{}});
+  const size_t reset_size = reset.size() + cephfs::kJournalEntryOverhead;
+  std::vector<std::string> payloads = encode_large_creations(6);
+  payloads.insert(payloads.begin(), reset);
+  write_journal(payloads);
+  set_header_positions(kJournalObjectSize, kJournalObjectSize + reset_size);
+  write_metadata("200.00000001", read_metadata("200.00000001").substr(0, reset_size));
+  EXPECT_THAT(scan_creations(), ElementsAre(2, 3, 4, 5));
+  remove_metadata("200.00000000");
+  EXPECT_THAT(scan_creations(), ElementsAre(2, 3, 4, 5));
+
+  set_header_positions(kJournalObjectSize, kJournalObjectSize + reset_size);
+  remove_metadata("200.00000001");
+  EXPECT_THAT(scan_creations(), ElementsAre(2, 3, 4, 5));
+  write_metadata("200.00000002", "garbage");
+  EXPECT_THAT(scan_creations(), ElementsAre(4, 5));
+  remove_metadata("200.00000002");
+  EXPECT_THAT(scan_creations(), ElementsAre(4, 5));
+}
+
 TEST_F(LogScanTest, PeerUpdateFollowsItsOwnJournal) {
   write_journal({}, 1);
   write_journal({encode_peer_update(PeerOperation::kPrepare), encode_peer_update(PeerOperation::kCommit)});
