@@ -21,6 +21,7 @@ class StockProcedure:
     filesystem_name: str
     worker_count: int
     timeout: float = 7200
+    runs_scan_frags: bool = False  # Ceph's documented sequence omits it.
     phase_seconds: dict[str, float] = dataclasses.field(default_factory=dict)
     # `recover_dentries` and `scan_links` abort on some damage, and an operator can only carry on.
     failed_commands: list[str] = dataclasses.field(default_factory=list)
@@ -37,6 +38,8 @@ class StockProcedure:
             self._run_workers("scan_extents")
         with self._time_phase("scan_inodes"):
             self._run_workers("scan_inodes")
+        if self.runs_scan_frags:
+            self._run_data_scan("scan_frags", "--force-corrupt", may_fail=True)
         self._scan_links()
         if runs_cleanup:
             with self._time_phase("cleanup"):

@@ -1,6 +1,7 @@
 """Deleted files whose objects remain. None may return to the tree, or be purged from lost+found."""
 
 import os
+import struct
 
 from cases import Expectation, create_files, flush_changes, register_case, stop_unflushed
 from harness import damage, objects
@@ -62,4 +63,17 @@ def intact_purge_queue(cluster):
 def purge_queue_with_a_corrupt_header(cluster):
     tree, deleted = queue_deleted_files(cluster)
     damage.overwrite_object(cluster, objects.format_object_name(0x500))
+    return Expectation(tree, {"deleted", "purge-queue-damaged"}, lost_found=deleted)
+
+
+@register_case()
+def purge_queue_with_a_corrupt_item(cluster):
+    """The item's file is still known to be deleted, since its backtrace names a stray directory."""
+    tree, deleted = queue_deleted_files(cluster)
+    name = objects.format_object_name(0x500, 1)
+    queue = objects.read_object(cluster.open_pool(cluster.metadata_pool), name)
+    # The inode number is preceded by the entry's length, the item's envelope and its action.
+    damage.overwrite_object(
+        cluster, name, queue.index(struct.pack("<Q", deleted["/deleted/f0"].inode)) - 11, 19
+    )
     return Expectation(tree, {"deleted", "purge-queue-damaged"}, lost_found=deleted)

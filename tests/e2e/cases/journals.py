@@ -10,6 +10,13 @@ from harness.process import wait_until
 SENTINEL = struct.pack("<Q", 0x3141592653589793)
 
 
+def fill_journal(client, update_count):
+    """Journals about 25 kB for each update of the new file /filler."""
+    client.write_file("/filler")
+    for index in range(update_count):
+        client.setxattr("/filler", "user.filler", b"%05d" % index * 5000, 0)
+
+
 def build_long_journal(cluster):
     """Journals new files, then fills several objects with updates that later ones supersede, then more files.
 
@@ -17,9 +24,7 @@ def build_long_journal(cluster):
     """
     client = cluster.mount_client()
     create_files(client, "/before", 5)
-    client.write_file("/filler")
-    for index in range(600):
-        client.setxattr("/filler", "user.filler", b"%05d" % index * 5000, 0)
+    fill_journal(client, 600)
     create_files(client, "/after", 5)
     client.setxattr("/filler", "user.filler", b"last", 0)
     tree = stop_unflushed(cluster, client)
@@ -69,6 +74,44 @@ def entries_past_the_write_position(cluster):
     tree, _ = build_long_journal(cluster)
     pool.write_full(name, old_header)
     return Expectation(tree, {"dentry-restored"})
+
+
+def force_journal_reset(cluster):
+    """The new stream starts in object 1, whatever objects the old one has."""
+    damage.delete_objects(cluster, damage.list_journal_objects(cluster, 0)[:1])
+    cluster.run_tool("cephfs-journal-tool", "--rank=cephfs:0", "journal", "reset", "--force")
+
+
+@register_case()
+def leftovers_of_a_forced_journal_reset(cluster):
+    client = cluster.mount_client()
+    create_files(client, "/directory", 3)
+    flush_changes(cluster, client)
+    tree = client.snapshot_tree()
+    fill_journal(client, 1200)
+    client.rename("/directory/f0", "/directory/discarded-name")
+    stop_unflushed(cluster, client)
+    force_journal_reset(cluster)
+    # LogReader relies on this gap to tell leftovers from the entries after a damaged object.
+    indexes = [int(name[-8:], 16) for name in damage.list_journal_objects(cluster, 0)]
+    assert indexes[1] == 1 and indexes[2] > 3
+    return Expectation(tree, {"journal-damaged"})
+
+
+@register_case()
+def journal_object_with_the_reset_missing(cluster):
+    cluster.fail_flushed_filesystem()
+    force_journal_reset(cluster)
+    pool, name = cluster.open_pool(cluster.metadata_pool), damage.list_journal_objects(cluster, 0)[0]
+    old_header = objects.read_object(pool, name)
+    cluster.replay_journals()
+    client = cluster.mount_client()
+    fill_journal(client, 300)
+    create_files(client, "/after", 5)
+    tree = stop_unflushed(cluster, client)
+    pool.write_full(name, old_header)
+    damage.delete_objects(cluster, damage.list_journal_objects(cluster, 0)[1:2])
+    return Expectation(tree, {"journal-damaged", "dentry-restored"})
 
 
 def build_two_subtrees(cluster):

@@ -56,6 +56,18 @@ def hard_link_remote_lost(cluster):
 
 
 @register_case()
+def link_count_too_low(cluster):
+    client = build_linked_file(cluster)
+    flush_changes(cluster, client)
+    primary = objects.format_object_name(client.get_inode("/primary"))
+    stale_entries = objects.read_omap(cluster.open_pool(cluster.metadata_pool), primary)
+    client.link("/primary/file", "/second/new")
+    tree = stop_flushed(cluster, client)
+    damage.set_omap_value(cluster, primary, "file_head", stale_entries["file_head"])
+    return Expectation(tree, {"link-count"})
+
+
+@register_case()
 def hard_link_primary_in_a_stray_directory(cluster):
     client = build_linked_file(cluster)
     flush_changes(cluster, client)

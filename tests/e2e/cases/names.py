@@ -72,6 +72,47 @@ def attributes_move_with_their_inode(cluster):
     return Expectation(tree, {"moved"}, check_further=check_attributes)
 
 
+def insert_alternate_name(value, alternate_name):
+    """Returns the dentry `value` with an alternate name, which the libcephfs of Ceph 16 cannot set."""
+    header, body = value[:11], value[15:]
+    encoded_name = struct.pack("<I", len(alternate_name)) + alternate_name
+    body = encoded_name + body[4:] if value[8:9] == b"i" else body[:-4] + encoded_name
+    return header + struct.pack("<I", len(body)) + body
+
+
+@register_case()
+def alternate_names(cluster):
+    client = cluster.mount_client()
+    client.make_directories("/parent/encoded/child")
+    client.write_file("/parent/encoded/file", b"content")
+    client.link("/parent/encoded/file", "/parent/encoded/link")
+    flush_changes(cluster, client)
+    client.write_file("/parent/encoded/file", b" that grew", offset=7)
+    tree = stop_unflushed(cluster, client)
+    damage.delete_journal(cluster, 0)
+    damage.delete_dirfrags(cluster, tree["/parent"].inode, tree["/parent/encoded/child"].inode)
+    dirfrag = objects.format_object_name(tree["/parent/encoded"].inode)
+
+    def read_entries():
+        return objects.read_omap(cluster.open_pool(cluster.metadata_pool), dirfrag)
+
+    for key, value in read_entries().items():
+        damage.set_omap_value(cluster, dirfrag, key, insert_alternate_name(value, key.upper().encode()))
+
+    def check_alternate_names(reader):
+        # The MDS encodes these dentries again, from what it loaded.
+        for name in ("child", "file"):
+            reader.setxattr(f"/parent/encoded/{name}", "user.touched", b"1", 0)
+            reader.removexattr(f"/parent/encoded/{name}", "user.touched")
+        flush_changes(cluster, reader)
+        kept_keys = [key for key, value in read_entries().items() if key.upper().encode() in value]
+        assert kept_keys == ["child_head", "file_head", "link_head"]
+
+    return Expectation(
+        tree, {"size-grown", "name-encoding-lost"}, ("/parent/encoded",), check_further=check_alternate_names
+    )
+
+
 @register_case()
 def invalid_names_in_damaged_input(cluster):
     client = cluster.mount_client()

@@ -69,6 +69,22 @@ def lost_and_found_of_an_earlier_data_scan(cluster):
 
 
 @register_case()
+def lost_and_found_of_an_earlier_recovery(cluster):
+    client = build_projects(cluster)
+    for name in ("first", "second"):
+        client.write_file(f"/{name}", name.encode())
+    tree = stop_flushed(cluster, client)
+    lost = take_entries(tree, "/first", "/second")
+    damage.delete_dentry(cluster, 1, "first")
+    damage.delete_backtrace(cluster, lost["/first"].inode)
+    cluster.recover_filesystem()
+    cluster.fail_flushed_filesystem()
+    damage.delete_dentry(cluster, 1, "second")
+    damage.delete_backtrace(cluster, lost["/second"].inode)
+    return Expectation(tree, {"no-backtrace"}, lost_found=lost)
+
+
+@register_case()
 def earlier_journal_reset(cluster):
     client = build_projects(cluster)
     flush_changes(cluster, client)

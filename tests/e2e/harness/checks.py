@@ -46,7 +46,7 @@ def repin_fragmented_subtrees(cluster):
                 client.setxattr(path, "ceph.dir.pin", b"%d" % parent_rank, 0)
 
 
-def run_scrub(cluster, paths, options=()):
+def run_scrub(cluster, paths, options=(), timeout=SCRUB_TIMEOUT):
     """Rank 0 starts every scrub, and forwards to other ranks what they are authoritative for."""
     for path in paths:
         result = cluster.run_mds_command(
@@ -58,12 +58,12 @@ def run_scrub(cluster, paths, options=()):
         statuses = [cluster.run_mds_command(rank, "scrub status") for rank in range(cluster.rank_count)]
         return all("no active scrubs" in status["status"] and not status["scrubs"] for status in statuses)
 
-    deadline = time.monotonic() + SCRUB_TIMEOUT
+    deadline = time.monotonic() + timeout
     while time.monotonic() < deadline:
         with contextlib.suppress(TimeoutError):
             return wait_until(is_finished, "the scrub ends", timeout=3)
         repin_fragmented_subtrees(cluster)
-    raise TimeoutError(f"the scrub did not end in {SCRUB_TIMEOUT} s")
+    raise TimeoutError(f"the scrub did not end in {timeout} s")
 
 
 def assert_scrub_clean(cluster):

@@ -285,11 +285,15 @@ class Cluster:
     def replay_journals(self):
         """Recovers from a crash as Ceph itself does: MDS daemons take the ranks and replay their journals."""
         self.fail_filesystem()
+        self.start_replay()
+        self.wait_until_active()
+
+    def start_replay(self):
+        """Makes a failed filesystem joinable, and does not wait for its ranks."""
         # An MDS would wait 45 s for each killed client to reconnect.
         for client in self._clients:
             self.run_monitor_command("osd blocklist", blocklistop="add", addr=client.address)
         self.run_monitor_command("fs set", fs_name=self.filesystem_name, var="joinable", val="true")
-        self.wait_until_active()
 
     def _kill_clients(self):
         for client in self._clients:

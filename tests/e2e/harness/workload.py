@@ -83,8 +83,14 @@ class Workload:
 
     def remove_directory(self):
         path = self.choose_existing_path("d")
-        if len(self.filesystem.walk_tree(path)) < 10:
+        if len(self.filesystem.walk_tree(path)) >= 10:
+            return
+        try:
             self.filesystem.remove_tree(path)
+        except OSError as error:
+            # The cached listing of libcephfs 16.2.15 can lack an entry that the MDS has.
+            if error.errno != errno.ENOTEMPTY:
+                raise
 
     def link_file(self):
         self.filesystem.link(self.choose_regular_file(), self.choose_new_path("f"))
