@@ -21,7 +21,9 @@ class StockProcedure:
     filesystem_name: str
     worker_count: int
     timeout: float = 7200
-    runs_scan_frags: bool = False  # Ceph's documented sequence omits it.
+    # Ceph's documented sequence has neither of these.
+    overwrites_corrupt_metadata: bool = False
+    runs_scan_frags: bool = False
     phase_seconds: dict[str, float] = dataclasses.field(default_factory=dict)
     # `recover_dentries` and `scan_links` abort on some damage, and an operator can only carry on.
     failed_commands: list[str] = dataclasses.field(default_factory=list)
@@ -37,7 +39,7 @@ class StockProcedure:
         with self._time_phase("scan_extents"):
             self._run_workers("scan_extents")
         with self._time_phase("scan_inodes"):
-            self._run_workers("scan_inodes")
+            self._run_workers("scan_inodes", *["--force-corrupt"] * self.overwrites_corrupt_metadata)
         if self.runs_scan_frags:
             self._run_data_scan("scan_frags", "--force-corrupt", may_fail=True)
         self._scan_links()

@@ -40,10 +40,8 @@ def reset_damaged_tables(cluster):
             cluster.run_tool(*command, "reset", "--force")
 
 
-def run_stock_procedure(cluster, result, runs_scan_frags=False):
-    procedure = StockProcedure(
-        cluster.conf_path, cluster.filesystem_name, 2, timeout=TIMEOUT, runs_scan_frags=runs_scan_frags
-    )
+def run_stock_procedure(cluster, result, **options):
+    procedure = StockProcedure(cluster.conf_path, cluster.filesystem_name, 2, timeout=TIMEOUT, **options)
     result["failed_commands"] = procedure.failed_commands
     reset_damaged_tables(cluster)
     procedure.recover_filesystem()
@@ -57,7 +55,10 @@ def run_nsrebuild(cluster, _):
 STOCK_METHODS = {
     "replay": replay_journals,
     "data-scan": run_stock_procedure,
-    "data-scan with scan_frags": functools.partial(run_stock_procedure, runs_scan_frags=True),
+    "data-scan --force-corrupt": functools.partial(run_stock_procedure, overwrites_corrupt_metadata=True),
+    "data-scan with scan_frags": functools.partial(
+        run_stock_procedure, overwrites_corrupt_metadata=True, runs_scan_frags=True
+    ),
 }
 
 

@@ -19,6 +19,12 @@ def pytest_addoption(parser):
         help="the size of the generated namespace that is recovered (default: %(default)s)",
     )
     parser.addoption(
+        "--directory-entries",
+        type=int,
+        default=12_000,
+        help="the size of the large directory; more than 10,000, or it is not split (default: %(default)s)",
+    )
+    parser.addoption(
         "--keep-failed",
         action="store_true",
         help="keep the directory of a failed test's cluster, for `nsrebuild-lab start`",
