@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "engine/run_reader.h"
+#include "engine/stage_meter.h"
 
 namespace nsrebuild::engine {
 namespace {
@@ -105,7 +106,7 @@ const Stage& DriverRun::start_stage(StageStarted definition) {
 }
 
 Progress DriverRun::describe_stages() const {
-  Progress progress;
+  Progress progress{.agent_coverage = agent_coverage_};
   for (const Stage& stage : catalog_.get_stages()) progress.stages.push_back(stage.get_status());
   return progress;
 }
@@ -242,12 +243,20 @@ void DriverRun::execute_stage(const Stage& stage, const StageDescriptor& descrip
     append_entry(CommitAccepted{stage.index, time_us, std::move(commit)});
   });
   Duration progress_time = context_.runtime.get_monotonic_time();
+  const StageMeter meter(stage, progress_time);
+  const auto update_coverage = [&] {
+    if (auto coverage = meter.measure_coverage(term_.channel.list_live_workers()))
+      agent_coverage_ = std::move(coverage);
+  };
+  update_coverage();
   for (scheduler.run_round(); !stage.is_complete(); scheduler.run_round()) {
     if (const Duration now = context_.runtime.get_monotonic_time();
         now - progress_time >= kProgressInterval) {
       progress_time = now;
+      update_coverage();
       Progress progress = describe_stages();
       scheduler.describe_attempts(progress);
+      meter.describe_stage(progress, now);
       term_.set_progress(std::move(progress));
     }
     term_.wakeup.wait_for(kRoundInterval);

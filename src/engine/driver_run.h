@@ -66,7 +66,8 @@ class DriverRun : public Coordinator {
   const JobContext context_;
   Catalog catalog_;
   std::set<uint64_t> visible_stages_;  // The sealed stages, and those that this run of the driver has passed.
-  std::string phase_;                  // Of the latest stage.
+  std::optional<AgentCoverage> agent_coverage_;
+  std::string phase_;  // Of the latest stage.
 };
 
 }  // namespace nsrebuild::engine

@@ -105,6 +105,7 @@ JobStatus Job::get_status() const {
   status.outcome =
       read_job_key<Outcome>(context, get_outcome_key(control.request_number)).value_or(Outcome()).text;
   status.progress.slowest_tasks.clear();
+  status.progress.slowest_hosts.clear();
   status.progress.wait_reasons.clear();
   return status;
 }

@@ -18,7 +18,6 @@ constexpr int kProgressSmoothingFactor = 8;
 constexpr Duration kMinAgeForYield = std::chrono::milliseconds(100);
 // After this long, an unanswered yield request no longer counts as work for an idle thread.
 constexpr Duration kYieldTimeout = std::chrono::milliseconds(300);
-constexpr size_t kMaxListedCount = 5;
 
 bool do_pieces_overlap(const std::deque<Piece>& left, const std::deque<Piece>& right) {
   return std::find_first_of(left.begin(), left.end(), right.begin(), right.end(),
@@ -327,15 +326,23 @@ void Scheduler::describe_attempts(Progress& progress) const {
     return std::tie(left->progress_time, left->start_time) <
            std::tie(right->progress_time, right->start_time);
   });
+  const Duration timeout = get_worker_timeout(channel_.get_heartbeat_interval());
+  const auto stalled_count = std::count_if(oldest.begin(), oldest.end(), [&](const auto* attempt) {
+    return now - attempt->progress_time >= timeout;
+  });
   oldest.resize(std::min(oldest.size(), kMaxListedCount));
   for (const RunningAttempt* attempt : oldest) {
-    const SlowTask& task = progress.slowest_tasks.emplace_back(
-        SlowTask{workers_.at(attempt->worker_id).info.host,
-                 describe_task(stage_, attempt->ordered_pieces[attempt->piece_index].task_index),
-                 static_cast<uint64_t>((now - attempt->start_time).count())});
-    if (now - attempt->progress_time < get_worker_timeout(channel_.get_heartbeat_interval())) continue;
-    progress.wait_reasons.push_back(fmt::format("{} on {}: no progress for {} s", task.description, task.host,
-                                                (now - attempt->progress_time) / std::chrono::seconds(1)));
+    progress.slowest_tasks.push_back(
+        {workers_.at(attempt->worker_id).info.host,
+         describe_task(stage_, attempt->ordered_pieces[attempt->piece_index].task_index),
+         static_cast<uint64_t>((now - attempt->start_time).count())});
+  }
+  if (stalled_count > 0) {
+    const SlowTask& task = progress.slowest_tasks.front();
+    progress.wait_reasons.push_back(
+        fmt::format("{} on {}: no progress for {} s{}", task.description, task.host,
+                    (now - oldest.front()->progress_time) / std::chrono::seconds(1),
+                    stalled_count > 1 ? fmt::format(", nor in {} other tasks", stalled_count - 1) : ""));
   }
   for (const auto& [task_index, reason] : task_errors_) {
     if (progress.wait_reasons.size() < 2 * kMaxListedCount) progress.wait_reasons.push_back(reason);
