@@ -10,11 +10,12 @@ import time
 
 from harness import checks
 from harness.cluster import Cluster
-from harness.process import NSREBUILD, wait_until
+from harness.process import BUILD_DIRECTORY, NSREBUILD, wait_until
 from harness.tree import LOST_AND_FOUND, is_within
 
 RANK_COUNT = 4
 AGENT_COUNT = 3
+REPORT_PATH = BUILD_DIRECTORY / "demo-report.html"
 
 
 def print_step(text):
@@ -49,6 +50,11 @@ def describe_state(cluster):
     }
 
 
+def has_replay_ended(mds_map):
+    replayed_count = sum(daemon["state"] != "up:replay" for daemon in mds_map["info"].values())
+    return len(mds_map["damaged"]) + replayed_count == RANK_COUNT
+
+
 def damage_filesystem(cluster):
     damage = query_lab(cluster, "damage")["damage"]
     print(
@@ -57,11 +63,14 @@ def damage_filesystem(cluster):
         )
     )
     cluster.run_monitor_command("fs set", fs_name=cluster.filesystem_name, var="joinable", val="true")
-    wait_until(
-        lambda: len(cluster.get_mds_map()["damaged"]) >= damage["destroyed_journals"],
-        "ranks are marked damaged",
-    )
+    wait_until(lambda: has_replay_ended(cluster.get_mds_map()), "every rank is damaged or has replayed")
     print(cluster.run_tool("ceph", "health").stdout, end="")
+
+
+def explain_decision(cluster):
+    inode = next(record["inode"] for record in cluster.read_audit_log() if record["code"] == "moved")
+    print_step(f"nsrebuild explain --fs cephfs {inode}")
+    print(cluster.run_nsrebuild("explain", inode).stdout, end="")
 
 
 def run_demo(cluster, object_count):
@@ -73,7 +82,7 @@ def run_demo(cluster, object_count):
     damage_filesystem(cluster)
     before = describe_state(cluster)
 
-    print_step("ceph fs fail cephfs && nsrebuild recover --fs cephfs --yes")
+    print_step(f"ceph fs fail cephfs && nsrebuild recover --fs cephfs --yes, with {AGENT_COUNT} agents")
     cluster.fail_filesystem()
     cluster.start_agents(AGENT_COUNT)
     cluster.skip_mds_logs()
@@ -83,11 +92,17 @@ def run_demo(cluster, object_count):
     after = describe_state(cluster)
     assert after["All differences from the expected tree"] == 0, after
 
-    print_step("Reading every file through a real client, and scrubbing without repair")
+    explain_decision(cluster)
+    cluster.run_nsrebuild("report", "--output", REPORT_PATH)
+
+    print_step("Reading every file through a real client")
     with cluster.mount_client() as client:
         client.timeout = 3600
         file_count, lost_file_count = inspect_tree(client)
     assert file_count == namespace["files"], f"the client found {file_count} of {namespace['files']} files"
+    print(f"{file_count:,} files have the expected content")
+
+    print_step("Scrubbing every rank, without repair")
     checks.assert_scrub_clean(cluster)
 
     print_step("Summary")
@@ -95,14 +110,15 @@ def run_demo(cluster, object_count):
     for name in before:
         print(f"{name:40}{before[name]:>10,}{after[name]:>10,}")
     print(f"{'Files that a client can read':40}{'no mount':>10}{file_count:>10,}")
-    print(f"{'  of which in lost+found':40}{'':>10}{lost_file_count:>10,}")
+    print(f"{'  in lost+found (cycles, collisions)':40}{'':>10}{lost_file_count:>10,}")
     print(f"\nRecovered in {recovery_seconds:.1f} s. The scrub found no damage.")
+    print(f"The report for the filesystem's users is {REPORT_PATH}")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "--objects", type=int, default=30000, help="size of the namespace (default: %(default)s)"
+        "--objects", type=int, default=10000, help="size of the namespace (default: %(default)s)"
     )
     object_count = parser.parse_args().objects
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
