@@ -1,5 +1,6 @@
 #include "report/audit_log.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <dirent.h>
 #include <fmt/format.h>
@@ -74,11 +75,15 @@ Json make_record_json(const merge::AuditRecord& record) {
 std::string format_inode(cephfs::InodeNumber inode) { return fmt::format("{:#x}", inode); }
 
 std::optional<cephfs::InodeNumber> parse_inode(std::string_view text) {
-  cephfs::InodeNumber inode = 0;
   const absl::string_view digits(text.data(), text.size());
-  const bool is_hex = text.starts_with("0x") || text.starts_with("0X");
-  const bool is_valid = is_hex ? absl::SimpleHexAtoi(digits, &inode) : absl::SimpleAtoi(digits, &inode);
-  return is_valid ? std::optional(inode) : std::nullopt;
+  cephfs::InodeNumber inode = 0;
+  // Only the regular inodes of rank 255 have as many hex digits as any regular inode has decimal digits.
+  const bool is_hex = absl::SimpleHexAtoi(digits, &inode) &&
+                      (absl::StartsWithIgnoreCase(digits, "0x") || cephfs::is_regular_inode(inode));
+  cephfs::InodeNumber decimal = 0;
+  const bool is_decimal = absl::SimpleAtoi(digits, &decimal);
+  if (is_decimal && (!is_hex || cephfs::is_regular_inode(decimal))) return decimal;
+  return is_hex ? std::optional(inode) : std::nullopt;
 }
 
 std::string_view get_type_name(uint8_t file_type) {

@@ -30,7 +30,8 @@ nlohmann::ordered_json make_record_json(const merge::AuditRecord& record);
 // Inode numbers exceed the integers that many JSON readers hold exactly, so they are always text:
 // "0x1000000002a".
 std::string format_inode(cephfs::InodeNumber inode);
-// Accepts "0x" and hex digits as Ceph prints them, or a decimal number as `ls -i` does.
+// Accepts "0x" and hex digits as Ceph prints them, a decimal number as `ls -i` does, or the hex digits of a
+// regular inode alone, as in the names of objects and of lost+found entries.
 std::optional<cephfs::InodeNumber> parse_inode(std::string_view text);
 std::string_view get_type_name(uint8_t file_type);
 // For example "1001:2002 0640".
