@@ -18,12 +18,13 @@ namespace nsrebuild::lab {
 namespace {
 
 constexpr int kExitTimeoutMs = 120'000;
+constexpr int kExecTimeoutMs = 5'000;
 
-// Returns false if process `pid`, which need not be a child, is still running after kExitTimeoutMs.
-bool wait_for_exit(pid_t pid) {
+// Returns false if process `pid`, which need not be a child, is still running after `timeout_ms`.
+bool wait_for_exit(pid_t pid, int timeout_ms = kExitTimeoutMs) {
   pollfd descriptor{.fd = static_cast<int>(syscall(SYS_pidfd_open, pid, 0)), .events = POLLIN};
   if (descriptor.fd < 0) return errno == ESRCH;
-  const bool has_exited = poll(&descriptor, 1, kExitTimeoutMs) == 1;
+  const bool has_exited = poll(&descriptor, 1, timeout_ms) == 1;
   close(descriptor.fd);
   return has_exited;
 }
@@ -70,7 +71,12 @@ void run_tool(const CommandLine& command_line, const std::filesystem::path& log_
 }
 
 bool is_process_running(pid_t pid, const std::string& argument) {
-  std::ifstream command_line(fmt::format("/proc/{}/cmdline", pid));
+  // An MDS that loses its rank calls execve, during which its command line is empty.
+  std::ifstream command_line;
+  for (int elapsed_ms = 0; elapsed_ms < kExecTimeoutMs; ++elapsed_ms) {
+    command_line = std::ifstream(fmt::format("/proc/{}/cmdline", pid));
+    if (command_line.peek() != EOF || wait_for_exit(pid, 1)) break;
+  }
   for (std::string actual; std::getline(command_line, actual, '\0');) {
     if (actual == argument) return true;
   }
