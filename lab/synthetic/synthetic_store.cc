@@ -152,8 +152,9 @@ void SyntheticStore::cache_dirfrag(const std::string& name, ObjectContents dirfr
     partly_read_entry_count_ -=
         partly_read_dirfrags_.extract(partly_read_dirfrags_.begin()).mapped().omap.size();
   }
-  const auto [entry, is_new] = partly_read_dirfrags_.try_emplace(name, std::move(dirfrag));
-  if (is_new) partly_read_entry_count_ += entry->second.omap.size();
+  const size_t entry_count = dirfrag.omap.size();
+  if (partly_read_dirfrags_.try_emplace(name, std::move(dirfrag)).second)
+    partly_read_entry_count_ += entry_count;
 }
 
 std::vector<store::ReadResult> SyntheticStore::read_batch(std::span<const store::ReadRequest> requests) {
