@@ -7,6 +7,7 @@
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
 #include "planner/stages.h"
+#include "scan/plausibility.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::planner {
@@ -67,14 +68,6 @@ struct NameState {
   }
 };
 
-std::optional<cephfs::Dentry> try_decode_dentry(std::string_view value) {
-  try {
-    return cephfs::decode_dentry(value);
-  } catch (const cephfs::DecodeError&) {
-    return std::nullopt;
-  }
-}
-
 Contender make_stored_contender(const NameState& state, const StoredHead& stored) {
   const cephfs::Dentry dentry = cephfs::decode_dentry(stored.value);
   Contender contender{
@@ -131,7 +124,7 @@ class NameSettler {
         if (key->is_head()) {
           state.misplaced.push_back(
               {fragment.frag, fragment.fnode ? fragment.fnode->version : 0, std::move(value)});
-        } else if (try_decode_dentry(value)) {
+        } else if (cephfs::Dentry dentry; scan::try_decode_dentry(value, key->last, dentry)) {
           emitter_.emit_entry_change(parent, merge::RemoveEntry{fragment.frag, omap_key});
           state.add_snapshot_dentry({name, key->last, 0, std::move(value)});
         }
@@ -244,11 +237,10 @@ class NameSettler {
   void restore_snapshot_dentries(NameState& state) {
     for (auto& [last, candidate] : state.snapshot_dentries) {
       const std::string* value = find_stored_value(state, last);
-      const std::optional<cephfs::Dentry> stored =
-          value != nullptr ? try_decode_dentry(*value) : std::nullopt;
-      if (stored && (!stored->is_primary() ||
-                     stored->store.inode.version >=
-                         cephfs::decode_dentry(candidate.encoded_dentry).store.inode.version)) {
+      cephfs::Dentry stored;
+      if (value != nullptr && scan::try_decode_dentry(*value, last, stored) &&
+          (!stored.is_primary() || stored.store.inode.version >=
+                                       cephfs::decode_dentry(candidate.encoded_dentry).store.inode.version)) {
         continue;
       }
       if (!cephfs::is_valid_dentry_name(state.name)) continue;

@@ -236,6 +236,21 @@ TEST_F(FindingTest, JournalSnapshotDentryIsStoredBeforeItsHead) {
   EXPECT_EQ(outcome.summary.last_snap_id, 4);
 }
 
+TEST_F(FindingTest, JournalReplacesAnImplausibleSnapshotDentry) {
+  cephfs::FullBit snapshot = make_full_bit(directory_a, "file", "file", 200);
+  snapshot.last = 4;
+  cephfs::MetaBlob blob;
+  blob.add_lump({directory_a}).full_bits = {snapshot};
+  fs.write_journal(blob);
+  snapshot.store.inode.version = UINT64_MAX;
+  fs.write_object({.object = get_dirfrag(directory_a),
+                   .set_omap = {{"file_4", cephfs::encode_dentry(cephfs::make_dentry(snapshot))}}});
+  recover_and_verify();
+  EXPECT_THAT(outcome.list_codes(directory_a),
+              ::testing::IsSupersetOf({"dentry-corrupt", "snapshot-dentry-restored"}));
+  EXPECT_THAT(fs.read_object(get_dirfrag(directory_a)).omap, Contains(::testing::Key("file_4")));
+}
+
 TEST_F(FindingTest, SnapTableRestoresTheSnapshotsOfSurvivingDirectories) {
   const InodeNumber missing = fs.allocate_inode();
   cephfs::SnapTable table{.last_snap = 3,

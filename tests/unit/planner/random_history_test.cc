@@ -40,6 +40,7 @@ class History {
  public:
   History(uint64_t seed, SmallFilesystem& fs) : random_(seed), fs_(fs) {
     for (int step = 0; step < 400; ++step) run_step();
+    for (int count = static_cast<int>(random_() % 4); count > 0; --count) swap_with_parent(pick_directory());
     for (int count = static_cast<int>(random_() % 6); count > 0; --count)
       disk.dirfrags.erase(pick_directory());
     for (int count = static_cast<int>(random_() % 6); count > 0; --count) disk.backtraces.erase(pick_inode());
@@ -121,6 +122,16 @@ class History {
       ++inodes_[inode].link_count;
       inodes_[inode].version = ++clock_;
     }
+  }
+
+  // Only the second rename is stored, so the newest claims of the two directories can form a cycle.
+  void swap_with_parent(InodeNumber directory) {
+    if (directory == kRoot || inodes_.at(directory).location.first == kRoot) return;
+    const InodeNumber parent = inodes_.at(directory).location.first;
+    const std::string name = std::to_string(clock_);
+    move_inode(directory, {inodes_.at(parent).location.first, name});
+    move_inode(parent, {directory, name});
+    flush_dirfrag(directory);
   }
 
   void write_disk() {

@@ -158,9 +158,12 @@ std::map<std::string, cephfs::Dentry> SmallFilesystem::read_tree() {
   std::vector<std::pair<std::string, cephfs::InodeStore>> directories = {
       {"", cephfs::decode_base_inode(read_root.data)}};
   std::map<std::string, cephfs::Dentry> tree;
+  std::set<InodeNumber> visited;
   while (!directories.empty()) {
     const auto directory = std::move(directories.back());
     directories.pop_back();
+    if (!visited.insert(directory.second.inode.number).second)
+      throw Error("the directory at " + directory.first + " has a second primary dentry");
     const bool holds_buckets = std::regex_match(directory.first, bucket_pattern);
     for (const cephfs::Frag leaf : directory.second.frag_tree.get_leaves()) {
       store::for_each_omap_entry(store_, get_dirfrag(directory.second.inode.number, leaf), "",
