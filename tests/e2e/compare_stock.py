@@ -11,7 +11,7 @@ import json
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
-from stock_procedure import StockProcedure
+from stock_procedure import CONFIRMATION, StockProcedure
 
 from cases import CASES
 from harness.checks import assert_link_counts, run_scrub
@@ -45,6 +45,12 @@ def run_stock_procedure(cluster, result, **options):
     result["failed_commands"] = procedure.failed_commands
     reset_damaged_tables(cluster)
     procedure.recover_filesystem()
+    if wait_for_damaged_ranks(cluster) == [1]:
+        # The tools recreate only the mdsdir of rank 0, so an operator goes on with that rank alone.
+        result["failed_commands"].append("rank 1 does not start")
+        cluster.fail_filesystem()
+        cluster.run_tool("ceph", "fs", "reset", cluster.filesystem_name, CONFIRMATION)
+        cluster.rank_count = 1
 
 
 def run_nsrebuild(cluster, _):
@@ -62,12 +68,17 @@ STOCK_METHODS = {
 }
 
 
-def wait_for_ranks(cluster):
-    def are_ranks_active():
-        assert not cluster.get_mds_map()["damaged"], "a rank is damaged"
-        return len(cluster.get_active_daemons()) == cluster.rank_count
+def wait_for_damaged_ranks(cluster):
+    """Returns an empty list if all ranks become active."""
+    wait_until(
+        lambda: cluster.get_mds_map()["damaged"] or len(cluster.get_active_daemons()) == cluster.rank_count,
+        "all MDS ranks are active",
+    )
+    return cluster.get_mds_map()["damaged"]
 
-    wait_until(are_ranks_active, "all MDS ranks are active")
+
+def wait_for_ranks(cluster):
+    assert not wait_for_damaged_ranks(cluster), "a rank is damaged"
 
 
 def scrub_filesystem(cluster, repair_count):
@@ -118,6 +129,7 @@ def evaluate_method(cluster, expectation, method, repair_count):
     cluster.restore_checkpoint()
     cluster.fail_filesystem()
     result = {"step": "tools", "problems": []}
+    rank_count = cluster.rank_count
     try:
         method(cluster, result)
         result["step"] = "start"
@@ -133,6 +145,7 @@ def evaluate_method(cluster, expectation, method, repair_count):
         del result["step"]
     except Exception as error:
         result["error"] = f"{error!r:.600}"
+    cluster.rank_count = rank_count
     return result
 
 

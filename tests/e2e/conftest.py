@@ -21,8 +21,8 @@ def pytest_addoption(parser):
     parser.addoption(
         "--directory-entries",
         type=int,
-        default=12_000,
-        help="the size of the large directory; more than 10,000, or it is not split (default: %(default)s)",
+        default=16_000,
+        help="the size of the large directory; an MDS splits it above 15,000 (default: %(default)s)",
     )
     parser.addoption(
         "--keep-failed",
