@@ -57,6 +57,12 @@ void add_worker_options(CLI::App& command, CommonOptions& options) {
                      "CRUSH host whose PGs this process prefers (default: the short host name)");
   command.add_option("--max-ops", options.connection.max_operations_per_second,
                      "Limit on this process's RADOS operations per second (default: none)");
+  command
+      .add_option(
+          "--target-latency", options.connection.target_latency,
+          "Milliseconds of OSD latency above which this process slows down; 0 for never (default: 100)")
+      ->check(CLI::NonNegativeNumber.description(""))
+      ->type_name("MS");
 }
 
 engine::WorkerOptions make_interruptible_worker(const CommonOptions& options) {
