@@ -67,7 +67,7 @@ void MemoryCluster::fail_filesystem(const std::string& filesystem_name) {
     filesystem.joinable = false;
     for (const auto& [rank, holder] : std::exchange(filesystem.up_ranks, {})) {
       filesystem.failed_ranks.insert(rank);
-      filesystem.last_failure_osd_epoch = ++state_.osd_map_epoch;
+      filesystem.last_failure_id = ++state_.osd_map_epoch;
     }
     return true;
   });

@@ -29,6 +29,8 @@ std::optional<std::string> format_entity_address(const EntityAddress& address) {
   } socket{};
   const size_t length = address.socket_address.copy(reinterpret_cast<char*>(&socket), sizeof(socket));
   const int family = address.envelope.version == 0 ? ntohs(socket.ipv4.sin_family) : socket.ipv4.sin_family;
+  // In the blocklist, port 0 with nonce 0 stands for every client and daemon on the host.
+  if (address.nonce == 0 && socket.ipv4.sin_port == 0) return std::nullopt;
   char host[INET6_ADDRSTRLEN];
   if (family == AF_INET && length >= sizeof(socket.ipv4)) {
     inet_ntop(family, &socket.ipv4.sin_addr, host, sizeof(host));

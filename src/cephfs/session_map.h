@@ -33,7 +33,8 @@ struct EntityAddress {
   bool operator==(const EntityAddress&) const = default;
 };
 
-// Returns "<ip>:<port>/<nonce>" as `osd blocklist add` takes it, or nothing unless `address` is IPv4 or IPv6.
+// Returns "<ip>:<port>/<nonce>" as `osd blocklist add` takes it, or nothing unless `address` is the IPv4 or
+// IPv6 address of a single client.
 std::optional<std::string> format_entity_address(const EntityAddress& address);
 
 // entity_inst_t

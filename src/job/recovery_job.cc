@@ -157,7 +157,7 @@ std::optional<std::string> RecoveryJob::find_stale_reason(const store::Filesyste
     const auto& [rank, holder] = *filesystem.up_ranks.begin();
     return fmt::format("MDS '{}' holds rank {}", holder.daemon_name, rank);
   }
-  if (filesystem.last_failure_osd_epoch != parameters_.last_failure_osd_epoch) {
+  if (filesystem.last_failure_id != parameters_.last_failure_id) {
     return "an MDS has run since the job was created";
   }
   if (filesystem.id != parameters_.filesystem_id || filesystem.metadata_pool != settings.metadata_pool ||

@@ -44,10 +44,10 @@ struct JobParameters {
   std::string filesystem_name;
   int64_t filesystem_id = 0;
   // From the MDS map. It changes whenever an MDS that held a rank stops.
-  uint64_t last_failure_osd_epoch = 0;
+  uint64_t last_failure_id = 0;
   merge::Settings settings;
   scan::ScanOptions scan_options;
-  NSREBUILD_FIELDS(filesystem_name, filesystem_id, last_failure_osd_epoch, settings, scan_options)
+  NSREBUILD_FIELDS(filesystem_name, filesystem_id, last_failure_id, settings, scan_options)
 };
 
 // The object in the state pool that holds the number of a filesystem's newest job.

@@ -35,8 +35,7 @@ void JobMonitor::poll_job() {
   const Clock::time_point started_at = Clock::now();
   update_plan();
   const store::FilesystemInfo filesystem = backend_.cluster.get_filesystem(filesystem_.name);
-  if (!filesystem.up_ranks.empty() ||
-      filesystem.last_failure_osd_epoch != filesystem_.last_failure_osd_epoch) {
+  if (!filesystem.up_ranks.empty() || filesystem.last_failure_id != filesystem_.last_failure_id) {
     close_mount("an MDS has started");
   }
   const std::lock_guard lock(mutex_);

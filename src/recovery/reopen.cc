@@ -64,7 +64,7 @@ std::string describe_inactive_ranks(const store::FilesystemInfo& filesystem) {
 // A rank that is damaged or a filesystem that is not joinable is this job's to release only while no MDS has
 // stopped. Afterwards it is a new failure, or the operator's `ceph fs fail`.
 void throw_if_failed_again(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
-  if (filesystem.last_failure_osd_epoch == job.get_parameters().last_failure_osd_epoch) return;
+  if (filesystem.last_failure_id == job.get_parameters().last_failure_id) return;
   if (!filesystem.damaged_ranks.empty()) {
     throw Error(fmt::format("an MDS marked rank {} damaged after the repair; its log names the cause",
                             *filesystem.damaged_ranks.begin()));

@@ -39,6 +39,12 @@ auto require_capability(const std::string& capability, const Action& action) {
 
 // The probe changes nothing: it is a write that requires an absent object to exist.
 void probe_pool(const job::Backend& backend, const store::PoolInfo& pool) {
+  if (pool.has_cache_tier) {
+    refuse(
+        fmt::format("pool '{0}' has a cache tier, whose objects a scan would miss; flush it with `rados -p "
+                    "TIER cache-flush-evict-all`, and run `ceph osd tier remove-overlay {0}`",
+                    pool.name));
+  }
   // The job names an inactive PG and waits for it, whereas a probe would only time out.
   if (!backend.cluster.list_inactive_pgs(pool.id).empty()) return;
   require_capability(format_pool_capability(pool.name), [&] {
@@ -177,8 +183,8 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
         backend.cluster.set_joinable(filesystem.name, false);
       });
   if (previous) abandon_job(*previous, phase, options.worker);
-  const job::JobParameters parameters{filesystem.name, filesystem.id, filesystem.last_failure_osd_epoch,
-                                      settings, options.scan_options};
+  const job::JobParameters parameters{filesystem.name, filesystem.id, filesystem.last_failure_id, settings,
+                                      options.scan_options};
   return job::RecoveryJob::create_or_join(backend, state_pool, parameters,
                                           previous ? previous->get_number() : 0);
 }

@@ -50,7 +50,7 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   job.delete_job();
 
   const store::FilesystemInfo current = backend.cluster.get_filesystem(filesystem.name);
-  if (!current.up_ranks.empty() || current.last_failure_osd_epoch != filesystem.last_failure_osd_epoch) {
+  if (!current.up_ranks.empty() || current.last_failure_id != filesystem.last_failure_id) {
     throw Error(fmt::format("an MDS held a rank of filesystem '{}' during the check", filesystem.name),
                 ExitCode::kRefused);
   }

@@ -17,7 +17,7 @@ namespace nsrebuild::store {
 
 using Rank = int32_t;
 
-// The MDS daemon that holds a rank.
+// The MDS daemon that holds a rank or, if none does, its standby-replay daemon.
 struct RankHolder {
   std::string daemon_name;
   uint64_t global_id = 0;
@@ -28,11 +28,13 @@ struct RankHolder {
 struct FilesystemInfo {
   std::string name;
   int64_t id = 0;
-  uint64_t epoch = 0;                   // Rises with every change of this filesystem's MDS map.
-  uint64_t last_failure_osd_epoch = 0;  // Rises whenever an MDS that holds a rank fails or is failed.
+  uint64_t epoch = 0;  // Rises with every change of this filesystem's MDS map.
+  // Changes whenever an MDS that holds a rank fails or is failed. Only get_filesystem guarantees that.
+  uint64_t last_failure_id = 0;
   PoolId metadata_pool = -1;
   std::vector<PoolId> data_pools;  // The first is the default data pool.
   int32_t max_mds = 1;
+  uint64_t max_file_size = uint64_t{1} << 40;
   bool joinable = true;
   std::set<Rank> in_ranks;  // Includes the failed and the damaged ranks.
   std::map<Rank, RankHolder> up_ranks;
@@ -55,6 +57,7 @@ struct PoolInfo {
   bool erasure_coded = false;
   uint64_t snap_seq = 0;
   uint32_t pg_count = 1;
+  bool has_cache_tier = false;  // A listing of the pool then omits the objects that are only in the tier.
 };
 
 // Statistics that ceph-mgr reports to the monitors. They lag, so they are estimates.
@@ -80,7 +83,7 @@ class Cluster {
 
   virtual std::vector<FilesystemInfo> list_filesystems() = 0;
   // Throws Error with ExitCode::kRefused, naming the existing filesystems, if there is none called `name`.
-  FilesystemInfo get_filesystem(const std::string& name);
+  virtual FilesystemInfo get_filesystem(const std::string& name);
   virtual void set_joinable(const std::string& filesystem_name, bool joinable) = 0;
   // `ceph mds repaired`. Succeeds if the rank is not damaged.
   virtual void mark_rank_repaired(const std::string& filesystem_name, Rank rank) = 0;
@@ -95,6 +98,7 @@ class Cluster {
   virtual std::optional<PoolUsage> get_pool_usage(PoolId pool) = 0;
   // Creates a replicated pool with the size, min_size and CRUSH rule of `model`, tagged with the application
   // "nsrebuild". Idempotent: an existing pool called `name` is returned, so concurrent callers get one pool.
+  // The pool has fewer than `pg_count` PGs if the rule has few OSDs, or if the monitors refuse that many.
   virtual PoolInfo create_pool_like(const std::string& name, const PoolInfo& model, uint32_t pg_count) = 0;
 
   // The pool's PGs in position order. Their ranges tile the hash space.

@@ -153,7 +153,8 @@ class Watch {
 
 class ObjectStore : public ObjectReader {
  public:
-  // Runs the requests concurrently and in no defined order. Results are in request order.
+  // Runs the requests concurrently and in no defined order. Results are in request order. A write
+  // that timed out may still apply, but not after a later write of this store to the same object.
   virtual std::vector<WriteResult> write_batch(std::span<const WriteRequest> requests) = 0;
 
   WriteResult write_object(const WriteRequest& request) { return write_batch({&request, 1}).front(); }

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -36,24 +35,26 @@ std::optional<std::string> run_osdmaptool(std::string_view encoded_osd_map, Pool
 
 }  // namespace
 
+PgMapping make_pg_mapping(std::vector<int32_t> acting_osds) {
+  constexpr int32_t kMissingShard = INT32_MAX;
+  std::erase(acting_osds, kMissingShard);
+  return {acting_osds.empty() ? -1 : acting_osds.front(), static_cast<int32_t>(acting_osds.size())};
+}
+
 std::map<uint32_t, PgMapping> compute_pg_mappings(std::string_view encoded_osd_map, PoolId pool) {
-  const std::optional<std::string> output = run_osdmaptool(encoded_osd_map, pool);
-  if (!output) {
-    spdlog::warn("osdmaptool (package ceph-base) is missing or failed; the OSDs of pool {} are unknown",
-                 pool);
-    return {};
-  }
-  // A PG's line is "<pool>.<index, hex>\t[<osd>,...]\t<primary>". A missing erasure-coded shard is kNoOsd.
-  constexpr std::string_view kNoOsd = "2147483647";
+  const std::string output = run_osdmaptool(encoded_osd_map, pool).value_or("");
+  // A PG's line is "<pool>.<index, hex>\t[<osd>,...]\t<primary>".
   const std::string prefix = fmt::format("{}.", pool);
   std::map<uint32_t, PgMapping> mappings;
-  for (const absl::string_view line : absl::StrSplit(*output, '\n')) {
+  for (const absl::string_view line : absl::StrSplit(output, '\n')) {
     const std::vector<std::string> fields = absl::StrSplit(line, absl::ByAnyChar("\t[],"), absl::SkipEmpty());
     if (fields.size() < 2 || !fields.front().starts_with(prefix)) continue;
-    PgMapping& mapping = mappings[std::stoul(fields.front().substr(prefix.size()), nullptr, 16)];
+    std::vector<int32_t> acting_osds;
+    for (size_t index = 1; index + 1 < fields.size(); ++index)
+      acting_osds.push_back(std::stoi(fields[index]));
+    PgMapping mapping = make_pg_mapping(std::move(acting_osds));
     mapping.primary_osd = std::stoi(fields.back());
-    mapping.acting_osd_count = std::count_if(fields.begin() + 1, fields.end() - 1,
-                                             [kNoOsd](const std::string& osd) { return osd != kNoOsd; });
+    mappings[std::stoul(fields.front().substr(prefix.size()), nullptr, 16)] = mapping;
   }
   return mappings;
 }

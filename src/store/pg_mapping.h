@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <map>
 #include <string_view>
+#include <vector>
 
 #include "store/object_store.h"
 
@@ -17,7 +18,10 @@ struct PgMapping {
   int32_t acting_osd_count = 0;
 };
 
-// By PG index. Logs a warning and returns no mappings if osdmaptool is missing or fails.
+// Takes the first OSD for the primary, which is right unless the OSD map overrides it.
+PgMapping make_pg_mapping(std::vector<int32_t> acting_osds);
+
+// By PG index. Returns no mappings if osdmaptool is missing or fails.
 std::map<uint32_t, PgMapping> compute_pg_mappings(std::string_view encoded_osd_map, PoolId pool);
 
 }  // namespace nsrebuild::store

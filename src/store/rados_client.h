@@ -62,6 +62,10 @@ class RadosClientPool {
   RadosClient& get_first_client() const { return *clients_.front(); }
   // Round robin.
   RadosClient& select_client() { return *clients_[next_index_++ % clients_.size()]; }
+  // Always the same client for one object.
+  RadosClient& get_object_client(const ObjectId& object) const {
+    return *clients_[std::hash<std::string>{}(object.name) % clients_.size()];
+  }
 
  private:
   std::vector<std::unique_ptr<RadosClient>> clients_;

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 #include <future>
 
+#include "store/ceph_json.h"
 #include "store/pg_mapping.h"
 #include "store/placement.h"
 
@@ -20,19 +22,23 @@ FilesystemInfo parse_filesystem(const Json& filesystem) {
   FilesystemInfo info{.name = map.at("fs_name"),
                       .id = filesystem.at("id"),
                       .epoch = map.at("epoch"),
-                      .last_failure_osd_epoch = map.at("last_failure_osd_epoch"),
+                      .last_failure_id = map.at("last_failure_osd_epoch"),
                       .metadata_pool = map.at("metadata_pool"),
                       .data_pools = map.at("data_pools"),
                       .max_mds = map.at("max_mds"),
+                      .max_file_size = map.at("max_file_size"),
                       .joinable = (map.at("flags").get<int>() & kNotJoinableFlag) == 0,
                       .in_ranks = map.at("in"),
                       .failed_ranks = map.at("failed"),
                       .damaged_ranks = map.at("damaged"),
                       .stopped_ranks = map.at("stopped")};
-  // "info" also lists standby-replay daemons, under the rank that they follow.
-  for (const Json& global_id : map.at("up")) {
-    const Json& daemon = map.at("info").at("gid_" + global_id.dump());
-    info.up_ranks[daemon.at("rank")] = {daemon.at("name"), global_id, daemon.at("state")};
+  // A standby-replay daemon caches the metadata of its rank, and outlives the holder unless `fs fail` is
+  // used.
+  for (const Json& daemon : map.at("info")) {
+    const RankHolder holder{daemon.at("name"), daemon.at("gid"), daemon.at("state")};
+    if (holder.state != "up:standby-replay" || !info.up_ranks.contains(daemon.at("rank"))) {
+      info.up_ranks[daemon.at("rank")] = holder;
+    }
   }
   return info;
 }
@@ -46,7 +52,15 @@ PoolInfo parse_pool(const Json& pool) {
           .crush_rule = pool.at("crush_rule"),
           .erasure_coded = pool.at("type") == kErasureCodedType,
           .snap_seq = pool.at("snap_seq"),
-          .pg_count = pool.at("pg_num")};
+          .pg_count = pool.at("pg_num"),
+          .has_cache_tier = pool.at("read_tier") >= 0};
+}
+
+bool has_lost_rank_holder(const FilesystemInfo& older, const FilesystemInfo& newer) {
+  return std::any_of(older.up_ranks.begin(), older.up_ranks.end(), [&](const auto& entry) {
+    const auto holder = newer.up_ranks.find(entry.first);
+    return holder == newer.up_ranks.end() || holder->second.global_id != entry.second.global_id;
+  });
 }
 
 // Returns the element of `array` whose `key` equals `value`, or null.
@@ -88,6 +102,18 @@ class RadosCluster : public Cluster {
     return filesystems;
   }
 
+  // The monitors reset last_failure_osd_epoch to 0 when they remove a standby-replay daemon, as `fs fail` may
+  // do last. The failure is then identified by its MDS map epoch, offset to differ from every OSD map epoch.
+  FilesystemInfo get_filesystem(const std::string& name) override {
+    FilesystemInfo info = Cluster::get_filesystem(name);
+    if (info.last_failure_id != 0) return info;
+    const uint64_t failure_epoch = find_failure_epoch(info);
+    info.last_failure_id = (uint64_t{1} << 32) + failure_epoch;
+    const std::lock_guard lock(failure_epochs_mutex_);
+    failure_epochs_[{info.id, info.epoch}] = failure_epoch;
+    return info;
+  }
+
   void set_joinable(const std::string& filesystem_name, bool joinable) override {
     run_command({{"prefix", "fs set"},
                  {"fs_name", filesystem_name},
@@ -120,16 +146,7 @@ class RadosCluster : public Cluster {
   PoolInfo create_pool_like(const std::string& name, const PoolInfo& model, uint32_t pg_count) override {
     Json pool = find_element(query_pools(), "pool_name", name);
     if (pool.is_null()) {
-      const Json rule =
-          find_element(run_query({{"prefix", "osd crush rule dump"}}), "rule_id", model.crush_rule);
-      run_command({{"prefix", "osd pool create"},
-                   {"pool", name},
-                   {"pg_num", pg_count},
-                   {"pgp_num", pg_count},
-                   {"pool_type", "replicated"},
-                   {"rule", rule.at("rule_name")},
-                   {"size", model.size},
-                   {"autoscale_mode", "off"}});
+      create_pool(name, model, pg_count);
       pool = find_element(query_pools(), "pool_name", name);
     }
     PoolInfo info = parse_pool(pool);
@@ -149,7 +166,7 @@ class RadosCluster : public Cluster {
 
   std::vector<PgPlacement> list_pg_placements(PoolId pool) override {
     const uint32_t pg_count = get_pool(pool).pg_count;
-    std::map<uint32_t, PgMapping> mappings = map_pgs(pool);
+    std::map<uint32_t, PgMapping> mappings = map_pgs(pool, pg_count);
     std::map<int32_t, std::string> hosts = query_osd_hosts();
     std::vector<PgPlacement> placements;
     for (const uint32_t pg_index : list_pg_indices_by_position(pg_count)) {
@@ -161,10 +178,10 @@ class RadosCluster : public Cluster {
   }
 
   std::vector<std::string> list_inactive_pgs(PoolId pool) override {
-    const int32_t min_size = get_pool(pool).min_size;
+    const PoolInfo info = get_pool(pool);
     std::vector<std::string> pg_ids;
-    for (const auto& [pg_index, mapping] : map_pgs(pool)) {
-      if (mapping.acting_osd_count < min_size) pg_ids.push_back(format_pg_id(pool, pg_index));
+    for (const auto& [pg_index, mapping] : map_pgs(pool, info.pg_count)) {
+      if (mapping.acting_osd_count < info.min_size) pg_ids.push_back(format_pg_id(pool, pg_index));
     }
     return pg_ids;
   }
@@ -177,7 +194,7 @@ class RadosCluster : public Cluster {
       librados::bufferlist output;
       librados::Rados& rados = clients_->get_first_client().get_rados();
       if (rados.pg_command(pg_id.c_str(), command.dump(), {}, &output, nullptr) < 0) return;
-      versions[pg_index] = Json::parse(output.to_str()).at("info").at("last_user_version");
+      versions[pg_index] = parse_ceph_json(output.to_str()).at("info").at("last_user_version");
     });
     return versions;
   }
@@ -218,7 +235,7 @@ class RadosCluster : public Cluster {
 
   Json run_query(Json command) {
     command["format"] = "json";
-    return Json::parse(run_command(command));
+    return parse_ceph_json(run_command(command));
   }
 
   Json query_pools() { return run_query({{"prefix", "osd pool ls"}, {"detail", "detail"}}); }
@@ -233,11 +250,83 @@ class RadosCluster : public Cluster {
     return hosts;
   }
 
-  std::map<uint32_t, PgMapping> map_pgs(PoolId pool) {
-    return compute_pg_mappings(run_command({{"prefix", "osd getmap"}}), pool);
+  // Returns std::nullopt if the filesystem did not exist at `epoch`, or if the monitors have trimmed that
+  // map.
+  std::optional<FilesystemInfo> query_past_filesystem(int64_t id, uint64_t epoch) {
+    try {
+      const Json filesystem =
+          find_element(run_query({{"prefix", "fs dump"}, {"epoch", epoch}}).at("filesystems"), "id", id);
+      if (!filesystem.is_null()) return parse_filesystem(filesystem);
+    } catch (const StoreError& error) {
+      if (error.get_error_number() != ENOENT) throw;
+    }
+    return std::nullopt;
+  }
+
+  // Returns the newest epoch, up to that of `filesystem`, in which a rank lost its holder or the history
+  // starts.
+  uint64_t find_failure_epoch(FilesystemInfo filesystem) {
+    while (true) {
+      std::unique_lock lock(failure_epochs_mutex_);
+      const auto cached = failure_epochs_.find({filesystem.id, filesystem.epoch});
+      if (cached != failure_epochs_.end()) return cached->second;
+      lock.unlock();
+      std::optional<FilesystemInfo> older = query_past_filesystem(filesystem.id, filesystem.epoch - 1);
+      if (!older || has_lost_rank_holder(*older, filesystem)) return filesystem.epoch;
+      filesystem = std::move(*older);
+    }
+  }
+
+  uint32_t count_rule_osds(const Json& rule) {
+    std::set<int32_t> osds;
+    for (const Json& step : rule.at("steps")) {
+      if (step.at("op") != "take") continue;
+      osds.merge(
+          run_query({{"prefix", "osd ls-tree"}, {"name", step.at("item_name")}}).get<std::set<int32_t>>());
+    }
+    return osds.size();
+  }
+
+  // A metadata pool's rule often selects a few SSDs, and an OSD activates no PG beyond its hard limit.
+  void create_pool(const std::string& name, const PoolInfo& model, uint32_t pg_count) {
+    constexpr uint32_t kMaxPgReplicasPerOsd = 48;
+    const Json rule =
+        find_element(run_query({{"prefix", "osd crush rule dump"}}), "rule_id", model.crush_rule);
+    const uint32_t max_pg_count = count_rule_osds(rule) * kMaxPgReplicasPerOsd / model.size;
+    for (pg_count = std::min(pg_count, std::bit_floor(std::max(max_pg_count, 1U)));; pg_count /= 2) {
+      try {
+        run_command({{"prefix", "osd pool create"},
+                     {"pool", name},
+                     {"pg_num", pg_count},
+                     {"pgp_num", pg_count},
+                     {"pool_type", "replicated"},
+                     {"rule", rule.at("rule_name")},
+                     {"size", model.size},
+                     {"autoscale_mode", "off"}});
+        return;
+      } catch (const StoreError& error) {
+        // ERANGE: the pool would exceed mon_max_pg_per_osd.
+        if (error.get_error_number() != ERANGE || pg_count == 1) throw;
+      }
+    }
+  }
+
+  // osdmaptool needs one monitor command instead of one per PG, but it cannot read every newer release's map.
+  std::map<uint32_t, PgMapping> map_pgs(PoolId pool, uint32_t pg_count) {
+    std::map<uint32_t, PgMapping> mappings =
+        compute_pg_mappings(run_command({{"prefix", "osd getmap"}}), pool);
+    if (!mappings.empty()) return mappings;
+    for (uint32_t pg_index = 0; pg_index < pg_count; ++pg_index) mappings[pg_index];
+    run_concurrently(pg_count, [&](size_t pg_index) {
+      mappings.at(pg_index) = make_pg_mapping(
+          run_query({{"prefix", "pg map"}, {"pgid", format_pg_id(pool, pg_index)}}).at("acting"));
+    });
+    return mappings;
   }
 
   const std::shared_ptr<RadosClientPool> clients_;
+  std::mutex failure_epochs_mutex_;
+  std::map<std::pair<int64_t, uint64_t>, uint64_t> failure_epochs_;  // By filesystem id and MDS map epoch.
 };
 
 }  // namespace

@@ -22,16 +22,20 @@ constexpr uint64_t kMaxDataBytesInFlight = 64 << 20;
 // The latency of a larger transfer shows its size rather than the OSD's load.
 constexpr uint64_t kMaxDataBytesForLatencySample = 256 << 10;
 
-// Runs one batch on one client, through a sliding window of operations.
+// Runs one batch through a sliding window of operations.
 template <typename Operation>
 class BatchRunner {
  public:
   using Request = typename Operation::Request;
   using Result = typename Operation::Result;
 
-  BatchRunner(RadosClient& client, AdaptiveWindow& window, RateLimiter& rate_limiter,
+  BatchRunner(RadosClientPool& clients, AdaptiveWindow& window, RateLimiter& rate_limiter,
               std::span<const Request> requests)
-      : client_(client), window_(window), rate_limiter_(rate_limiter), requests_(requests) {}
+      : clients_(clients),
+        client_(clients.select_client()),
+        window_(window),
+        rate_limiter_(rate_limiter),
+        requests_(requests) {}
 
   std::vector<Result> run_requests() {
     results_.reserve(requests_.size());
@@ -52,6 +56,10 @@ class BatchRunner {
   };
 
   librados::IoCtx& get_io_context(const ObjectId& object) {
+    // A write that timed out may still be on its way. Only its own connection orders later writes after it.
+    if constexpr (std::is_same_v<Operation, WriteOperation>) {
+      return clients_.get_object_client(object).get_io_context(object.pool, object.rados_namespace);
+    }
     if (last_object_ == nullptr || last_object_->pool != object.pool ||
         last_object_->rados_namespace != object.rados_namespace) {
       last_io_context_ = &client_.get_io_context(object.pool, object.rados_namespace);
@@ -96,6 +104,7 @@ class BatchRunner {
     return std::move(*result);
   }
 
+  RadosClientPool& clients_;
   RadosClient& client_;
   AdaptiveWindow& window_;
   RateLimiter& rate_limiter_;
@@ -130,15 +139,13 @@ class RadosStore : public ObjectStore {
     }
     const Clock::time_point start_time = Clock::now();
     std::vector<ReadResult> results =
-        BatchRunner<ReadOperation>(clients_->select_client(), read_window_, rate_limiter_, requests)
-            .run_requests();
+        BatchRunner<ReadOperation>(*clients_, read_window_, rate_limiter_, requests).run_requests();
     if (call) std::this_thread::sleep_for(compute_call_pause(Clock::now() - start_time, target_latency_));
     return results;
   }
 
   std::vector<WriteResult> write_batch(std::span<const WriteRequest> requests) override {
-    return BatchRunner<WriteOperation>(clients_->select_client(), write_window_, rate_limiter_, requests)
-        .run_requests();
+    return BatchRunner<WriteOperation>(*clients_, write_window_, rate_limiter_, requests).run_requests();
   }
 
   std::unique_ptr<Watch> watch_object(const ObjectId& object,

@@ -3,12 +3,14 @@
 
 #include "store/rados.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <cephfs/libcephfs.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <set>
@@ -102,6 +104,96 @@ TEST_F(RadosTest, PlacementAgreesWithTheMonitors) {
   EXPECT_THAT(cluster_.list_inactive_pgs(pool.id), testing::IsEmpty());
 }
 
+TEST_F(RadosTest, PlacementDoesNotNeedOsdmaptool) {
+  const PoolId pool = create_pool(cluster_, 11).id;
+  const auto list_primaries = [&] {
+    std::map<std::string, std::pair<int32_t, std::string>> primaries;
+    for (const PgPlacement& pg : cluster_.list_pg_placements(pool))
+      primaries[pg.pg_id] = {pg.primary_osd, pg.host};
+    return primaries;
+  };
+  const auto expected = list_primaries();
+  const absl::Cleanup restore_path = [path = std::string(std::getenv("PATH"))] {
+    setenv("PATH", path.c_str(), 1);
+  };
+  setenv("PATH", "/nonexistent", 1);
+  EXPECT_EQ(list_primaries(), expected);
+}
+
+TEST_F(RadosTest, ListingIsCompleteWhilePgsSplitAndMerge) {
+  const PoolInfo pool = create_pool(cluster_, 2);
+  std::vector<WriteRequest> writes(3000);
+  for (size_t index = 0; index < writes.size(); ++index) {
+    writes[index].object = {pool.id, index % 2 == 0 ? "" : "namespace", std::to_string(index)};
+  }
+  store_.write_batch(writes);
+  const std::vector<ObjectId> expected = list_range(store_, pool.id);
+  ASSERT_EQ(expected.size(), writes.size());
+  for (const uint32_t pg_count : {5, 4}) {
+    run_command({{"prefix", "osd pool set"},
+                 {"pool", pool.name},
+                 {"var", "pg_num"},
+                 {"val", std::to_string(pg_count)}});
+    // One listing spans the whole change, and the others run during it.
+    std::vector<ObjectId> objects;
+    store_.list_objects(pool.id, {}, [&](ListPage& page) {
+      wait_until([&] {
+        EXPECT_TRUE(list_range(store_, pool.id) == expected);
+        return cluster_.get_pool(pool.id).pg_count == pg_count;
+      });
+      objects.insert(objects.end(), page.objects.begin(), page.objects.end());
+      return true;
+    });
+    EXPECT_TRUE(objects == expected);
+  }
+}
+
+TEST_F(RadosTest, AWriteThatTimedOutNeverOverwritesALaterOne) {
+  constexpr auto kMaxDelay = 3s;
+  const PoolId pool = create_pool(cluster_, 1).id;
+  const auto set_osd_option = [&](const char* name, const std::string& value) {
+    run_command({{"prefix", "config set"}, {"who", "osd"}, {"name", name}, {"value", value}});
+  };
+  // The OSDs hold back messages of new connections, and keep their order within a connection.
+  set_osd_option("ms_inject_delay_type", "client");
+  set_osd_option("ms_inject_delay_max", std::to_string(kMaxDelay.count()));
+  set_osd_option("ms_inject_delay_probability", "0.5");
+  const absl::Cleanup end_delays = [&] { set_osd_option("ms_inject_delay_probability", "0"); };
+  ConnectionOptions options = make_options();
+  options.operation_timeout = 1s;
+  std::vector<std::jthread> threads(8);
+  for (size_t index = 0; index < threads.size(); ++index) {
+    threads[index] = std::jthread([&, object = ObjectId{pool, "", std::to_string(index)}] {
+      const std::unique_ptr<ObjectStore> store = connect_to_rados(options).store;
+      const auto try_write = [&](const std::string& data) {
+        try {
+          return store->write_object({.object = object, .replace_data = data}).applied;
+        } catch (const StoreError&) {
+          return false;
+        }
+      };
+      wait_until([&] { return !try_write("timed out"); });
+      wait_until([&] { return try_write("acknowledged"); });
+      std::this_thread::sleep_for(kMaxDelay);
+      EXPECT_EQ(store_.read_object({.object = object, .data = ByteRange{}}).data, "acknowledged");
+    });
+  }
+  threads.clear();
+}
+
+TEST_F(RadosTest, ClientShutsDownWhileNotificationsComplete) {
+  const ObjectId object{create_pool(cluster_, 1).id, "", "object"};
+  store_.write_object({.object = object});
+  std::atomic<int> received_count = 0;
+  const std::unique_ptr<Watch> watch =
+      store_.watch_object(object, [&](std::string_view) { ++received_count; });
+  for (int round = 0; round < 20; ++round) {
+    RadosClient client(make_options());
+    for (int index = 0; index < 200; ++index) client.send_notification(object, "");
+  }
+  EXPECT_GT(received_count, 0);
+}
+
 TEST_F(RadosTest, ConcurrentCallersCreateOnePoolLikeTheModel) {
   const PoolInfo model{.size = 2, .min_size = 2};
   const std::string name = make_pool_name();
@@ -113,6 +205,17 @@ TEST_F(RadosTest, ConcurrentCallersCreateOnePoolLikeTheModel) {
   EXPECT_EQ(other_pool.id, pool_id);
   const PoolInfo pool = cluster_.get_pool(pool_id);
   EXPECT_EQ(std::tuple(pool.name, pool.size, pool.min_size, pool.pg_count), std::tuple(name, 2, 2, 4));
+}
+
+TEST_F(RadosTest, PoolHasNoMorePgsThanTheOsdsOfItsRuleCanHold) {
+  run_command({{"prefix", "osd crush set-device-class"}, {"class", "fast"}, {"ids", {"0"}}});
+  run_command({{"prefix", "osd crush rule create-replicated"},
+               {"name", "fast"},
+               {"root", "default"},
+               {"type", "osd"},
+               {"class", "fast"}});
+  const int32_t rule = run_command({{"prefix", "osd crush rule dump"}, {"name", "fast"}}).at("rule_id");
+  EXPECT_EQ(cluster_.create_pool_like(make_pool_name(), {.crush_rule = rule}, 1024).pg_count, 32);
 }
 
 TEST_F(RadosTest, TracksJoinableFlagAndRanks) {

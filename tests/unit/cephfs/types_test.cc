@@ -145,6 +145,8 @@ TEST(SessionTest, FormatsIpv6AndLegacyAddresses) {
   EXPECT_EQ(format_entity_address(decode_session(encode_session({{{}, legacy}})).client.address),
             "127.0.0.1:0/9");
   EXPECT_EQ(format_entity_address({}), std::nullopt);
+  EXPECT_EQ(format_entity_address({0, 0, legacy.socket_address + std::string(8, '\0'), {0, 0}}),
+            std::nullopt);
 }
 
 }  // namespace
