@@ -25,7 +25,9 @@ bool fences_descendants(Plan& plan, InodeNumber directory) {
 }
 
 bool is_directory_fenced(Plan& plan, const Node& directory) {
-  if (plan.is_unpublished(directory.inode)) return true;
+  // A stock client could not look up a name that is not normalized as the directory's charmap requires.
+  if (plan.is_unpublished(directory.inode) || cephfs::has_name_encoding(directory.directory->inode))
+    return true;
   bool has_planned_path = false;
   for (const Node* node = &directory; node != nullptr; node = node->parent.get()) {
     const cephfs::InodeStore& store = *node->directory;

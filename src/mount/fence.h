@@ -7,7 +7,7 @@
 namespace nsrebuild::mount {
 
 // Throws EROFS if no plan is committed, or if `directory` has unpublished changes, lies below an unpublished
-// directory that is rebuilt or moved, or is covered by a snapshot.
+// directory that is rebuilt or moved, is covered by a snapshot, is encrypted or has a charmap.
 void require_writable_directory(JobMonitor& monitor, const Node& directory);
 
 // Throws EROFS unless the directory that holds the inode of `entry` is writable, as is the inode itself if it

@@ -4,6 +4,7 @@
 
 #include "mount/acl.h"
 #include "mount/errno_error.h"
+#include "mount/fence.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -23,6 +24,8 @@ void require_creatable_name(std::string_view name) {
 Filesystem::Filesystem(const job::Backend& backend, const job::JobSelector& selector,
                        const store::FilesystemInfo& info, bool is_writable)
     : store_(backend.store),
+      cluster_(backend.cluster),
+      default_data_pool_(info.data_pools.front()),
       is_writable_(is_writable),
       monitor_(backend, selector, info),
       views_(&monitor_, info.metadata_pool),
@@ -136,8 +139,10 @@ Entry Filesystem::set_attributes(InodeNumber inode, const AttributeChange& chang
     if (change.mode) set_permissions(store, *change.mode);
     if (change.uid) attributes.uid = *change.uid;
     if (change.gid) attributes.gid = *change.gid;
+    if (change.removes_capabilities) attributes.xattr_version += store.xattrs.erase(kCapabilityXattr);
     if (change.size) {
       if (!attributes.is_regular_file()) throw ErrnoError(EINVAL);
+      writer_.require_permitted_size(attributes, *change.size);
       resize_file(store_, attributes, *change.size, transaction);
       attributes.mtime = attributes.ctime;
     }
@@ -162,6 +167,17 @@ void Filesystem::rename_entry(InodeNumber directory, const std::string& name, co
   require_write_access();
   require_creatable_name(new_name);
   writer_.rename_entry(get_directory(directory), name, new_name, may_replace);
+}
+
+void Filesystem::refuse_write(InodeNumber inode, int error_number) {
+  require_write_access();
+  const Entry entry = get_entry(inode);
+  require_writable_directory(monitor_, entry.node->directory ? *entry.node : *entry.node->parent);
+  throw ErrnoError(error_number);
+}
+
+store::PoolUsage Filesystem::query_usage() {
+  return cluster_.get_pool_usage(default_data_pool_).value_or(store::PoolUsage{});
 }
 
 NodePtr Filesystem::get_directory(InodeNumber inode) const {

@@ -9,6 +9,9 @@
 
 namespace nsrebuild::mount {
 
+// The kernel removes this xattr before it changes a file's data or owner.
+constexpr char kCapabilityXattr[] = "security.capability";
+
 struct AttributeChange {
   std::optional<uint32_t> mode;
   std::optional<uint32_t> uid;
@@ -16,6 +19,7 @@ struct AttributeChange {
   std::optional<uint64_t> size;
   std::optional<cephfs::Time> atime;
   std::optional<cephfs::Time> mtime;
+  bool removes_capabilities = false;
 };
 
 struct FileHandle {
@@ -54,12 +58,19 @@ class Filesystem {
   void remove_entry(InodeNumber directory, const std::string& name, bool is_directory);
   void rename_entry(InodeNumber directory, const std::string& name, const std::string& new_name,
                     bool may_replace);
+  // For a write to `inode` that the mount does not support. Throws EROFS if it is fenced, or else
+  // `error_number`.
+  [[noreturn]] void refuse_write(InodeNumber inode, int error_number);
+  // That of the default data pool, or zeros if no ceph-mgr reports it.
+  store::PoolUsage query_usage();
 
  private:
   NodePtr get_directory(InodeNumber inode) const;
   void require_write_access() const;
 
   store::ObjectStore& store_;
+  store::Cluster& cluster_;
+  store::PoolId default_data_pool_;
   bool is_writable_;
   JobMonitor monitor_;
   ViewResolver views_;

@@ -137,7 +137,7 @@ void handle_readlink(fuse_req_t request, fuse_ino_t inode) {
 
 void handle_mknod(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode, dev_t) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    if (!S_ISREG(mode)) throw ErrnoError(EPERM);
+    if (!S_ISREG(mode)) filesystem.refuse_write(directory, EPERM);
     reply_entry(request, filesystem, filesystem.create_inode(directory, name, mode, get_caller(request)));
   });
 }
@@ -160,8 +160,8 @@ void handle_remove(fuse_req_t request, fuse_ino_t directory, const char* name) {
 void handle_rename(fuse_req_t request, fuse_ino_t directory, const char* name, fuse_ino_t new_directory,
                    const char* new_name, unsigned flags) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    if (directory != new_directory) throw ErrnoError(EXDEV);
-    if ((flags & ~RENAME_NOREPLACE) != 0) throw ErrnoError(EINVAL);
+    if (directory != new_directory) filesystem.refuse_write(directory, EXDEV);
+    if ((flags & ~RENAME_NOREPLACE) != 0) filesystem.refuse_write(directory, EINVAL);
     filesystem.rename_entry(directory, name, new_name, flags == 0);
     fuse_reply_err(request, 0);
   });
@@ -280,9 +280,30 @@ void handle_listxattr(fuse_req_t request, fuse_ino_t inode, size_t capacity) {
   });
 }
 
-template <int ErrorNumber, class... Arguments>
-void refuse_request(fuse_req_t request, Arguments...) {
-  fuse_reply_err(request, ErrorNumber);
+void handle_removexattr(fuse_req_t request, fuse_ino_t inode, const char* name) {
+  run_operation(request, kWrite, [&](Filesystem& filesystem) {
+    if (std::string_view(name) != kCapabilityXattr) filesystem.refuse_write(inode, EOPNOTSUPP);
+    filesystem.set_attributes(inode, {.removes_capabilities = true});
+    fuse_reply_err(request, 0);
+  });
+}
+
+void handle_statfs(fuse_req_t request, fuse_ino_t) {
+  run_operation(request, kRead, [&](Filesystem& filesystem) {
+    constexpr uint64_t kBlockBytes = 1 << 20;
+    const store::PoolUsage usage = filesystem.query_usage();
+    struct statvfs reply {};
+    reply.f_bsize = reply.f_frsize = kBlockBytes;
+    reply.f_blocks = (usage.stored_bytes + usage.available_bytes) / kBlockBytes;
+    reply.f_bfree = reply.f_bavail = usage.available_bytes / kBlockBytes;
+    reply.f_namemax = cephfs::kMaxNameLength;
+    fuse_reply_statfs(request, &reply);
+  });
+}
+
+void refuse_request(fuse_req_t request, fuse_ino_t inode, int error_number) {
+  run_operation(request, kWrite,
+                [&](Filesystem& filesystem) { filesystem.refuse_write(inode, error_number); });
 }
 
 }  // namespace
@@ -314,10 +335,17 @@ fuse_lowlevel_ops make_fuse_operations() {
   operations.releasedir = handle_releasedir;
   operations.getxattr = handle_getxattr;
   operations.listxattr = handle_listxattr;
-  operations.symlink = refuse_request<EPERM>;
-  operations.link = refuse_request<EPERM>;
-  operations.setxattr = refuse_request<EOPNOTSUPP>;
-  operations.removexattr = refuse_request<EOPNOTSUPP>;
+  operations.removexattr = handle_removexattr;
+  operations.statfs = handle_statfs;
+  operations.symlink = [](fuse_req_t request, const char*, fuse_ino_t directory, const char*) {
+    refuse_request(request, directory, EPERM);
+  };
+  operations.link = [](fuse_req_t request, fuse_ino_t, fuse_ino_t directory, const char*) {
+    refuse_request(request, directory, EPERM);
+  };
+  operations.setxattr = [](fuse_req_t request, fuse_ino_t inode, const char*, const char*, size_t, int) {
+    refuse_request(request, inode, EOPNOTSUPP);
+  };
   return operations;
 }
 

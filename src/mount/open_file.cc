@@ -13,7 +13,6 @@ constexpr size_t kMaxDirtyExtentCount = 256;
 
 void resize_file(store::ObjectStore& store, cephfs::Inode& inode, uint64_t size, Transaction& transaction) {
   if (!cephfs::is_valid_layout(inode.layout)) throw ErrnoError(EIO);
-  if (size > std::max(inode.size, kMaxFileSize)) throw ErrnoError(EFBIG);
   if (inode.inline_version != cephfs::kNoInlineData) {
     write_file_extents(store, inode, {{0, inode.inline_data.substr(0, inode.size)}});
     inode.inline_version = cephfs::kNoInlineData;
@@ -59,7 +58,7 @@ InodeSnapshot OpenFile::prepare_read() {
 
 void OpenFile::write_range(uint64_t offset, std::string_view bytes) {
   const std::lock_guard lock(mutex_);
-  if (offset + bytes.size() > std::max(kMaxFileSize, entry_.store.inode.size)) throw ErrnoError(EFBIG);
+  writer_.require_permitted_size(entry_.store.inode, offset + bytes.size());
   if (dirty_bytes_ >= kMaxDirtyBytes || dirty_extents_.size() >= kMaxDirtyExtentCount ||
       total_dirty_bytes_ >= kMaxTotalDirtyBytes) {
     flush_locked();

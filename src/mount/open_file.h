@@ -7,9 +7,6 @@
 
 namespace nsrebuild::mount {
 
-// Ceph's default max_file_size.
-constexpr uint64_t kMaxFileSize = uint64_t{1} << 40;
-
 // Sets the size of a regular file, and discards the data beyond it once `transaction` commits.
 void resize_file(store::ObjectStore& store, cephfs::Inode& inode, uint64_t size, Transaction& transaction);
 

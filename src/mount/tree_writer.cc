@@ -107,6 +107,10 @@ void TreeWriter::require_writable(const Entry& entry) {
   get_log();
 }
 
+void TreeWriter::require_permitted_size(const cephfs::Inode& inode, uint64_t size) const {
+  if (size > std::max(inode.size, filesystem_.max_file_size)) throw ErrnoError(EFBIG);
+}
+
 Entry TreeWriter::create_inode(const Entry& directory, const std::string& name, uint32_t mode,
                                const Caller& caller) {
   require_writable_directory(monitor_, *directory.node);

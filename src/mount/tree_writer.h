@@ -29,6 +29,8 @@ class TreeWriter {
   void renew_lease();
   // Throws EROFS unless the inode may be written and the lease can be acquired.
   void require_writable(const Entry& entry);
+  // Throws EFBIG if `size` grows the file beyond the filesystem's max_file_size.
+  void require_permitted_size(const cephfs::Inode& inode, uint64_t size) const;
 
   // `mode` is that of a regular file or a directory.
   Entry create_inode(const Entry& directory, const std::string& name, uint32_t mode, const Caller& caller);

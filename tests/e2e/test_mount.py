@@ -22,6 +22,7 @@ from harness.tree import ALL_FIELDS, assert_trees_equal, exclude_subtree, select
 pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
 
 MIB = 1 << 20
+MAX_FILE_SIZE = 100 * MIB
 REFERENCE_FIELDS = ("file_type", "mode", "nlink", "size", "content")
 ACL_USER = 1234
 
@@ -129,6 +130,9 @@ def test_permissions_and_acls_are_enforced_and_inherited(cluster):
         client.setxattr("/granted", "system.posix_acl_access", encode_acl(4), 0)
         for name in ("access", "default"):
             client.setxattr("/shared", f"system.posix_acl_{name}", encode_acl(7), 0)
+        client.write_file("/program", b"trusted")
+        client.chmod("/program", 0o4777)
+        client.setxattr("/program", "security.capability", struct.pack("<5I", 0x02000000, 1, 0, 0, 0), 0)
         client.chown("/shared", 0, 77)
         client.chmod("/shared", 0o2770)
     cluster.flush_journals()
@@ -157,6 +161,12 @@ def test_permissions_and_acls_are_enforced_and_inherited(cluster):
         assert is_permitted(ACL_USER, "cat shared/own/inherited")
         (mount / "shared/own/inherited").chmod(0o600)
         assert not is_permitted(ACL_USER, "cat shared/own/inherited")
+        assert os.listxattr(mount / "program") == ["security.capability"]
+        assert is_permitted(ACL_USER, "echo changed >> program")
+        assert (stat.S_IMODE((mount / "program").stat().st_mode), os.listxattr(mount / "program")) == (
+            0o777,
+            [],
+        )
 
 
 def write_at(path, data, offset):
@@ -205,23 +215,31 @@ def change_varied_tree(root):
 
 def test_writes_are_served_by_a_stock_mds(varied_cluster, tmp_path):
     cluster = varied_cluster
+    cluster.run_monitor_command("fs set", fs_name="cephfs", var="max_file_size", val=str(MAX_FILE_SIZE))
     stop_filesystem(cluster)
     reference = tmp_path / "reference"
     with Mount(cluster, "--read-write") as mount:
         cluster.run_tool("cp", "--archive", mount.directory, reference)
-        with expect_errno(errno.EROFS):
-            (mount / "plain/early").touch()
+        unsupported_writes = [
+            (lambda: (mount / "plain/truncated").rename(mount / "pool/moved"), errno.EXDEV),
+            (lambda: (mount / "plain/symlink2").symlink_to("target"), errno.EPERM),
+            (lambda: os.link(mount / "plain/truncated", mount / "plain/link2"), errno.EPERM),
+            (lambda: os.mkfifo(mount / "plain/fifo2"), errno.EPERM),
+            (lambda: os.setxattr(mount / "plain", "user.key", b"value"), errno.EOPNOTSUPP),
+            (lambda: os.removexattr(mount / "plain/truncated", "user.key"), errno.EOPNOTSUPP),
+        ]
+        for operation, _ in [*unsupported_writes, ((mount / "plain/early").touch, None)]:
+            with expect_errno(errno.EROFS):
+                operation()
         cluster.run_nsrebuild("plan")
         change_varied_tree(reference)
         change_varied_tree(mount.directory)
         os.utime(mount / "plain/truncated", (1_000_000_000, 1_000_000_000))
         for operation, expected_errno in [
-            (lambda: (mount / "plain/truncated").rename(mount / "pool/moved"), errno.EXDEV),
+            *unsupported_writes,
             (lambda: (mount / "plain/renamed").rmdir(), errno.ENOTEMPTY),
-            (lambda: (mount / "plain/symlink2").symlink_to("target"), errno.EPERM),
-            (lambda: os.link(mount / "plain/truncated", mount / "plain/link2"), errno.EPERM),
-            (lambda: os.setxattr(mount / "plain", "user.key", b"value"), errno.EOPNOTSUPP),
-            (lambda: os.truncate(mount / "plain/truncated", 1 << 41), errno.EFBIG),
+            (lambda: os.truncate(mount / "plain/truncated", MAX_FILE_SIZE + 1), errno.EFBIG),
+            (lambda: write_at(mount / "plain/truncated", b"x", MAX_FILE_SIZE), errno.EFBIG),
             (lambda: (mount / ("n" * 256)).touch(), errno.ENAMETOOLONG),
         ]:
             with expect_errno(expected_errno):
@@ -292,6 +310,31 @@ def test_fence_lifts_per_subtree(cluster):
     recovered = checks.assert_usable(cluster)
     assert_trees_equal(select_subtree(recovered, "/urgent"), written)
     assert exclude_subtree(recovered).keys() == tree.keys() | {"/urgent/lost/result"}
+
+
+def test_open_directory_keeps_its_view_across_a_publication(start_cluster):
+    cluster = start_cluster(manager=True)
+    names = {f"{index:0200}" for index in range(600)}  # They fill several replies to the kernel.
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        for name in names:
+            client.write_file(f"/project/{name}", b"content")
+    tree = stop_filesystem(cluster)
+    lost_names = set(sorted(names)[::50])
+    for name in lost_names:
+        damage.delete_dentry(cluster, tree["/project"].inode, name)
+    lost_path = f"project/{max(lost_names)}"
+
+    with Mount(cluster) as mount, os.scandir(mount / "project") as entries:
+        first_name = next(entries).name
+        assert not (mount / lost_path).exists()
+        cluster.run_nsrebuild("plan")
+        cluster.run_nsrebuild("publish", "--subtree", "/project", "--yes")
+        assert set(os.listdir(mount / "project")) == names
+        assert (mount / lost_path).read_text() == "content"
+        assert sorted([first_name, *(entry.name for entry in entries)]) == sorted(names - lost_names)
+        assert set(os.listdir(mount / "project")) == names
+        wait_until(lambda: os.statvfs(mount.directory).f_bavail > 0, "statfs reports the pool's free space")
 
 
 @pytest.mark.parametrize("successor", ["mount", "reopening"])

@@ -162,8 +162,9 @@ TEST_F(RadosTest, AWriteThatTimedOutNeverOverwritesALaterOne) {
   ConnectionOptions options = make_options();
   options.operation_timeout = 1s;
   std::vector<std::jthread> threads(8);
-  for (size_t index = 0; index < threads.size(); ++index) {
-    threads[index] = std::jthread([&, object = ObjectId{pool, "", std::to_string(index)}] {
+  int object_count = 0;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&, object = ObjectId{pool, "", std::to_string(object_count++)}] {
       const std::unique_ptr<ObjectStore> store = connect_to_rados(options).store;
       const auto try_write = [&](const std::string& data) {
         try {

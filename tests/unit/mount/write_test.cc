@@ -55,6 +55,20 @@ TEST_F(WriteTest, RefusesWritesBeforeThePlanAndOnAReadOnlyMount) {
   EXPECT_EQ(read_file(*writable, write_file(*writable, kRootInode, "file", "text")), "text");
 }
 
+TEST_F(WriteTest, RefusesWritesInADirectoryWithACharmap) {
+  generate_filesystem();
+  const store::ObjectId object = get_base_inode_object(parameters_.metadata_pool, kRootInode);
+  cephfs::InodeStore root =
+      cephfs::decode_base_inode(store_.read_object({.object = object, .data = store::ByteRange{}}).data);
+  root.inode.envelope = {20, 6, std::string("\1\1\4\0\0\0\1\0\0\0", 10)};
+  store_.write_object({.object = object, .replace_data = cephfs::encode_base_inode(root)});
+  run_request(store_, RequestKind::kPlan);
+  const std::unique_ptr<Filesystem> filesystem = start_mount(store_, true);
+  EXPECT_EQ(get_errno([&] { write_file(*filesystem, kRootInode, "MixedCase", "text"); }), EROFS);
+  EXPECT_EQ(get_errno([&] { write_file(*filesystem, find_largest_directory(*filesystem).first, "a", "b"); }),
+            0);
+}
+
 TEST_F(WriteTest, WritesBesideUnpublishedDamageSurviveRecovery) {
   size_t early_file_count = 0;
   for (uint64_t seed = 1; seed <= 10; ++seed) {
