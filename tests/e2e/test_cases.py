@@ -6,6 +6,7 @@ import pkgutil
 import pytest
 
 import cases
+from harness import damage, objects
 from harness.checks import assert_scrub_clean, assert_usable
 from harness.tree import (
     ALL_FIELDS,
@@ -67,3 +68,27 @@ def test_case_is_recovered(start_cluster, name):
         with cluster.mount_client() as client:
             expectation.check_further(client)
     assert_usable(cluster)
+
+
+@pytest.mark.parametrize("structure", ["dentry", "backtrace"])
+def test_incompatible_encoding_stops_the_plan(cluster, structure):
+    client = cluster.mount_client()
+    client.write_file("/file", b"content")
+    tree = cases.stop_flushed(cluster, client)
+    # A newer release raises both the version and the compat version of the envelope.
+    if structure == "dentry":
+        name = objects.format_object_name(1)
+        value = objects.read_omap(cluster.open_pool(cluster.metadata_pool), name)["file_head"]
+        damage.set_omap_value(cluster, name, "file_head", value[:9] + bytes([3, 3]) + value[11:])
+    else:
+        name, pool = objects.format_object_name(tree["/file"].inode), cluster.open_pool(cluster.data_pool)
+        pool.set_xattr(name, "parent", bytes([6, 6]) + pool.get_xattr(name, "parent")[2:])
+
+    def read_versions():
+        return [
+            objects.read_object_versions(cluster, pool) for pool in (cluster.metadata_pool, cluster.data_pool)
+        ]
+
+    versions = read_versions()
+    assert name in cluster.recover_filesystem(expected_code=3).stderr
+    assert read_versions() == versions
