@@ -13,9 +13,16 @@ JobMonitor::JobMonitor(const job::Backend& backend, job::JobSelector selector,
   const std::optional<job::RecoveryJob> job = job::RecoveryJob::find(backend_, selector_);
   if (!job) return;
   last_job_number_ = job->get_number();
-  const job::Phase phase = job->get_control_object().read_control().phase;
-  const bool has_ended = phase > job::Phase::kReopening && phase != job::Phase::kUndoing;
-  if (!has_ended && !job->find_stale_reason(filesystem_)) job_.emplace(*job);
+  // A stale job changes no object's contents any more.
+  if (job->find_stale_reason(filesystem_)) return;
+  const job::Control control = job->get_control_object().read_control();
+  if (control.phase <= job::Phase::kReopening || control.phase == job::Phase::kUndoing) {
+    job_.emplace(*job);
+  } else if (control.phase <= job::Phase::kFinished) {
+    undoable_job_.emplace(*job);
+  } else if (control.phase == job::Phase::kAbandoned && control.has_started_publication) {
+    close_reason_ = "the recovery job is being rolled back, which `nsrebuild recover` completes";
+  }
 }
 
 std::shared_ptr<Plan> JobMonitor::get_plan() {
@@ -90,9 +97,22 @@ std::optional<job::RecoveryJob> JobMonitor::find_job() {
   return job;
 }
 
+// Only the newest job can be undone, so a check that follows the discovery of a newer one is the last.
+void JobMonitor::check_undoable_job(bool has_newer_job) {
+  std::unique_lock lock(mutex_);
+  if (!undoable_job_) return;
+  const job::ControlObject control_object = undoable_job_->get_control_object();
+  lock.unlock();
+  if (control_object.read_control().phase >= job::Phase::kUndoing)
+    close_mount("the recovery job was undone or deleted");
+  lock.lock();
+  if (has_newer_job) undoable_job_.reset();
+}
+
 void JobMonitor::update_plan() {
   while (!is_closed()) {
     const std::optional<job::RecoveryJob> job = find_job();
+    check_undoable_job(job.has_value());
     if (!job) return;
     const job::Phase phase = job->get_control_object().read_control().phase;
     if (phase <= job::Phase::kPublishing) return load_plan(*job);

@@ -15,7 +15,7 @@ constexpr std::chrono::seconds kCacheTimeout{1};
 
 class JobMonitor {
  public:
-  // Ignores a job that has already ended, or that is stale for `filesystem`.
+  // Does not use the plan of a job that has already ended, or that is stale for `filesystem`.
   JobMonitor(const job::Backend& backend, job::JobSelector selector, store::FilesystemInfo filesystem);
 
   // Returns null if there was no plan at most kCacheTimeout ago. Throws ESTALE once the mount is closed.
@@ -33,6 +33,7 @@ class JobMonitor {
 
  private:
   std::optional<job::RecoveryJob> find_job();
+  void check_undoable_job(bool has_newer_job);
   void update_plan();
   void load_plan(const job::RecoveryJob& job);
   std::shared_ptr<Plan> get_cached_plan() const;
@@ -44,6 +45,7 @@ class JobMonitor {
   mutable std::mutex mutex_;
   uint64_t last_job_number_ = 0;
   std::optional<job::RecoveryJob> job_;
+  std::optional<job::RecoveryJob> undoable_job_;  // It had written every repair when the mount started.
   std::shared_ptr<Plan> plan_;
   Clock::time_point polled_at_;
   std::string close_reason_;

@@ -19,8 +19,7 @@ void resize_file(store::ObjectStore& store, cephfs::Inode& inode, uint64_t size,
     inode.inline_data.clear();
   }
   // A truncation that the MDS did not finish leaves data beyond the size.
-  const uint64_t stored_size =
-      inode.truncate_pending > 0 ? std::max(inode.size, inode.truncate_from) : inode.size;
+  const uint64_t stored_size = std::max(inode.size, inode.truncate_from);
   if (const uint64_t kept_size = std::min(size, inode.size); kept_size < stored_size) {
     transaction.set_truncation({inode.number, inode.layout, stored_size, kept_size});
   }
@@ -93,7 +92,7 @@ Entry OpenFile::update_inode(const TreeWriter::InodeUpdate& update) {
 // confirms the lease.
 void OpenFile::flush_locked() {
   if (dirty_extents_.empty()) return;
-  if (entry_.store.inode.truncate_pending > 0) {
+  if (entry_.store.inode.truncate_from != 0) {
     // A separate transaction, because a replay of the truncation must not discard the new data.
     writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& transaction) {
       resize_file(store_, store.inode, store.inode.size, transaction);

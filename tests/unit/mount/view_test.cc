@@ -118,6 +118,23 @@ TEST_F(ViewTest, UndoAndReopeningCloseTheMount) {
   }
 }
 
+TEST_F(ViewTest, AMountOfARepairedTreeListsNothingDuringUndo) {
+  generate_filesystem(kDamage);
+  const job::RecoveryJob job = run_request(store_, RequestKind::kRepair);
+  const std::unique_ptr<Filesystem> filesystem = start_mount(store_);
+  job.get_control_object().advance_phase(job::Phase::kRepaired, job::Phase::kUndoing);
+  EXPECT_EQ(get_errno([&] { filesystem->list_directory(cephfs::kRootInode); }), ESTALE);
+}
+
+TEST_F(ViewTest, NoMountStartsDuringARollback) {
+  generate_filesystem(kDamage);
+  const job::RecoveryJob job = run_request(store_, RequestKind::kPublishSubtree, "/");
+  job.get_control_object().advance_phase(job::Phase::kPublishing, job::Phase::kAbandoned);
+  EXPECT_THAT([&] { start_mount(store_); }, testing::ThrowsMessage<Error>(testing::HasSubstr("rolled back")));
+  run_request(store_, RequestKind::kPlan);
+  EXPECT_NE(list_names(*start_mount(store_), cephfs::kRootInode), std::nullopt);
+}
+
 TEST(ListingTest, ResumesAtEveryOffsetAcrossTheSpillFile) {
   Listing listing(100'000);
   constexpr InodeNumber kEntryCount = 3000;

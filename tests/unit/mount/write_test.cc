@@ -69,6 +69,23 @@ TEST_F(WriteTest, RefusesWritesInADirectoryWithACharmap) {
             0);
 }
 
+TEST_F(WriteTest, ExtendingAFileDoesNotExposeAnUnfinishedTruncation) {
+  generate_filesystem();
+  run_request(store_, RequestKind::kPlan);
+  const InodeNumber inode = write_file(*start_mount(store_, true), kRootInode, "file", "old secret");
+  const store::ObjectId dirfrag = get_dirfrag_object(parameters_.metadata_pool, kRootInode, {});
+  cephfs::Dentry dentry = cephfs::decode_dentry(
+      store_.read_object({.object = dirfrag, .omap_keys = {"file_head"}}).omap.at(0).second);
+  dentry.store.inode.truncate_from = std::exchange(dentry.store.inode.size, 3);  // As a plan leaves it.
+  store_.write_object({.object = dirfrag, .set_omap = {{"file_head", cephfs::encode_dentry(dentry)}}});
+
+  const std::unique_ptr<Filesystem> filesystem = start_mount(store_, true);
+  const std::unique_ptr<FileHandle> handle = filesystem->open_file(resolve_path(*filesystem, "/file"), true);
+  filesystem->write_file(*handle, 6, "new");
+  handle->file->flush_writes();
+  EXPECT_EQ(read_file(*filesystem, inode), std::string("old\0\0\0new", 9));
+}
+
 TEST_F(WriteTest, WritesBesideUnpublishedDamageSurviveRecovery) {
   size_t early_file_count = 0;
   for (uint64_t seed = 1; seed <= 10; ++seed) {
