@@ -119,6 +119,8 @@ def test_every_process_is_killed_in_each_phase(damaged_cluster):
         status = cluster.query_nsrebuild("recover", *REPAIR_OPTIONS, *faults.WORKER_OPTIONS)
         assert faults.read_result(cluster, status) == expected_result, phase
         assert (interrupted["state"], interrupted["job"]) == ("running", status["job"])
+        completed_stages = [stage for stage in interrupted["stages"] if stage["is_complete"]]
+        assert completed_stages == status["stages"][: len(completed_stages)]
         # `status` lags behind the commits, so the stages' stored end times show what was not repeated.
         phases = list(faults.PHASE_LOG_LINES)
         earlier_phases = set(phases[1 : phases.index(phase)])
@@ -127,6 +129,20 @@ def test_every_process_is_killed_in_each_phase(damaged_cluster):
         assert all(stage["start_time"] + stage["seconds"] <= kill_time for stage in earlier_stages), phase
         undo_repair(cluster)
     assert_filesystem_opens(cluster)
+
+
+def test_one_job_is_killed_in_every_phase(damaged_cluster):
+    cluster = damaged_cluster
+    expected_result, _ = run_reference_repair(cluster)
+    start_times = set()
+    for log_line in faults.PHASE_LOG_LINES.values():
+        faults.start_until_logged(cluster, log_line, "recover", *REPAIR_OPTIONS).kill()
+        stages = cluster.query_nsrebuild("status")["stages"]
+        start_times |= {(stage["name"], stage["start_time"]) for stage in stages if stage["is_complete"]}
+    status = cluster.query_nsrebuild("recover", *REPAIR_OPTIONS, *faults.WORKER_OPTIONS)
+    assert faults.read_result(cluster, status) == expected_result
+    assert status["job"] == 2
+    assert start_times and start_times <= {(stage["name"], stage["start_time"]) for stage in status["stages"]}
 
 
 def test_publisher_wakes_after_the_mds_serves_again(damaged_cluster):

@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from harness.checks import assert_ranks_active, assert_scrub_clean
+from harness.checks import assert_ranks_active, assert_recovery_changes_nothing, assert_scrub_clean
 from harness.objects import read_namespace_versions
 
 AGENT_COUNT = 8
@@ -138,3 +138,5 @@ def test_recovery_is_correct_with_spill_and_independent_of_the_agent_count(start
     cluster.start_daemons("mds")
     start_mds_ranks(cluster)
     assert_scrub_clean(cluster)
+    assert_recovery_changes_nothing(cluster)
+    assert_checker_passes(cluster, namespace)

@@ -1,6 +1,7 @@
 """Pausing, sharing, replacing, undoing and deleting a job, and damage to the job's own state."""
 
 import signal
+from posixpath import dirname
 import time
 
 import pytest
@@ -10,6 +11,7 @@ from harness import faults
 from harness.checks import assert_scrub_clean
 from harness.objects import read_namespace_versions, read_object, read_object_versions
 from harness.process import wait_until
+from harness.tree import is_within
 
 STATE_POOL = "nsrebuild.cephfs"
 OBJECT_COUNT = 4000
@@ -76,9 +78,14 @@ def test_subtree_is_published_first_without_reopening(damaged_cluster):
     cluster = damaged_cluster
     assert "no job" in cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
     cluster.run_nsrebuild("plan")
-    fenced = [entry["path"] for entry in cluster.query_nsrebuild("status")["fenced"]]
+    entries = cluster.query_nsrebuild("status")["fenced"]
+    fenced = [entry["path"] for entry in entries]
     path = max(fenced, key=lambda path: path.count("/"))
-    assert "Published" in cluster.run_nsrebuild("publish", "--yes", "--subtree", f"{path[1:]}//").stdout
+    # A rebuilt or moved ancestor becomes visible only with its parent.
+    fencing = [entry["path"] for entry in entries if entry["includes_descendants"]]
+    subtree = min([path, *(dirname(above) for above in fencing if is_within(path, above))], key=len)
+    outcome = cluster.run_nsrebuild("publish", "--yes", "--subtree", f"{path[1:]}//").stdout
+    assert "Published" in outcome and f" {subtree}." in outcome
     remaining = [entry["path"] for entry in cluster.query_nsrebuild("status")["fenced"]]
     assert remaining and set(remaining) <= set(fenced) - {path}
     assert not cluster.get_mds_map()["up"]
