@@ -70,6 +70,8 @@ if(TARGET unit-tests)
 endif()
 
 add_library(fault_shim MODULE tests/e2e/fault_shim/fault_shim.cc)
+add_executable(dump-pools tests/promises/dump_pools/dump_pools.cc)
+target_link_libraries(dump-pools PRIVATE absl::strings fmt::fmt nlohmann_json::nlohmann_json rados)
 
 add_executable(codec-benchmark EXCLUDE_FROM_ALL bench/codec/codec_benchmark.cc tests/unit/cephfs/corpus.cc)
 target_link_libraries(codec-benchmark PRIVATE nsrebuild_core benchmark)

@@ -1,0 +1,100 @@
+"""A lab cluster that something else started, on any hosts. It is reached only through its ceph.conf."""
+
+import json
+import os
+import stat
+
+import rados
+
+from harness.cluster import MDS_BENIGN_PATTERN, Cluster
+from harness.process import wait_until
+from promises.snapshot import DATA_PREFIX, get_object_inode
+
+# Longer than any injected fault.
+COMMAND_TIMEOUT = 600
+DAMAGE_MTIME = 1_700_000_000
+ORPHAN_COUNT = 5
+REMOVED_DENTRY_INTERVAL = 20
+
+
+class AttachedCluster(Cluster):
+    """`directory` receives the logs of the processes that start_nsrebuild starts."""
+
+    def __init__(self, conf_path, directory):
+        self.directory = directory
+        self.conf_path = conf_path
+        self.environment = {**os.environ, "CEPH_CONF": str(conf_path), "CEPH_ARGS": ""}
+        self._clients = []
+        self._processes = []
+        self._pools = {}
+        self._connection = None
+        self._old_log_entries = []
+        for name in ("log", "run"):
+            (directory / name).mkdir(parents=True)
+        self.rank_count = self.get_mds_map()["max_mds"]
+
+    def stop_daemons(self):
+        """The daemons belong to whoever started the cluster."""
+        self._kill_clients()
+        self._disconnect_rados()
+
+    def run_mds_command(self, rank, prefix, **arguments):
+        values = [",".join(value) if isinstance(value, list) else value for value in arguments.values()]
+        target = f"mds.{self.filesystem_name}:{rank}"
+        output = self.run_tool("ceph", "tell", target, "--format=json", *prefix.split(), *values).stdout
+        return json.loads(output, strict=False) if output.strip() else None
+
+    def skip_mds_logs(self):
+        self._old_log_entries = self._read_cluster_log()
+
+    def list_mds_problems(self):
+        return [
+            f"{entry['name']}: {entry['message']}"
+            for entry in self._read_cluster_log()
+            if entry not in self._old_log_entries
+            and entry["name"].startswith("mds.")
+            and not MDS_BENIGN_PATTERN.search(entry["message"])
+        ]
+
+    def _read_cluster_log(self):
+        return self.run_monitor_command("log last", num=10_000, level="warn") or []
+
+    def run_until_success(self, *arguments):
+        """Repeats an idempotent program other than nsrebuild until it succeeds. Returns its stdout."""
+
+        def run_once():
+            result = self.run_tool(*arguments, expected_code=None, timeout=COMMAND_TIMEOUT)
+            print(result.stderr if result.returncode else "", end="")
+            return result.returncode == 0 and result
+
+        return wait_until(run_once, f"{arguments} succeeds", timeout=COMMAND_TIMEOUT, interval=1).stdout
+
+    def add_damage(self, snapshot):
+        """Adds what `nsrebuild-lab damage` lacks. The result depends only on `snapshot`.
+
+        Every fragment of the largest directory loses dentries, so that a listing of a partly written
+        directory matches neither view. A few files lose both their dentry and their backtrace.
+        """
+        largest_directory = max(snapshot.directories.values(), key=len)
+        removed_dentries = list(largest_directory.values())[::REMOVED_DENTRY_INTERVAL]
+        object_names = {
+            get_object_inode(key): key.rpartition("/")[2]
+            for key, stored in snapshot.objects.items()
+            if key.startswith(DATA_PREFIX) and stored.data and "parent" in stored.xattrs
+        }
+        orphans = [
+            dentry
+            for dentry in removed_dentries
+            if stat.S_ISREG(dentry.mode) and dentry.inode in object_names
+        ]
+        for dentry in orphans[:ORPHAN_COUNT]:
+            with rados.WriteOpCtx() as operation:
+                operation.rm_xattr("parent")
+                self.open_pool(self.data_pool).operate_write_op(
+                    operation, object_names[dentry.inode], DAMAGE_MTIME
+                )
+        pool = self.open_pool(self.metadata_pool)
+        for dentry in removed_dentries:
+            with rados.WriteOpCtx() as operation:
+                pool.remove_omap_keys(operation, (f"{dentry.location[1]}_head",))
+                pool.operate_write_op(operation, dentry.object_key.rpartition("/")[2], DAMAGE_MTIME)

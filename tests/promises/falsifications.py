@@ -1,0 +1,308 @@
+"""Changes that make a valid record show one defect each, and the check that must report it."""
+
+import copy
+import dataclasses
+import json
+import stat
+
+from harness.tree import LOST_AND_FOUND, is_within
+from promises import client_checks, job_checks, stored_checks
+from promises.record import Record
+from promises.snapshot import DATA_PREFIX
+
+FALSIFICATIONS = []
+
+
+def detected_by(*checks):
+    def register_falsification(function):
+        FALSIFICATIONS.extend((check, function) for check in checks)
+        return function
+
+    return register_falsification
+
+
+def list_undetected(record):
+    undetected = []
+    for check, falsify in FALSIFICATIONS:
+        falsified = Record(
+            [dict(event) for event in record.events], dict(record.blobs), dict(record.snapshots)
+        )
+        falsify(falsified)
+        if not any(check(falsified)):
+            undetected.append(f"{check.__name__} accepts {falsify.__name__}")
+    return undetected
+
+
+# Stored objects.
+
+
+def change_snapshot(record, label, changes, index=0):
+    event = record.select_events("snapshot", label=label)[index]
+    snapshot = record.snapshots[event["blob"]].apply_changes(changes)
+    event["blob"] = "falsified"
+    record.snapshots["falsified"] = snapshot
+
+
+def edit_omap(snapshot, object_key, values):
+    """Returns the change that sets `values`. None removes a key."""
+    stored = snapshot.objects[object_key]
+    omap = {key: value for key, value in {**stored.omap, **values}.items() if value}
+    return {object_key: dataclasses.replace(stored, omap=omap)}
+
+
+def find_dentry(record, predicate):
+    """Returns a dentry of the repaired tree that is outside lost+found, its omap key and its value."""
+    repaired = record.get_snapshot("repaired")
+    dentry = next(
+        dentry
+        for path, dentry in repaired.tree.items()
+        if not is_within(path, LOST_AND_FOUND) and predicate(dentry)
+    )
+    key = f"{dentry.location[1]}_head"
+    return dentry, key, repaired.objects[dentry.object_key].omap[key]
+
+
+def relink_dentry(record, predicate, choose_destination, keeps_source=False):
+    """`choose_destination` maps the Dentry to (object key, name), or to None."""
+    snapshot = record.get_snapshot("repaired")
+    dentry, key, value = find_dentry(record, predicate)
+    changes = {} if keeps_source else edit_omap(snapshot, dentry.object_key, {key: None})
+    if destination := choose_destination(dentry):
+        object_key, name = destination
+        changes.update(edit_omap(snapshot.apply_changes(changes), object_key, {f"{name}_head": value}))
+    change_snapshot(record, "repaired", changes)
+
+
+def is_file(dentry):
+    return stat.S_ISREG(dentry.mode)
+
+
+@detected_by(stored_checks.check_reachability, stored_checks.check_counts)
+def drop_file(record):
+    relink_dentry(record, is_file, lambda _: None)
+
+
+@detected_by(stored_checks.check_reachability)
+def choose_older_claim(record):
+    damaged = record.get_snapshot("damaged")
+
+    def list_older_names(dentry):
+        locations = damaged.claims.get(dentry.inode, {}).keys() - damaged.get_newest_locations(dentry.inode)
+        return [(f"cephfs_metadata//{parent:x}.00000000", name) for parent, name in sorted(locations)]
+
+    relink_dentry(record, list_older_names, lambda dentry: list_older_names(dentry)[0])
+
+
+@detected_by(stored_checks.check_reachability)
+def send_to_lost_and_found_needlessly(record):
+    tree = record.get_snapshot("repaired").tree
+    bucket_key = next(dentry.object_key for path, dentry in tree.items() if "/no-backtrace/" in path)
+    relink_dentry(record, is_file, lambda dentry: (bucket_key, f"{dentry.inode:x}.name"))
+
+
+@detected_by(stored_checks.check_tree_shape)
+def duplicate_primary(record):
+    relink_dentry(record, is_file, lambda dentry: (dentry.object_key, "copy"), keeps_source=True)
+
+
+@detected_by(stored_checks.check_tree_shape)
+def link_directory_into_itself(record):
+    relink_dentry(
+        record,
+        lambda dentry: not is_file(dentry),
+        lambda dentry: (f"cephfs_metadata//{dentry.inode:x}.00000000", "cycle"),
+    )
+
+
+@detected_by(stored_checks.check_audit_coverage)
+def rename_without_audit_record(record):
+    relink_dentry(record, is_file, lambda dentry: (dentry.object_key, "renamed"))
+
+
+@detected_by(stored_checks.check_no_exposure)
+def expose_rebuilt_file(record):
+    snapshot = record.get_snapshot("repaired")
+    dentry, key, value = find_dentry(
+        record, lambda dentry: dentry.mode == stat.S_IFREG | 0o600 and not dentry.uid
+    )
+    modes = [(stat.S_IFREG | mode).to_bytes(4, "little") for mode in (0o600, 0o644)]
+    change_snapshot(record, "repaired", edit_omap(snapshot, dentry.object_key, {key: value.replace(*modes)}))
+
+
+def change_data_object(record, label, **fields):
+    objects = record.get_snapshot("damaged").objects
+    key = next(key for key in objects if key.startswith(DATA_PREFIX))
+    change_snapshot(record, label, {key: dataclasses.replace(objects[key], **fields) if fields else None}, -1)
+
+
+@detected_by(stored_checks.check_data_kept, stored_checks.check_same_result)
+def remove_data_object(record):
+    change_data_object(record, "repaired")
+
+
+@detected_by(stored_checks.check_plan_reads_only)
+def write_during_plan(record):
+    change_data_object(record, "planned", header=b"written")
+
+
+@detected_by(stored_checks.check_undo)
+def change_mtime_in_undo(record):
+    change_data_object(record, "undone", mtime="1.0")
+
+
+# The course of a job.
+
+
+def set_fields(record, kind, selection, **fields):
+    record.select_events(kind, **selection)[-1].update(fields)
+
+
+def store_blob(record, value):
+    record.blobs["falsified"] = value
+    return "falsified"
+
+
+@detected_by(job_checks.check_refusals)
+def undo_after_client_write(record):
+    set_fields(record, "refusal", {"arguments": ["undo", "--yes"]}, exit_code=0)
+
+
+@detected_by(stored_checks.check_late_processes)
+def write_after_waking(record):
+    set_fields(record, "snapshot", {"label": "after waking"}, versions="other")
+
+
+@detected_by(stored_checks.check_counts)
+def count_object_twice(record):
+    totals = copy.deepcopy(record.blobs[record.select_events("status")[0]["blob"]])
+    totals["scan"]["listed_object_count"] += 1
+    set_fields(record, "status", {}, blob=store_blob(record, totals))
+
+
+@detected_by(job_checks.check_checkpoints)
+def repeat_completed_stage(record):
+    event = record.select_events("status", phase="repaired")[-1]
+    stages = [{**stage, "start_time": 0} for stage in event["stages"]]
+    record.events.append({**event, "start": event["end"] + 1, "stages": stages})
+
+
+@detected_by(job_checks.check_checkpoints)
+def start_second_job(record):
+    record.events.append({**record.select_events("status", state="running")[-1], "job": -1})
+
+
+@detected_by(job_checks.check_takeover)
+def fail_after_takeover(record):
+    set_fields(record, "takeover", {}, state="failed")
+
+
+@detected_by(job_checks.check_audit_order)
+def write_before_audit_log(record):
+    set_fields(record, "audit", {"moment": "after the first write"}, exit_code=3)
+
+
+@detected_by(job_checks.check_audit_order)
+def lose_audit_record(record):
+    text = stored_checks.get_reference_audit_log(record).partition("\n")[2]
+    set_fields(record, "audit", {}, blob=store_blob(record, text))
+
+
+@detected_by(job_checks.check_audit_order)
+def replicate_audit_log_less(record):
+    set_fields(record, "replication", {}, state=[1, 1, 0])
+
+
+@detected_by(stored_checks.check_same_result)
+def change_digest(record):
+    set_fields(record, "verify", {}, blob=store_blob(record, json.dumps({"digest": "other"})))
+
+
+@detected_by(job_checks.check_exit_codes)
+def crash_agent(record):
+    set_fields(record, "exit", {}, exit_code=-11)
+
+
+@detected_by(job_checks.check_exit_codes)
+def refuse_command(record):
+    set_fields(record, "command", {"fault": None}, exit_code=3)
+
+
+@detected_by(job_checks.check_usability)
+def fail_scrub(record):
+    set_fields(record, "usability", {}, problem="rank 0 has damage")
+
+
+@detected_by(job_checks.check_completion)
+def hang_in_last_round(record):
+    set_fields(record, "complete", {}, kind="other")
+
+
+# The clients of the mounts.
+
+
+def find_call(record, view, operation="list_directory"):
+    """Returns a read of the writing round that showed `view`."""
+    round_index = record.select_events("served_tree")[0]["round"]
+    return next(
+        observation.event
+        for observation in client_checks.Views(record).list_observations(round_index)
+        if (observation.view, observation.event.get("operation")) == (view, operation)
+        and "error" not in observation.event
+    )
+
+
+@detected_by(client_checks.check_atomic_views)
+def list_half_written_directory(record):
+    views = client_checks.Views(record)
+    call = find_call(record, "old")
+    directories = views.repaired.directories
+    call["directory"] = max(directories, key=lambda inode: len(directories[inode]))
+    old_view = {name: dentry.inode for name, dentry in views.damaged.directories[call["directory"]].items()}
+    restored_entry = min(views.get_repaired_view(call["directory"]).items() - old_view.items())
+    call["blob"] = store_blob(record, [*old_view.items(), restored_entry])
+
+
+@detected_by(client_checks.check_publication_order)
+def return_to_old_view(record):
+    call = find_call(record, "old")
+    blob = store_blob(record, client_checks.Views(record).get_repaired_view(call["directory"]))
+    time = record.select_events("command_start", round=call["round"])[-1]["end"]
+    record.events.append({**call, "start": time + 1, "end": time + 2, "blob": blob})
+    record.events.append({**call, "start": time + 3, "end": time + 4})
+
+
+@detected_by(client_checks.check_publication_order, client_checks.check_fence_before_plan)
+def accept_write_in_damaged_directory(record):
+    call = find_call(record, "old")
+    record.events.append({**call, "operation": "create_file", "is_accepted": True, "start": 0, "end": 0})
+
+
+@detected_by(client_checks.check_availability)
+def fail_on_intact_path(record):
+    call = find_call(record, "old")
+    record.events.append({**call, "path": "/", "error": "ENOENT", "start": 0, "end": 0})
+
+
+def change_served_tree(record, modify):
+    event = record.select_events("served_tree")[0]
+    tree = copy.deepcopy(record.blobs[event["blob"]])
+    outcomes = client_checks.list_possible_names(record, event["round"]).values()
+    name = next(call["name"] for must_exist, call in outcomes if must_exist and "old_name" not in call)
+    modify(tree, next(path for path in tree if path.endswith(f"/{name}")))
+    event["blob"] = store_blob(record, tree)
+
+
+@detected_by(client_checks.check_served_tree)
+def lose_acknowledged_file(record):
+    change_served_tree(record, lambda tree, path: tree.pop(path))
+
+
+@detected_by(client_checks.check_served_tree)
+def lose_acknowledged_data(record):
+    change_served_tree(record, lambda tree, path: tree.update({path: [tree[path][0], 0, ""]}))
+
+
+@detected_by(client_checks.check_served_tree)
+def apply_refused_write(record):
+    call = record.select_events("call", operation="create_file", error=None)[0]
+    record.events.append({**call, "error": "EROFS", "is_accepted": False})

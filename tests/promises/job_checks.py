@@ -1,0 +1,109 @@
+"""The promises about the course of a job: P3, the order of P6, and the commands' documented behaviour.
+
+Each function takes a Record and yields a description of each violation.
+"""
+
+import signal
+
+from harness.faults import EXIT_FAILURE, EXIT_PAUSED, EXIT_REFUSED
+from promises.stored_checks import get_reference_audit_log
+
+PLANNING_PHASES = ("scan", "resolve", "connect", "plan")
+
+
+def check_checkpoints(record):
+    """P3: a round has one job, whose committed scan counts never fall and whose completed stages run once."""
+    jobs = {}  # From round to the number of the job that ran in it.
+    completed_stages, committed_counts = {}, {}
+    for event in record.select_events("status"):
+        if record.select_events("command_start", round=event["round"], arguments=["plan", "--restart"]):
+            jobs.pop(event["round"], None)
+        if event["state"] == "running" and jobs.setdefault(event["round"], event["job"]) != event["job"]:
+            yield f"round {event['round']}: job {event['job']} replaces job {jobs[event['round']]}"
+        for stage in event["stages"]:
+            if stage["phase"] not in PLANNING_PHASES:
+                continue
+            key = event["job"], stage["name"]
+            if key in completed_stages and completed_stages[key][0] < event["start"]:
+                if stage != completed_stages[key][1]:
+                    yield f"round {event['round']}: {stage} was {completed_stages[key][1]}"
+            elif stage["is_complete"]:
+                completed_stages[key] = event["end"], stage
+            count = stage["counters"].get("listed_objects", 0)
+            earlier_end, earlier_count = committed_counts.get(key, (0, 0))
+            if count > earlier_count:
+                committed_counts[key] = event["end"], count
+            elif count < earlier_count and earlier_end < event["start"]:
+                yield f"round {event['round']}: listed_objects fell from {earlier_count} to {count}"
+
+
+def check_takeover(record):
+    """P3: agents complete the request of a command that was killed or paused, with no operator action."""
+    for event in record.select_events("takeover"):
+        if event["state"] != "succeeded":
+            yield f"round {event['round']}: the job is {event['state']}: {event['outcome']}"
+
+
+def check_audit_order(record):
+    """P6: the whole audit log is readable from before the first write on, and is replicated like metadata."""
+    expected_log = get_reference_audit_log(record)
+    for event in record.select_events("audit"):
+        if event["exit_code"] != 0 or record.blobs[event["blob"]] != expected_log:
+            yield f"round {event['round']}: the audit log {event['moment']} is absent or different"
+    for event in record.select_events("replication"):
+        if event["state"] != event["metadata"]:
+            yield f"replication of the state pool: {event['state']}, expected {event['metadata']}"
+
+
+def list_allowed_exit_codes(record, command):
+    if command.get("fault") in ("kill", "kill-all"):
+        return {0, -signal.SIGKILL}
+    if command.get("fault") == "suspend":
+        return {0, EXIT_FAILURE, EXIT_REFUSED, EXIT_PAUSED}
+    # SIGINT pauses the job for a second operator too.
+    is_interrupted = any(
+        command["start"] < fault["end"] < command["end"]
+        for fault in record.select_events("fault", fault="interrupt")
+    )
+    return {0, EXIT_FAILURE, *[EXIT_PAUSED] * is_interrupted}
+
+
+def check_exit_codes(record):
+    """No process crashes, no agent or mount exits by itself, and no command is refused or pauses unasked."""
+    for event in record.select_events("command"):
+        if event["exit_code"] not in list_allowed_exit_codes(record, event):
+            yield f"round {event['round']}: {event}"
+    for event in record.select_events("exit"):
+        if event["exit_code"] != -signal.SIGKILL:
+            yield f"round {event['round']}: {event}"
+
+
+def check_refusals(record):
+    """Refused are: `undo` after a client's write, `cleanup` in mid-publication, `recover` under an MDS."""
+    for event in record.select_events("refusal"):
+        if event["exit_code"] != EXIT_REFUSED:
+            yield f"round {event['round']}: {event}"
+
+
+def check_usability(record):
+    """After `recover`, the scrub is clean, no inode number is reused, and writes and `rm -r` work."""
+    for event in record.select_events("usability"):
+        if event["problem"]:
+            yield f"round {event['round']}: {event['problem']}"
+
+
+def check_completion(record):
+    """Faults cost only time: every round ends, and the record has something for each check to examine."""
+    required_events = [
+        ("complete", {}),
+        ("takeover", {}),
+        ("snapshot", {"label": "after waking"}),
+        ("snapshot", {"label": "planned"}),
+        ("audit", {"moment": "after the first write"}),
+        ("call", {"is_accepted": True}),
+        ("call", {"error": "EROFS"}),
+        ("served_tree", {}),
+    ]
+    for kind, fields in required_events:
+        if not record.select_events(kind, **fields):
+            yield f"the record has no event {kind} with {fields}"

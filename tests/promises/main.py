@@ -1,0 +1,87 @@
+"""Checks nsrebuild's promises on a lab cluster, whose filesystem it replaces. See docs/promise-check.md."""
+
+import argparse
+import collections
+import itertools
+import sys
+import traceback
+from pathlib import Path
+
+from promises import client_checks, job_checks, stored_checks
+from promises.record import load_record
+from promises.rounds import Workload
+
+EXIT_VIOLATION = 4
+MAX_PRINTED_VIOLATIONS = 10
+CHECKS = [
+    function
+    for module in (stored_checks, job_checks, client_checks)
+    for name, function in vars(module).items()
+    if name.startswith("check_")
+]
+
+
+def parse_options(arguments):
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("record_directory", type=lambda text: Path(text).resolve())
+    parser.add_argument(
+        "--conf", type=Path, help="the cluster's ceph.conf; without it, a record is only checked"
+    )
+    parser.add_argument("--lab-directory", type=Path, help="a cluster on this host, whose OSDs fail too")
+    parser.add_argument("--has-remote-agents", action="store_true", help="agents run on other hosts")
+    parser.add_argument("--agents", type=int, default=3, help="the largest number of agents on this host")
+    parser.add_argument("--objects", type=int, default=5000, help="the size of the namespace")
+    parser.add_argument(
+        "--max-ops", type=int, default=1500, help="slows this host's workers, to prolong phases"
+    )
+    parser.add_argument("--mean-gap", type=float, default=8, help="seconds between two faults of a process")
+    parser.add_argument("--rounds", type=int, default=3, help="the least number of rounds with faults")
+    parser.add_argument(
+        "--seconds", type=float, default=0, help="further rounds start until this time is over"
+    )
+    parser.add_argument(
+        "--seed", type=int, default=1, help="fixes the damage and the faults, not their timing"
+    )
+    return parser.parse_args(arguments)
+
+
+def print_totals(record):
+    def describe_event(event):
+        if event["kind"] == "fault":
+            return f"fault: {event['fault']} of {event['victim'].rstrip('0123456789.').split('-')[0]}"
+        if event["kind"] == "call":
+            return f"call: {event['operation']} {event.get('error', 'succeeded')}"
+        if event["kind"] == "command":
+            return f"command: {event['arguments'][0]} exits with {event['exit_code']}"
+        return f"{event['kind']}: {event.get('label') or event.get('moment') or 'all'}"
+
+    print(
+        f"{record.events[-1]['round']} rounds in {record.events[-1]['end'] - record.events[0]['end']:.0f} s"
+    )
+    for description, count in sorted(collections.Counter(map(describe_event, record.events)).items()):
+        print(f"{count:8}  {description}")
+
+
+def main():
+    options = parse_options(sys.argv[1:])
+    if options.conf:
+        try:
+            Workload(options).run_rounds()
+        except Exception:
+            traceback.print_exc()  # check_completion reports it, and the rounds before it are still checked.
+    record = load_record(options.record_directory)
+    print_totals(record)
+    exit_code = 0
+    for check in CHECKS:
+        violations = list(check(record))
+        print(f"{check.__name__}: {len(violations)} violations")
+        for violation in itertools.islice(violations, MAX_PRINTED_VIOLATIONS):
+            print(f"    {violation}")
+            exit_code = EXIT_VIOLATION
+    return exit_code
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,377 @@
+"""The workload: rounds that each recover the same damage, with other faults, agents and commands."""
+
+import contextlib
+import functools
+import hashlib
+import itertools
+import json
+import random
+import stat
+import time
+
+import rados
+
+from harness import checks, faults
+from harness.objects import read_object_versions
+from harness.process import BUILD_DIRECTORY, NSREBUILD_LAB, wait_until
+from promises.attached_cluster import COMMAND_TIMEOUT, AttachedCluster
+from promises.commands import CommandFault, Operator
+from promises.mount_client import WRITTEN_PREFIX
+from promises.record import EventLog
+from promises.snapshot import Snapshot, is_dirfrag, parse_object
+from promises.victims import Agent, MountWithClient, Osd, inject_random_faults, run_threads
+
+REPAIR_COMMAND = ["recover", "--yes", "--keep-offline"]
+RESTART_COMMAND = ["plan", "--restart"]
+UNDO_COMMAND = ["undo", "--yes"]
+PLANNING_TRIGGERS = ("fence", "scan", "resolve", "connect", "plan")
+PUBLISHING_TRIGGERS = ("write", "publish", "reopen")
+FRAGMENT_SIZE = 100
+CHANGED_TARGET_COUNT = 30
+UNCHANGED_TARGET_COUNT = 5
+WATCHED_OBJECT_COUNT = 16
+# Lets each client call on most targets between two commands.
+OBSERVATION_SECONDS = 1.5
+# Makes the writes of one directory last long enough for a reader to overlap them.
+PUBLISHING_MAX_OPS = 80
+
+
+def read_served_tree(filesystem):
+    """Runs in a stock client. Returns {path: [inode, size, the content of a file that a writer created]}."""
+    return {
+        path: [
+            status.st_ino,
+            status.st_size if stat.S_ISREG(status.st_mode) else 0,
+            filesystem.read_file(path, 0, 256).hex() if f"/{WRITTEN_PREFIX}" in path else None,
+        ]
+        for path, status in filesystem.walk_tree()
+    }
+
+
+def choose_targets(damaged, repaired, generator):
+    """Returns the directories on which clients call, at both their old and their repaired paths."""
+
+    def list_entries(snapshot, inode):
+        return {(name, dentry.inode) for name, dentry in snapshot.directories.get(inode, {}).items()}
+
+    inodes = sorted(repaired.directory_paths.values())
+    changes = {inode: list_entries(damaged, inode) ^ list_entries(repaired, inode) for inode in inodes}
+    changed = [inode for inode in inodes if changes[inode]]
+    moved = [inode for inode in inodes if damaged.paths.get(inode) != repaired.paths[inode]]
+    selected = [
+        *[max(changed, key=lambda inode: len(repaired.directories[inode]))] * (CHANGED_TARGET_COUNT // 3),
+        *generator.choices(changed, k=CHANGED_TARGET_COUNT),
+        *generator.choices(moved, k=UNCHANGED_TARGET_COUNT),
+        *generator.choices(inodes, k=UNCHANGED_TARGET_COUNT),
+    ]
+    targets = []
+    for inode in selected:
+        names = sorted({name for name, _ in changes[inode]})
+        files = {name for name, dentry in repaired.directories[inode].items() if stat.S_ISREG(dentry.mode)}
+        renamed_name = min(files.intersection(names), default=None) if len(names) > 1 else None
+        for path in sorted({damaged.paths.get(inode), repaired.paths[inode]} - {None}):
+            targets.append({"path": path, "changed_names": names, "renamed_name": renamed_name})
+    return targets
+
+
+class Workload:
+    """`options` are those of promises.main."""
+
+    def __init__(self, options):
+        self._options = options
+        self._random = random.Random(options.seed)
+        self._log = EventLog(options.record_directory, "operator")
+        self._cluster = AttachedCluster(options.conf, options.record_directory)
+        faults.enable_shim(self._cluster)
+        self._operator = Operator(self._cluster, self._log, options.has_remote_agents)
+        self._osds = [
+            Osd(self._cluster, self._log, directory, path.name)
+            for directory in filter(None, [options.lab_directory])
+            for path in sorted(directory.glob("osd.*"))
+        ]
+        self._damaged_dump = {}
+
+    def run_rounds(self):
+        kinds = itertools.cycle([self._run_repair_round, self._run_writing_round, self._run_partial_round])
+        try:
+            self._run_reference_round()
+            deadline = time.monotonic() + self._options.seconds
+            while self._log.round_index < self._options.rounds or time.monotonic() < deadline:
+                self._log.round_index += 1
+                self._run_round(next(kinds))
+            self._log.add_event("complete")
+        finally:
+            self._cluster.destroy_cluster(keep_directory=True)
+
+    # Observers that use RADOS directly.
+
+    def _dump_pools(self):
+        """Returns {key: content} and a digest of the objects' versions."""
+        pools = self._cluster.metadata_pool, self._cluster.data_pool
+        output = self._cluster.run_until_success(BUILD_DIRECTORY / "dump-pools", *pools)
+        rows = sorted(line.split("\t") for line in output.splitlines())
+        versions = hashlib.sha256(repr([row[:2] for row in rows]).encode()).hexdigest()
+        return {key: content for key, _, content in rows}, versions
+
+    def _record_snapshot(self, label):
+        dump, versions = self._dump_pools()
+        base = self._damaged_dump
+        changes = {key: dump.get(key) for key in base.keys() | dump.keys() if dump.get(key) != base.get(key)}
+        self._log.add_event("snapshot", label=label, blob=self._log.store_blob(changes), versions=versions)
+        return dump
+
+    def _read_watched_versions(self):
+        """Returns the versions of some objects that the reference round changed."""
+        while True:
+            with contextlib.suppress(rados.TimedOut):
+                return read_object_versions(self._cluster, self._cluster.metadata_pool, self._watched_objects)
+
+    def _run_observers(self):
+        initial_versions = self._read_watched_versions()
+
+        def poll_status(stop_event):
+            while not stop_event.wait(1):
+                self._operator.read_status()
+
+        def watch_first_write(stop_event):
+            while not stop_event.wait(0.02):
+                if self._read_watched_versions() != initial_versions:
+                    self._operator.record_query("audit", moment="after the first write")
+                    return
+
+        return run_threads([poll_status, watch_first_write])
+
+    # The reference round.
+
+    def _write_targets(self, targets):
+        path = self._log.directory / "targets.json"
+        path.write_text(json.dumps(targets))
+        self._log.add_event("targets", blob=self._log.store_blob(targets))
+        return path
+
+    def _inject_damage(self, *arguments):
+        self._cluster.run_until_success(NSREBUILD_LAB, "damage", *arguments)
+        self._cluster.add_damage(parse_dump(self._dump_pools()[0]))
+
+    def _run_reference_round(self):
+        count = self._options.objects
+        self._cluster.run_lab(
+            *("generate", "--seed", self._options.seed, "--objects", count, "--chain-depth", 12),
+            *("--largest-directory", count // 5, "--fragment-size", FRAGMENT_SIZE),
+        )
+        self._inject_damage(
+            *("--damage-seed", self._options.seed, "--lost-dirfrags", count // 500, "--corrupt-dirfrags", 4),
+            *("--cycles", 3, "--collisions", 6, "--directory-renames", 8),
+        )
+        self._damaged_dump = self._record_snapshot("damaged")
+        self._damaged = parse_dump(self._damaged_dump)
+        targets_path = self._write_targets([{"path": path} for path in self._damaged.directory_paths])
+        MountWithClient(self._cluster, self._log, targets_path, "list-once").stop_process()
+
+        self._operator.complete_command(REPAIR_COMMAND)
+        self._repaired = parse_dump(self._record_result())
+        self._undo_job()
+        changed_keys = [
+            key
+            for key, stored in sorted(self._repaired.objects.items())
+            if is_dirfrag(key) and stored != self._damaged.objects.get(key)
+        ]
+        keys = self._random.choices(changed_keys, k=WATCHED_OBJECT_COUNT)
+        self._watched_objects = [key.rpartition("/")[2] for key in keys]
+        pools = {pool["pool_name"]: pool for pool in self._cluster.run_monitor_command("osd dump")["pools"]}
+        self._log.add_event(
+            "replication",
+            metadata=[
+                pools[self._cluster.metadata_pool][name] for name in ("size", "min_size", "crush_rule")
+            ],
+            state=[pools["nsrebuild.cephfs"][name] for name in ("size", "min_size", "crush_rule")],
+        )
+
+    # The steps of a round.
+
+    def _run_round(self, run_steps):
+        print(f"round {self._log.round_index}: {run_steps.__name__}", flush=True)
+        self._targets = choose_targets(self._damaged, self._repaired, self._random)
+        self._mounts = []
+        try:
+            self._start_workers(self._options.max_ops)
+            run_steps()
+        finally:
+            self._stop_mounts()
+            self._stop_agents()
+
+    def _start_workers(self, max_ops):
+        """Replaces this host's agents. Every fourth round has none."""
+        self._stop_agents()
+        options = self._operator.worker_options = ("--threads", 2, "--max-ops", max_ops)
+        agent_count = self._random.randint(1, self._options.agents) if self._log.round_index % 4 else 0
+        for index in range(agent_count):
+            self._operator.agents.append(Agent(self._cluster, self._log, f"agent{index}", options))
+
+    def _stop_agents(self):
+        while self._operator.agents:
+            self._operator.agents.pop().stop_process()
+
+    def _start_mounts(self, *modes):
+        targets_path = self._write_targets(self._targets)
+        self._mounts += [MountWithClient(self._cluster, self._log, targets_path, mode) for mode in modes]
+        time.sleep(OBSERVATION_SECONDS)
+
+    def _stop_mounts(self):
+        while self._mounts:
+            self._mounts.pop().stop_process()
+
+    def _choose_fault(self, triggers, kind=""):
+        delay = self._random.choice([0, 0, self._random.uniform(0, 0.3)])
+        return CommandFault(self._random.choice(triggers), delay, kind)
+
+    @contextlib.contextmanager
+    def _inject_faults(self):
+        groups = [*([agent] for agent in self._operator.agents), self._mounts, self._osds]
+        injectors = [
+            functools.partial(inject_random_faults, victims, self._options.mean_gap, self._random.random())
+            for victims in filter(None, groups)
+        ]
+        with run_threads(injectors):
+            yield
+        time.sleep(OBSERVATION_SECONDS)
+
+    def _record_result(self):
+        self._operator.read_status()
+        self._operator.record_query("audit", moment="after the repair")
+        self._operator.record_query("verify", "--format", "json", "--threads", 2)
+        return self._record_snapshot("repaired")
+
+    def _undo_job(self, fault=None):
+        self._operator.complete_command(UNDO_COMMAND, fault)
+        self._record_snapshot("undone")
+
+    def _resume_suspended_commands(self):
+        if self._operator.has_suspended_commands():
+            self._record_snapshot("before waking")
+            self._operator.resume_suspended_commands()
+            self._record_snapshot("after waking")
+
+    def _publish_subtrees(self, count):
+        """Chooses top-level directories in which clients can see a change."""
+        paths = {target["path"] for target in self._targets if target["changed_names"]}
+        top_paths = {"/" + path.split("/")[1] for path in paths & self._repaired.directory_paths.keys()}
+        # A new top-level directory, such as lost+found, would publish the whole tree.
+        subtrees = sorted((top_paths & self._damaged.directory_paths.keys()) - {"/"})
+        for subtree in self._random.sample(subtrees, count):
+            fault = self._choose_fault(["write", "publish", "publish"])
+            self._operator.complete_command(["publish", "--yes", "--subtree", subtree], fault)
+
+    def _replace_writer(self):
+        """A second mount takes the lease from one that is paused while its client writes."""
+        paused_mount = self._mounts.pop()
+        with paused_mount.apply_fault("pause"):
+            self._log.add_event("fault", fault="replace", victim=paused_mount.name)
+            self._start_mounts("write")
+        time.sleep(OBSERVATION_SECONDS)
+        paused_mount.stop_process()
+
+    def _restart_job(self):
+        with self._inject_faults():
+            self._operator.attempt_command(RESTART_COMMAND, self._choose_fault(["rollback"], kind="kill"))
+        self._mounts[0].restart_process()
+        self._start_workers(self._options.max_ops)
+        with self._inject_faults():
+            self._operator.complete_command(RESTART_COMMAND)
+        self._record_snapshot("planned")
+
+    def _record_refusal(self, *arguments):
+        exit_code = self._operator.run_query(*arguments).returncode
+        self._log.add_event("refusal", arguments=arguments, exit_code=exit_code)
+
+    # The kinds of rounds.
+
+    def _run_repair_round(self):
+        """One command repairs everything, sometimes for two operators. Then the job is undone."""
+        self._start_mounts("read", "read")
+        with self._run_observers(), self._inject_faults():
+            fault = self._choose_fault([*PLANNING_TRIGGERS, *PUBLISHING_TRIGGERS])
+            is_shared = self._random.random() < 0.3
+            second_commands = [self._operator.start_command(REPAIR_COMMAND)] if is_shared else []
+            self._operator.complete_command(REPAIR_COMMAND, fault)
+            for process in second_commands:
+                self._operator.finish_command(process)
+        self._record_result()
+        self._mounts[0].restart_process()
+        self._start_workers(PUBLISHING_MAX_OPS)
+        with self._inject_faults():
+            self._undo_job(self._choose_fault(["undo"]))
+        self._resume_suspended_commands()
+
+    def _run_partial_round(self):
+        """The job is undone in mid-publication, or first replaced with --restart."""
+        self._start_mounts("read", "read")
+        with self._run_observers(), self._inject_faults():
+            self._operator.complete_command(["plan"], self._choose_fault(PLANNING_TRIGGERS))
+            self._record_snapshot("planned")
+            self._operator.record_query("audit", moment="after the plan")
+        self._start_workers(PUBLISHING_MAX_OPS)
+        with self._run_observers(), self._inject_faults():
+            self._publish_subtrees(1)
+            self._record_refusal("cleanup")
+            fault = self._choose_fault(["publish"], kind="interrupt")
+            self._operator.attempt_command(["publish", "--yes", "--keep-offline"], fault)
+        if self._log.round_index % 2:
+            self._restart_job()
+        with self._inject_faults():
+            self._undo_job(self._choose_fault(["undo"]))
+        self._operator.record_query("audit", moment="after undo")
+        self._resume_suspended_commands()
+
+    def _run_writing_round(self):
+        """A client writes while the job is published in steps. Then a stock MDS serves the tree."""
+        self._start_mounts("read", "write")
+        with self._inject_faults():
+            self._operator.complete_command(["plan"], self._choose_fault(PLANNING_TRIGGERS))
+        self._start_workers(PUBLISHING_MAX_OPS)
+        with self._inject_faults():
+            self._publish_subtrees(2)
+        self._replace_writer()
+        self._record_refused_undo()
+        self._cluster.skip_mds_logs()
+        with self._inject_faults():
+            self._operator.complete_command(["recover", "--yes"], self._choose_fault(PUBLISHING_TRIGGERS))
+        self._stop_mounts()
+        self._operator.record_query("audit", moment="after the repair")
+        self._record_refusal(*REPAIR_COMMAND)
+        self._record_served_tree()
+        self._cluster.run_until_success("ceph", "fs", "fail", self._cluster.filesystem_name)
+        self._resume_suspended_commands()
+        self._inject_damage("--restore")
+        self._record_snapshot("restored")
+
+    def _record_refused_undo(self):
+        client_log = self._log.directory / f"{self._mounts[1].name}.jsonl"
+        wait_until(
+            lambda: client_log.exists() and '"is_accepted"' in client_log.read_text(),
+            "the mount accepts a write",
+            timeout=COMMAND_TIMEOUT,
+        )
+        self._record_refusal(*UNDO_COMMAND)
+
+    def _record_served_tree(self):
+        cluster = self._cluster
+        # A fault of an MDS's host may have followed the reopening.
+        wait_until(lambda: len(cluster.get_active_daemons()) == cluster.rank_count, "all ranks are active")
+        with cluster.mount_client() as client:
+            client.timeout = COMMAND_TIMEOUT
+            self._log.add_event(
+                "served_tree", blob=self._log.store_blob(client.call_function(read_served_tree))
+            )
+        try:
+            checks.assert_scrub_clean(cluster)
+            checks.assert_no_inode_reuse(cluster, {})
+            checks.assert_tree_removable(cluster)
+            problem = None
+        except (AssertionError, OSError) as error:
+            problem = repr(error)
+        self._log.add_event("usability", problem=problem)
+
+
+def parse_dump(dump):
+    return Snapshot({key: parse_object(content) for key, content in dump.items()})

@@ -1,0 +1,147 @@
+"""The long-running processes of a round, and the thread that kills, pauses and cuts them off at random."""
+
+import concurrent.futures
+import contextlib
+import os
+import random
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+from harness import faults
+from harness.mount import Mount, unmount_directory
+from harness.process import E2E_DIRECTORY
+from promises.attached_cluster import COMMAND_TIMEOUT
+
+# Some are shorter than the 5 s lease, and some are longer.
+FAULT_SECONDS = (0.3, 2, 4.5, 5.5, 8)
+CLIENT_ENVIRONMENT = {**os.environ, "PYTHONPATH": f"{E2E_DIRECTORY}{os.pathsep}{E2E_DIRECTORY.parent}"}
+
+
+class Victim:
+    """A subclass has start_process, stop_process, `name`, and `pid`, which is None without a process."""
+
+    fault_kinds = ("kill", "pause", "cut-off")
+
+    def __init__(self, cluster, log):
+        self.cluster = cluster
+        self.log = log
+        self._lock = threading.RLock()
+
+    @contextlib.contextmanager
+    def apply_fault(self, fault):
+        with self._lock:
+            pid = self.pid
+            if pid is not None:
+                self.log.add_event("fault", fault=fault, victim=self.name)
+                faults.inject_fault(self.cluster, fault, pid)
+        yield
+        with self._lock:
+            if pid is None or pid != self.pid:
+                return
+            faults.lift_fault(self.cluster, fault, pid)
+            if fault == "kill":
+                self.restart_process()
+
+    def restart_process(self):
+        with self._lock:
+            self.stop_process()
+            self.start_process()
+
+    def record_exit(self, process):
+        """Kills `process`. Any other exit code than that of SIGKILL shows that it had ended by itself."""
+        process.kill()
+        self.log.add_event("exit", victim=self.name, exit_code=process.wait(), log=process.log_path.name)
+
+
+class Agent(Victim):
+    def __init__(self, cluster, log, name, worker_options):
+        super().__init__(cluster, log)
+        self.name = name
+        self._arguments = ("agent", "--host", name, *worker_options)
+        self.start_process()
+
+    def start_process(self):
+        self._process = self.cluster.start_nsrebuild(*self._arguments)
+        self.pid = self._process.pid
+
+    def stop_process(self):
+        self.record_exit(self._process)
+
+
+class MountWithClient(Victim):
+    """`mode` is that of promises.mount_client."""
+
+    def __init__(self, cluster, log, targets_path, mode):
+        super().__init__(cluster, log)
+        self._targets_path = targets_path
+        self._mode = mode
+        self.start_process()
+
+    def start_process(self):
+        try:
+            self._mount = Mount(self.cluster, *["--read-write"] * (self._mode == "write"))
+        except AssertionError as error:
+            self.log.add_event("refused_mount", message=str(error))
+            self.pid = None
+            return
+        self.name, self.pid = self._mount.directory.name, self._mount.process.pid
+        arguments = self.log.directory, self.log.round_index, self._mount.directory, self._targets_path
+        self.client = subprocess.Popen(
+            [sys.executable, "-m", "promises.mount_client", *map(str, arguments), self._mode],
+            env=CLIENT_ENVIRONMENT,
+        )
+
+    def stop_process(self):
+        """The client records its last call first."""
+        if self.pid is None:
+            return
+        self._mount.directory.with_suffix(".stop").touch()
+        try:
+            assert self.client.wait(COMMAND_TIMEOUT) == 0
+        finally:
+            self.record_exit(self._mount.process)
+            unmount_directory(self._mount.directory)
+
+
+class Osd(Victim):
+    """An OSD of the cluster that `nsrebuild-lab start` runs in `lab_directory`."""
+
+    fault_kinds = ("kill", "pause")
+
+    def __init__(self, cluster, log, lab_directory, name):
+        super().__init__(cluster, log)
+        self.name = name
+        self._lab_directory = Path(lab_directory)
+
+    @property
+    def pid(self):
+        return int((self._lab_directory / "run" / f"{self.name}.pid").read_text())
+
+    def restart_process(self):
+        self.cluster.run_lab("start", self._lab_directory, f"--daemon={self.name}")
+
+
+@contextlib.contextmanager
+def run_threads(functions):
+    """Each function takes an Event, which is set when the context exits. The context waits for them."""
+    stop_event = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(len(functions) + 1) as executor:
+        futures = [executor.submit(function, stop_event) for function in functions]
+        try:
+            yield
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
+
+
+def inject_random_faults(victims, mean_gap, seed, stop_event):
+    """Injects one fault at a time, and ends it before returning."""
+    generator = random.Random(seed)
+    while not stop_event.wait(generator.expovariate(1 / mean_gap)):
+        victim = generator.choice(victims)
+        fault = generator.choice(victim.fault_kinds)
+        with victim.apply_fault(fault):
+            stop_event.wait(0.3 if fault == "kill" else generator.choice(FAULT_SECONDS))
