@@ -14,6 +14,8 @@ namespace {
 
 // osd_max_pgls and osd_max_omap_entries_per_request
 constexpr uint64_t kPageSize = 1024;
+// The scan reads real dirfrags in batches of this size. It cannot split a page whose order is not RADOS's.
+constexpr uint64_t kMetadataPageSize = 128;
 constexpr size_t kMaxPartlyReadEntryCount = 80'000;  // About 50 MiB.
 
 // Adds the CPU time of the calling thread during its lifetime to a total.
@@ -98,13 +100,15 @@ void SyntheticStore::list_objects(store::PoolId pool, store::HashRange range,
                                   const std::function<bool(store::ListPage&)>& consume) {
   if (!is_synthetic(pool)) return other_pools_.list_objects(pool, range, consume);
   const uint64_t slot_count = count_slots(pool);
-  const uint64_t positions_per_page = std::max<uint64_t>(1, (kPageSize << 32) / (slot_count + 1));
+  const uint64_t page_size =
+      pool == image_.get_tree().get_parameters().data_pool ? kPageSize : kMetadataPageSize;
+  const uint64_t positions_per_page = std::max<uint64_t>(1, (page_size << 32) / (slot_count + 1));
   for (uint64_t position = range.first; position <= range.last;) {
     store::ListPage page{.next_position = std::min(position + positions_per_page, uint64_t{range.last} + 1)};
     {
       const CpuTimer timer(generation_ns_);
       const uint64_t end_slot = get_first_slot(page.next_position, slot_count);
-      page.objects.reserve(kPageSize);
+      page.objects.reserve(page_size);
       for (uint64_t slot = get_first_slot(position, slot_count); slot < end_slot; ++slot) {
         append_slot_objects(pool, slot, page.objects);
       }

@@ -6,7 +6,9 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -37,11 +39,15 @@ inline char* write_varint(char* output, uint64_t value) {
   return output;
 }
 
+constexpr uint64_t encode_zigzag(int64_t value) {
+  return (static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63);
+}
+
 [[noreturn, gnu::noinline]] inline void throw_serialization_error(const char* message) {
   throw SerializationError(message);
 }
 
-[[gnu::always_inline]] inline uint64_t consume_varint(std::string_view& input) {
+[[gnu::noinline]] inline uint64_t consume_varint_bytewise(std::string_view& input) {
   uint64_t value = 0;
   const size_t length_limit = std::min(input.size(), kMaxVarintBytes);
   for (size_t index = 0; index < length_limit; ++index) {
@@ -52,6 +58,32 @@ inline char* write_varint(char* output, uint64_t value) {
     return value;
   }
   throw_serialization_error("stored record has a truncated or overlong varint");
+}
+
+// Concatenates the low 7 bits of each byte of `word`.
+inline uint64_t join_varint_bytes(uint64_t word) {
+  static_assert(std::endian::native == std::endian::little);
+  word = (word & 0x007f007f007f007f) | (word & 0x7f007f007f007f00) >> 1;
+  word = (word & 0x00003fff00003fff) | (word & 0x3fff00003fff0000) >> 2;
+  return (word & 0x000000000fffffff) | (word & 0x0fffffff00000000) >> 4;
+}
+
+// A varint of up to 8 bytes is decoded without a branch on its length.
+[[gnu::always_inline]] inline uint64_t consume_varint(std::string_view& input) {
+  if (!input.empty() && static_cast<uint8_t>(input.front()) < 0x80) {
+    const auto byte = static_cast<uint8_t>(input.front());
+    input.remove_prefix(1);
+    return byte;
+  }
+  if (input.size() >= sizeof(uint64_t)) {
+    uint64_t word = 0;
+    std::memcpy(&word, input.data(), sizeof(word));
+    if (const uint64_t end_bits = ~word & 0x8080808080808080; end_bits != 0) {
+      input.remove_prefix(std::countr_zero(end_bits) / 8 + 1);
+      return join_varint_bytes(word & (end_bits ^ (end_bits - 1)));
+    }
+  }
+  return consume_varint_bytewise(input);
 }
 
 namespace serialize_internal {
@@ -90,6 +122,10 @@ class Serializer {
   Serializer(const Serializer&) = delete;
   ~Serializer() { output_.erase(position_ - output_.data()); }
 
+  // With these two, one Serializer writes many records without resizing the string.
+  void clear_output() { position_ = output_.data(); }
+  std::string_view get_output() const { return {output_.data(), position_}; }
+
   template <class... T>
   void append_values(const T&... values) {
     (append_value(values), ...);
@@ -117,7 +153,7 @@ class Serializer {
     if constexpr (std::is_enum_v<T> || std::is_unsigned_v<T>) {
       append_varint(static_cast<uint64_t>(value));
     } else if constexpr (std::is_integral_v<T>) {
-      append_varint((static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(int64_t{value} >> 63));
+      append_varint(encode_zigzag(value));
     } else if constexpr (IsString<T>) {
       append_varint(value.size(), value.size());
       position_ = std::copy(value.begin(), value.end(), position_);
@@ -200,10 +236,15 @@ std::string serialize(const T& value) {
 }
 
 template <class T>
+void deserialize_into(std::string_view input, T& value) {
+  consume_serialized(input, value);
+  if (!input.empty()) throw_serialization_error("stored record has trailing bytes");
+}
+
+template <class T>
 T deserialize(std::string_view input) {
   T value{};
-  consume_serialized(input, value);
-  if (!input.empty()) throw SerializationError("stored record has trailing bytes");
+  deserialize_into(input, value);
   return value;
 }
 

@@ -81,6 +81,7 @@ class Attempt::Execution : public TaskContext {
   KeyRange get_range() const override { return attempt_.order_.pieces[piece_index_].range; }
   uint64_t get_memory_budget() const override { return get_memory_share(kFunctionShare); }
   store::ObjectStore& get_store() override { return store_; }
+  std::shared_ptr<void>& get_attempt_state() override { return attempt_state_; }
   Output& get_output(std::string_view dataset) override { return outputs_.get_output(dataset); }
 
   void add_counter(std::string_view name, uint64_t amount) override {
@@ -181,6 +182,7 @@ class Attempt::Execution : public TaskContext {
   const uint64_t memory_bytes_;
   const std::shared_ptr<const StageDescriptor> descriptor_;
   OutputSet outputs_;
+  std::shared_ptr<void> attempt_state_;
   size_t piece_index_ = 0;
   Piece uncommitted_;  // The rest of the current piece.
   Commit commit_;

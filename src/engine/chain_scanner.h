@@ -60,6 +60,9 @@ class ChainScanner {
       records_.remove_prefix(payload_bytes);
     } while (key_ < state_.selection.range.first);
     if (key_ > state_.selection.range.last) invalidate();
+    // With many chains, a block has left the CPU's cache before its last records are read.
+    __builtin_prefetch(records_.data());
+    __builtin_prefetch(records_.data() + 64);
   }
 
   // Appends reads if less than half of the readahead is buffered. They must complete before the next call.

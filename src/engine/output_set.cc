@@ -10,8 +10,11 @@ namespace nsrebuild::engine {
 namespace {
 
 constexpr uint64_t kMaxRunBytes = 8 << 20;
-constexpr uint64_t kMaxChunkBytes = 64 << 10;
-constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kMaxChunkBytes = 8 << 10;
+constexpr size_t kBytesPerPartition = 256 << 10;
+constexpr size_t kMaxPartitionCount = 256;
+constexpr size_t kMaxPrefetchedChunkCount = 64;
+constexpr size_t kCacheLineBytes = 64;
 
 // A record in a chunk. It may be unaligned, and is followed by its payload.
 struct [[gnu::packed]] RecordHeader {
@@ -30,20 +33,30 @@ struct SortEntry {
 
 struct Chunk {
   std::unique_ptr<char[]> bytes;
-  size_t capacity = 0;
   size_t size = 0;
 };
 
-template <class Visitor>
-void visit_records(const std::vector<Chunk>& chunks, Visitor visit) {
-  for (const Chunk& chunk : chunks) {
-    for (size_t offset = 0; offset < chunk.size;) {
-      const auto* record = reinterpret_cast<const RecordHeader*>(chunk.bytes.get() + offset);
-      visit(SortEntry{record->key, record});
-      offset += sizeof(RecordHeader) + record->payload_bytes;
+struct Partition {
+  char* position = nullptr;  // With `end`, the unused part of the last chunk.
+  char* end = nullptr;
+  size_t record_count = 0;
+  std::vector<Chunk> chunks;
+
+  void close_chunk() {
+    if (!chunks.empty()) chunks.back().size = position - chunks.back().bytes.get();
+  }
+
+  template <class Visitor>
+  void visit_records(Visitor visit) const {
+    for (const Chunk& chunk : chunks) {
+      for (size_t offset = 0; offset < chunk.size;) {
+        const auto* record = reinterpret_cast<const RecordHeader*>(chunk.bytes.get() + offset);
+        visit(SortEntry{record->key, record});
+        offset += sizeof(RecordHeader) + record->payload_bytes;
+      }
     }
   }
-}
+};
 
 void sort_entries(SortEntry* begin, SortEntry* end) {
   boost::sort::pdqsort_branchless(
@@ -60,80 +73,111 @@ void sort_entries(SortEntry* begin, SortEntry* end) {
   }
 }
 
+// One counting-sort pass on the leading bits in which the keys differ, and then a sort of each bucket.
+class PartitionSorter {
+ public:
+  // The result is valid until the next call.
+  std::span<const SortEntry> sort_records(const Partition& partition) {
+    // The walk from header to header would wait for one cache line at a time.
+    for (const Chunk& chunk :
+         std::span(partition.chunks).first(std::min(partition.chunks.size(), kMaxPrefetchedChunkCount))) {
+      for (size_t offset = 0; offset < std::min(chunk.size, kMaxChunkBytes); offset += kCacheLineBytes)
+        __builtin_prefetch(chunk.bytes.get() + offset, 0, 2);
+    }
+    KeyRange keys{UINT64_MAX, 0};
+    partition.visit_records([&](const SortEntry& entry) {
+      keys = {std::min(keys.first, entry.key), std::max(keys.last, entry.key)};
+    });
+    const int bucket_bits = std::clamp(static_cast<int>(std::bit_width(partition.record_count)), 1, 14);
+    const int shift = std::max(0, static_cast<int>(std::bit_width(keys.last - keys.first)) - bucket_bits);
+    const auto get_bucket = [&](const SortEntry& entry) { return (entry.key - keys.first) >> shift; };
+    offsets_.assign((size_t{1} << bucket_bits) + 1, 0);
+    partition.visit_records([&](const SortEntry& entry) { ++offsets_[get_bucket(entry) + 1]; });
+    std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+    if (entries_.size() < partition.record_count) {
+      entries_ = std::vector<SortEntry>();
+      entries_.resize(partition.record_count);
+    }
+    partition.visit_records([&](const SortEntry& entry) { entries_[offsets_[get_bucket(entry)]++] = entry; });
+    size_t bucket_begin = 0;
+    for (const size_t bucket_end : offsets_) {
+      if (bucket_end - bucket_begin > 1)
+        sort_entries(entries_.data() + bucket_begin, entries_.data() + bucket_end);
+      bucket_begin = bucket_end;
+    }
+    return {entries_.data(), partition.record_count};
+  }
+
+ private:
+  std::vector<size_t> offsets_;
+  std::vector<SortEntry> entries_;
+};
+
 }  // namespace
 
+// Records are partitioned by the leading bits of their keys as they arrive. If the keys are uniform, each
+// partition is then sorted and copied within the CPU's cache.
 class OutputSet::Buffer : public Output {
  public:
   explicit Buffer(OutputSet& owner)
-      : owner_(owner), chunk_bytes_(std::min(kMaxChunkBytes, owner.buffer_limit_bytes_ / 16)) {}
+      : owner_(owner),
+        chunk_bytes_(std::min(kMaxChunkBytes, owner.buffer_limit_bytes_ / 16)),
+        partitions_(
+            std::clamp<size_t>(owner.buffer_limit_bytes_ / kBytesPerPartition, 1, kMaxPartitionCount)) {}
 
   void append_payload(uint64_t key, std::string_view payload) override {
+    Partition& partition = partitions_[(key >> 32) * partitions_.size() >> 32];
     const size_t record_bytes = sizeof(RecordHeader) + payload.size();
-    if (chunks_.empty() || chunks_.back().capacity - chunks_.back().size < record_bytes)
-      add_chunk(payload.size());
-    Chunk& chunk = chunks_.back();
-    auto* record =
-        new (chunk.bytes.get() + chunk.size) RecordHeader{key, static_cast<uint32_t>(payload.size())};
+    if (static_cast<size_t>(partition.end - partition.position) < record_bytes)
+      add_chunk(partition, payload.size());
+    auto* record = new (partition.position) RecordHeader{key, static_cast<uint32_t>(payload.size())};
     std::copy(payload.begin(), payload.end(), reinterpret_cast<char*>(record + 1));
-    chunk.size += record_bytes;
-    keys_ = {std::min(keys_.first, key), std::max(keys_.last, key)};
-    ++record_count_;
+    partition.position += record_bytes;
+    __builtin_prefetch(partition.position + kCacheLineBytes, 1);
+    ++partition.record_count;
   }
 
   uint64_t get_reserved_bytes() const { return reserved_bytes_; }
 
-  // Writes the records in sort order, and empties the buffer. One counting-sort pass on the leading bits of
-  // the keys leaves buckets that fit into the L1 cache, if the keys are uniform.
+  // Writes the records in sort order, and empties the buffer.
   void drain_records(RunWriter& writer) {
-    if (record_count_ == 0) return;
-    const int bucket_bits = std::clamp(static_cast<int>(std::bit_width(record_count_)) - 3, 1, 14);
-    const int shift = std::max(0, static_cast<int>(std::bit_width(keys_.last - keys_.first)) - bucket_bits);
-    const auto get_bucket = [&](const SortEntry& entry) { return (entry.key - keys_.first) >> shift; };
-    std::vector<size_t> offsets((size_t{1} << bucket_bits) + 1);
-    visit_records(chunks_, [&](const SortEntry& entry) { ++offsets[get_bucket(entry) + 1]; });
-    std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-    const auto entries = std::make_unique_for_overwrite<SortEntry[]>(record_count_);
-    visit_records(chunks_, [&](const SortEntry& entry) { entries[offsets[get_bucket(entry)]++] = entry; });
-    size_t bucket_begin = 0;
-    for (const size_t bucket_end : offsets) {
-      sort_entries(entries.get() + bucket_begin, entries.get() + bucket_end);
-      bucket_begin = bucket_end;
+    PartitionSorter sorter;
+    for (Partition& partition : partitions_) {
+      if (partition.record_count == 0) continue;
+      partition.close_chunk();
+      for (const SortEntry& entry : sorter.sort_records(partition))
+        writer.append_record(entry.key, entry.get_payload());
+      partition = {};
     }
-    for (size_t index = 0; index < record_count_; ++index) {
-      const auto* upcoming = entries[std::min(index + kPrefetchDistance, record_count_ - 1)].record;
-      __builtin_prefetch(upcoming);
-      __builtin_prefetch(reinterpret_cast<const char*>(upcoming) + 64);
-      writer.append_record(entries[index].key, entries[index].get_payload());
-    }
-    chunks_.clear();
-    keys_ = kNoKeys;
-    record_count_ = reserved_entry_count_ = reserved_bytes_ = 0;
+    reserved_entry_count_ = reserved_bytes_ = 0;
   }
 
  private:
-  static constexpr KeyRange kNoKeys{UINT64_MAX, 0};
-
-  void add_chunk(size_t payload_bytes) {
+  void add_chunk(Partition& partition, size_t payload_bytes) {
     if (payload_bytes > kMaxPayloadBytes) {
       throw Error(
           fmt::format("a record of {} bytes exceeds the limit of {} bytes", payload_bytes, kMaxPayloadBytes));
     }
     const size_t capacity = std::max(chunk_bytes_, sizeof(RecordHeader) + payload_bytes);
-    // The sort entries of the previous chunk's records are allocated only in drain_records.
-    const size_t entry_bytes =
-        (record_count_ - std::exchange(reserved_entry_count_, record_count_)) * sizeof(SortEntry);
-    reserved_bytes_ += entry_bytes;
-    owner_.buffer_bytes_ += entry_bytes;
+    // drain_records will allocate the sort entries of the largest partition.
+    if (partition.record_count > reserved_entry_count_) {
+      const size_t entry_bytes =
+          (partition.record_count - std::exchange(reserved_entry_count_, partition.record_count)) *
+          sizeof(SortEntry);
+      reserved_bytes_ += entry_bytes;
+      owner_.buffer_bytes_ += entry_bytes;
+    }
     owner_.reserve_memory(capacity);
     reserved_bytes_ += capacity;
-    chunks_.push_back({std::make_unique_for_overwrite<char[]>(capacity), capacity});
+    partition.close_chunk();
+    partition.position =
+        partition.chunks.emplace_back(Chunk{std::make_unique_for_overwrite<char[]>(capacity)}).bytes.get();
+    partition.end = partition.position + capacity;
   }
 
   OutputSet& owner_;
   const size_t chunk_bytes_;
-  std::vector<Chunk> chunks_;
-  KeyRange keys_ = kNoKeys;
-  size_t record_count_ = 0;
+  std::vector<Partition> partitions_;
   size_t reserved_entry_count_ = 0;
   uint64_t reserved_bytes_ = 0;
 };

@@ -11,6 +11,7 @@ namespace nsrebuild::engine {
 namespace {
 
 constexpr size_t kBlockBytes = 16 << 10;
+constexpr size_t kSmallRunBytes = 128 << 10;
 constexpr int kCompressionLevel = 1;
 constexpr size_t kMaxRecordHeaderBytes = 20;
 
@@ -75,6 +76,9 @@ void RunWriter::append_record(uint64_t key, std::string_view payload) {
 void RunWriter::finish_block() {
   if (block_bytes_ == 0) return;
   const size_t offset = run_data_.size();
+  // Growing by doubling would copy a large run, and fault in twice its pages.
+  if (offset >= kSmallRunBytes && run_data_.capacity() < max_run_bytes_)
+    run_data_.reserve(max_run_bytes_ / 16 * 17);
   const size_t raw_bytes = std::exchange(block_bytes_, 0);
   const size_t stored_bytes = append_compressed({block_.data(), raw_bytes}, run_data_);
   run_index_.push_back({block_keys_, static_cast<uint32_t>(offset), static_cast<uint32_t>(stored_bytes),

@@ -60,15 +60,16 @@ class Output {
   virtual ~Output() = default;
   virtual void append_payload(uint64_t key, std::string_view payload) = 0;
 
-  template <class Record>
-  void append_record(uint64_t key, const Record& record) {
-    buffer_.clear();
-    append_serialized(buffer_, record);
-    append_payload(key, buffer_);
+  template <class... Values>
+  void append_record(uint64_t key, const Values&... values) {
+    serializer_.clear_output();
+    serializer_.append_values(values...);
+    append_payload(key, serializer_.get_output());
   }
 
  private:
   std::string buffer_;
+  Serializer serializer_{buffer_};
 };
 
 // One attempt at one key range. Used by a single thread. Outputs and counters take effect only when
@@ -81,6 +82,8 @@ class TaskContext : public DatasetReader {
   // Bytes that the task function may use for its own batches and caches.
   virtual uint64_t get_memory_budget() const = 0;
   virtual store::ObjectStore& get_store() = 0;
+  // Null at first. It lasts for all tasks of this attempt, which share their outputs and commit in order.
+  virtual std::shared_ptr<void>& get_attempt_state() = 0;
   // Opens StageSpec::inputs.front() over get_range(), in a stage that sets has_bulk_input. The cursor takes
   // memory from the outputs, so a task may have only one.
   virtual std::unique_ptr<Cursor> open_bulk_cursor(std::string_view dataset) = 0;

@@ -283,6 +283,16 @@ using Evidence = std::variant<StoredPrimary, JournalPrimary, StoredRemote, Journ
                               AncestorClaim, ParentReference, DataObject, FragmentSummary, CorruptEntry,
                               JournalNull, JournalSnapshotDentry, SnapshotReference, Deletion, TableSnapshot>;
 
+// The index of `Record` in Evidence, which is also the first byte of its payload.
+template <class Record, size_t Index = 0>
+constexpr uint8_t get_evidence_tag() {
+  if constexpr (std::is_same_v<Record, std::variant_alternative_t<Index, Evidence>>) {
+    return Index;
+  } else {
+    return get_evidence_tag<Record, Index + 1>();
+  }
+}
+
 // One for the journal and one for the purge queue of each rank of the filesystem.
 struct JournalReport {
   uint32_t rank = 0;

@@ -18,6 +18,15 @@ void add_claim(std::vector<Claim>& claims, Claim claim) {
   claims.push_back(std::move(claim));
 }
 
+// The order decides ties, so it must not depend on whether a record was stored in its plain form.
+template <class Record>
+void insert_in_sort_order(std::vector<Record>& records, Record record) {
+  const auto position = std::upper_bound(
+      records.begin(), records.end(), record,
+      [](const Record& left, const Record& right) { return serialize(left) < serialize(right); });
+  records.insert(position, std::move(record));
+}
+
 auto get_journal_order(const JournalPrimary& record) {
   return std::tie(record.summary.version, record.is_dirty, record.rank, record.journal_offset);
 }
@@ -28,7 +37,7 @@ struct RecordCollector {
   void operator()(StoredPrimary& record) const {
     add_claim(evidence.claims, {record.address.parent, record.address.name, record.summary.version,
                                 Source::kDentry, record.address.frag.value});
-    evidence.stored_primaries.push_back(std::move(record));
+    insert_in_sort_order(evidence.stored_primaries, std::move(record));
   }
   void operator()(JournalPrimary& record) const {
     add_claim(evidence.claims,
@@ -46,7 +55,7 @@ struct RecordCollector {
       add_claim(evidence.claims, {record.parent, record.name, record.version, Source::kOwnBacktrace,
                                   static_cast<uint64_t>(record.object_pool)});
     }
-    evidence.backtraces.push_back(std::move(record));
+    insert_in_sort_order(evidence.backtraces, std::move(record));
   }
   void operator()(AncestorClaim& record) const {
     evidence.is_parent = true;

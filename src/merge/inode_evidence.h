@@ -27,7 +27,7 @@ struct InodeEvidence {
 
   // Starts collecting for `next_inode`, and keeps the allocated memory.
   void reset(InodeNumber next_inode);
-  // Records of one type must be added in their sort order, which makes equal claims adjacent.
+  // Records must be added in the dataset's order, which makes equal claims adjacent.
   void add_record(Evidence&& record);
 };
 

@@ -3,6 +3,7 @@
 
 #include "merge/file_data.h"
 #include "merge/fragments.h"
+#include "merge/plain_file.h"
 #include "merge/resolve.h"
 #include "planner/emitter.h"
 #include "planner/stages.h"
@@ -18,6 +19,11 @@ constexpr size_t kInodesPerCheckpoint = 16384;
 constexpr size_t kMaxWaitingInodes = 1024;
 constexpr size_t kBytesPerWaitingObject = 256;
 constexpr size_t kBytesPerWaitingInode = 2048;
+constexpr int64_t kNoPool = -1;
+
+void erase_whiteouts(std::vector<merge::DataObject>& objects) {
+  std::erase_if(objects, [](const merge::DataObject& object) { return object.pool == kNoPool; });
+}
 
 // The keys, descending, of the directories that must be resolved even if no evidence names them.
 std::vector<uint64_t> list_system_directory_keys(const merge::Settings& settings, engine::KeyRange range) {
@@ -43,26 +49,20 @@ class InodeResolver {
   void run() {
     const auto cursor = context_.open_bulk_cursor(merge::kEvidenceDataset);
     std::vector<uint64_t> system_keys = list_system_directory_keys(settings_, context_.get_range());
-    InodeEvidence evidence;
     size_t batch_count = 0;
     while (cursor->is_valid() || !system_keys.empty()) {
       const bool is_system =
           !system_keys.empty() && (!cursor->is_valid() || system_keys.back() <= cursor->get_key());
       const uint64_t key = is_system ? system_keys.back() : cursor->get_key();
       if (is_system) system_keys.pop_back();
-      if (++batch_count > kInodesPerCheckpoint || waiting_.size() == kMaxWaitingInodes ||
+      if (++batch_count > kInodesPerCheckpoint ||
+          waiting_.size() + waiting_file_count_ == kMaxWaitingInodes ||
           waiting_bytes_ > context_.get_memory_budget()) {
         finish_batch();
         batch_count = 0;
         if (!context_.checkpoint(key)) return;
       }
-      evidence.reset(get_key_inode(key));
-      for (; cursor->is_valid() && cursor->get_key() == key; cursor->advance()) {
-        auto record = deserialize<merge::Evidence>(cursor->get_payload());
-        forward_entry_evidence(evidence.inode, record);
-        evidence.add_record(std::move(record));
-      }
-      resolve_or_wait(evidence);
+      read_inode(*cursor, key);
     }
     finish_batch();
   }
@@ -72,6 +72,43 @@ class InodeResolver {
     InodeEvidence evidence;
     std::vector<size_t> needed_stats;
   };
+
+  void read_inode(engine::Cursor& cursor, uint64_t key) {
+    const auto has_record = [&] { return cursor.is_valid() && cursor.get_key() == key; };
+    merge::PlainFile& file = files_[waiting_file_count_];
+    file.reset(get_key_inode(key));
+    while (has_record() && file.try_add_payload(cursor.get_payload())) cursor.advance();
+    if (!has_record() && file.is_consistent(settings_)) {
+      const merge::DataObject* last_object = file.find_last_object();
+      if (last_object == nullptr || last_object->stat) return resolve_plain_file(file);
+      waiting_bytes_ += file.get_other_objects().size() * kBytesPerWaitingObject;
+      ++waiting_file_count_;
+      return;
+    }
+    expand_plain_file(file);
+    for (; has_record(); cursor.advance()) {
+      merge::expand_payload(evidence_.inode, cursor.get_payload(), [&](merge::Evidence&& record) {
+        forward_entry_evidence(evidence_.inode, record);
+        evidence_.add_record(std::move(record));
+      });
+    }
+    resolve_or_wait(evidence_);
+  }
+
+  void expand_plain_file(const merge::PlainFile& file) {
+    evidence_.reset(file.get_inode());
+    file.expand_records([&](merge::Evidence&& record) { evidence_.add_record(std::move(record)); });
+  }
+
+  void resolve_plain_file(merge::PlainFile& file) {
+    if (!file.is_intact()) {
+      expand_plain_file(file);
+      return resolve_or_wait(evidence_);
+    }
+    record_inode_in_use(file.get_inode(), true);
+    newest_snap_id_ = std::max(newest_snap_id_, file.get_dentry().newest_snap_id);
+    ++intact_file_count_;
+  }
 
   // These records are about a directory's entries, of which there can be too many to collect.
   void forward_entry_evidence(InodeNumber directory, const merge::Evidence& record) {
@@ -100,34 +137,48 @@ class InodeResolver {
     evidence = {};
   }
 
-  void read_needed_stats(std::vector<WaitingInode>& inodes) {
-    std::vector<store::ReadRequest> requests;
-    for (const WaitingInode& waiting : inodes) {
-      for (const size_t position : waiting.needed_stats) {
-        const merge::DataObject& object = waiting.evidence.data_objects[position];
-        requests.push_back({.object = {object.pool, object.rados_namespace,
-                                       cephfs::format_object_name(waiting.evidence.inode, object.index)},
-                            .truncate_sequence = true});
-      }
+  void request_stat(InodeNumber inode, merge::DataObject& object) {
+    store::ReadRequest& request = stat_requests_.emplace_back();
+    request.object = {object.pool, object.rados_namespace, cephfs::format_object_name(inode, object.index)};
+    request.truncate_sequence = true;
+    requested_objects_.push_back(&object);
+  }
+
+  // Sets the pool of each whiteout to kNoPool.
+  void read_requested_stats() {
+    if (stat_requests_.empty()) return;
+    const std::vector<store::ReadResult> results = context_.get_store().read_batch(stat_requests_);
+    for (size_t index = 0; index < results.size(); ++index) {
+      const store::ReadResult& result = results[index];
+      requested_objects_[index]->stat = {result.size, result.mtime_ns, result.truncate_sequence};
+      if (!result.exists) requested_objects_[index]->pool = kNoPool;
     }
-    const std::vector<store::ReadResult> results = context_.get_store().read_batch(requests);
-    auto result = results.begin();
+    stat_requests_.clear();
+    requested_objects_.clear();
+  }
+
+  void resolve_waiting_inodes() {
+    const std::span files(files_.data(), std::exchange(waiting_file_count_, 0));
+    std::vector<WaitingInode> inodes = std::exchange(waiting_, {});
+    for (merge::PlainFile& file : files) request_stat(file.get_inode(), *file.find_last_object());
     for (WaitingInode& waiting : inodes) {
-      std::vector<merge::DataObject>& objects = waiting.evidence.data_objects;
-      for (const size_t position : waiting.needed_stats) {
-        objects[position].stat = {result->size, result->mtime_ns, result->truncate_sequence};
-        if (!(result++)->exists) objects[position].pool = -1;  // A whiteout.
-      }
-      std::erase_if(objects, [](const merge::DataObject& object) { return object.pool == -1; });
+      for (const size_t position : waiting.needed_stats)
+        request_stat(waiting.evidence.inode, waiting.evidence.data_objects[position]);
+    }
+    read_requested_stats();
+    for (merge::PlainFile& file : files) {
+      erase_whiteouts(file.get_other_objects());
+      resolve_plain_file(file);
+      file.reset(0);
+    }
+    for (WaitingInode& waiting : inodes) {
+      erase_whiteouts(waiting.evidence.data_objects);
+      resolve_or_wait(waiting.evidence);
     }
   }
 
   void finish_batch() {
-    while (!waiting_.empty()) {
-      std::vector<WaitingInode> inodes = std::exchange(waiting_, {});
-      read_needed_stats(inodes);
-      for (WaitingInode& waiting : inodes) resolve_or_wait(waiting.evidence);
-    }
+    while (!waiting_.empty() || waiting_file_count_ > 0) resolve_waiting_inodes();
     waiting_bytes_ = 0;
     context_.add_counter(kFileCounter, std::exchange(intact_file_count_, 0));
     context_.raise_maximum(kNewestSnapIdMaximum, newest_snap_id_);
@@ -135,15 +186,17 @@ class InodeResolver {
       context_.raise_maximum(get_highest_inode_maximum(rank), inode);
   }
 
-  void record_numbers_in_use(const InodeEvidence& evidence, const Resolution& resolution) {
-    const InodeNumber inode = evidence.inode;
-    if (cephfs::is_regular_inode(inode)) {
-      if (used_blocks_.insert(inode >> kInodeBlockBits).second) {
-        context_.get_output(kUsedInodeBlocksDataset).append_payload(inode >> kInodeBlockBits, {});
-      }
-      InodeNumber& highest = highest_inodes_[cephfs::get_inode_rank(inode)];
-      if (resolution.presence != Presence::kAbsent) highest = std::max(highest, inode);
+  void record_inode_in_use(InodeNumber inode, bool is_present) {
+    if (used_blocks_.insert(inode >> kInodeBlockBits).second) {
+      context_.get_output(kUsedInodeBlocksDataset).append_payload(inode >> kInodeBlockBits, {});
     }
+    InodeNumber& highest = highest_inodes_[cephfs::get_inode_rank(inode)];
+    if (is_present) highest = std::max(highest, inode);
+  }
+
+  void record_numbers_in_use(const InodeEvidence& evidence, const Resolution& resolution) {
+    if (cephfs::is_regular_inode(evidence.inode))
+      record_inode_in_use(evidence.inode, resolution.presence != Presence::kAbsent);
     for (const merge::FragmentSummary& fragment : evidence.fragments) {
       newest_snap_id_ = std::max(newest_snap_id_, std::min(fragment.newest_snap_id, merge::kSnapIdLimit));
     }
@@ -224,7 +277,13 @@ class InodeResolver {
   engine::TaskContext& context_;
   Emitter emitter_;
   const merge::Settings& settings_;
-  std::vector<WaitingInode> waiting_;  // For the sizes of their last objects.
+  InodeEvidence evidence_;
+  // These, and the first waiting_file_count_ of files_, wait for the sizes of their last objects.
+  std::vector<WaitingInode> waiting_;
+  std::vector<merge::PlainFile> files_{kMaxWaitingInodes};
+  size_t waiting_file_count_ = 0;
+  std::vector<store::ReadRequest> stat_requests_;
+  std::vector<merge::DataObject*> requested_objects_;
   size_t waiting_bytes_ = 0;
   absl::flat_hash_set<uint64_t> used_blocks_;
   std::map<cephfs::Rank, InodeNumber> highest_inodes_;

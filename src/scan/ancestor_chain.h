@@ -7,19 +7,20 @@
 // journal/ancestor-chains.md.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <array>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "cephfs/backtrace.h"
+#include "merge/plain_file.h"
 #include "scan/evidence_writer.h"
 
 namespace nsrebuild::scan {
 
 constexpr char kAncestorChainsDataset[] = "ancestor_chains";
 // The first byte of a chain's payload. It distinguishes chains from evidence in a batch of the object class.
-constexpr char kChainTag = std::variant_size_v<merge::Evidence>;
+constexpr char kChainTag = merge::kPlainFirstObjectTag + 1;
 
 struct AncestorChain {
   cephfs::InodeNumber descendant = 0;
@@ -38,26 +39,38 @@ AncestorChain decode_chain(cephfs::InodeNumber first_ancestor, std::string_view 
 
 class ChainWriter {
  public:
-  // It forgets what it has written whenever that takes more than `memory_limit_bytes`.
+  // Its table of written claims grows on demand, up to `memory_limit_bytes`.
   ChainWriter(engine::Output& output, uint64_t memory_limit_bytes);
 
+  // Starts to load the table entries that write_chain will read.
+  void prefetch_claims(const AncestorChain& chain) const;
   // Writes the links up to the highest one that beats every claim written for its ancestor, parent and name.
   void write_chain(const AncestorChain& chain);
 
  private:
   struct WrittenClaim {
     cephfs::InodeNumber ancestor = 0;
-    merge::AncestorClaim claim;
+    merge::AncestorClaim claim;  // Its descendant is 0 in an unused entry.
+  };
+  // A claim enters at index 1 and moves to index 0 when it is seen again, so those seen once evict only
+  // each other.
+  struct alignas(64) ClaimSet {
+    std::array<WrittenClaim, 2> entries;
   };
 
+  size_t get_set_index(cephfs::InodeNumber ancestor, cephfs::InodeNumber parent, std::string_view name) const;
   // Returns the number of links to write, and remembers the upper ones among them.
   size_t count_new_links(const AncestorChain& chain);
+  void reset_table(size_t set_count);
 
   EvidenceWriter writer_;
-  uint64_t memory_limit_bytes_;
-  uint64_t used_bytes_ = 0;
-  absl::flat_hash_map<size_t, WrittenClaim> written_claims_;  // By a hash; the value is compared exactly.
+  const size_t max_set_count_;
+  const uint64_t max_name_bytes_;
+  std::vector<ClaimSet> sets_;
+  size_t inserted_count_ = 0;
+  uint64_t name_bytes_ = 0;  // What the names in sets_ have allocated.
   std::string payload_;
+  Serializer serializer_{payload_};
 };
 
 }  // namespace nsrebuild::scan

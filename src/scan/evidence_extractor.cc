@@ -8,9 +8,9 @@
 namespace nsrebuild::scan {
 namespace {
 
-std::optional<merge::CompactLayout> extract_layout(std::optional<std::string_view> bytes) {
+std::optional<merge::CompactLayout> extract_layout(std::string_view bytes) {
   cephfs::FileLayout layout;
-  if (!bytes || !try_decode([&] { layout = cephfs::decode_layout(*bytes); })) return std::nullopt;
+  if (bytes.empty() || !try_decode([&] { layout = cephfs::decode_layout(bytes); })) return std::nullopt;
   if (!cephfs::is_valid_layout(layout)) return std::nullopt;
   return merge::compact_layout(layout);
 }
@@ -87,7 +87,11 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     record.address.frag = summary_.frag;
     record.address.name = name;
     record.summary = merge::summarize_inode(dentry);
-    owner_.writer_.write_record(inode.number, record);
+    if (const auto plain = owner_.plain_encoder_.encode_dentry(inode.number, record)) {
+      owner_.writer_.write_payload(inode.number, *plain);
+    } else {
+      owner_.writer_.write_record(inode.number, record);
+    }
     summary_.usage += merge::get_dentry_usage(dentry);
     summary_.max_entry_version = std::max(summary_.max_entry_version, inode.version);
     ++owner_counts_[{inode.uid, inode.gid}];
@@ -114,29 +118,38 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
   data_object_.rados_namespace = rados_namespace;
   data_object_.index = id.index;
   data_object_.stat.reset();
-  Category category = Category::kDataBeyondFirstObject;
   if (attributes != nullptr)
     data_object_.stat = {attributes->size, attributes->mtime_ns, attributes->truncate_sequence};
-  if (attributes != nullptr && id.index == 0) {
-    category = Category::kDataWithoutBacktrace;
-    if (attributes->backtrace) {
-      category = extract_backtrace(id.inode, *attributes, *attributes->backtrace)
-                     ? Category::kDataWithBacktrace
-                     : Category::kDataWithCorruptBacktrace;
-    }
+  const bool is_first = attributes != nullptr && id.index == 0;
+  if (!is_first || !attributes->backtrace) {
+    writer_.write_record(id.inode, data_object_);
+    return tally_.counts.count_object(is_first ? Category::kDataWithoutBacktrace
+                                               : Category::kDataBeyondFirstObject);
   }
-  writer_.write_record(id.inode, data_object_);
-  tally_.counts.count_object(category);
+  decode_own_backtrace(id.inode, *attributes, *attributes->backtrace);
+  if (const auto plain = plain_encoder_.encode_first_object(id.inode, own_backtrace_, data_object_)) {
+    writer_.write_payload(id.inode, *plain);
+  } else {
+    writer_.write_record(id.inode, own_backtrace_);
+    writer_.write_record(id.inode, data_object_);
+  }
+  write_ancestors(id.inode);
+  tally_.counts.count_object(own_backtrace_.is_corrupt ? Category::kDataWithCorruptBacktrace
+                                                       : Category::kDataWithBacktrace);
 }
 
-bool EvidenceExtractor::extract_backtrace(cephfs::InodeNumber inode, const ObjectAttributes& attributes,
-                                          std::string_view bytes) {
+void EvidenceExtractor::decode_own_backtrace(cephfs::InodeNumber inode, const ObjectAttributes& attributes,
+                                             std::string_view bytes) {
   merge::OwnBacktrace& record = own_backtrace_;
-  record.object_pool = pool_;
-  record.layout = extract_layout(attributes.layout);
-  record.symlink_target = extract_symlink_target(attributes.symlink);
   record.is_corrupt = !try_decode_backtrace(bytes, inode, backtrace_);
   if (record.is_corrupt) backtrace_ = {.pool = pool_};
+  if (!backtrace_.ancestors.empty()) chain_writer_.prefetch_claims(get_chain(inode));
+  record.object_pool = pool_;
+  if (const std::string_view layout = attributes.layout.value_or(""); layout != layout_bytes_) {
+    record.layout = extract_layout(layout);
+    layout_bytes_ = layout;
+  }
+  record.symlink_target = extract_symlink_target(attributes.symlink);
 
   const std::vector<cephfs::BackpointerView>& entries = backtrace_.ancestors;
   const cephfs::BackpointerView link = entries.empty() ? cephfs::BackpointerView{} : entries.front();
@@ -145,19 +158,27 @@ bool EvidenceExtractor::extract_backtrace(cephfs::InodeNumber inode, const Objec
   record.version = link.version;
   record.depth = entries.size();
   record.inode_pool = backtrace_.pool == pool_ ? std::nullopt : std::optional(backtrace_.pool);
-  writer_.write_record(inode, record);
+}
 
-  if (!entries.empty()) chain_writer_.write_chain({inode, link.parent, std::span(entries).subspan(1)});
-  if (!entries.empty() && !is_tree_root(entries.back().parent)) {
-    writer_.write_record(entries.back().parent, merge::ParentReference{});
-  }
-  return !record.is_corrupt;
+AncestorChain EvidenceExtractor::get_chain(cephfs::InodeNumber inode) const {
+  return {inode, backtrace_.ancestors.front().parent, std::span(backtrace_.ancestors).subspan(1)};
+}
+
+void EvidenceExtractor::write_ancestors(cephfs::InodeNumber inode) {
+  if (backtrace_.ancestors.empty()) return;
+  chain_writer_.write_chain(get_chain(inode));
+  const cephfs::InodeNumber top = backtrace_.ancestors.back().parent;
+  if (!is_tree_root(top)) writer_.write_record(top, merge::ParentReference{});
 }
 
 std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::DirfragId dirfrag,
                                                                  const ObjectAttributes& attributes,
                                                                  std::string_view header) {
-  if (attributes.backtrace) extract_backtrace(dirfrag.inode, attributes, *attributes.backtrace);
+  if (attributes.backtrace) {
+    decode_own_backtrace(dirfrag.inode, attributes, *attributes.backtrace);
+    writer_.write_record(dirfrag.inode, own_backtrace_);
+    write_ancestors(dirfrag.inode);
+  }
   return std::make_unique<DirfragExtractor>(*this, dirfrag, attributes, header);
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "merge/plain_file.h"
 #include "scan/ancestor_chain.h"
 #include "scan/object_counts.h"
 #include "scan/object_visitor.h"
@@ -20,9 +21,8 @@ class EvidenceExtractor : public ObjectVisitor {
     std::vector<std::string> system_object_names;  // For kSystemObjectsDataset.
   };
 
-  EvidenceExtractor(int64_t pool, engine::Output& evidence, engine::Output& chains,
-                    uint64_t cache_limit_bytes)
-      : pool_(pool), writer_(evidence), chain_writer_(chains, cache_limit_bytes) {}
+  EvidenceExtractor(int64_t pool, engine::Output& evidence, ChainWriter& chain_writer)
+      : pool_(pool), writer_(evidence), chain_writer_(chain_writer) {}
 
   void visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
                          const ObjectAttributes* attributes) override;
@@ -40,20 +40,25 @@ class EvidenceExtractor : public ObjectVisitor {
  private:
   class DirfragExtractor;
 
-  // Returns false if the backtrace is corrupt.
-  bool extract_backtrace(cephfs::InodeNumber inode, const ObjectAttributes& attributes,
-                         std::string_view bytes);
+  // Sets backtrace_ and own_backtrace_.
+  void decode_own_backtrace(cephfs::InodeNumber inode, const ObjectAttributes& attributes,
+                            std::string_view bytes);
+  // These two use backtrace_. get_chain needs it to have an entry.
+  AncestorChain get_chain(cephfs::InodeNumber inode) const;
+  void write_ancestors(cephfs::InodeNumber inode);
 
   int64_t pool_;
   EvidenceWriter writer_;
-  ChainWriter chain_writer_;
+  ChainWriter& chain_writer_;
   Tally tally_;
   // These keep their capacity from one object to the next.
   cephfs::BacktraceView backtrace_;
   cephfs::Dentry dentry_;
   merge::OwnBacktrace own_backtrace_;
+  std::string layout_bytes_;  // The xattr that own_backtrace_.layout was decoded from; most files share it.
   merge::StoredPrimary stored_primary_;
   merge::DataObject data_object_;
+  merge::PlainEncoder plain_encoder_;
 };
 
 }  // namespace nsrebuild::scan

@@ -9,6 +9,8 @@
 namespace nsrebuild::scan {
 namespace {
 
+constexpr uint64_t kChainTableBytes = 1 << 20;
+
 class BatchBuilder : private engine::Output {
  public:
   BatchBuilder(const BatchRequest& request, const BatchLimits& limits)
@@ -17,7 +19,8 @@ class BatchBuilder : private engine::Output {
         deadline_(std::chrono::steady_clock::now() + limits.duration),
         // Later chains may rely on the chain of an object whose records are discarded. The agent writes that
         // chain when it reads the deferred object, before it commits the batch.
-        extractor_(request.pool, *this, *this, /*cache_limit_bytes=*/UINT64_MAX) {}
+        chain_writer_(*this, kChainTableBytes),
+        extractor_(request.pool, *this, chain_writer_) {}
 
   Batch build_batch(PgReader& pg) {
     batch_.first_position = request_.range.first;
@@ -118,6 +121,7 @@ class BatchBuilder : private engine::Output {
   BatchLimits limits_;
   std::chrono::steady_clock::time_point deadline_;
   Batch batch_;
+  ChainWriter chain_writer_;
   EvidenceExtractor extractor_;
   RawRecorder recorder_{batch_.records};
   uint64_t read_bytes_ = 0;

@@ -46,7 +46,7 @@ struct Batch {
 
 struct BatchRecord {
   uint64_t inode = 0;
-  std::string_view payload;  // A serialized merge::Evidence.
+  std::string_view payload;  // Of the evidence dataset, or an ancestor chain.
   NSREBUILD_FIELDS(inode, payload)
 };
 

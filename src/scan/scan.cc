@@ -41,8 +41,13 @@ void forward_batch(engine::TaskContext& context, const Batch& batch, EvidenceExt
 
 void run_pool_task(engine::TaskContext& context) {
   const auto task = deserialize<PoolTask>(context.get_task_parameters());
+  std::shared_ptr<void>& chain_writer = context.get_attempt_state();
+  if (!chain_writer) {
+    chain_writer = std::make_shared<ChainWriter>(context.get_output(kAncestorChainsDataset),
+                                                 context.get_memory_budget() / 2);
+  }
   EvidenceExtractor extractor(task.pool, context.get_output(merge::kEvidenceDataset),
-                              context.get_output(kAncestorChainsDataset), context.get_memory_budget() / 2);
+                              *static_cast<ChainWriter*>(chain_writer.get()));
   PoolWalker walker(context, extractor, [&](uint64_t listed_count) {
     context.add_counter(kListedObjectsCounter, listed_count);
     write_tally(context, extractor.take_tally());

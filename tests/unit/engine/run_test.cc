@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <random>
 
+#include "engine/block_cache.h"
 #include "engine/output_set.h"
 #include "engine/partition.h"
 #include "engine/run_reader.h"
@@ -136,6 +137,41 @@ TEST_F(RunTest, KeySpaceIsTiledByRangesOfSimilarSize) {
     EXPECT_LT(read_range(runs, range).size(), records.size() / 10);
   }
   EXPECT_EQ(ranges.back().last, UINT64_MAX);
+}
+
+TEST(PartitionTest, BulkInputHasAHigherFanInOnlyIfEachTaskReadsLargeSlices) {
+  const std::vector<RunInfo> runs(2000, {.data_bytes = 8 << 20});
+  const auto choose_fan_in = [&](size_t agent_count) {
+    const std::vector<WorkerInfo> agents(agent_count, {.thread_count = 4, .thread_memory_bytes = 192 << 20});
+    return choose_bulk_input_fan_in(runs, measure_capacity(agents));
+  };
+  EXPECT_EQ(choose_fan_in(2), 768);
+  EXPECT_EQ(choose_fan_in(40), 400);
+  EXPECT_EQ(choose_fan_in(1000), 192);
+}
+
+TEST(BlockCacheTest, EvictsBlocksBeforeIndexes) {
+  BlockCache cache(10'000);
+  cache.insert_value({1, 0}, {.index = std::make_shared<std::vector<BlockInfo>>(100)});
+  for (uint32_t offset = 1; offset <= 10; ++offset)
+    cache.insert_value({1, offset}, {.block = std::make_shared<std::string>(2000, 'x')});
+  EXPECT_TRUE(cache.find_value({1, 0}).index);
+  EXPECT_FALSE(cache.find_value({1, 8}).block);
+  EXPECT_TRUE(cache.find_value({1, 9}).block);
+}
+
+TEST(VarintTest, EveryLengthRoundTripsWhateverFollowsAndFailsIfTruncated) {
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 10'000; ++iteration) {
+    const uint64_t value = random() >> random() % 64;
+    const std::string encoded = serialize(value);
+    const std::string suffix(random() % 10, static_cast<char>(random()));
+    const std::string bytes = encoded + suffix;
+    std::string_view input = bytes;
+    ASSERT_EQ(consume_varint(input), value);
+    ASSERT_EQ(input, suffix);
+    ASSERT_THROW(deserialize<uint64_t>(encoded.substr(0, encoded.size() - 1)), SerializationError);
+  }
 }
 
 TEST(RangeSetTest, AgreesWithASetOfKeysAtBothEndsOfTheKeySpace) {

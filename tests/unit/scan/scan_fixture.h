@@ -7,7 +7,7 @@
 #include "engine/job.h"
 #include "lab/memory/memory_cluster.h"
 #include "lab/memory/memory_store.h"
-#include "merge/evidence.h"
+#include "merge/plain_file.h"
 #include "scan/scan.h"
 
 namespace nsrebuild::scan {
@@ -21,7 +21,7 @@ constexpr InodeNumber kFile = cephfs::kFirstRegularInode + 0x1000;
 
 struct ScanResult {
   ScanTotals totals;
-  std::vector<std::pair<InodeNumber, std::string>> evidence;  // In dataset order.
+  std::vector<std::pair<InodeNumber, std::string>> evidence;  // Expanded, in dataset order.
   std::vector<merge::SystemEvidence> reports;
   std::vector<std::string> system_objects;
 
@@ -61,7 +61,10 @@ inline ScanResult scan_store(store::ObjectStore& store, const ScanOptions& optio
   const auto datasets = job.open_datasets();
   for (auto cursor = datasets->open_cursor(merge::kEvidenceDataset, {}); cursor->is_valid();
        cursor->advance()) {
-    result.evidence.emplace_back(merge::get_key_inode(cursor->get_key()), cursor->get_payload());
+    const InodeNumber inode = merge::get_key_inode(cursor->get_key());
+    merge::expand_payload(inode, cursor->get_payload(), [&](const merge::Evidence& record) {
+      result.evidence.emplace_back(inode, serialize(record));
+    });
   }
   for (auto cursor = datasets->open_cursor(merge::kSystemEvidenceDataset, {}); cursor->is_valid();
        cursor->advance()) {
