@@ -1,5 +1,7 @@
 #include "engine/attempt.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -13,6 +15,9 @@ namespace {
 
 // An attempt with less remaining time finishes sooner than its rest could be redistributed.
 constexpr Duration kMinYieldedWork = std::chrono::milliseconds(200);
+
+// A shorter attempt cannot have used much memory.
+constexpr Duration kMinDurationForTrim = std::chrono::milliseconds(500);
 
 // Shares of a thread's memory. An input lowers the outputs' share when it is opened.
 constexpr double kFunctionShare = 0.25;
@@ -190,6 +195,7 @@ class Attempt::Execution : public TaskContext {
 };
 
 void Attempt::run_pieces(const JobContext& context, const TaskRegistry& functions, uint64_t memory_bytes) {
+  const Duration start_time = context.runtime.get_monotonic_time();
   try {
     if (!is_cancelled_) Execution(*this, context, memory_bytes).run_pieces(functions);
   } catch (const Interrupted&) {
@@ -199,6 +205,8 @@ void Attempt::run_pieces(const JobContext& context, const TaskRegistry& function
     failure_ = classify_exception(exception);
   }
   add_commit(std::nullopt, true);
+  // glibc keeps freed chunks resident, but cannot reuse them for the large allocations of another stage.
+  if (context.runtime.get_monotonic_time() - start_time >= kMinDurationForTrim) malloc_trim(0);
 }
 
 void Attempt::add_commit(std::optional<Commit> commit, bool is_last) {
