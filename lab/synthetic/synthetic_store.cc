@@ -150,7 +150,7 @@ store::ReadResult SyntheticStore::read_synthetic(const store::ReadRequest& reque
   return result;
 }
 
-void SyntheticStore::cache_dirfrag(const std::string& name, ObjectContents dirfrag) {
+void SyntheticStore::cache_dirfrag(const std::string& name, ObjectContents&& dirfrag) {
   const std::lock_guard lock(mutex_);
   while (partly_read_entry_count_ > kMaxPartlyReadEntryCount) {
     partly_read_entry_count_ -=

@@ -38,7 +38,7 @@ class SyntheticStore : public store::ObjectStore {
   void append_slot_objects(store::PoolId pool, uint64_t slot, std::vector<store::ObjectId>& objects) const;
   store::ReadResult read_synthetic(const store::ReadRequest& request);
   ObjectContents take_object(const store::ObjectId& object);
-  void cache_dirfrag(const std::string& name, ObjectContents dirfrag);
+  void cache_dirfrag(const std::string& name, ObjectContents&& dirfrag);
 
   const FilesystemImage& image_;
   store::ObjectStore& other_pools_;
