@@ -14,7 +14,7 @@
 #include "lab/cluster/bootstrap.h"
 #include "lab/cluster/monitor_client.h"
 #include "lab/memory/memory_store.h"
-#include "lab/synthetic/agent_roster.h"
+#include "lab/synthetic/agent_registry.h"
 #include "lab/synthetic/finding_check.h"
 #include "recovery/recovery.h"
 
@@ -99,13 +99,13 @@ Json describe_costs(const NamespaceTree& tree, const engine::Progress& progress,
 }
 
 // Ends the run, and appends the usage of each agent that stops. Returns the number of the others.
-size_t collect_agent_usage(AgentRoster& roster, std::vector<ProcessUsage>& usages) {
-  roster.end_run();
+size_t collect_agent_usage(AgentRegistry& registry, std::vector<ProcessUsage>& usages) {
+  registry.end_run();
   const auto deadline = std::chrono::steady_clock::now() + kAgentStopTimeout;
-  std::vector<std::optional<ProcessUsage>> agents = roster.list_agents();
+  std::vector<std::optional<ProcessUsage>> agents = registry.list_agents();
   while (absl::c_linear_search(agents, std::nullopt) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    agents = roster.list_agents();
+    agents = registry.list_agents();
   }
   for (const std::optional<ProcessUsage>& usage : agents) {
     if (usage) usages.push_back(*usage);
@@ -130,10 +130,10 @@ void run_plan(const SyntheticParameters& parameters, const SyntheticOptions& opt
   SyntheticFilesystem filesystem(parameters, state_store);
   const job::RecoveryJob job =
       recovery::start_job(filesystem.get_backend(), SyntheticFilesystem::get_selector(), {.restart = true});
-  AgentRoster roster(state_store, parameters.state_pool);
-  roster.start_run(parameters);
+  AgentRegistry registry(state_store, parameters.state_pool);
+  registry.start_run(parameters);
   wait_until(fmt::format("{} agents have started", options.agent_count),
-             [&] { return roster.list_agents().size() >= options.agent_count; });
+             [&] { return registry.list_agents().size() >= options.agent_count; });
 
   auto progress_time = std::chrono::steady_clock::now();
   recovery::run_request(job, {recovery::RequestKind::kPlan}, options.worker,
@@ -143,7 +143,7 @@ void run_plan(const SyntheticParameters& parameters, const SyntheticOptions& opt
                           print_progress(status.progress);
                         });
   std::vector<ProcessUsage> processes{filesystem.measure_usage()};
-  const size_t unreported_agent_count = collect_agent_usage(roster, processes);
+  const size_t unreported_agent_count = collect_agent_usage(registry, processes);
 
   const planner::PlanSummary summary = job.read_plan_summary().value();
   const FindingCheck check =
@@ -172,24 +172,24 @@ void run_plan(const SyntheticParameters& parameters, const SyntheticOptions& opt
 
 void run_agent(const ConnectionOptions& connection, engine::WorkerOptions worker) {
   const StatePool pool(connection);
-  AgentRoster roster(*pool.connection.store, pool.id);
+  AgentRegistry registry(*pool.connection.store, pool.id);
   std::optional<SyntheticParameters> parameters;
   wait_until("a synthetic run has started",
-             [&] { return (parameters = roster.read_parameters()).has_value(); });
+             [&] { return (parameters = registry.read_parameters()).has_value(); });
   SyntheticFilesystem filesystem(parameters.value(), *pool.connection.store);
   const auto job = job::RecoveryJob::open(filesystem.get_backend(), SyntheticFilesystem::get_selector());
   const std::string name = fmt::format("{}.{}", boost::asio::ip::host_name(), getpid());
-  roster.add_agent(name);
+  registry.add_agent(name);
 
   std::atomic<bool> has_ended = false;
   const std::jthread poller([&](const std::stop_token& token) {
-    while (!token.stop_requested() && roster.read_parameters())
+    while (!token.stop_requested() && registry.read_parameters())
       std::this_thread::sleep_for(std::chrono::seconds(1));
     has_ended = true;
   });
   worker.should_stop = [&] { return has_ended.load(); };
   job.get_engine_job().run_agent(recovery::make_program(job), worker);
-  roster.report_usage(name, filesystem.measure_usage());
+  registry.report_usage(name, filesystem.measure_usage());
 }
 
 }  // namespace

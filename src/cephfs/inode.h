@@ -123,6 +123,11 @@ Inode make_inode(InodeNumber number, uint32_t mode, Time time, const FileLayout&
 // folding and normalization). Subdirectories inherit both.
 bool has_name_encoding(const Inode& inode);
 
+constexpr bool is_known_file_type(uint32_t mode) {
+  return S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) || S_ISSOCK(mode) ||
+         S_ISCHR(mode) || S_ISBLK(mode);
+}
+
 // Returns the d_type that a remote dentry stores for an inode with `mode`, and the reverse.
 constexpr uint8_t get_dentry_type(uint32_t mode) { return (mode & S_IFMT) >> 12; }
 constexpr uint32_t get_file_type(uint8_t dentry_type) { return (uint32_t{dentry_type} << 12) & S_IFMT; }

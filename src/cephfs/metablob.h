@@ -22,7 +22,6 @@ struct RequestId {
 
 constexpr uint8_t kFullBitDirty = 1;
 constexpr uint8_t kFullBitDirtyParent = 2;  // The backtrace must be rewritten.
-constexpr uint8_t kFullBitDirtyPool = 4;
 
 // A primary dentry. In all three kinds of bit, `version` is the dentry's. A bit that is not dirty is context:
 // an unchanged ancestor, which may be a replica of another rank's metadata.
@@ -71,11 +70,7 @@ struct NullBit {
 Dentry make_dentry(const FullBit& bit);
 Dentry make_dentry(const RemoteBit& bit);
 
-constexpr uint32_t kDirlumpComplete = 2;
 constexpr uint32_t kDirlumpDirty = 4;
-constexpr uint32_t kDirlumpNew = 8;
-constexpr uint32_t kDirlumpImporting = 16;
-constexpr uint32_t kDirlumpDirtyFragTree = 32;
 
 // The journaled part of one dirfrag. Replay applies the full, remote and null bits in this order.
 struct Dirlump {

@@ -10,7 +10,6 @@
 
 namespace nsrebuild::cephfs {
 
-constexpr uint8_t kMdsEntity = 2;
 constexpr uint8_t kClientEntity = 8;
 
 // entity_name_t

@@ -35,7 +35,6 @@ struct SnapLink {
 };
 
 constexpr uint32_t kSnapRealmParentIsGlobal = 1;  // Set on inodes with hard links.
-constexpr uint32_t kSnapRealmIsSubvolume = 2;
 
 // sr_t, the contents of InodeStore::snap_blob. The default value is that of a new filesystem's root.
 struct SnapRealm {

@@ -91,10 +91,6 @@ std::string format_inode_table_object_name(Rank rank) { return fmt::format("mds{
 
 std::string format_session_map_object_name(Rank rank) { return fmt::format("mds{}_sessionmap", rank); }
 
-std::string format_open_files_object_name(Rank rank, uint32_t index) {
-  return fmt::format("mds{}_openfiles.{:x}", rank, index);
-}
-
 bool is_valid_dentry_name(std::string_view name) {
   return !name.empty() && name.size() <= kMaxNameLength && name != "." && name != ".." &&
          name.find('/') == std::string_view::npos && name.find('\0') == std::string_view::npos;

@@ -129,6 +129,10 @@ constexpr bool is_base_inode(InodeNumber inode) {
 constexpr bool is_stray_directory(InodeNumber inode) {
   return inode >= get_stray_inode(0, 0) && inode < get_stray_inode(kMaxRankCount, 0);
 }
+// Whether `inode` is a directory of an MDS rank that clients never see.
+constexpr bool is_private_directory(InodeNumber inode) {
+  return is_mdsdir(inode) || is_stray_directory(inode);
+}
 // Whether the objects of `inode` are a journal, a journal pointer or a purge queue.
 constexpr bool is_log_inode(InodeNumber inode) {
   return inode >= get_journal_inode(0) && inode < get_purge_queue_inode(kMaxRankCount);
@@ -172,7 +176,6 @@ std::optional<InodeNumber> parse_base_inode_object_name(std::string_view name);
 std::string format_journal_pointer_object_name(Rank rank);
 std::string format_inode_table_object_name(Rank rank);
 std::string format_session_map_object_name(Rank rank);
-std::string format_open_files_object_name(Rank rank, uint32_t index);
 constexpr char kSnapTableObjectName[] = "mds_snaptable";
 
 // Xattrs of object 0.

@@ -1,4 +1,4 @@
-// One attempt on a worker. A task thread runs it, while the worker's control thread steers and reports it.
+// One attempt on a worker. A task thread runs it, while the worker's control thread directs and reports it.
 #pragma once
 
 #include <atomic>

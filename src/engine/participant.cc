@@ -58,7 +58,7 @@ void Participant::acquire_lease(const Control& current, Control desired) {
   desired.owner = worker_.get_id();
   ++desired.epoch;
   if (swap_control(context_, current, desired) && current.state == RequestState::kRunning) {
-    spdlog::warn("the coordinator is silent; {} takes over", options_.host);
+    spdlog::warn("the coordinator does not respond; {} takes over", options_.host);
   }
   wakeup_->notify();
 }

@@ -60,8 +60,8 @@ struct Assignment {
   uint64_t epoch = 0;
   uint64_t sequence = 0;
   std::vector<AttemptOrder> attempts;
-  uint64_t descriptor_id =
-      0;  // Names the object that holds the encoded StageDescriptor, unless it is inline.
+  // Names the object that holds the encoded StageDescriptor, unless it is inline.
+  uint64_t descriptor_id = 0;
   std::string inline_descriptor;
   NSREBUILD_FIELDS(epoch, sequence, attempts, descriptor_id, inline_descriptor)
 };

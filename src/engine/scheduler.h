@@ -1,6 +1,6 @@
 // Runs one stage: assigns its key ranges to workers, and accepts the first commit of each key.
 //
-// An attempt owns its pieces until it stalls or its worker goes silent. Its pieces are then queued again, but
+// An attempt owns its pieces until it stalls or its worker times out. Its pieces are then queued again, but
 // it may still commit. Accepting a commit cancels every other attempt that overlaps it. So the attempts that
 // the scheduler knows never hold a committed key, and the catalog verifies that.
 #pragma once

@@ -11,10 +11,10 @@ namespace {
 constexpr size_t kMaxPiecesPerAttempt = 128;
 constexpr size_t kMaxSplitCount = 16;
 
-// Deals pieces to a set of threads in turn.
+// Assigns pieces to a set of threads in turn.
 struct RoundRobin {
   std::vector<size_t> thread_indexes;
-  size_t dealt_count = 0;
+  size_t assigned_count = 0;
 };
 
 size_t compute_share(size_t piece_count, size_t thread_count) {
@@ -73,9 +73,9 @@ std::vector<Piece> TaskQueue::list_pieces(size_t thread_count) const {
   return pieces;
 }
 
-std::vector<Piece> TaskQueue::deal_local_pieces(const std::vector<std::string_view>& thread_hosts,
-                                                size_t usable_thread_count,
-                                                std::vector<std::vector<Piece>>& attempts) const {
+std::vector<Piece> TaskQueue::assign_local_pieces(const std::vector<std::string_view>& thread_hosts,
+                                                  size_t usable_thread_count,
+                                                  std::vector<std::vector<Piece>>& attempts) const {
   absl::flat_hash_map<std::string_view, RoundRobin> threads_by_host;
   for (size_t index = 0; index < thread_hosts.size(); ++index) {
     if (!thread_hosts[index].empty()) threads_by_host[thread_hosts[index]].thread_indexes.push_back(index);
@@ -89,18 +89,19 @@ std::vector<Piece> TaskQueue::deal_local_pieces(const std::vector<std::string_vi
         task.was_assigned ? compute_share(pieces.size(), usable_thread_count) : kMaxPiecesPerAttempt;
     const auto local = threads_by_host.find(get_preferred_host(piece));
     if (task.has_failed || local == threads_by_host.end() ||
-        local->second.dealt_count >= share * local->second.thread_indexes.size()) {
+        local->second.assigned_count >= share * local->second.thread_indexes.size()) {
       other_pieces.push_back(piece);
       continue;
     }
     RoundRobin& threads = local->second;
-    attempts[threads.thread_indexes[threads.dealt_count++ % threads.thread_indexes.size()]].push_back(piece);
+    attempts[threads.thread_indexes[threads.assigned_count++ % threads.thread_indexes.size()]].push_back(
+        piece);
   }
   return other_pieces;
 }
 
-void TaskQueue::deal_remote_pieces(std::span<const Piece> pieces, const HostLoad& load,
-                                   std::span<std::vector<Piece>*> attempts) const {
+void TaskQueue::assign_remote_pieces(std::span<const Piece> pieces, const HostLoad& load,
+                                     std::span<std::vector<Piece>*> attempts) const {
   std::map<std::string_view, std::vector<Piece>> pieces_by_host;
   for (const Piece& piece : pieces) pieces_by_host[get_preferred_host(piece)].push_back(piece);
   // The preferred hosts' agents may be about to join, so a thread takes no more than an average host's share.
@@ -121,7 +122,7 @@ std::vector<std::vector<Piece>> TaskQueue::distribute_pieces(
     const std::vector<std::string_view>& thread_hosts, HostLoad load) {
   std::vector<std::vector<Piece>> attempts(thread_hosts.size());
   std::vector<Piece> pieces =
-      deal_local_pieces(thread_hosts, count_usable_threads(attempts.size(), load), attempts);
+      assign_local_pieces(thread_hosts, count_usable_threads(attempts.size(), load), attempts);
   std::vector<std::vector<Piece>*> empty_attempts;
   for (size_t index = 0; index < attempts.size(); ++index) {
     if (attempts[index].empty()) {
@@ -132,7 +133,7 @@ std::vector<std::vector<Piece>> TaskQueue::distribute_pieces(
   }
   const auto failed_begin = std::stable_partition(
       pieces.begin(), pieces.end(), [&](const Piece& piece) { return !tasks_[piece.task_index].has_failed; });
-  if (!empty_attempts.empty()) deal_remote_pieces({pieces.begin(), failed_begin}, load, empty_attempts);
+  if (!empty_attempts.empty()) assign_remote_pieces({pieces.begin(), failed_begin}, load, empty_attempts);
   auto failed = failed_begin;
   for (std::vector<Piece>& attempt : attempts) {
     if (failed != pieces.end() && attempt.empty()) attempt.push_back(*failed++);

@@ -40,11 +40,11 @@ class TaskQueue {
   size_t count_usable_threads(size_t thread_count, const HostLoad& load) const;
   std::vector<Piece> list_pieces(size_t thread_count) const;
   // Adds pieces to the attempts of their preferred hosts, and returns the other pieces.
-  std::vector<Piece> deal_local_pieces(const std::vector<std::string_view>& thread_hosts,
-                                       size_t usable_thread_count,
-                                       std::vector<std::vector<Piece>>& attempts) const;
-  void deal_remote_pieces(std::span<const Piece> pieces, const HostLoad& load,
-                          std::span<std::vector<Piece>*> attempts) const;
+  std::vector<Piece> assign_local_pieces(const std::vector<std::string_view>& thread_hosts,
+                                         size_t usable_thread_count,
+                                         std::vector<std::vector<Piece>>& attempts) const;
+  void assign_remote_pieces(std::span<const Piece> pieces, const HostLoad& load,
+                            std::span<std::vector<Piece>*> attempts) const;
   std::string_view get_preferred_host(const Piece& piece) const {
     return stage_.definition.tasks[piece.task_index].preferred_host;
   }

@@ -1,4 +1,4 @@
-// One process's tenure as coordinator: from acquiring the lease until the request ends or the lease is lost.
+// One process's term as coordinator: from acquiring the lease until the request ends or the lease is lost.
 #pragma once
 
 #include <atomic>

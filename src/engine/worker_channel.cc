@@ -74,10 +74,10 @@ void WorkerChannel::poll_inboxes() {
   if (!first_poll_time_) first_poll_time_ = context_.runtime.get_monotonic_time();
   const Duration timeout =
       worker_timeout + kLatencyFactor * (context_.runtime.get_monotonic_time() - poll_time) / kInboxCount;
-  // Only a complete poll shows that a worker is silent, and not this process cut off.
+  // Only a complete poll shows that a worker is unresponsive, and not this process partitioned.
   for (auto& [id, peer] : peers_) {
     if (!peer.is_live || poll_time - peer.last_seen_time < timeout) continue;
-    spdlog::warn("the worker on {} is silent; other workers take its tasks", peer.report.worker.host);
+    spdlog::warn("the worker on {} does not respond; other workers take its tasks", peer.report.worker.host);
     peer.is_live = false;
     changed_peers_.insert(id);
   }

@@ -25,7 +25,7 @@ struct AuditRecord {
   std::string previous_path;  // The last known path of an inode in lost+found or removed from the tree.
   std::vector<Claim> claims;  // Strongest first; one per distinct (parent, name, source).
   std::optional<Claim> winner;
-  Rule rule = Rule::kOnlyClaim;
+  Rule rule = Rule::kOnlyLocation;
   cephfs::InodeNumber other_inode = 0;        // The inode that kept the name in a collision, or 0.
   std::string detail;                         // Valid UTF-8, for example "size 10 -> 4096".
   std::optional<Ownership> likely_ownership;  // For kAttributesLost.

@@ -27,7 +27,7 @@ struct Claim {
 
 // The comparison that separated a winning claim from the runner-up.
 enum class Rule : uint8_t {
-  kOnlyClaim,
+  kOnlyLocation,
   kHighestVersion,
   kStrongestSource,
   kLowestParent,

@@ -16,7 +16,7 @@ cephfs::InodeStore make_default_inode(const PutPrimary& change, const Settings& 
     root.inode.mode = S_IFDIR | S_IRWXU;
     return root;
   }
-  if (cephfs::is_mdsdir(change.inode) || cephfs::is_stray_directory(change.inode)) {
+  if (cephfs::is_private_directory(change.inode)) {
     return cephfs::make_system_directory_inode(change.inode, {});
   }
   const uint32_t permissions = change.file_type == DT_DIR   ? S_IRWXU

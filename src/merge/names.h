@@ -23,7 +23,7 @@ struct Verdict {
   std::string name;
   std::optional<Claim> winner;  // The claim or null dentry that took the name.
   InodeNumber winner_inode = 0;
-  Rule rule = Rule::kOnlyClaim;
+  Rule rule = Rule::kOnlyLocation;
   std::optional<StoredPrimary> dentry;  // For a stored primary dentry: its inode may have no Resolution.
   NSREBUILD_FIELDS(kind, reason, is_remote, parent, name, winner, winner_inode, rule, dentry)
 };

@@ -55,7 +55,7 @@ class InodePlacer {
     }
   }
 
-  Placement place(bool settles_statistics) {
+  Placement build_placement(bool settles_statistics) {
     for (const RemoteLink& link : resolution_.remote_links) {
       if (!remote_verdicts_.contains(get_location(link.claim))) remotes_.push_back(&link);
     }
@@ -137,16 +137,13 @@ class InodePlacer {
       if (misplaced_.contains(get_location(*location_))) add_note(Finding::kDentryMisplaced);
     }
     if (!resolution_.summary) {
-      add_note(is_private_directory() ? Finding::kDentryRestored : Finding::kAttributesLost);
+      add_note(cephfs::is_private_directory(resolution_.inode) ? Finding::kDentryRestored
+                                                               : Finding::kAttributesLost);
     } else if (resolution_.summary->link_count != get_link_count() &&
                placement_.lost_reason != Finding::kDeleted) {
       add_note(Finding::kLinkCount,
                fmt::format("nlink {} -> {}", resolution_.summary->link_count, get_link_count()));
     }
-  }
-
-  bool is_private_directory() const {
-    return cephfs::is_mdsdir(resolution_.inode) || cephfs::is_stray_directory(resolution_.inode);
   }
 
   int32_t get_link_count() const {
@@ -312,7 +309,7 @@ class InodePlacer {
 
 Placement place_inode(const Resolution& resolution, std::span<const Verdict> verdicts,
                       bool settles_statistics) {
-  return InodePlacer(resolution, verdicts).place(settles_statistics);
+  return InodePlacer(resolution, verdicts).build_placement(settles_statistics);
 }
 
 }  // namespace nsrebuild::merge

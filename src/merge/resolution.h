@@ -88,7 +88,7 @@ struct Resolution {
   uint8_t file_type = DT_UNKNOWN;
   std::vector<Claim> claims;      // Strongest first.
   std::optional<Claim> location;  // The winning claim. Its parent is 0 for a base inode.
-  Rule rule = Rule::kOnlyClaim;
+  Rule rule = Rule::kOnlyLocation;
   std::optional<Finding> lost_reason;   // Set if `location` is absent or in a stray directory.
   bool is_unlinked_everywhere = false;  // No hard link of it can be current.
   uint64_t max_version = 0;

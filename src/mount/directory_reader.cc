@@ -23,9 +23,7 @@ bool decode_valid_dentry(std::string_view value, cephfs::Dentry& dentry) {
   const InodeNumber inode = dentry.get_inode_number();
   if (inode <= cephfs::kRootInode || is_orphan_directory(inode)) return false;
   if (dentry.is_remote()) return dentry.remote_type != DT_DIR;
-  const uint32_t mode = dentry.store.inode.mode;
-  return S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) || S_ISSOCK(mode) ||
-         S_ISCHR(mode) || S_ISBLK(mode);
+  return cephfs::is_known_file_type(dentry.store.inode.mode);
 }
 
 bool has_valid_fnode(const store::ReadResult& page) {

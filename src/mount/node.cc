@@ -15,10 +15,6 @@ NodePtr make_orphan_directory_node(InodeNumber inode) {
   return make_node(nullptr, "", {.inode = cephfs::make_inode(directory, S_IFDIR, {})});
 }
 
-store::ObjectId get_dirfrag_object(store::PoolId metadata_pool, InodeNumber directory, cephfs::Frag frag) {
-  return {metadata_pool, "", cephfs::format_object_name(directory, frag.value)};
-}
-
 store::ObjectId get_orphan_directory_object(const engine::JobLocation& location, InodeNumber directory) {
   return {location.pool, location.rados_namespace,
           fmt::format("mount_orphans.{}", directory - kFirstOrphanDirectory)};

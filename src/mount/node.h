@@ -35,7 +35,6 @@ constexpr bool is_orphan_directory(InodeNumber inode) { return inode >= kFirstOr
 // Returns the orphan directory that holds `inode` once it is unlinked.
 NodePtr make_orphan_directory_node(InodeNumber inode);
 
-store::ObjectId get_dirfrag_object(store::PoolId metadata_pool, InodeNumber directory, cephfs::Frag frag);
 store::ObjectId get_orphan_directory_object(const engine::JobLocation& location, InodeNumber directory);
 store::ObjectId get_base_inode_object(store::PoolId metadata_pool, InodeNumber inode);
 

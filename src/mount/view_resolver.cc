@@ -1,5 +1,7 @@
 #include "mount/view_resolver.h"
 
+#include "planner/dirfrag_reader.h"
+
 namespace nsrebuild::mount {
 namespace {
 
@@ -61,7 +63,7 @@ std::shared_ptr<const PriorValues> ViewResolver::find_prior_values(ViewKind kind
 }
 
 store::ObjectId ViewResolver::get_object(InodeNumber directory, cephfs::Frag frag) {
-  if (!is_orphan_directory(directory)) return get_dirfrag_object(metadata_pool_, directory, frag);
+  if (!is_orphan_directory(directory)) return planner::get_dirfrag_object(metadata_pool_, {directory, frag});
   return get_orphan_directory_object(monitor_->get_plan()->get_job().get_location(), directory);
 }
 

@@ -36,7 +36,7 @@ class LostFoundBuilder {
   explicit LostFoundBuilder(engine::TaskContext& context)
       : context_(context), emitter_(context), free_inodes_(emitter_.get_parameters().new_directory_inodes) {}
 
-  void run() {
+  void link_lost_inodes() {
     for (const merge::FindingNote& note : emitter_.get_parameters().system_findings) {
       emitter_.emit_audit_record({.finding = note.finding, .detail = note.detail});
     }
@@ -163,6 +163,6 @@ class LostFoundBuilder {
 
 }  // namespace
 
-void fill_lost_found(engine::TaskContext& context) { LostFoundBuilder(context).run(); }
+void fill_lost_found(engine::TaskContext& context) { LostFoundBuilder(context).link_lost_inodes(); }
 
 }  // namespace nsrebuild::planner

@@ -98,7 +98,7 @@ class ObjectBuilder {
     merge::apply_statistics(edit, open_head(edit.name).store);
   }
 
-  std::vector<ObjectChange> finish() {
+  std::vector<ObjectChange> finish_change() {
     if (target_.is_base_inode) {
       change_.data = compare_values(prior_.exists ? &prior_.data : nullptr,
                                     cephfs::encode_base_inode(heads_.at("").store));
@@ -265,7 +265,7 @@ std::vector<ObjectChange> build_object_change(const ObjectWork& work, const merg
                                               const ReadBatch& reads, store::ObjectReader& reader) {
   ObjectBuilder builder(work.target, settings, reads, reader);
   for (const Edit& edit : work.edits) std::visit(builder, edit);
-  return builder.finish();
+  return builder.finish_change();
 }
 
 }  // namespace nsrebuild::planner

@@ -138,7 +138,9 @@ void place_inodes(engine::TaskContext& context) {
           }
           Placement placement =
               merge::place_inode(*resolution, verdicts, emitter.get_parameters().settles_statistics);
-          if (placement.exists) ++(resolution->is_directory() ? directory_count : file_count);
+          if (placement.exists && !cephfs::is_private_directory(resolution->inode)) {
+            ++(resolution->is_directory() ? directory_count : file_count);
+          }
           emit_snapshots(*resolution, placement.exists && resolution->is_directory(), context, emitter);
           emit_placement(*resolution, placement, context, emitter);
         }

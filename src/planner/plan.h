@@ -73,8 +73,7 @@ struct PlannedDirectory {
   bool is_rebuilt_or_moved = false;    // Its own dentry is new, so everything below it is fenced.
   // The repaired fragtree. It may reach the parent's dentry only with the parent's statistics.
   cephfs::FragTree frag_tree;
-  std::vector<cephfs::Frag> changed_frags;  // Every frag that has an ObjectChange, and possibly others.
-  NSREBUILD_FIELDS(inode, path, ancestors, is_rebuilt_or_moved, frag_tree, changed_frags)
+  NSREBUILD_FIELDS(inode, path, ancestors, is_rebuilt_or_moved, frag_tree)
 };
 
 // Findings in one top-level directory.

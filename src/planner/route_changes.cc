@@ -27,7 +27,7 @@ class DirectoryRouter {
   }
 
   // Adds the fragments that need repair although none of their entries change.
-  void finish() {
+  void finish_directory() {
     const merge::DirectoryState& directory = resolution_.directory;
     for (const Frag leaf : directory.frag_tree.get_leaves()) {
       const merge::FragmentSummary* stored = merge::find_fragment(directory, leaf);
@@ -42,10 +42,7 @@ class DirectoryRouter {
                           : frag.is_root() ? FragmentEdit::kEmptied
                                            : FragmentEdit::kRemoved);
     }
-    if (!planned_) return;
-    changed_frags_.insert(Frag{});  // For the backtrace.
-    planned_->changed_frags = {changed_frags_.begin(), changed_frags_.end()};
-    emitter_.emit_record(kPlannedDirectoriesDataset, resolution_.inode, *planned_);
+    if (planned_) emitter_.emit_record(kPlannedDirectoriesDataset, resolution_.inode, *planned_);
   }
 
   void remove_fragments() {
@@ -94,7 +91,7 @@ void route_changes(engine::TaskContext& context) {
       DirectoryRouter router(resolutions.read_last(key).value(), emitter);
       if (rows.read_last(key).value().is_in_tree()) {
         changes.read_group(key, [&](EntryChange&& change) { std::visit(router, change); });
-        router.finish();
+        router.finish_directory();
       } else {
         router.remove_fragments();
       }

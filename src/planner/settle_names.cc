@@ -90,7 +90,7 @@ class NameSettler {
         resolutions_(context, kResolutionsDataset),
         rows_(context, kDirectoryRowsDataset) {}
 
-  void run() {
+  void settle_range() {
     engine::for_each_key_batch(context_, {kNamesDataset}, [&](std::span<const uint64_t> keys) {
       for (const uint64_t key : keys) collect_directory(key);
       settle_waiting_names();
@@ -266,6 +266,6 @@ class NameSettler {
 
 }  // namespace
 
-void settle_names(engine::TaskContext& context) { NameSettler(context).run(); }
+void settle_names(engine::TaskContext& context) { NameSettler(context).settle_range(); }
 
 }  // namespace nsrebuild::planner

@@ -56,7 +56,7 @@ std::string get_project_name(std::string_view path, bool is_directory) {
 }
 
 // The effect of a directory's entry changes.
-struct EntryTally {
+struct EntryTotals {
   Usage usage;
   uint8_t dir_hash = 0;
   std::vector<uint32_t> new_entry_hashes;
@@ -95,7 +95,7 @@ class PathTracer {
         requests_(context, kPathRequestsDataset),
         resolutions_(context, kResolutionsDataset) {}
 
-  void run() {
+  void trace_range() {
     engine::for_each_key_batch(
         context_, {kEntryChangesDataset, kPathRequestsDataset}, [&](std::span<const uint64_t> keys) {
           ancestry_.load_ancestors(keys);
@@ -123,24 +123,24 @@ class PathTracer {
 
   void total_entry_changes(uint64_t key, Chain chain) {
     std::optional<merge::Resolution> resolution;
-    EntryTally tally;
+    EntryTotals totals;
     changes_.read_group(key, [&](EntryChange&& change) {
       if (!resolution) {
         resolution = resolutions_.read_last(key).value();
-        tally = {merge::sum_stored_usage(*resolution), resolution->directory.dir_hash};
+        totals = {merge::sum_stored_usage(*resolution), resolution->directory.dir_hash};
       }
-      tally.add_change(change);
+      totals.add_change(change);
     });
     if (!resolution) return;
 
-    Usage delta = tally.usage;
+    Usage delta = totals.usage;
     if (resolution->summary) delta -= merge::get_summary_usage(*resolution->summary);
     for (const Ancestor& ancestor : chain) deltas_[ancestor.inode] += delta;
     const InodeNumber inode = resolution->inode;
-    const cephfs::FragTree frag_tree = merge::split_rebuilt_leaves(*resolution, tally.new_entry_hashes);
-    emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{RepairedEntries{tally.usage, frag_tree}});
-    if (!tally.mark.is_repair) return;
-    PlannedDirectory planned{inode, format_path(chain, ""), {}, tally.mark.is_relocated, frag_tree};
+    const cephfs::FragTree frag_tree = merge::split_rebuilt_leaves(*resolution, totals.new_entry_hashes);
+    emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{RepairedEntries{totals.usage, frag_tree}});
+    if (!totals.mark.is_repair) return;
+    PlannedDirectory planned{inode, format_path(chain, ""), {}, totals.mark.is_relocated, frag_tree};
     for (const Ancestor& ancestor : chain.subspan(1)) planned.ancestors.push_back(ancestor.inode);
     emitter_.emit_entry_change(inode, std::move(planned));
   }
@@ -198,6 +198,6 @@ class PathTracer {
 
 }  // namespace
 
-void trace_paths(engine::TaskContext& context) { PathTracer(context).run(); }
+void trace_paths(engine::TaskContext& context) { PathTracer(context).trace_range(); }
 
 }  // namespace nsrebuild::planner

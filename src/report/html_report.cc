@@ -1,6 +1,7 @@
 #include "report/html_report.h"
 
 #include <absl/strings/str_replace.h>
+#include <dirent.h>
 #include <fmt/format.h>
 #include <fmt/ostream.h>
 
@@ -50,10 +51,13 @@ void write_report(engine::DatasetReader& plan, const Json& job, const std::strin
                        record.likely_ownership ? format_ownership(*record.likely_ownership) : ""}));
     }
     const std::string_view code = audit::get_finding_info(record.finding).code;
+    // The audit log has no size for a subtree, and 0 would suggest that it is empty.
+    const bool has_size = record.file_type != DT_DIR;
     fmt::print(csv, "{},{},{},{},{},{}\r\n", quote_csv_path(record.previous_path),
-               quote_csv_path(record.path), code, type, record.size, format_inode(record.inode));
+               quote_csv_path(record.path), code, type, has_size ? std::to_string(record.size) : "",
+               format_inode(record.inode));
     append_bounded(lost_found, Json::array({escape_name(record.previous_path), escape_name(record.path), code,
-                                            type, record.size}));
+                                            type, has_size ? Json(record.size) : Json("")}));
   });
 
   const Json data = {{"job", job},

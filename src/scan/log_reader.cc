@@ -36,7 +36,7 @@ EntryFacts get_entry_facts(std::string_view payload, bool is_purge_queue) {
   return facts;
 }
 
-// Finds the live entries among entries that no header vouches for.
+// Finds the live entries among entries that no header covers.
 class StreamSurvey {
  public:
   // With a header, `write_position` is known to be within the live stream.

@@ -15,7 +15,7 @@ class LogReader {
  public:
   using EntryHandler = cephfs::JournalParser::EntryHandler;
 
-  // Reads the pointer, the header, and the entries that the header does not vouch for. `datasets` provides
+  // Reads the pointer, the header, and the entries that the header does not cover. `datasets` provides
   // kSystemObjectsDataset.
   LogReader(store::ObjectReader& reader, engine::DatasetReader& datasets, store::PoolId metadata_pool,
             cephfs::Rank rank, bool is_purge_queue);

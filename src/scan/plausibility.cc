@@ -9,14 +9,9 @@ namespace {
 constexpr uint64_t kVersionLimit = uint64_t{1} << 62;
 constexpr uint64_t kFileSizeLimit = uint64_t{1} << 63;
 
-bool is_known_file_type(uint32_t mode) {
-  return S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) || S_ISSOCK(mode) ||
-         S_ISCHR(mode) || S_ISBLK(mode);
-}
-
 void check_inode_store(const cephfs::InodeStore& store) {
   const cephfs::Inode& inode = store.inode;
-  require_plausible(is_known_file_type(inode.mode), "file type");
+  require_plausible(cephfs::is_known_file_type(inode.mode), "file type");
   require_plausible(inode.size < kFileSizeLimit, "size");
   check_version(inode.version);
   if (inode.is_directory()) {
@@ -45,7 +40,8 @@ void check_snap_range(cephfs::SnapId first, cephfs::SnapId last) {
 
 void check_remote_link(cephfs::InodeNumber inode, uint8_t dentry_type) {
   require_plausible(cephfs::is_regular_inode(inode), "inode number");
-  require_plausible(dentry_type < 16 && is_known_file_type(cephfs::get_file_type(dentry_type)), "file type");
+  require_plausible(dentry_type < 16 && cephfs::is_known_file_type(cephfs::get_file_type(dentry_type)),
+                    "file type");
 }
 
 void check_linked_inode(const cephfs::InodeStore& store) {

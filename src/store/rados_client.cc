@@ -136,7 +136,8 @@ RadosClient::RadosClient(const ConnectionOptions& options)
 }
 
 // librados crashes if a notification completes during the shutdown. One that is still pending after its
-// timeout is on a silent OSD. It refers to `io_contexts_`, so the client stops before they are destroyed.
+// timeout is on an unresponsive OSD. It refers to `io_contexts_`, so the client stops before they are
+// destroyed.
 RadosClient::~RadosClient() {
   std::unique_lock lock(notification_mutex_);
   notification_ended_.wait_for(lock, kNotificationTimeout * 2, [this] { return notification_count_ == 0; });

@@ -55,7 +55,7 @@ class InodeChecker {
 
   // The MDS needs neither the mdsdir nor the strays of a stopped rank, so they may be incomplete.
   bool belongs_to_stopped_rank() const {
-    return (cephfs::is_mdsdir(state_.inode) || cephfs::is_stray_directory(state_.inode)) &&
+    return cephfs::is_private_directory(state_.inode) &&
            !std::binary_search(settings_.ranks.begin(), settings_.ranks.end(),
                                cephfs::get_inode_rank(state_.inode));
   }
@@ -78,7 +78,7 @@ class InodeChecker {
           fmt::format("linked at {} and at {}", format_link(state_.link->parent, state_.link->name),
                       format_link(link.parent, link.name)));
     }
-    ++(link.is_directory ? directory_count_ : file_count_);
+    if (!cephfs::is_private_directory(state_.inode)) ++(link.is_directory ? directory_count_ : file_count_);
     if (link.is_directory) {
       state_.leaves = link.frag_tree.get_leaves();
       state_.is_leaf_present.resize(state_.leaves.size());

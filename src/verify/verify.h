@@ -27,8 +27,9 @@ struct Report {
   // independent of the scan order and of how the work was split.
   std::string digest;
   uint64_t object_count = 0;
-  uint64_t directory_count = 0;  // Directories with a primary head dentry, and the base inodes.
-  uint64_t file_count = 0;       // Other inodes with a primary head dentry.
+  uint64_t directory_count =
+      0;                    // The root, and those with a primary head dentry. Excludes stray directories.
+  uint64_t file_count = 0;  // Other inodes with a primary head dentry.
   std::map<std::string, uint64_t> violation_counts;  // By code.
   std::vector<Violation> violations;                 // At most kMaxListedViolationCount.
   NSREBUILD_FIELDS(digest, object_count, directory_count, file_count, violation_counts, violations)

@@ -133,6 +133,9 @@ def test_report_shows_hostile_names_as_text(planned_cluster, browser, tmp_path):
     assert {"<i>project", "shared"} <= set(read_column(browser, "projects", 1))
     browser.find_element(By.ID, "lost-found-search").send_keys("QUOTED")
     assert read_column(browser, "lost-found", 1) == ['/shared/=1+1,"quoted"']
+    # A path also matches the entries above it.
+    browser.find_element(By.ID, "lost-attributes-search").send_keys("/<i>project/results/below")
+    assert read_column(browser, "lost-attributes", 1) == ["/<i>project/results"]
 
     *counts, total = (int(text.replace(",", "")) for text in read_column(browser, "objects", 2))
     pools = (planned_cluster.metadata_pool, planned_cluster.data_pool)

@@ -313,9 +313,9 @@ TEST_F(RadosTest, FullPoolFailsWritesUntilSpaceIsAvailable) {
 
 TEST_F(RadosTest, BlocklistedClientGetsARecognizableError) {
   const ObjectId object{create_pool(cluster_, 1).id, "", "object"};
-  const RadosConnection victim = connect_to_rados(make_options());
-  victim.store->write_object({.object = object});
-  std::vector<std::string> addresses = victim.cluster->get_client_addresses();
+  const RadosConnection target = connect_to_rados(make_options());
+  target.store->write_object({.object = object});
+  std::vector<std::string> addresses = target.cluster->get_client_addresses();
   for (int nonce = 1; nonce <= 1000; ++nonce) addresses.push_back(fmt::format("127.0.0.1:0/{}", nonce));
   cluster_.blocklist_addresses(addresses, 600s);
   EXPECT_GE(run_command({{"prefix", "osd dump"}}).at("blocklist").size(), addresses.size());
@@ -323,8 +323,8 @@ TEST_F(RadosTest, BlocklistedClientGetsARecognizableError) {
   // This write makes the OSD catch up with the map that has the blocklist entries.
   store_.write_object({.object = object});
   const auto is_blocklisted = throws_store_error(ESHUTDOWN, "blocklisted");
-  EXPECT_THAT([&] { victim.store->write_object({.object = object}); }, is_blocklisted);
-  EXPECT_THAT([&] { victim.store->read_object({.object = object}); }, is_blocklisted);
+  EXPECT_THAT([&] { target.store->write_object({.object = object}); }, is_blocklisted);
+  EXPECT_THAT([&] { target.store->read_object({.object = object}); }, is_blocklisted);
 }
 
 TEST_F(RadosTest, ReadsAndListsErasureCodedPool) {

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "mount/errno_error.h"
+#include "planner/dirfrag_reader.h"
 
 namespace nsrebuild::mount::test {
 namespace {
@@ -49,7 +50,7 @@ class Scrub {
   }
 
   cephfs::Fnode check_fragment(InodeNumber directory, cephfs::Frag frag) {
-    store::ReadRequest request{.object = get_dirfrag_object(kMetadataPool, directory, frag),
+    store::ReadRequest request{.object = planner::get_dirfrag_object(kMetadataPool, {directory, frag}),
                                .omap_header = true,
                                .omap_range = store::OmapRange{}};
     Counts fragstat{};

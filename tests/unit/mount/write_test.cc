@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "mount/settlement.h"
+#include "planner/dirfrag_reader.h"
 #include "tests/unit/mount/fixture.h"
 
 namespace nsrebuild::mount::test {
@@ -73,7 +74,7 @@ TEST_F(WriteTest, ExtendingAFileDoesNotExposeAnUnfinishedTruncation) {
   generate_filesystem();
   run_request(store_, RequestKind::kPlan);
   const InodeNumber inode = write_file(*start_mount(store_, true), kRootInode, "file", "old secret");
-  const store::ObjectId dirfrag = get_dirfrag_object(parameters_.metadata_pool, kRootInode, {});
+  const store::ObjectId dirfrag = planner::get_dirfrag_object(parameters_.metadata_pool, {kRootInode, {}});
   cephfs::Dentry dentry = cephfs::decode_dentry(
       store_.read_object({.object = dirfrag, .omap_keys = {"file_head"}}).omap.at(0).second);
   dentry.store.inode.truncate_from = std::exchange(dentry.store.inode.size, 3);  // As a plan leaves it.

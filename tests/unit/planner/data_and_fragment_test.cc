@@ -144,10 +144,10 @@ TEST_F(FragmentTest, InterruptedSplitIsCompleted) {
 TEST_F(FragmentTest, TwoInodesWithOneNameInTwoFragmentsCollide) {
   copy_to_leaf(left_name, left_leaf);
   copy_to_leaf(right_name, right_leaf);
-  const InodeNumber rival = fs.add_file(directory_c, right_name);
+  const InodeNumber competitor = fs.add_file(directory_c, right_name);
   recover_and_verify();
   EXPECT_EQ(find_inode("/c/" + right_name), right);
-  EXPECT_EQ(outcome.get_record(rival, Finding::kNameCollision).rule, merge::Rule::kLowestInode);
+  EXPECT_EQ(outcome.get_record(competitor, Finding::kNameCollision).rule, merge::Rule::kLowestInode);
 }
 
 TEST_F(FragmentTest, LeftoverFragmentLargerThanOneWriteIsRemoved) {

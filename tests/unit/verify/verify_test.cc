@@ -43,7 +43,7 @@ TEST_F(VerifyTest, HealthyTreePassesAndNothingIsLeftBehind) {
   const auto metadata = store_.dump_pool(kMetadataPool);
   const verify::Report report = verify_store();
   EXPECT_THAT(report.violation_counts, IsEmpty());
-  EXPECT_EQ(report.directory_count, 3);
+  EXPECT_EQ(report.directory_count, 2);
   EXPECT_EQ(report.file_count, 1);
   EXPECT_TRUE(store_.dump_pool(kMetadataPool) == metadata);
   EXPECT_THAT(store_.dump_pool(cluster_.list_pools().back().id), IsEmpty());

@@ -11,10 +11,10 @@ namespace nsrebuild::lab {
 
 // The object's data is the run's parameters, or empty between runs. Its omap has one key per agent, whose
 // value is empty until the agent has stopped.
-class AgentRoster {
+class AgentRegistry {
  public:
-  AgentRoster(store::ObjectStore& store, store::PoolId pool)
-      : store_(store), object_{pool, "lab", "roster"} {}
+  AgentRegistry(store::ObjectStore& store, store::PoolId pool)
+      : store_(store), object_{pool, "lab", "registry"} {}
 
   void start_run(const SyntheticParameters& parameters);
   void end_run();
