@@ -30,7 +30,6 @@ struct InputShares {
 constexpr InputShares kCursorShares{0.04, 0.5};
 constexpr InputShares kBulkCursorShares{0.25, 0.25};  // Decoded blocks and indexes take up to 0.2 more.
 constexpr InputShares kTableShares{0.25, 0.3};
-constexpr InputShares kMergeShares{0.4, 0.25};
 
 template <class Map>
 uint64_t& find_or_insert(Map& values, std::string_view name) {
@@ -154,7 +153,7 @@ class Attempt::Execution : public TaskContext {
     auto runs =
         std::make_shared<std::vector<RunInfo>>(deserialize<std::vector<RunInfo>>(get_task_parameters()));
     const auto cursor =
-        open_run_cursor(context_, std::move(runs), get_range(), reserve_input_memory(kMergeShares));
+        open_run_cursor(context_, std::move(runs), get_range(), reserve_input_memory(kBulkCursorShares));
     RunWriter& writer = outputs_.get_sorted_output(get_stage_parameters());
     while (cursor->is_valid() && checkpoint(cursor->get_key())) {
       for (const uint64_t key = cursor->get_key(); cursor->is_valid() && cursor->get_key() == key;
