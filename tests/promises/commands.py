@@ -114,7 +114,10 @@ class Operator:
             self._apply_fault(process, kind)
             if kind == "suspend":
                 return None
-        return self.finish_command(process)
+        exit_code = self.finish_command(process)
+        if exit_code == faults.EXIT_PAUSED and "the job is paused" in process.log_path.read_text():
+            self._log.add_event("pause", state=self.read_status()["state"], **process.fields)
+        return exit_code
 
     def complete_command(self, arguments, fault=None):
         for _ in range(MAX_ATTEMPT_COUNT):

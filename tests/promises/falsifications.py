@@ -191,6 +191,11 @@ def start_second_job(record):
     record.events.append({**record.select_events("status", state="running")[-1], "job": -1})
 
 
+@detected_by(job_checks.check_pauses)
+def continue_after_pause(record):
+    record.events.append({"kind": "pause", "round": 1, "start": 0, "state": "succeeded"})
+
+
 @detected_by(job_checks.check_takeover)
 def fail_after_takeover(record):
     set_fields(record, "takeover", {}, state="failed")

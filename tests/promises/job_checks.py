@@ -78,6 +78,15 @@ def check_exit_codes(record):
             yield f"round {event['round']}: {event}"
 
 
+def check_pauses(record):
+    """When a command says that the job is paused, it is, unless a second operator has resumed it."""
+    for event in record.select_events("pause"):
+        commands = record.select_events("command", round=event["round"], fault=None)
+        is_shared = any(command["start"] < event["start"] < command["end"] for command in commands)
+        if event["state"] != "paused" and not is_shared:
+            yield f"round {event['round']}: {event}"
+
+
 def check_refusals(record):
     """Refused are: `undo` after a client's write, `cleanup` in mid-publication, `recover` under an MDS."""
     for event in record.select_events("refusal"):

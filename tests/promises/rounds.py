@@ -316,7 +316,8 @@ class Workload:
             self._record_refusal("cleanup")
             fault = self._choose_fault(["publish"], kind="interrupt")
             self._operator.attempt_command(["publish", "--yes", "--keep-offline"], fault)
-        if self._log.round_index % 2:
+        # --restart keeps a complete repair.
+        if self._log.round_index % 2 and self._operator.read_status()["phase"] != "repaired":
             self._restart_job()
         with self._inject_faults():
             self._undo_job(self._choose_fault(["undo"]))
