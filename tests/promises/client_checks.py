@@ -120,11 +120,6 @@ def list_rounds(record):
     return sorted({event["round"] for event in record.events} - {0})
 
 
-def get_first_command_time(record, round_index, *names):
-    events = record.select_events("command_start", round=round_index)
-    return min((event["end"] for event in events if set(event["arguments"]) & set(names)), default=math.inf)
-
-
 def check_atomic_views(record):
     """P5: every listing and lookup gives a directory's old view or its repaired view."""
     views = Views(record)
@@ -143,8 +138,8 @@ def check_publication_order(record):
     views = Views(record)
     for round_index in list_rounds(record):
         observations = views.list_observations(round_index)
-        publish_time = get_first_command_time(record, round_index, "publish", "recover")
-        undo_time = get_first_command_time(record, round_index, "undo", "--restart")
+        publish_time = record.get_first_command_time(round_index, "publish", "recover")
+        undo_time = record.get_first_command_time(round_index, "undo", "--restart")
         publications = {}  # From directory to the first event that showed it published.
         for observation in sorted(observations, key=lambda observation: observation.event["end"]):
             if observation.view in ("repaired", "subtree"):
@@ -163,7 +158,7 @@ def check_publication_order(record):
 def check_fence_before_plan(record):
     """P5: no write is accepted before there is a plan."""
     for call in record.select_events("call", is_accepted=True):
-        if call["end"] < get_first_command_time(record, call["round"], "plan", "recover"):
+        if call["end"] < record.get_first_command_time(call["round"], "plan", "recover"):
             yield f"accepted without a plan: {call}"
 
 
@@ -179,7 +174,7 @@ def check_availability(record):
         for event in record.select_events("refused_mount", round=round_index):
             if event["end"] < close_time:
                 yield f"a mount does not start: {event}"
-        undo_time = get_first_command_time(record, round_index, "undo", "--restart")
+        undo_time = record.get_first_command_time(round_index, "undo", "--restart")
         subtrees = {
             event["arguments"][-1]: event["end"]
             for event in reversed(record.select_events("command", round=round_index, exit_code=0))

@@ -188,7 +188,7 @@ def repeat_completed_stage(record):
 
 @detected_by(job_checks.check_checkpoints)
 def start_second_job(record):
-    record.events.append({**record.select_events("status", state="running")[-1], "job": -1})
+    record.events.append({**record.select_events("status", state="running")[0], "job": -1})
 
 
 @detected_by(job_checks.check_pauses)
@@ -239,7 +239,7 @@ def fail_scrub(record):
 
 @detected_by(job_checks.check_completion)
 def hang_in_last_round(record):
-    set_fields(record, "complete", {}, kind="other")
+    record.events.remove(record.select_events("complete")[0])
 
 
 # The clients of the mounts.
@@ -288,11 +288,16 @@ def fail_on_intact_path(record):
     record.events.append({**call, "path": "/", "error": "ENOENT", "start": 0, "end": 0})
 
 
+def find_acknowledged_creation(record):
+    round_index = record.select_events("served_tree")[0]["round"]
+    outcomes = client_checks.list_possible_names(record, round_index).values()
+    return next(call for must_exist, call in outcomes if must_exist and "old_name" not in call)
+
+
 def change_served_tree(record, modify):
     event = record.select_events("served_tree")[0]
     tree = copy.deepcopy(record.blobs[event["blob"]])
-    outcomes = client_checks.list_possible_names(record, event["round"]).values()
-    name = next(call["name"] for must_exist, call in outcomes if must_exist and "old_name" not in call)
+    name = find_acknowledged_creation(record)["name"]
     modify(tree, next(path for path in tree if path.endswith(f"/{name}")))
     event["blob"] = store_blob(record, tree)
 
@@ -309,5 +314,4 @@ def lose_acknowledged_data(record):
 
 @detected_by(client_checks.check_served_tree)
 def apply_refused_write(record):
-    call = record.select_events("call", operation="create_file", error=None)[0]
-    record.events.append({**call, "error": "EROFS", "is_accepted": False})
+    find_acknowledged_creation(record).update(error="EROFS", is_accepted=False)

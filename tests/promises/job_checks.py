@@ -16,10 +16,10 @@ def check_checkpoints(record):
     jobs = {}  # From round to the number of the job that ran in it.
     completed_stages, committed_counts = {}, {}
     for event in record.select_events("status"):
-        if record.select_events("command_start", round=event["round"], arguments=["plan", "--restart"]):
-            jobs.pop(event["round"], None)
-        if event["state"] == "running" and jobs.setdefault(event["round"], event["job"]) != event["job"]:
-            yield f"round {event['round']}: job {event['job']} replaces job {jobs[event['round']]}"
+        is_restarted = event["end"] > record.get_first_command_time(event["round"], "--restart")
+        if event["state"] == "running" and not is_restarted:
+            if jobs.setdefault(event["round"], event["job"]) != event["job"]:
+                yield f"round {event['round']}: job {event['job']} replaces job {jobs[event['round']]}"
         for stage in event["stages"]:
             if stage["phase"] not in PLANNING_PHASES:
                 continue

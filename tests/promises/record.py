@@ -8,6 +8,7 @@ import dataclasses
 import gzip
 import hashlib
 import json
+import math
 import os
 import time
 
@@ -53,6 +54,13 @@ class Record:
             for event in self.events
             if event["kind"] == kind and all(event.get(name) == value for name, value in fields.items())
         ]
+
+    def get_first_command_time(self, round_index, *words):
+        """Returns when the first command with one of `words` started, or infinity."""
+        events = self.select_events("command_start", round=round_index)
+        return min(
+            (event["end"] for event in events if set(event["arguments"]) & set(words)), default=math.inf
+        )
 
     def get_snapshot(self, label):
         """Returns the first snapshot with `label`, which is that of the reference round."""

@@ -253,12 +253,12 @@ class Workload:
             self._record_snapshot("after waking")
 
     def _publish_subtrees(self, count):
-        """Chooses top-level directories in which clients can see a change."""
-        paths = {target["path"] for target in self._targets if target["changed_names"]}
+        """Chooses top-level directories below which clients call."""
+        paths = {target["path"] for target in self._targets}
         top_paths = {"/" + path.split("/")[1] for path in paths & self._repaired.directory_paths.keys()}
         # A new top-level directory, such as lost+found, would publish the whole tree.
         subtrees = sorted((top_paths & self._damaged.directory_paths.keys()) - {"/"})
-        for subtree in self._random.sample(subtrees, count):
+        for subtree in self._random.choices(subtrees, k=count):
             fault = self._choose_fault(["write", "publish", "publish"])
             self._operator.complete_command(["publish", "--yes", "--subtree", subtree], fault)
 
