@@ -221,7 +221,6 @@ struct FragmentSummary {
     NSREBUILD_FIELDS(version, fragstat, accounted_fragstat, rstat, accounted_rstat)
   };
   cephfs::Frag frag;
-  bool has_header = false;
   std::optional<Fnode> fnode;  // Absent if the header is empty or corrupt, or its version is 0.
   uint64_t key_count = 0;      // All omap keys: head, snapshot and corrupt.
   Usage usage;                 // The sum of get_dentry_usage() over the StoredPrimary and StoredRemote.
@@ -231,10 +230,9 @@ struct FragmentSummary {
   uint8_t misplaced_hashes = 0;
   // The most common (uid, gid) of the primary head dentries, the lowest on a tie. Its permissions are 0.
   std::optional<Ownership> common_owner;
-  uint64_t mtime_ns = 0;
   bool has_alternate_names = false;
-  NSREBUILD_FIELDS(frag, has_header, fnode, key_count, usage, max_entry_version, newest_snap_id,
-                   misplaced_hashes, common_owner, mtime_ns, has_alternate_names)
+  NSREBUILD_FIELDS(frag, fnode, key_count, usage, max_entry_version, newest_snap_id, misplaced_hashes,
+                   common_owner, has_alternate_names)
 };
 
 // Key: the directory. An omap key that is malformed or whose value is corrupt.
@@ -269,8 +267,7 @@ struct SnapshotReference {
 // Key: the inode. A purge queue has an unexpired item that deletes it (not one that only truncates it), or a
 // journal lists it as destroyed.
 struct Deletion {
-  bool is_in_purge_queue = false;
-  NSREBUILD_FIELDS(is_in_purge_queue)
+  NSREBUILD_FIELDS()
 };
 
 // Key: the snapshot's directory. An entry of the snap table.

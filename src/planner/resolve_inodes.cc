@@ -46,7 +46,7 @@ class InodeResolver {
   explicit InodeResolver(engine::TaskContext& context)
       : context_(context), emitter_(context), settings_(emitter_.get_settings()) {}
 
-  void run() {
+  void resolve_range() {
     const auto cursor = context_.open_bulk_cursor(merge::kEvidenceDataset);
     std::vector<uint64_t> system_keys = list_system_directory_keys(settings_, context_.get_range());
     size_t batch_count = 0;
@@ -116,6 +116,7 @@ class InodeResolver {
       emit_name(directory,
                 {null_dentry->name, merge::JournalNull{"", null_dentry->version, null_dentry->rank}});
     } else if (const auto* snapshot = std::get_if<merge::JournalSnapshotDentry>(&record)) {
+      newest_snap_id_ = std::max(newest_snap_id_, snapshot->last);
       emit_name(directory, {snapshot->name, *snapshot});
     } else if (const auto* corrupt = std::get_if<merge::CorruptEntry>(&record)) {
       emitter_.emit_entry_change(directory, merge::RemoveEntry{corrupt->frag, corrupt->omap_key});
@@ -131,7 +132,7 @@ class InodeResolver {
 
   void resolve_or_wait(InodeEvidence& evidence) {
     std::vector<size_t> needed_stats = merge::list_needed_stats(evidence, settings_);
-    if (needed_stats.empty()) return resolve(evidence);
+    if (needed_stats.empty()) return emit_resolution(evidence);
     waiting_bytes_ += kBytesPerWaitingInode + evidence.data_objects.size() * kBytesPerWaitingObject;
     waiting_.push_back({std::move(evidence), std::move(needed_stats)});
     evidence = {};
@@ -211,7 +212,7 @@ class InodeResolver {
     }
   }
 
-  void resolve(const InodeEvidence& evidence) {
+  void emit_resolution(const InodeEvidence& evidence) {
     if (evidence.inode == cephfs::kGlobalSnapRealmInode) return;
     const Resolution resolution = merge::resolve_inode(evidence, settings_);
     record_numbers_in_use(evidence, resolution);
@@ -293,6 +294,6 @@ class InodeResolver {
 
 }  // namespace
 
-void resolve_inodes(engine::TaskContext& context) { InodeResolver(context).run(); }
+void resolve_inodes(engine::TaskContext& context) { InodeResolver(context).resolve_range(); }
 
 }  // namespace nsrebuild::planner

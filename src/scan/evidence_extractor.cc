@@ -27,10 +27,10 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
  public:
   DirfragExtractor(EvidenceExtractor& owner, cephfs::DirfragId dirfrag, const ObjectAttributes& attributes,
                    std::string_view header)
-      : owner_(owner), directory_(dirfrag.inode), has_backtrace_(attributes.backtrace.has_value()) {
+      : owner_(owner),
+        directory_(dirfrag.inode),
+        has_backtrace_or_header_(attributes.backtrace || !header.empty()) {
     summary_.frag = dirfrag.frag;
-    summary_.has_header = !header.empty();
-    summary_.mtime_ns = attributes.mtime_ns;
     if (const auto fnode = try_decode_fnode(header)) {
       summary_.fnode = {fnode->version, fnode->fragstat, fnode->accounted_fragstat, fnode->rstat,
                         fnode->accounted_rstat};
@@ -59,9 +59,9 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
   }
 
   void finish_dirfrag() override {
-    const bool is_empty = !summary_.has_header && summary_.key_count == 0 && !has_backtrace_;
-    owner_.tally_.counts.count_object(is_empty ? Category::kEmptyDirfrag : Category::kDirfrag);
-    owner_.tally_.counts.dentry_count += summary_.key_count;
+    const bool is_empty = summary_.key_count == 0 && !has_backtrace_or_header_;
+    owner_.totals_.counts.count_object(is_empty ? Category::kEmptyDirfrag : Category::kDirfrag);
+    owner_.totals_.counts.dentry_count += summary_.key_count;
     if (is_empty) return;
     const auto most_common =
         std::max_element(owner_counts_.begin(), owner_counts_.end(),
@@ -107,7 +107,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
 
   EvidenceExtractor& owner_;
   cephfs::InodeNumber directory_;
-  bool has_backtrace_;
+  bool has_backtrace_or_header_;
   merge::FragmentSummary summary_;
   std::map<merge::Ownership, uint64_t> owner_counts_;
 };
@@ -123,8 +123,8 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
   const bool is_first = attributes != nullptr && id.index == 0;
   if (!is_first || !attributes->backtrace) {
     writer_.write_record(id.inode, data_object_);
-    return tally_.counts.count_object(is_first ? Category::kDataWithoutBacktrace
-                                               : Category::kDataBeyondFirstObject);
+    return totals_.counts.count_object(is_first ? Category::kDataWithoutBacktrace
+                                                : Category::kDataBeyondFirstObject);
   }
   decode_own_backtrace(id.inode, *attributes, *attributes->backtrace);
   if (const auto plain = plain_encoder_.encode_first_object(id.inode, own_backtrace_, data_object_)) {
@@ -134,8 +134,8 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
     writer_.write_record(id.inode, data_object_);
   }
   write_ancestors(id.inode);
-  tally_.counts.count_object(own_backtrace_.is_corrupt ? Category::kDataWithCorruptBacktrace
-                                                       : Category::kDataWithBacktrace);
+  totals_.counts.count_object(own_backtrace_.is_corrupt ? Category::kDataWithCorruptBacktrace
+                                                        : Category::kDataWithBacktrace);
 }
 
 void EvidenceExtractor::decode_own_backtrace(cephfs::InodeNumber inode, const ObjectAttributes& attributes,
@@ -184,7 +184,7 @@ std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::Dirfrag
 
 void EvidenceExtractor::visit_base_inode(cephfs::InodeNumber inode, std::string_view data) {
   auto store = try_decode_base_inode(inode, data);
-  tally_.counts.count_object(store ? Category::kBaseInode : Category::kCorruptBaseInode);
+  totals_.counts.count_object(store ? Category::kBaseInode : Category::kCorruptBaseInode);
   if (!store) return;
   const cephfs::Dentry dentry = cephfs::make_primary_dentry(std::move(*store));
   writer_.write_record(inode, merge::StoredPrimary{{}, merge::summarize_inode(dentry)});
@@ -193,15 +193,15 @@ void EvidenceExtractor::visit_base_inode(cephfs::InodeNumber inode, std::string_
 void EvidenceExtractor::visit_other_object(ObjectKind kind, std::string_view name) {
   switch (kind) {
     case ObjectKind::kLog:
-      tally_.system_object_names.emplace_back(name);
-      return tally_.counts.count_object(Category::kJournalOrPurgeQueue);
+      totals_.system_object_names.emplace_back(name);
+      return totals_.counts.count_object(Category::kJournalOrPurgeQueue);
     case ObjectKind::kTable:
-      if (name.find("_openfiles.") != std::string_view::npos) tally_.system_object_names.emplace_back(name);
-      return tally_.counts.count_object(Category::kTable);
+      if (name.find("_openfiles.") != std::string_view::npos) totals_.system_object_names.emplace_back(name);
+      return totals_.counts.count_object(Category::kTable);
     case ObjectKind::kWhiteout:
-      return tally_.counts.count_object(Category::kSnapshotWhiteout);
+      return totals_.counts.count_object(Category::kSnapshotWhiteout);
     default:
-      return tally_.counts.count_object(Category::kUnrecognized);
+      return totals_.counts.count_object(Category::kUnrecognized);
   }
 }
 

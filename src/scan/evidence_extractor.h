@@ -16,7 +16,7 @@ namespace nsrebuild::scan {
 class EvidenceExtractor : public ObjectVisitor {
  public:
   // What the visited objects yield besides evidence records.
-  struct Tally {
+  struct Totals {
     ObjectCounts counts;
     std::vector<std::string> system_object_names;  // For kSystemObjectsDataset.
   };
@@ -34,8 +34,8 @@ class EvidenceExtractor : public ObjectVisitor {
   // Passes on a record of another extractor, without the links of an ancestor chain that this one has
   // written.
   void forward_record(cephfs::InodeNumber inode, std::string_view payload);
-  // Returns the tally since the previous call. No dirfrag may be open.
-  Tally take_tally() { return std::exchange(tally_, {}); }
+  // Returns the totals since the previous call. No dirfrag may be open.
+  Totals take_totals() { return std::exchange(totals_, {}); }
 
  private:
   class DirfragExtractor;
@@ -50,7 +50,7 @@ class EvidenceExtractor : public ObjectVisitor {
   int64_t pool_;
   EvidenceWriter writer_;
   ChainWriter& chain_writer_;
-  Tally tally_;
+  Totals totals_;
   // These keep their capacity from one object to the next.
   cephfs::BacktraceView backtrace_;
   cephfs::Dentry dentry_;

@@ -40,7 +40,7 @@ void MetablobExtractor::extract_metablob(const cephfs::MetaBlob& metablob, uint6
   for (const cephfs::FullBit& root : metablob.roots) defer_primary(0, root, position);
   for (const auto& [dirfrag, lump] : metablob.lumps) extract_lump(dirfrag.inode, lump, position);
   for (const cephfs::InodeNumber inode : metablob.destroyed_inodes) {
-    writer_.write_record(inode, merge::Deletion{.is_in_purge_queue = false});
+    writer_.write_record(inode, merge::Deletion{});
   }
   if (primaries_.size() + fnode_versions_.size() > kMaxDeferredCount) flush_evidence();
 }

@@ -35,7 +35,7 @@ class BatchBuilder : private engine::Output {
       add_object(object);
       return true;
     });
-    batch_.counts = extractor_.take_tally().counts;
+    batch_.counts = extractor_.take_totals().counts;
     return std::move(batch_);
   }
 

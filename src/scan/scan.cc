@@ -18,13 +18,13 @@ constexpr char kChainStageName[] = "scan_ancestors";
 constexpr char kSystemStageName[] = "scan_journals";
 constexpr char kDentriesCounter[] = "dentries";
 
-void write_tally(engine::TaskContext& context, const EvidenceExtractor::Tally& tally) {
+void write_totals(engine::TaskContext& context, const EvidenceExtractor::Totals& totals) {
   for (size_t index = 0; index < kCategoryNames.size(); ++index) {
-    const uint64_t count = tally.counts.by_category[index];
+    const uint64_t count = totals.counts.by_category[index];
     if (count > 0) context.add_counter(kCategoryNames[index], count);
   }
-  context.add_counter(kDentriesCounter, tally.counts.dentry_count);
-  for (const std::string& name : tally.system_object_names) {
+  context.add_counter(kDentriesCounter, totals.counts.dentry_count);
+  for (const std::string& name : totals.system_object_names) {
     const cephfs::InodeNumber inode = cephfs::parse_object_name(name).value_or(cephfs::ObjectId{}).inode;
     context.get_output(kSystemObjectsDataset).append_payload(merge::get_inode_key(inode), name);
   }
@@ -36,7 +36,7 @@ void forward_batch(engine::TaskContext& context, const Batch& batch, EvidenceExt
     consume_serialized(records, record);
     extractor.forward_record(record.inode, record.payload);
   }
-  write_tally(context, {batch.counts});
+  write_totals(context, {batch.counts});
 }
 
 void run_pool_task(engine::TaskContext& context) {
@@ -50,7 +50,7 @@ void run_pool_task(engine::TaskContext& context) {
                               *static_cast<ChainWriter*>(chain_writer.get()));
   PoolWalker walker(context, extractor, [&](uint64_t listed_count) {
     context.add_counter(kListedObjectsCounter, listed_count);
-    write_tally(context, extractor.take_tally());
+    write_totals(context, extractor.take_totals());
   });
   walk_pool_task(context, walker, deserialize<ScanOptions>(context.get_stage_parameters()).path,
                  BatchFormat::kEvidence,

@@ -72,7 +72,7 @@ class SystemScanner {
       require_plausible(is_linkable_inode(item.inode), "inode number");
       if (item.action == cephfs::PurgeAction::kPurgeFile ||
           item.action == cephfs::PurgeAction::kPurgeDirectory) {
-        writer.write_record(item.inode, merge::Deletion{.is_in_purge_queue = true});
+        writer.write_record(item.inode, merge::Deletion{});
       }
     }));
   }

@@ -234,7 +234,7 @@ TEST_F(LogScanTest, PurgeQueueYieldsDeletionsButNoTruncations) {
              encode_item(cephfs::PurgeAction::kTruncateFile, kFile + 1),
              encode_item(cephfs::PurgeAction::kPurgeDirectory, kDirectory)});
   result_ = scan_store(store_);
-  EXPECT_TRUE(result_.find_records<merge::Deletion>(kFile).at(0).is_in_purge_queue);
+  EXPECT_THAT(result_.find_records<merge::Deletion>(kFile), SizeIs(1));
   EXPECT_THAT(result_.find_records<merge::Deletion>(kFile + 1), IsEmpty());
   EXPECT_THAT(result_.find_records<merge::Deletion>(kDirectory), SizeIs(1));
   EXPECT_EQ(get_report(true).entry_count, 3);

@@ -105,7 +105,6 @@ TEST_F(PoolScanTest, CorruptFnodeKeepsTheDentries) {
   write_dirfrag({kDirectory}, {{"file_head", encode_primary(make_inode_store(kFile))}}, "garbage");
   const ScanResult result = scan_store(store_);
   const merge::FragmentSummary summary = result.find_records<merge::FragmentSummary>(kDirectory).at(0);
-  EXPECT_TRUE(summary.has_header);
   EXPECT_FALSE(summary.fnode);
   EXPECT_THAT(result.find_records<merge::StoredPrimary>(kFile), SizeIs(1));
 }
