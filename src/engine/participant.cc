@@ -12,6 +12,7 @@ constexpr Duration kAgentPollInterval = std::chrono::milliseconds(500);
 // Agents poll less often as their number grows, so the job object gets at most 200 reads per second.
 constexpr Duration kPollIntervalPerAgent = std::chrono::milliseconds(5);
 constexpr Duration kLogInterval = std::chrono::seconds(30);
+constexpr Duration kTermEndTimeout = std::chrono::seconds(1);
 constexpr int kMaxPauseTryCount = 3;
 
 }  // namespace
@@ -110,8 +111,8 @@ std::optional<uint64_t> Participant::submit_request(const Control& control, std:
 
 std::string Participant::run_request(std::string_view request, const std::function<void()>& on_poll) {
   std::optional<uint64_t> request_number;
+  std::optional<Outcome> outcome;
   for (; !should_stop(); wakeup_->wait_for(kCommandPollInterval)) {
-    std::optional<Outcome> outcome;
     try {
       const Control control = poll_control();
       if (control.is_deleted)
@@ -134,21 +135,33 @@ std::string Participant::run_request(std::string_view request, const std::functi
       if (failure.kind != FailureKind::kTransient) throw;
       log_retry(error);
     }
-    if (!outcome) continue;
-    if (outcome->state != RequestState::kSucceeded) throw Error(outcome->text, outcome->exit_code);
-    return std::move(outcome->text);
+    if (outcome) break;
   }
-  pause_request(request);
+  if (!outcome) outcome = pause_request(request, request_number);
+  if (outcome->state != RequestState::kSucceeded) throw Error(outcome->text, outcome->exit_code);
+  return std::move(outcome->text);
 }
 
-void Participant::pause_request(std::string_view request) {
-  term_.reset();
-  const Outcome outcome{RequestState::kPaused, "the job is paused; repeat the command to resume it",
-                        ExitCode::kPaused};
+Outcome Participant::pause_request(std::string_view request, std::optional<uint64_t> request_number) {
+  if (term_) {
+    // The term logs its last commits as it ends. A blocked one is not waited for, or an agent would take
+    // over.
+    term_->request_stop();
+    const Duration deadline = context_.runtime.get_monotonic_time() + kTermEndTimeout;
+    while (!term_->has_ended() && context_.runtime.get_monotonic_time() < deadline)
+      wakeup_->wait_for(kCommandPollInterval);
+  }
+  Outcome outcome{RequestState::kPaused, "the job is paused; repeat the command to resume it",
+                  ExitCode::kPaused};
   for (int failure_count = 0;;) {
     try {
       const Control control = read_control(context_);
-      if (control.state != RequestState::kRunning || control.request != request) break;
+      if (control.state != RequestState::kRunning || control.request != request) {
+        if (!request_number && control.request == request && submitted_number_ == control.request_number)
+          request_number = submitted_number_;
+        if (!request_number) return outcome;
+        return read_job_key<Outcome>(context_, get_outcome_key(*request_number)).value_or(outcome);
+      }
       Control desired = control;
       desired.state = RequestState::kPaused;
       ++desired.epoch;
@@ -161,7 +174,6 @@ void Participant::pause_request(std::string_view request) {
                   ExitCode::kPaused);
     }
   }
-  throw Error(outcome.text, outcome.exit_code);
 }
 
 }  // namespace nsrebuild::engine

@@ -29,7 +29,8 @@ class Participant {
   void acquire_lease(const Control& current, Control desired);
   // Returns the number of the running request once it is `request`.
   std::optional<uint64_t> submit_request(const Control& control, std::string_view request);
-  [[noreturn]] void pause_request(std::string_view request);
+  // Returns the outcome of `request`: that it is paused, unless it has ended before.
+  Outcome pause_request(std::string_view request, std::optional<uint64_t> request_number);
 
   const JobContext context_;
   const Program& program_;

@@ -27,7 +27,9 @@ Term::Term(const JobContext& context, const Driver& driver, const Control& contr
       driver_thread_(context.runtime.start_thread(
           [this, &driver, request = control.request] { run_driver_thread(driver, request); })) {}
 
-Term::~Term() {
+Term::~Term() { request_stop(); }
+
+void Term::request_stop() {
   is_stopped_ = true;
   driver_wakeup_->notify();
   renewal_wakeup_->notify();

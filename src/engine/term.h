@@ -18,6 +18,8 @@ class Term {
        Event& on_end);
   ~Term();
 
+  // Does not wait for the threads, which may be blocked in a store operation.
+  void request_stop();
   bool has_ended() const { return has_ended_; }
   // The failure that ended the term without a stored outcome, if there is one.
   std::optional<Failure> get_failure() const;

@@ -287,6 +287,37 @@ TEST_F(JobFaultTest, StopSignalPausesTheAgentsUntilTheCommandIsRepeated) {
   });
 }
 
+TEST_F(JobFaultTest, StopSignalPausesTheJobWhileTheDriverIsBlocked) {
+  bool has_blocked = false;
+  program_.driver = [&, driver = program_.driver](Coordinator& coordinator, std::string_view request) {
+    if (!std::exchange(has_blocked, true)) simulator_.sleep_for(seconds(30));
+    return driver(coordinator, request);
+  };
+  run_script([&] {
+    start_agents(4);
+    Command& command = start_command();
+    simulator_.sleep_for(seconds(1));
+    command.node->signal_node();
+    EXPECT_EQ(wait_for_command(command).exit_code, ExitCode::kPaused);
+    EXPECT_EQ(job_.get_status().state, RequestState::kPaused);
+    EXPECT_THAT(list_runs(), testing::IsEmpty());
+    EXPECT_THAT(job_.get_status().progress.stages, testing::IsEmpty());
+  });
+}
+
+TEST_F(JobFaultTest, StopSignalAfterAgentsHaveFinishedReportsTheirOutcome) {
+  run_script([&] {
+    start_agents(4);
+    Command& command = start_command();
+    simulator_.sleep_for(seconds(20));
+    command.node->get_process().pause_process();
+    wait_for_success();
+    command.node->signal_node();
+    command.node->get_process().resume_process();
+    EXPECT_EQ(wait_for_command(command).outcome, lab::compute_histogram_outcome(parameters_));
+  });
+}
+
 TEST_F(JobFaultTest, SecondCommandJoinsTheSameRequestAndIsRefusedAnother) {
   run_script([&] {
     const Command& first = start_command();
