@@ -129,10 +129,6 @@ std::vector<store::PgPlacement> MemoryCluster::list_pg_placements(store::PoolId 
   return placements;
 }
 
-std::vector<std::string> MemoryCluster::list_inactive_pgs(store::PoolId pool) {
-  return get_state().inactive_pgs[pool];
-}
-
 std::vector<std::optional<uint64_t>> MemoryCluster::query_pg_versions(store::PoolId pool) {
   return std::vector<std::optional<uint64_t>>(get_pool(pool).pg_count);  // It does not know the store.
 }

@@ -16,7 +16,6 @@ struct MemoryClusterState {
   std::vector<store::PoolInfo> pools;
   std::map<store::PoolId, store::PoolUsage> pool_usage;
   std::vector<std::string> osd_hosts{"localhost"};  // By OSD id. PG n has primary n % osd_hosts.size().
-  std::map<store::PoolId, std::vector<std::string>> inactive_pgs;
   std::set<std::string> blocklist;
   uint64_t osd_map_epoch = 1;
   std::string client_address = "127.0.0.1:0/1";
@@ -46,9 +45,15 @@ class MemoryCluster : public store::Cluster {
   store::PoolInfo create_pool_like(const std::string& name, const store::PoolInfo& model,
                                    uint32_t pg_count) override;
   std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override;
-  std::vector<std::string> list_inactive_pgs(store::PoolId pool) override;
   std::vector<std::optional<uint64_t>> query_pg_versions(store::PoolId pool) override;
   uint32_t count_up_osds() override;
+  // It is healthy, and has no cephx.
+  std::map<std::string, std::string> query_health_checks() override { return {}; }
+  void probe_monitor_commands(const std::string& /*filesystem_name*/) override {}
+  std::optional<bool> query_pool_access(const std::string& /*name*/) override { return true; }
+  std::vector<std::string> list_filesystem_clients(const store::FilesystemInfo& /*filesystem*/) override {
+    return {};
+  }
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override;
   uint64_t wait_for_latest_osd_map() override;
   std::vector<std::string> get_client_addresses() override;

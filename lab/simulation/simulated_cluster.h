@@ -31,13 +31,22 @@ class SimulatedCluster : public store::Cluster {
   std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override {
     return call_monitor(&Cluster::list_pg_placements, pool);
   }
-  std::vector<std::string> list_inactive_pgs(store::PoolId pool) override {
-    return call_monitor(&Cluster::list_inactive_pgs, pool);
-  }
   std::vector<std::optional<uint64_t>> query_pg_versions(store::PoolId pool) override {
     return call_monitor(&Cluster::query_pg_versions, pool);
   }
   uint32_t count_up_osds() override { return call_monitor(&Cluster::count_up_osds); }
+  std::map<std::string, std::string> query_health_checks() override {
+    return call_monitor(&Cluster::query_health_checks);
+  }
+  void probe_monitor_commands(const std::string& filesystem_name) override {
+    node_.run_operation(1, [&](size_t) { cluster_.probe_monitor_commands(filesystem_name); });
+  }
+  std::optional<bool> query_pool_access(const std::string& name) override {
+    return call_monitor(&Cluster::query_pool_access, name);
+  }
+  std::vector<std::string> list_filesystem_clients(const store::FilesystemInfo& filesystem) override {
+    return call_monitor(&Cluster::list_filesystem_clients, filesystem);
+  }
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override {
     node_.run_operation(1, [&](size_t) { cluster_.blocklist_addresses(addresses, duration); });
   }

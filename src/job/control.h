@@ -25,6 +25,8 @@ enum class Phase : uint8_t {
 };
 
 std::string_view get_phase_name(Phase phase);
+// Whether a job in `phase` cannot be resumed.
+inline bool is_final_phase(Phase phase) { return phase == Phase::kFinished || phase >= Phase::kUndone; }
 
 // Directories of consecutive depths whose commits share `shard_count` objects: see publish/commit_table.h.
 struct CommitBand {
@@ -51,6 +53,8 @@ struct Control {
   bool is_audit_exported = false;  // Set after the whole audit log is written out. `cleanup` requires it.
   NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes, has_started_publication, is_audit_exported)
 
+  // Whether the job or a mount may have written to the filesystem.
+  bool has_writes() const { return has_started_publication || has_client_writes; }
   // A holder loses the lease as soon as the phase is past Phase::kPublishing.
   bool is_lease_holder(uint64_t lease_id) const {
     return phase <= Phase::kPublishing && mount && mount->lease_id == lease_id;

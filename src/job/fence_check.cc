@@ -3,13 +3,16 @@
 #include <fmt/format.h>
 
 namespace nsrebuild::job {
+namespace {
 
-void throw_stale_job(const RecoveryJob& job, const std::string& reason) {
+[[noreturn]] void throw_stale_job(const RecoveryJob& job, const std::string& reason) {
   throw Error(fmt::format("job {0} is stale: {1}. To start a new job, run `ceph fs fail {2}` and then "
                           "`nsrebuild recover --fs {2}`",
                           job.get_number(), reason, job.get_parameters().filesystem_name),
               ExitCode::kRefused);
 }
+
+}  // namespace
 
 store::FilesystemInfo require_not_stale(const RecoveryJob& job) {
   store::FilesystemInfo filesystem =
@@ -19,10 +22,19 @@ store::FilesystemInfo require_not_stale(const RecoveryJob& job) {
   return filesystem;
 }
 
+void require_no_outside_write(const RecoveryJob& job, VersionPoint first_point) {
+  if (const std::optional<std::string> reason = find_outside_write(job, first_point))
+    throw_stale_job(job, *reason);
+}
+
 void enforce_fence(engine::Coordinator& coordinator, const RecoveryJob& job) {
   if (!require_not_stale(job).joinable) return;
   coordinator.confirm_lease();
-  job.get_backend().cluster.set_joinable(job.get_parameters().filesystem_name, false);
+  store::Cluster& cluster = job.get_backend().cluster;
+  const std::string& name = job.get_parameters().filesystem_name;
+  cluster.set_joinable(name, false);
+  // A monitor command has no guard. If this process was frozen before it, the filesystem may be in service.
+  if (!cluster.get_filesystem(name).up_ranks.empty()) cluster.set_joinable(name, true);
   require_not_stale(job);
 }
 

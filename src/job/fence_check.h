@@ -1,17 +1,17 @@
-// Detects an MDS that starts during a job.
+// Stops a job whose filesystem an MDS or another program has used.
 #pragma once
 
 #include <atomic>
 
-#include "job/recovery_job.h"
+#include "job/pool_versions.h"
 
 namespace nsrebuild::job {
 
-// Throws the Error(kRefused) that tells the operator to start a new job.
-[[noreturn]] void throw_stale_job(const RecoveryJob& job, const std::string& reason);
-
 // Throws Error(kRefused) if `job` is stale. Otherwise returns the filesystem's MDS map.
 store::FilesystemInfo require_not_stale(const RecoveryJob& job);
+
+// Throws the same Error if find_outside_write finds one.
+void require_no_outside_write(const RecoveryJob& job, VersionPoint first_point);
 
 // For the driver: like require_not_stale, and makes a joinable filesystem not joinable.
 void enforce_fence(engine::Coordinator& coordinator, const RecoveryJob& job);

@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include "base/path.h"
-#include "job/pool_versions.h"
 #include "publish/commit_table.h"
 #include "publish/object_stage.h"
 #include "publish/selection.h"
@@ -156,8 +155,6 @@ void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::F
 
 Publication publish_directories(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                 const std::optional<std::string>& subtree_path) {
-  if (const std::optional<std::string> reason = job::find_modified_pg(job))
-    job::throw_stale_job(job, *reason);
   const std::vector<job::CommitBand> bands = check_plan(coordinator);
   Publication publication;
   std::string stage_suffix;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <set>
 
 #include "cephfs/session_map.h"
@@ -34,10 +35,28 @@ AddressSet read_session_addresses(store::ObjectReader& reader, const merge::Sett
   return addresses;
 }
 
+// The session of a recent client is only in a journal, which may be destroyed.
+AddressSet query_connected_clients(store::Cluster& cluster, const store::FilesystemInfo& filesystem) {
+  try {
+    const std::vector<std::string> addresses = cluster.list_filesystem_clients(filesystem);
+    return {addresses.begin(), addresses.end()};
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != EPERM) throw;
+    spdlog::warn(
+        "clients that only a destroyed journal records are not blocklisted: that needs the capability "
+        "mon 'allow command sessions' ({})",
+        error.what());
+    return {};
+  }
+}
+
+// The check follows the caller's reads, so even a process that was frozen blocklists no client of a later
+// MDS.
 void blocklist_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                        const AddressSet& addresses) {
   spdlog::debug("phase fence: blocklisting {} clients", addresses.size());
   if (addresses.empty()) return;
+  job::require_not_stale(job);
   coordinator.confirm_lease();
   job.get_backend().cluster.blocklist_addresses(std::vector(addresses.begin(), addresses.end()),
                                                 kClientBlocklistDuration);
@@ -48,8 +67,8 @@ void blocklist_clients(engine::Coordinator& coordinator, const job::RecoveryJob&
 void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   job::enforce_fence(coordinator, job);
   coordinator.memoize_value("blocklisted_sessions", [&] {
-    const AddressSet addresses =
-        read_session_addresses(coordinator.get_store(), job.get_parameters().settings);
+    AddressSet addresses = read_session_addresses(coordinator.get_store(), job.get_parameters().settings);
+    addresses.merge(query_connected_clients(job.get_backend().cluster, job::require_not_stale(job)));
     blocklist_clients(coordinator, job, addresses);
     return serialize(addresses.size());
   });

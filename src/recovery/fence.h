@@ -5,7 +5,8 @@
 
 namespace nsrebuild::recovery {
 
-// Keeps the filesystem not joinable, and blocklists the clients in its session maps.
+// Keeps the filesystem not joinable, and blocklists the clients in its session maps, and those that are
+// connected with a key for only this filesystem.
 void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
 // Blocklists the clients whose sessions only a journal records. Runs after the scan.

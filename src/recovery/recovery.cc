@@ -1,6 +1,7 @@
 #include "recovery/recovery.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -38,10 +39,23 @@ Request parse_request(std::string_view text) {
           std::string(text.substr(std::min(text.size(), name.size() + 1)))};
 }
 
+// Only a resumed job needs these versions, so the scan does not wait for them.
+std::unique_ptr<engine::Thread> start_version_recorder(const job::RecoveryJob& job) {
+  return job.get_backend().runtime.start_thread([&job] {
+    try {
+      job::record_pool_versions(job, job::VersionPoint::kScanStart);
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot record the PG versions, which show writes to a paused job's pools: {}",
+                   error.what());
+    }
+  });
+}
+
 // Phases 1 to 5. They only read the filesystem.
 void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::JobParameters& parameters = job.get_parameters();
   fence_filesystem(coordinator, job);
+  const auto version_recorder = start_version_recorder(job);
   const scan::ScanTotals totals =
       scan::run_scan(coordinator, job.get_backend().cluster, parameters.settings, parameters.scan_options);
   coordinator.set_value(job::kScanTotalsValue, serialize(totals));
@@ -69,17 +83,18 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
   const Phase phase = control.require_phase(Phase::kPlanning, Phase::kFinished).phase;
   if (!coordinator.get_value(job::kPlanValue)) make_plan(coordinator, job);
   if (request.kind == RequestKind::kPlan) {
-    job::record_pool_versions(coordinator, job);
+    job::record_pool_versions(job, job::VersionPoint::kPlanEnd);
     return "The plan is committed.";
   }
 
+  job::require_no_outside_write(job, job::VersionPoint::kPlanEnd);
   if (request.kind == RequestKind::kPublishSubtree) {
     if (phase > Phase::kPublishing) return "Every directory is already published.";
     return publish_subtree(coordinator, job, request.subtree_path);
   }
   if (phase < Phase::kReopening) publish::publish_directories(coordinator, job, std::nullopt);
 
-  if (phase < Phase::kRepaired) finish_repair(coordinator, job);
+  if (phase < Phase::kRepaired) finish_repair(coordinator, job, request.kind == RequestKind::kRepair);
   if (request.kind == RequestKind::kRepair && phase <= Phase::kRepaired) {
     return "The filesystem is repaired, and is still not joinable.";
   }

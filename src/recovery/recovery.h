@@ -7,6 +7,7 @@
 #include <string>
 
 #include "job/recovery_job.h"
+#include "recovery/preflight.h"
 
 namespace nsrebuild::recovery {
 
@@ -16,21 +17,19 @@ struct JobOptions {
   scan::ScanOptions scan_options;
   bool restart = false;          // Abandon an unfinished job instead of resuming it.
   engine::WorkerOptions worker;  // For the tasks that abandon a job.
+  bool ignores_space_estimate = false;
+  std::function<void(const Preflight&)> on_preflight;  // Called before a new job is created. May be empty.
 };
 
 // Returns the filesystem's unfinished job, or creates the state pool and a job. An unfinished job is replaced
 // if it is stale. Earlier jobs keep their state. Throws Error(kRefused), with nothing changed, if the
-// filesystem is unknown, an MDS holds a rank, a capability is missing, or the unfinished job has other
-// options.
+// filesystem is unknown, the preflight fails, or the unfinished job has other options.
 job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& selector,
                            const JobOptions& options);
 
-// Throws Error(kRefused) if an MDS holds a rank of `filesystem`, or it has no ranks.
-void require_stopped(const store::FilesystemInfo& filesystem);
-// Checks the state pool if it exists, calls `before_creation` if it is set, then creates an absent pool.
-store::PoolId prepare_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
-                                 const std::string& state_pool_name,
-                                 const std::function<void()>& before_creation = {});
+// Does nothing if the pool exists. Call require_usable_state_pool first.
+store::PoolId create_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                                const std::string& state_pool_name);
 
 enum class RequestKind : uint8_t {
   kPlan,            // Fence, scan, resolve, connect and plan.

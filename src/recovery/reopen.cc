@@ -6,6 +6,7 @@
 #include "mount/settlement.h"
 #include "publish/mount_lease.h"
 #include "publish/object_stage.h"
+#include "recovery/concurrency.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -16,24 +17,6 @@ constexpr char kPhase[] = "reopen";
 constexpr std::chrono::milliseconds kRankPollInterval{50};
 
 // Each monitor command waits for a Paxos round of up to a second. Concurrent commands share a round.
-void run_concurrently(engine::Runtime& runtime, const std::vector<std::function<void()>>& commands) {
-  std::vector<std::exception_ptr> errors(commands.size());
-  std::vector<std::unique_ptr<engine::Thread>> threads;
-  for (size_t index = 0; index < commands.size(); ++index) {
-    threads.push_back(runtime.start_thread([&, index] {
-      try {
-        commands[index]();
-      } catch (...) {
-        errors[index] = std::current_exception();
-      }
-    }));
-  }
-  threads.clear();
-  for (const std::exception_ptr& error : errors) {
-    if (error) std::rethrow_exception(error);
-  }
-}
-
 void release_ranks(engine::Coordinator& coordinator, const job::Backend& backend,
                    const store::FilesystemInfo& filesystem) {
   std::vector<std::function<void()>> commands;
@@ -75,7 +58,7 @@ void throw_if_failed_again(const job::RecoveryJob& job, const store::FilesystemI
 
 }  // namespace
 
-void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job, bool stays_offline) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kPublishing, Phase::kReopening);
@@ -91,6 +74,7 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
   mount::settle_mount_writes(coordinator.get_store(), job.get_location(),
                              job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name),
                              [&] { coordinator.confirm_lease(); });
+  if (stays_offline) job::record_pool_versions(job, job::VersionPoint::kRepairEnd);
   job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kReopening, Phase::kRepaired);
 }

@@ -1,12 +1,13 @@
-// Checks the preconditions of a recovery, and decides between resuming a job and creating one.
+// Decides between resuming a job and creating one. The command may be frozen at any point while another one
+// recovers the filesystem, so nothing here changes the MDS map or the blocklist of its clients.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <bit>
-#include <cerrno>
 
 #include "job/pool_versions.h"
+#include "recovery/preconditions.h"
 #include "recovery/recovery.h"
 #include "recovery/undo.h"
 
@@ -18,106 +19,69 @@ using job::Phase;
 constexpr uint32_t kStatePgsPerOsd = 2;
 constexpr uint32_t kMinStatePgCount = 8;
 constexpr uint32_t kMaxStatePgCount = 1024;  // The default of mon_osd_max_initial_pgs.
-constexpr char kMonitorCapability[] = "mon 'allow rw'";
 
-std::string format_pool_capability(const std::string& pool_name) {
-  return fmt::format("osd 'allow rw pool={}'", pool_name);
-}
+// A filesystem's latest job, as this command found it.
+struct PreviousJob {
+  job::RecoveryJob job;
+  Phase phase = Phase::kPlanning;
+  std::optional<std::string> stale_reason;
+};
 
-[[noreturn]] void refuse(const std::string& message) { throw Error(message, ExitCode::kRefused); }
-
-// Runs `action`, and turns a missing capability into a refusal that names it.
-template <class Action>
-auto require_capability(const std::string& capability, const Action& action) {
-  try {
-    return action();
-  } catch (const store::StoreError& error) {
-    if (error.get_error_number() != EPERM && error.get_error_number() != EACCES) throw;
-    refuse(fmt::format("this Ceph client lacks the capability {} ({})", capability, error.what()));
-  }
-}
-
-// The probe changes nothing: it is a write that requires an absent object to exist.
-void probe_pool(const job::Backend& backend, const store::PoolInfo& pool) {
-  if (pool.has_cache_tier) {
-    refuse(
-        fmt::format("pool '{0}' has a cache tier, whose objects a scan would miss; flush it with `rados -p "
-                    "TIER cache-flush-evict-all`, and run `ceph osd tier remove-overlay {0}`",
-                    pool.name));
-  }
-  // The job names an inactive PG and waits for it, whereas a probe would only time out.
-  if (!backend.cluster.list_inactive_pgs(pool.id).empty()) return;
-  require_capability(format_pool_capability(pool.name), [&] {
-    const store::ObjectId object{pool.id, "nsrebuild", "capability_probe"};
-    backend.store.read_object({.object = object});
-    try {
-      backend.store.write_object({.object = object, .require_exists = true, .remove = true});
-    } catch (const store::StoreError& error) {
-      if (error.get_error_number() != ENOSPC && error.get_error_number() != EDQUOT) throw;
-    }
-  });
-}
-
-merge::Settings probe_filesystem(const job::Backend& backend, const store::FilesystemInfo& filesystem,
-                                 const JobOptions& options) {
-  merge::Settings settings{.metadata_pool = filesystem.metadata_pool,
-                           .data_pools = filesystem.data_pools,
-                           .ranks = {filesystem.in_ranks.begin(), filesystem.in_ranks.end()},
-                           .prefer_dentries = options.prefer_dentries,
-                           .infer_owners = options.infer_owners};
-  for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
-    if (!filesystem.uses_pool(pool.id)) continue;
-    probe_pool(backend, pool);
-    settings.pool_snap_sequence = std::max(settings.pool_snap_sequence, pool.snap_seq);
-  }
-  return settings;
-}
-
-void check_state_pool(const job::Backend& backend, const store::PoolInfo& pool,
-                      const store::PoolInfo& metadata_pool) {
-  for (const store::FilesystemInfo& filesystem : backend.cluster.list_filesystems()) {
-    if (filesystem.uses_pool(pool.id)) {
-      refuse(fmt::format("state pool '{}' belongs to filesystem '{}'", pool.name, filesystem.name));
-    }
-  }
-  if (pool.erasure_coded || pool.size < metadata_pool.size) {
-    refuse(fmt::format("state pool '{}' must be a replicated pool with size {} or more, like pool '{}'",
-                       pool.name, metadata_pool.size, metadata_pool.name));
-  }
-  probe_pool(backend, pool);
-}
-
-// Returns whether `job` is unfinished and still applies to `filesystem`.
-bool is_resumable(const job::RecoveryJob& job, Phase phase, const store::FilesystemInfo& filesystem) {
-  if (phase == Phase::kFinished || phase >= Phase::kUndone) return false;
-  if (phase == Phase::kActivating && !filesystem.up_ranks.empty()) return true;
-  std::optional<std::string> reason = job.find_stale_reason(filesystem);
-  if (!reason) reason = job::find_modified_pg(job);
-  if (reason && filesystem.up_ranks.empty() && phase < Phase::kRepaired) {
-    spdlog::warn("job {} is stale and is replaced: {}", job.get_number(), *reason);
-  }
-  return !reason;
+std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobSelector& selector,
+                                             const store::FilesystemInfo& filesystem) {
+  const std::optional<job::RecoveryJob> job =
+      require_capability(format_pool_capability(selector.get_state_pool_name()),
+                         [&] { return job::RecoveryJob::find(backend, selector); });
+  if (!job) return std::nullopt;
+  PreviousJob previous{*job, job->get_control_object().read_control().phase};
+  if (job::is_final_phase(previous.phase) ||
+      (previous.phase == Phase::kActivating && !filesystem.up_ranks.empty()))
+    return previous;
+  previous.stale_reason = job->find_stale_reason(filesystem);
+  if (!previous.stale_reason)
+    previous.stale_reason = job::find_outside_write(*job, job::VersionPoint::kScanStart);
+  return previous;
 }
 
 // An option that is omitted on resuming keeps its value.
-void require_same_options(const job::RecoveryJob& job, const JobOptions& options) {
-  const merge::Settings& settings = job.get_parameters().settings;
+void require_resumable(const PreviousJob& previous, const JobOptions& options) {
+  const uint64_t number = previous.job.get_number();
+  if (previous.phase == Phase::kUndoing) {
+    throw Error(fmt::format("job {} is partly undone; finish with `nsrebuild undo`", number),
+                ExitCode::kRefused);
+  }
+  const merge::Settings& settings = previous.job.get_parameters().settings;
   const auto require_option = [&](bool is_given, bool is_stored, std::string_view name) {
     if (!is_given || is_stored) return;
-    refuse(fmt::format("unfinished job {} was started without {}; add --restart to replace it",
-                       job.get_number(), name));
+    throw Error(
+        fmt::format("unfinished job {} was started without {}; add --restart to replace it", number, name),
+        ExitCode::kRefused);
   };
   require_option(options.prefer_dentries, settings.prefer_dentries, "--prefer-dentries");
   require_option(options.infer_owners, settings.infer_owners, "--infer-owners");
 }
 
-void abandon_job(const job::RecoveryJob& job, Phase phase, const engine::WorkerOptions& worker) {
-  if (phase == Phase::kFinished || phase == Phase::kUndone) return;
-  if (phase == Phase::kRepaired || phase == Phase::kActivating) {
+void require_space(const Preflight& preflight, const std::string& state_pool_name) {
+  if (!preflight.available_bytes || preflight.state_bytes <= *preflight.available_bytes) return;
+  throw Error(
+      fmt::format("state pool '{}' may fill its OSDs, which would block their other pools; name a pool with "
+                  "more space in --state-pool, or add --ignore-space-estimate",
+                  state_pool_name),
+      ExitCode::kRefused);
+}
+
+void abandon_job(const PreviousJob& previous, const engine::WorkerOptions& worker) {
+  const job::RecoveryJob& job = previous.job;
+  if (previous.phase == Phase::kFinished || previous.phase == Phase::kUndone) return;
+  if (previous.stale_reason) {
+    spdlog::warn("job {} is stale and is replaced: {}", job.get_number(), *previous.stale_reason);
+  }
+  // A complete repair that something else has built on is kept.
+  if (previous.phase == Phase::kActivating || (previous.phase == Phase::kRepaired && previous.stale_reason)) {
     job.get_control_object().advance_phase(Phase::kRepaired, Phase::kFinished);
     return;
   }
-  if (!mark_abandoned(job).has_started_publication) return;
+  if (!mark_abandoned(job, previous.phase).has_started_publication) return;
   try {
     run_request(job, {RequestKind::kAbandon}, worker);
   } catch (const Error& error) {
@@ -127,34 +91,27 @@ void abandon_job(const job::RecoveryJob& job, Phase phase, const engine::WorkerO
   }
 }
 
-}  // namespace
-
-void require_stopped(const store::FilesystemInfo& filesystem) {
-  if (!filesystem.up_ranks.empty()) {
-    const auto& [rank, holder] = *filesystem.up_ranks.begin();
-    refuse(
-        fmt::format("MDS '{}' holds rank {} of filesystem '{}' ({}); stop the filesystem first with "
-                    "`ceph fs fail {}`",
-                    holder.daemon_name, rank, filesystem.name, holder.state, filesystem.name));
+job::JobParameters make_parameters(const store::FilesystemInfo& filesystem, const Preflight& preflight,
+                                   const JobOptions& options) {
+  merge::Settings settings{.metadata_pool = filesystem.metadata_pool,
+                           .data_pools = filesystem.data_pools,
+                           .ranks = {filesystem.in_ranks.begin(), filesystem.in_ranks.end()},
+                           .prefer_dentries = options.prefer_dentries,
+                           .infer_owners = options.infer_owners};
+  for (const PoolSurvey& survey : preflight.pools) {
+    settings.pool_snap_sequence = std::max(settings.pool_snap_sequence, survey.pool.snap_seq);
   }
-  if (filesystem.in_ranks.empty()) {
-    refuse(fmt::format(
-        "filesystem '{0}' has no ranks, so its first MDS would overwrite the root directory; "
-        "run `ceph fs reset {0} --yes-i-really-mean-it` and `ceph fs fail {0}` with no MDS running",
-        filesystem.name));
-  }
+  return {filesystem.name, filesystem.id, filesystem.last_failure_id, settings, options.scan_options};
 }
 
-store::PoolId prepare_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
-                                 const std::string& state_pool_name,
-                                 const std::function<void()>& before_creation) {
-  const store::PoolInfo metadata_pool = backend.cluster.get_pool(filesystem.metadata_pool);
-  if (const auto pool = backend.cluster.find_pool(state_pool_name))
-    check_state_pool(backend, *pool, metadata_pool);
+}  // namespace
+
+store::PoolId create_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                                const std::string& state_pool_name) {
   const uint32_t pg_count = std::clamp(std::bit_ceil(backend.cluster.count_up_osds() * kStatePgsPerOsd),
                                        kMinStatePgCount, kMaxStatePgCount);
+  const store::PoolInfo metadata_pool = backend.cluster.get_pool(filesystem.metadata_pool);
   return require_capability(kMonitorCapability, [&] {
-    if (before_creation) before_creation();
     return backend.cluster.create_pool_like(state_pool_name, metadata_pool, pg_count).id;
   });
 }
@@ -162,31 +119,22 @@ store::PoolId prepare_state_pool(const job::Backend& backend, const store::Files
 job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& selector,
                            const JobOptions& options) {
   const store::FilesystemInfo filesystem = require_capability(
-      kMonitorCapability, [&] { return backend.cluster.get_filesystem(selector.filesystem_name); });
-  const std::optional<job::RecoveryJob> previous =
-      require_capability(format_pool_capability(selector.get_state_pool_name()),
-                         [&] { return job::RecoveryJob::find(backend, selector); });
-  const Phase phase = previous ? previous->get_control_object().read_control().phase : Phase::kFinished;
-  if (previous && !options.restart && is_resumable(*previous, phase, filesystem)) {
-    if (phase == Phase::kUndoing) {
-      refuse(fmt::format("job {} is partly undone; finish with `nsrebuild undo`", previous->get_number()));
-    }
-    require_same_options(*previous, options);
-    return *previous;
+      "mon 'allow r'", [&] { return backend.cluster.get_filesystem(selector.filesystem_name); });
+  const std::optional<PreviousJob> previous = find_previous_job(backend, selector, filesystem);
+  if (previous && !job::is_final_phase(previous->phase) && !previous->stale_reason && !options.restart) {
+    require_resumable(*previous, options);
+    return previous->job;
   }
 
-  require_stopped(filesystem);
-  const merge::Settings settings = probe_filesystem(backend, filesystem, options);
-  const store::PoolId state_pool =
-      prepare_state_pool(backend, filesystem, selector.get_state_pool_name(), [&] {
-        // Even if the flag is already set, this shows now that reopening will be permitted.
-        backend.cluster.set_joinable(filesystem.name, false);
-      });
-  if (previous) abandon_job(*previous, phase, options.worker);
-  const job::JobParameters parameters{filesystem.name, filesystem.id, filesystem.last_failure_id, settings,
-                                      options.scan_options};
-  return job::RecoveryJob::create_or_join(backend, state_pool, parameters,
-                                          previous ? previous->get_number() : 0);
+  const std::string state_pool_name = selector.get_state_pool_name();
+  const Preflight preflight = run_preflight(backend, filesystem, state_pool_name);
+  if (options.on_preflight) options.on_preflight(preflight);
+  if (!options.ignores_space_estimate) require_space(preflight, state_pool_name);
+  const store::PoolId state_pool = create_state_pool(backend, filesystem, state_pool_name);
+  if (previous) abandon_job(*previous, options.worker);
+  return job::RecoveryJob::create_or_join(backend, state_pool,
+                                          make_parameters(filesystem, preflight, options),
+                                          previous ? previous->job.get_number() : 0);
 }
 
 }  // namespace nsrebuild::recovery

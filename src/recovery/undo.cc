@@ -55,8 +55,16 @@ std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& j
   return "Restored the prior contents of every object. The filesystem is not joinable.";
 }
 
-job::Control mark_abandoned(const job::RecoveryJob& job) {
-  job::Control control = job.get_control_object().advance_phase(Phase::kPlanning, Phase::kAbandoned);
+job::Control mark_abandoned(const job::RecoveryJob& job, Phase observed_phase) {
+  job::Control control = job.get_control_object().update_control([&](job::Control& current) {
+    if (current.phase > Phase::kReopening && current.phase != observed_phase &&
+        current.phase != Phase::kAbandoned) {
+      throw Error(fmt::format("another command has taken job {} to phase '{}' in the meantime",
+                              job.get_number(), job::get_phase_name(current.phase)),
+                  ExitCode::kRefused);
+    }
+    current.phase = Phase::kAbandoned;
+  });
   publish::revoke_mount_lease(job.get_control_object(), job.get_backend().cluster);
   return control;
 }

@@ -12,8 +12,8 @@ namespace nsrebuild::recovery {
 std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
 // Moves the job to Phase::kAbandoned, so that its processes start no more writes, and revokes the mount
-// lease.
-job::Control mark_abandoned(const job::RecoveryJob& job);
+// lease. Throws Error(kRefused) if the job's repair has ended since the caller saw `observed_phase`.
+job::Control mark_abandoned(const job::RecoveryJob& job, job::Phase observed_phase);
 
 // Gives each planned object of an abandoned job a new version, so that the writes already started fail. Also
 // restores its prior contents, unless an MDS or a client may have built on the planned ones: a half-written

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "recovery/preconditions.h"
 #include "recovery/recovery.h"
 
 namespace nsrebuild::recovery {
@@ -26,8 +27,9 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
                                  const std::function<void(const engine::JobStatus&)>& on_progress) {
   const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(selector.filesystem_name);
   require_stopped(filesystem);
+  require_usable_state_pool(backend, filesystem, selector.get_state_pool_name());
   const job::JobCounter counter(
-      backend.store, prepare_state_pool(backend, filesystem, selector.get_state_pool_name()), filesystem.id);
+      backend.store, create_state_pool(backend, filesystem, selector.get_state_pool_name()), filesystem.id);
   const engine::JobLocation location = counter.get_verification_location();
   // An interrupted verification is never resumed: the filesystem may have changed since.
   if (const auto previous = engine::Job::open_existing(backend.store, location, backend.runtime)) {

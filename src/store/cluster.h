@@ -17,6 +17,8 @@ namespace nsrebuild::store {
 
 using Rank = int32_t;
 
+constexpr char kPoolApplication[] = "nsrebuild";
+
 // The MDS daemon that holds a rank or, if none does, its standby-replay daemon.
 struct RankHolder {
   std::string daemon_name;
@@ -71,8 +73,12 @@ struct PoolUsage {
 struct PgPlacement {
   std::string pg_id;  // For example "2.1f".
   HashRange range;
-  int32_t primary_osd = -1;  // -1 if the PG has no primary or the primary is unknown.
-  std::string host;          // The primary's CRUSH host bucket. Empty if unknown.
+  int32_t primary_osd = -1;    // -1 if the PG has no primary or the primary is unknown.
+  std::string host;            // The primary's CRUSH host bucket. Empty if unknown.
+  bool is_rotational = false;  // The primary's device class is "hdd".
+  // Fewer than min_size of its OSDs are up. A PG that is inactive for another reason shows as a StoreError
+  // with ETIMEDOUT when it is accessed.
+  bool is_inactive = false;
 };
 
 class Cluster {
@@ -96,20 +102,28 @@ class Cluster {
   virtual bool has_pool(const std::string& name) { return find_pool(name).has_value(); }
   // nullopt if the monitors have no statistics for the pool, as when no ceph-mgr has run.
   virtual std::optional<PoolUsage> get_pool_usage(PoolId pool) = 0;
-  // Creates a replicated pool with the size, min_size and CRUSH rule of `model`, tagged with the application
-  // "nsrebuild". Idempotent: an existing pool called `name` is returned, so concurrent callers get one pool.
-  // The pool has fewer than `pg_count` PGs if the rule has few OSDs, or if the monitors refuse that many.
+  // Creates a replicated pool with the size, min_size and CRUSH rule of `model`, tagged with
+  // kPoolApplication. Idempotent: an existing pool called `name` is returned, so concurrent callers get one
+  // pool. The pool has fewer than `pg_count` PGs if the rule has few OSDs, or if the monitors refuse that
+  // many.
   virtual PoolInfo create_pool_like(const std::string& name, const PoolInfo& model, uint32_t pg_count) = 0;
 
   // The pool's PGs in position order. Their ranges tile the hash space.
   virtual std::vector<PgPlacement> list_pg_placements(PoolId pool) = 0;
-  // The ids of the PGs that the OSD map shows to be inactive: fewer than min_size of their OSDs are up. A PG
-  // that is inactive for another reason shows as a StoreError with ETIMEDOUT when it is accessed.
-  virtual std::vector<std::string> list_inactive_pgs(PoolId pool) = 0;
-  // By PG index, a number that every write to the PG raises. nullopt if its primary OSD does not answer, or
-  // if this client lacks the OSD capability "allow *".
+  // By PG index, a number that every write to the PG raises. nullopt if its primary OSD does not answer.
   virtual std::vector<std::optional<uint64_t>> query_pg_versions(PoolId pool) = 0;
   virtual uint32_t count_up_osds() = 0;
+  // The summary of each failing check of `ceph health`, by its code. Those about PGs need ceph-mgr.
+  virtual std::map<std::string, std::string> query_health_checks() = 0;
+
+  // Throws StoreError with EPERM unless this client may run set_joinable, mark_rank_repaired and
+  // blocklist_addresses. Changes nothing.
+  virtual void probe_monitor_commands(const std::string& filesystem_name) = 0;
+  // Whether this client could read and write the pool `name` after create_pool_like. nullopt if it may not
+  // read its own capabilities.
+  virtual std::optional<bool> query_pool_access(const std::string& name) = 0;
+  // The addresses of the clients that are connected to a monitor with a cephx key for only this filesystem.
+  virtual std::vector<std::string> list_filesystem_clients(const FilesystemInfo& filesystem) = 0;
 
   // Blocklists each of `addresses` ("ip:port/nonce") for `duration`, then calls wait_for_latest_osd_map.
   virtual void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) = 0;

@@ -22,6 +22,7 @@ class RadosClient {
   ~RadosClient();
 
   librados::Rados& get_rados() { return rados_; }
+  const std::string& get_name() const { return client_name_; }  // For example "client.admin".
 
   // The result is valid as long as this client, and must not be reconfigured.
   librados::IoCtx& get_io_context(PoolId pool, const std::string& rados_namespace);

@@ -9,12 +9,19 @@
 
 #include "store/ceph_json.h"
 #include "store/pg_mapping.h"
+#include "store/pg_versions.h"
 #include "store/placement.h"
+#include "store/rados_auth.h"
 
 namespace nsrebuild::store {
 namespace {
 
 using Json = nlohmann::json;
+
+struct OsdInfo {
+  std::string host;
+  bool is_rotational = false;
+};
 
 FilesystemInfo parse_filesystem(const Json& filesystem) {
   constexpr int kNotJoinableFlag = 1;
@@ -159,47 +166,55 @@ class RadosCluster : public Cluster {
                      {"var", "min_size"},
                      {"val", std::to_string(info.min_size)}});
       }
-      run_command({{"prefix", "osd pool application enable"}, {"pool", name}, {"app", "nsrebuild"}});
+      run_command({{"prefix", "osd pool application enable"}, {"pool", name}, {"app", kPoolApplication}});
     }
     return info;
   }
 
   std::vector<PgPlacement> list_pg_placements(PoolId pool) override {
-    const uint32_t pg_count = get_pool(pool).pg_count;
-    std::map<uint32_t, PgMapping> mappings = map_pgs(pool, pg_count);
-    std::map<int32_t, std::string> hosts = query_osd_hosts();
+    const PoolInfo info = get_pool(pool);
+    std::map<uint32_t, PgMapping> mappings = map_pgs(pool, info.pg_count);
+    std::map<int32_t, OsdInfo> osds = query_osds();
     std::vector<PgPlacement> placements;
-    for (const uint32_t pg_index : list_pg_indices_by_position(pg_count)) {
-      const int32_t osd = mappings[pg_index].primary_osd;
-      placements.push_back({format_pg_id(pool, pg_index), compute_pg_range(pg_index, pg_count), osd,
-                            osd < 0 ? "" : hosts[osd]});
+    for (const uint32_t pg_index : list_pg_indices_by_position(info.pg_count)) {
+      const PgMapping& mapping = mappings[pg_index];
+      const OsdInfo osd = mapping.primary_osd < 0 ? OsdInfo{} : osds[mapping.primary_osd];
+      placements.push_back({format_pg_id(pool, pg_index), compute_pg_range(pg_index, info.pg_count),
+                            mapping.primary_osd, osd.host, osd.is_rotational,
+                            mapping.acting_osd_count < info.min_size});
     }
     return placements;
   }
 
-  std::vector<std::string> list_inactive_pgs(PoolId pool) override {
-    const PoolInfo info = get_pool(pool);
-    std::vector<std::string> pg_ids;
-    for (const auto& [pg_index, mapping] : map_pgs(pool, info.pg_count)) {
-      if (mapping.acting_osd_count < info.min_size) pg_ids.push_back(format_pg_id(pool, pg_index));
-    }
-    return pg_ids;
-  }
-
   std::vector<std::optional<uint64_t>> query_pg_versions(PoolId pool) override {
-    std::vector<std::optional<uint64_t>> versions(get_pool(pool).pg_count);
-    run_concurrently(versions.size(), [&](size_t pg_index) {
-      const std::string pg_id = format_pg_id(pool, pg_index);
-      const Json command = {{"prefix", "query"}, {"pgid", pg_id}, {"format", "json"}};
-      librados::bufferlist output;
-      librados::Rados& rados = clients_->get_first_client().get_rados();
-      if (rados.pg_command(pg_id.c_str(), command.dump(), {}, &output, nullptr) < 0) return;
-      versions[pg_index] = parse_ceph_json(output.to_str()).at("info").at("last_user_version");
-    });
-    return versions;
+    return read_pg_versions(clients_->get_first_client(), pool, get_pool(pool).pg_count);
   }
 
   uint32_t count_up_osds() override { return run_query({{"prefix", "osd stat"}}).at("num_up_osds"); }
+
+  std::map<std::string, std::string> query_health_checks() override {
+    const Json health = run_query({{"prefix", "health"}});
+    std::map<std::string, std::string> summaries;
+    for (const auto& [code, check] : health.at("checks").items())
+      summaries[code] = check.at("summary").at("message");
+    return summaries;
+  }
+
+  void probe_monitor_commands(const std::string& filesystem_name) override {
+    store::probe_monitor_commands(clients_->get_first_client(), filesystem_name);
+  }
+
+  std::optional<bool> query_pool_access(const std::string& name) override {
+    return store::query_pool_access(clients_->get_first_client(), name);
+  }
+
+  std::vector<std::string> list_filesystem_clients(const FilesystemInfo& filesystem) override {
+    std::set<std::string> pool_names;
+    for (const PoolInfo& pool : list_pools()) {
+      if (filesystem.uses_pool(pool.id)) pool_names.insert(pool.name);
+    }
+    return store::list_filesystem_clients(clients_->get_first_client(), filesystem.name, pool_names);
+  }
 
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override {
     // A command takes one address and waits for a Paxos round. Concurrent commands share a round.
@@ -240,14 +255,15 @@ class RadosCluster : public Cluster {
 
   Json query_pools() { return run_query({{"prefix", "osd pool ls"}, {"detail", "detail"}}); }
 
-  std::map<int32_t, std::string> query_osd_hosts() {
+  std::map<int32_t, OsdInfo> query_osds() {
     const Json tree = run_query({{"prefix", "osd tree"}});
-    std::map<int32_t, std::string> hosts;
+    std::map<int32_t, OsdInfo> osds;
     for (const Json& node : tree.at("nodes")) {
+      if (node.value("device_class", "") == "hdd") osds[node.at("id")].is_rotational = true;
       if (node.at("type") != "host") continue;
-      for (const Json& osd : node.at("children")) hosts[osd] = node.at("name");
+      for (const Json& osd : node.at("children")) osds[osd].host = node.at("name");
     }
-    return hosts;
+    return osds;
   }
 
   // Returns std::nullopt if the filesystem did not exist at `epoch`, or if the monitors have trimmed that

@@ -12,6 +12,7 @@ from harness.tree import DATA_FIELDS, assert_trees_equal
 EXIT_REFUSED = 3
 # librados waits 300 s for a monitor by default, and forever for an OSD.
 REFUSAL_TIMEOUT = 40
+FILESYSTEM_CAPABILITY = "allow rw pool=cephfs_metadata, allow rw pool=cephfs_data"
 
 
 def read_cluster_state(cluster):
@@ -49,13 +50,6 @@ def create_damaged_filesystem(cluster):
     return tree
 
 
-def create_client_options(cluster, capabilities):
-    cluster.run_tool(
-        "ceph", "auth", "get-or-create", "client.limited", *capabilities, "-o", cluster.directory / "k"
-    )
-    return "--id", "limited", "--keyring", cluster.directory / "k"
-
-
 def test_refuses_while_an_mds_holds_a_rank(start_cluster):
     # An idle MDS writes only on its tick.
     cluster = start_cluster(conf={"mds_tick_interval": 600})
@@ -86,18 +80,28 @@ def test_refuses_when_no_monitor_answers(cluster):
         ("allow *", "allow r"),
         ("allow *", "allow * pool=cephfs_metadata"),
         ("allow *", "allow r, allow * pool=cephfs_metadata"),
+        # These lack only the state pool, which does not exist yet.
+        ("allow *", FILESYSTEM_CAPABILITY),
+        ("allow rw", FILESYSTEM_CAPABILITY),
     ],
 )
 def test_refuses_missing_capabilities(start_cluster, monitor_capability, osd_capability):
     cluster = start_cluster(cephx=True)
     create_damaged_filesystem(cluster)
-    options = create_client_options(cluster, ["mon", monitor_capability, "osd", osd_capability])
+    options = cluster.create_key("limited", monitor_capability, osd_capability)
     with expect_no_change(cluster):
         assert "capabilit" in run_refused_recovery(cluster, "--fs", "cephfs", *options)
 
 
-def test_recovers_with_sufficient_capabilities(start_cluster):
+@pytest.mark.parametrize("creates_state_pool", [False, True])
+def test_recovers_with_sufficient_capabilities(start_cluster, creates_state_pool):
     cluster = start_cluster(cephx=True)
     expected = create_damaged_filesystem(cluster)
-    cluster.recover_filesystem(*create_client_options(cluster, ["mon", "allow *", "osd", "allow *"]))
+    monitor_capability = "allow rw"
+    if creates_state_pool:
+        monitor_capability += ', allow command "auth get" with entity=client.limited'
+    else:
+        cluster.run_tool("ceph", "osd", "pool", "create", "nsrebuild.cephfs")
+    osd_capability = FILESYSTEM_CAPABILITY + ", allow rw pool=nsrebuild.cephfs"
+    cluster.recover_filesystem(*cluster.create_key("limited", monitor_capability, osd_capability))
     assert_trees_equal(assert_usable(cluster), expected, DATA_FIELDS)

@@ -101,7 +101,8 @@ TEST_F(RadosTest, PlacementAgreesWithTheMonitors) {
                                    .at("crush_location")
                                    .at("host"));
   }
-  EXPECT_THAT(cluster_.list_inactive_pgs(pool.id), testing::IsEmpty());
+  EXPECT_THAT(cluster_.list_pg_placements(pool.id),
+              testing::Each(testing::Field(&PgPlacement::is_inactive, false)));
 }
 
 TEST_F(RadosTest, PlacementDoesNotNeedOsdmaptool) {
@@ -268,7 +269,7 @@ TEST_F(RadosTest, InactivePgTimesOutAndIsNamed) {
   const auto size = static_cast<int32_t>(cluster_.count_up_osds()) + 1;
   const PoolInfo pool = cluster_.create_pool_like(make_pool_name(), {.size = size, .min_size = size}, 1);
   const std::string pg_id = format_pg_id(pool.id, 0);
-  EXPECT_THAT(cluster_.list_inactive_pgs(pool.id), testing::ElementsAre(pg_id));
+  EXPECT_TRUE(cluster_.list_pg_placements(pool.id).front().is_inactive);
 
   ConnectionOptions options = make_options();
   options.operation_timeout = 1s;
@@ -346,7 +347,8 @@ TEST_F(RadosTest, ReadsAndListsErasureCodedPool) {
   EXPECT_EQ(result.size, 4);
   EXPECT_THAT(result.xattrs, testing::ElementsAre(testing::Pair("parent", "backtrace")));
   EXPECT_THAT(list_range(store_, pool.id), testing::ElementsAre(object));
-  EXPECT_THAT(cluster_.list_inactive_pgs(pool.id), testing::IsEmpty());
+  EXPECT_THAT(cluster_.list_pg_placements(pool.id),
+              testing::Each(testing::Field(&PgPlacement::is_inactive, false)));
 }
 
 TEST_F(RadosTest, WhiteoutReadsAsAbsent) {

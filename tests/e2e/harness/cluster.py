@@ -170,6 +170,13 @@ class Cluster:
         assert code == 0, f"{command} failed with {code}: {message}"
         return json.loads(output) if output else None
 
+    def create_key(self, name, monitor_capability, osd_capability):
+        """Returns the command-line options that select the new cephx key."""
+        path = self.directory / f"{name}.keyring"
+        capabilities = ("mon", monitor_capability, "osd", osd_capability)
+        self.run_tool("ceph", "auth", "get-or-create", f"client.{name}", *capabilities, "-o", path)
+        return "--id", name, "--keyring", path
+
     def _disconnect_rados(self):
         for pool in self._pools.values():
             pool.close()

@@ -21,7 +21,7 @@ class Filesystem:
     """Offers every method of cephfs.LibCephFS, and the methods below. Paths are str, as from os.fsdecode."""
 
     def __init__(self, conf_path, filesystem_name, conf):
-        self._mount = cephfs.LibCephFS(conffile=conf_path, conf=conf)
+        self._mount = cephfs.LibCephFS(conffile=conf_path, auth_id=conf.pop("id", None), conf=conf)
         self._mount.mount(filesystem_name=filesystem_name.encode())
 
     def __getattr__(self, name):

@@ -98,6 +98,13 @@ TEST_F(LifecycleTest, RestartRollsBackAPartlyPublishedJob) {
   expect_recovered();
 }
 
+TEST_F(LifecycleTest, RestartRollsBackARepairedJobSoThatNewOptionsApply) {
+  run_request(start_job(), RequestKind::kRepair);
+  const job::RecoveryJob second = start_job({.infer_owners = true, .restart = true});
+  EXPECT_TRUE(is_unchanged());
+  EXPECT_TRUE(second.get_parameters().settings.infer_owners);
+}
+
 TEST_F(LifecycleTest, StaleJobIsNotRolledBack) {
   run_partly(make_plan(), RequestKind::kRecover, 20);
   start_mds();

@@ -1,0 +1,13 @@
+// The methods of Cluster that concern cephx keys and their holders. See store/cluster.h for each.
+#pragma once
+
+#include "store/rados_client.h"
+
+namespace nsrebuild::store {
+
+void probe_monitor_commands(RadosClient& client, const std::string& filesystem_name);
+std::optional<bool> query_pool_access(RadosClient& client, const std::string& pool_name);
+std::vector<std::string> list_filesystem_clients(RadosClient& client, const std::string& filesystem_name,
+                                                 const std::set<std::string>& pool_names);
+
+}  // namespace nsrebuild::store
