@@ -41,6 +41,13 @@ void add_job_option(CLI::App& command, CommonOptions& options) {
       ->check(CLI::PositiveNumber);
 }
 
+void add_metrics_option(CLI::App& command, CommonOptions& options) {
+  command
+      .add_option("--metrics-file", options.metrics_path,
+                  "Keep the job's progress in this Prometheus textfile")
+      ->type_name("PATH");
+}
+
 void add_worker_options(CLI::App& command, CommonOptions& options) {
   const std::string host_name = boost::asio::ip::host_name();
   options.worker.host = host_name.substr(0, host_name.find('.'));
@@ -73,8 +80,8 @@ engine::WorkerOptions make_interruptible_worker(const CommonOptions& options) {
   return worker;
 }
 
-void print_json(const nlohmann::ordered_json& document) {
-  fmt::print("{}\n", document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+void print_json(const nlohmann::ordered_json& document, int indent) {
+  fmt::print("{}\n", document.dump(indent, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 }  // namespace nsrebuild::cli

@@ -15,6 +15,7 @@ struct CommonOptions {
   job::JobSelector selector;
   engine::WorkerOptions worker;
   std::string format = "text";
+  std::string metrics_path;
 
   bool is_json() const { return format == "json"; }
 };
@@ -25,6 +26,8 @@ CLI::App& add_command(CLI::App& app, CommonOptions& options, const std::string& 
                       const std::string& description);
 // Adds --job, for a command that can act on an earlier job.
 void add_job_option(CLI::App& command, CommonOptions& options);
+// Adds --metrics-file.
+void add_metrics_option(CLI::App& command, CommonOptions& options);
 // Adds --threads, --memory-limit, --host and --max-ops, for a command that runs tasks.
 void add_worker_options(CLI::App& command, CommonOptions& options);
 
@@ -41,7 +44,7 @@ class Connection {
 // installs. A second signal ends the process at once.
 engine::WorkerOptions make_interruptible_worker(const CommonOptions& options);
 
-// Writes `document` to stdout.
-void print_json(const nlohmann::ordered_json& document);
+// Writes `document` to stdout, as one line if `indent` is -1.
+void print_json(const nlohmann::ordered_json& document, int indent = 2);
 
 }  // namespace nsrebuild::cli

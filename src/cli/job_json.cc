@@ -13,6 +13,14 @@ using Json = nlohmann::ordered_json;
 
 double convert_to_seconds(uint64_t microseconds) { return static_cast<double>(microseconds) / 1e6; }
 
+double convert_to_fraction(uint64_t ppm) { return static_cast<double>(ppm) / 1e6; }
+
+Json make_coverage_json(const engine::AgentCoverage& coverage) {
+  return {{"data_host_count", coverage.data_host_count},
+          {"agentless_host_count", coverage.agentless_host_count},
+          {"agentless_hosts", coverage.agentless_hosts}};
+}
+
 Json make_stage_json(const engine::StageStatus& stage, uint64_t update_time_us) {
   const uint64_t end_time_us = stage.end_time_us != 0 ? stage.end_time_us : update_time_us;
   return {{"name", stage.name},
@@ -20,7 +28,10 @@ Json make_stage_json(const engine::StageStatus& stage, uint64_t update_time_us) 
           {"is_complete", stage.end_time_us != 0},
           {"start_time", convert_to_seconds(stage.start_time_us)},
           {"seconds", convert_to_seconds(end_time_us - std::min(end_time_us, stage.start_time_us))},
-          {"progress", static_cast<double>(stage.progress_ppm) / 1e6},
+          {"progress", convert_to_fraction(stage.progress_ppm)},
+          {"remaining_seconds", convert_to_seconds(stage.remaining_us)},
+          {"records_per_second", stage.records_per_second},
+          {"counter_rates", stage.counter_rates},
           {"task_count", stage.task_count},
           {"completed_task_count", stage.completed_task_count},
           {"written_records", stage.written_records},
@@ -40,12 +51,18 @@ Json make_progress_json(const engine::Progress& progress) {
                              {"description", task.description},
                              {"seconds", convert_to_seconds(task.elapsed_us)}});
   }
+  Json slowest_hosts = Json::array();
+  for (const engine::SlowHost& host : progress.slowest_hosts) {
+    slowest_hosts.push_back({{"host", host.host}, {"progress", convert_to_fraction(host.progress_ppm)}});
+  }
   return {{"update_time", convert_to_seconds(progress.update_time_us)},
           {"coordinator_host", progress.coordinator_host},
           {"agent_count", progress.agent_count},
           {"thread_count", progress.thread_count},
           {"waiting_for", progress.wait_reasons},
           {"slowest_tasks", std::move(slowest_tasks)},
+          {"slowest_hosts", std::move(slowest_hosts)},
+          {"agent_coverage", progress.agent_coverage ? make_coverage_json(*progress.agent_coverage) : Json()},
           {"peak_agent_memory_bytes", progress.peak_agent_memory_bytes},
           {"peak_coordinator_memory_bytes", progress.peak_coordinator_memory_bytes},
           {"coordinator_store_operations", progress.coordinator_store_operations},

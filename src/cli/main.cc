@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
+#include "cli/progress.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -36,7 +37,8 @@ void register_commands(CLI::App& app, CommonOptions& options) {
 
 int run_command_line(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("nsrebuild"));
-  spdlog::set_pattern("%H:%M:%S %^%l%$: %v");
+  // On a terminal, a message first erases the progress display.
+  spdlog::set_pattern(std::string(is_terminal(stderr) ? kEraseDisplay : "") + "%H:%M:%S %^%l%$: %v");
   spdlog::cfg::load_env_levels();
 
   CLI::App app("Rebuilds the directory tree of a damaged CephFS filesystem from backtraces.", "nsrebuild");

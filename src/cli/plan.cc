@@ -9,6 +9,7 @@ void register_plan_command(CLI::App& app, CommonOptions& options) {
       add_command(app, options, "plan", "Scan a stopped filesystem and plan its repair, without changing it");
   add_plan_options(command, *job_options);
   add_worker_options(command, options);
+  add_metrics_option(command, options);
   command.callback([&options, job_options] {
     const Connection connection(options);
     const job::RecoveryJob job = start_job(connection, options, *job_options);

@@ -1,8 +1,9 @@
-// Progress of a running request, on stderr.
+// Shows the progress of a request: redrawn in place on a terminal, and as a few plain lines otherwise.
 #pragma once
 
 #include <chrono>
-#include <optional>
+#include <cstdio>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -10,24 +11,47 @@
 
 namespace nsrebuild::cli {
 
-// For example "scan: scan 45% (12 of 64 tasks, 8 agents)".
-std::string describe_stage(const engine::StageStatus& stage, uint64_t agent_count);
+constexpr char kEraseDisplay[] = "\r\033[J";
 
-// Prints a line when a phase starts, when the job starts waiting, and every few seconds in between.
+// Whether `stream` is a terminal that moves its cursor.
+bool is_terminal(FILE* stream);
+
 class ProgressPrinter {
  public:
-  void print_progress(const engine::JobStatus& status);
-
- private:
   using Clock = std::chrono::steady_clock;
 
-  void print_line(const std::string& text);
+  // `initial` is the job's progress before the request. Its complete stages are not reported.
+  explicit ProgressPrinter(FILE* stream, const engine::Progress& initial = {});
+  ProgressPrinter(const ProgressPrinter&) = delete;
+  ProgressPrinter& operator=(const ProgressPrinter&) = delete;
+  ~ProgressPrinter() { clear_display(); }
 
-  Clock::time_point start_time_ = Clock::now();
-  Clock::time_point line_time_ = start_time_;
-  std::optional<uint64_t> first_update_time_us_;
+  void print_progress(const engine::JobStatus& status, Clock::time_point now = Clock::now());
+  // Call it before other output to the stream.
+  void clear_display() const;
+
+ private:
+  void print_finished_phases(const engine::JobStatus& status);
+  void print_log_lines(const engine::Progress& progress, const std::string& waiting);
+  void redraw_display(const engine::Progress& progress, const std::string& waiting) const;
+  void print_line(const std::string& text) const;
+
+  FILE* const stream_;
+  const bool is_terminal_;
+  const Clock::time_point start_time_ = Clock::now();
+  Clock::time_point now_;
+  const uint64_t initial_update_time_us_;
+  size_t reported_stage_count_ = 0;
+  uint64_t update_time_us_;
+  Clock::time_point update_time_ = start_time_;  // When update_time_us_ last changed.
+
+  // What the log has shown, and when it may repeat it.
   std::string phase_;
-  std::vector<std::string> wait_reasons_;
+  Clock::time_point next_stage_time_;
+  std::string coverage_;
+  Clock::time_point next_coverage_time_;
+  Clock::time_point next_waiting_time_;
+  std::map<std::string, Clock::time_point> next_reason_times_;  // By the reason's text without its digits.
 };
 
 }  // namespace nsrebuild::cli

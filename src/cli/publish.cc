@@ -23,11 +23,12 @@ void run_publish(const CommonOptions& options, const PublishCommandOptions& own)
                 ExitCode::kRefused);
   }
   if (phase < job::Phase::kActivating) job::require_not_stale(job);
-  if (!own.publish.is_confirmed) confirm_publication(job);
+  job::require_no_outside_write(job, job::VersionPoint::kScanStart);
   const recovery::Request request = own.subtree_path
                                         ? recovery::Request{recovery::RequestKind::kPublishSubtree,
                                                             normalize_path_argument(*own.subtree_path)}
                                         : own.publish.make_request();
+  if (!own.publish.is_confirmed) confirm_publication(job, request);
   print_outcome(job, run_with_progress(job, request, options), options, false);
 }
 
@@ -43,6 +44,7 @@ void register_publish_command(CLI::App& app, CommonOptions& options) {
                   "Publish only this path of the repaired tree and what it depends on, and do not reopen")
       ->type_name("PATH");
   add_worker_options(command, options);
+  add_metrics_option(command, options);
   command.callback([&options, own] { run_publish(options, *own); });
 }
 

@@ -15,7 +15,7 @@ void run_recover(const CommonOptions& options, const RecoverOptions& recover) {
   // With --yes, one request covers all phases, so the agents finish the job if this process dies.
   if (!recover.publish.is_confirmed) {
     if (!job.read_plan_summary()) run_with_progress(job, {recovery::RequestKind::kPlan}, options);
-    confirm_publication(job);
+    confirm_publication(job, recover.publish.make_request());
   }
   print_outcome(job, run_with_progress(job, recover.publish.make_request(), options), options,
                 recover.publish.is_confirmed);
@@ -30,6 +30,7 @@ void register_recover_command(CLI::App& app, CommonOptions& options) {
   add_publish_options(command, recover->publish);
   add_plan_options(command, recover->job);
   add_worker_options(command, options);
+  add_metrics_option(command, options);
   command.callback([&options, recover] { run_recover(options, *recover); });
 }
 

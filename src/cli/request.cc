@@ -4,7 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
+#include "cli/confirmation.h"
 #include "cli/job_json.h"
+#include "cli/metrics.h"
+#include "cli/preflight_text.h"
 #include "cli/progress.h"
 #include "cli/summary.h"
 
@@ -25,11 +29,16 @@ void add_plan_options(CLI::App& command, recovery::JobOptions& job_options) {
                    "Give inodes whose attributes are lost their likely owner and mode, instead of root only");
   add_scan_options(command, job_options.scan_options);
   command.add_flag("--restart", job_options.restart, "Abandon an unfinished job instead of resuming it");
+  command.add_flag("--ignore-space-estimate", job_options.ignores_space_estimate,
+                   "Start even if the preflight expects the state pool to become full");
 }
 
 job::RecoveryJob start_job(const Connection& connection, const CommonOptions& options,
                            recovery::JobOptions job_options) {
   job_options.worker = options.worker;
+  job_options.on_preflight = [&](const recovery::Preflight& preflight) {
+    fmt::print(stderr, "{}", format_preflight(preflight, options.worker.thread_count));
+  };
   job::RecoveryJob job = recovery::start_job(connection.get_backend(), options.selector, job_options);
   fmt::print(stderr, "Job {} of filesystem '{}'; its state is in pool '{}'.\n", job.get_number(),
              options.selector.filesystem_name, options.selector.get_state_pool_name());
@@ -44,14 +53,26 @@ void add_publish_options(CLI::App& command, PublishOptions& publish_options) {
 
 std::string run_with_progress(const job::RecoveryJob& job, const recovery::Request& request,
                               const CommonOptions& options) {
-  ProgressPrinter printer;
+  MetricsFile metrics(options.metrics_path, job);
+  ProgressPrinter printer(stderr, job.get_engine_job().get_status().progress);
   return recovery::run_request(job, request, make_interruptible_worker(options),
-                               [&](const engine::JobStatus& status) { printer.print_progress(status); });
+                               [&](const engine::JobStatus& status) {
+                                 printer.print_progress(status);
+                                 metrics.update_file();
+                               });
 }
 
-void confirm_publication(const job::RecoveryJob& job) {
+void confirm_publication(const job::RecoveryJob& job, const recovery::Request& request) {
+  const bool reopens = request.kind == recovery::RequestKind::kRecover;
+  if (job.get_control_object().read_control().phase >= job::Phase::kRepaired) {
+    if (reopens) confirm_action("The repair is written. Let the MDS daemons start, which rules out `undo`?");
+    return;
+  }
   fmt::print(stderr, "{}", format_summary(job.read_plan_summary().value()));
-  confirm_action("Publish this plan?");
+  confirm_action(reopens ? "Publish this plan and let the MDS daemons start, which rules out `undo`?"
+                 : request.subtree_path.empty() ? "Publish this plan?"
+                                                : fmt::format("Publish the part of this plan for {}?",
+                                                              escape_name(request.subtree_path)));
 }
 
 void print_outcome(const job::RecoveryJob& job, const std::string& outcome, const CommonOptions& options,

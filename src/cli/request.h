@@ -31,8 +31,8 @@ void add_publish_options(CLI::App& command, PublishOptions& publish_options);
 std::string run_with_progress(const job::RecoveryJob& job, const recovery::Request& request,
                               const CommonOptions& options);
 
-// Shows the committed plan on stderr and asks whether to publish it.
-void confirm_publication(const job::RecoveryJob& job);
+// Shows the committed plan on stderr and asks whether to run `request`.
+void confirm_publication(const job::RecoveryJob& job, const recovery::Request& request);
 
 // Prints the job's JSON document, or as text `outcome`, after the plan's summary if `includes_summary`.
 void print_outcome(const job::RecoveryJob& job, const std::string& outcome, const CommonOptions& options,

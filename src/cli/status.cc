@@ -1,11 +1,15 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/job_json.h"
+#include "cli/metrics.h"
 #include "cli/progress.h"
+#include "cli/progress_text.h"
 #include "publish/fenced_subtrees.h"
 
 namespace nsrebuild::cli {
@@ -41,19 +45,25 @@ void print_status_json(const job::RecoveryJob& job, const FenceStatus& fence) {
   print_json(document);
 }
 
-void print_request(const engine::JobStatus& status, engine::Duration now) {
+void print_state(const job::RecoveryJob& job, job::Phase phase, const engine::JobStatus& status) {
+  const bool awaits_publication = phase == job::Phase::kPlanning && job.read_plan_summary();
+  fmt::print("Job {} of filesystem '{}': {}\n", job.get_number(), job.get_parameters().filesystem_name,
+             awaits_publication ? "planned, not yet published" : job::get_phase_name(phase));
   if (status.state == engine::RequestState::kNone) return;
   fmt::print("Request '{}': {}{}{}\n", escape_name(status.request), get_state_name(status.state),
              status.outcome.empty() ? "" : ": ", status.outcome);
-  if (status.state != engine::RequestState::kRunning) return;
-  const engine::Progress& progress = status.progress;
+}
+
+void print_progress(const engine::Progress& progress, engine::Duration now) {
   if (progress.update_time_us == 0) return;
   const engine::Duration age = std::max(now - engine::Duration(progress.update_time_us), engine::Duration(0));
-  fmt::print("Coordinator: host '{}', last report {} s ago\n", progress.coordinator_host,
-             std::chrono::duration_cast<std::chrono::seconds>(age).count());
-  if (!progress.stages.empty())
-    fmt::print("{}\n", describe_stage(progress.stages.back(), progress.agent_count));
-  for (const std::string& reason : progress.wait_reasons) fmt::print("Waiting: {}\n", reason);
+  fmt::print("Coordinator: host '{}', last report {} s ago\n", escape_name(progress.coordinator_host),
+             age / std::chrono::seconds(1));
+  for (const std::string& line : {describe_running_stage(progress), describe_slowest_hosts(progress),
+                                  describe_agent_coverage(progress)}) {
+    if (!line.empty()) fmt::print("  {}\n", line);
+  }
+  for (const std::string& reason : progress.wait_reasons) fmt::print("  waiting: {}\n", reason);
 }
 
 void print_fenced_directories(const publish::FencedDirectories& fenced) {
@@ -67,18 +77,53 @@ void print_fenced_directories(const publish::FencedDirectories& fenced) {
   if (fenced.is_truncated || count < fenced.directories.size()) fmt::print("  and more\n");
 }
 
-void run_status(const CommonOptions& options) {
+// Prints the status whenever the job's state changes, and its progress in between. As JSON, prints one line
+// per poll.
+void watch_job(const job::RecoveryJob& job, const CommonOptions& options, MetricsFile& metrics) {
+  constexpr std::chrono::seconds kPollInterval{1};
+  ProgressPrinter printer(stdout);
+  std::optional<std::pair<job::Phase, engine::RequestState>> printed_state;
+  for (const auto should_stop = make_interruptible_worker(options).should_stop; !should_stop();
+       job.get_backend().runtime.sleep_for(kPollInterval)) {
+    try {
+      const job::Phase phase = job.get_control_object().read_control().phase;
+      const engine::JobStatus status = job.get_engine_job().get_status();
+      const bool is_running = status.state == engine::RequestState::kRunning;
+      if (options.is_json()) {
+        print_json(make_job_json(job), -1);
+      } else {
+        printer.print_progress(status);
+        const std::pair state(phase, status.state);
+        if (std::exchange(printed_state, state) != state) {
+          printer.clear_display();
+          print_state(job, phase, status);
+        }
+      }
+      std::fflush(stdout);
+      metrics.update_file();
+      if (!is_running && job::is_final_phase(phase)) return;
+    } catch (const store::StoreError& error) {
+      if (error.get_error_number() != ETIMEDOUT) throw;
+      spdlog::warn("{}", error.what());
+    }
+  }
+}
+
+void run_status(const CommonOptions& options, bool is_watching) {
   const Connection connection(options);
-  const job::Backend backend = connection.get_backend();
-  const job::RecoveryJob job = job::RecoveryJob::open(backend, options.selector);
+  const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
+  MetricsFile metrics(options.metrics_path, job);
+  if (is_watching) return watch_job(job, options, metrics);
   const job::Control control = job.get_control_object().read_control();
   const FenceStatus fence = read_fence_status(job, control.phase);
   if (options.is_json()) return print_status_json(job, fence);
 
-  fmt::print("Job {} of filesystem '{}': {}\n", job.get_number(), options.selector.filesystem_name,
-             job::get_phase_name(control.phase));
+  const engine::JobStatus status = job.get_engine_job().get_status();
+  print_state(job, control.phase, status);
   if (fence.stale_reason) fmt::print("Stale: {}\n", *fence.stale_reason);
-  print_request(job.get_engine_job().get_status(), backend.runtime.get_wall_time());
+  if (status.state == engine::RequestState::kRunning) {
+    print_progress(status.progress, job.get_backend().runtime.get_wall_time());
+  }
   if (control.mount) fmt::print("Writing mount: host '{}'\n", control.mount->host);
   print_fenced_directories(fence.fenced);
 }
@@ -86,10 +131,13 @@ void run_status(const CommonOptions& options) {
 }  // namespace
 
 void register_status_command(CLI::App& app, CommonOptions& options) {
+  const auto is_watching = std::make_shared<bool>(false);
   CLI::App& command = add_command(app, options, "status",
                                   "Show a job's progress, what it waits for and what is still fenced");
   add_job_option(command, options);
-  command.callback([&options] { run_status(options); });
+  command.add_flag("-w,--watch", *is_watching, "Follow the job until it is finished, undone or replaced");
+  add_metrics_option(command, options);
+  command.callback([&options, is_watching] { run_status(options, *is_watching); });
 }
 
 }  // namespace nsrebuild::cli

@@ -1,10 +1,7 @@
 #include "cli/summary.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
-#include <csignal>
-#include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
@@ -116,20 +113,6 @@ nlohmann::ordered_json make_summary_json(const planner::PlanSummary& summary) {
           {"findings", make_findings_json(summary.finding_counts)},
           {"projects", std::move(projects)},
           {"journals", std::move(journals)}};
-}
-
-void confirm_action(const std::string& question) {
-  // No request is running, so a signal has nothing to pause.
-  std::signal(SIGINT, SIG_DFL);
-  std::signal(SIGTERM, SIG_DFL);
-  std::fflush(stdout);
-  fmt::print(stderr, "{} [y/N] ", question);
-  std::string line;
-  if (!std::getline(std::cin, line)) fmt::print(stderr, "\n");
-  const std::string answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(line));
-  if (answer == "y" || answer == "yes") return;
-  throw Error("not confirmed; the job is kept, so repeat the command, with --yes to skip the question",
-              ExitCode::kPaused);
 }
 
 }  // namespace nsrebuild::cli

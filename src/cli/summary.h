@@ -1,4 +1,4 @@
-// The summary of a committed plan, and the confirmation before it is published.
+// The summary of a committed plan.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -10,8 +10,5 @@ namespace nsrebuild::cli {
 
 std::string format_summary(const planner::PlanSummary& summary);
 nlohmann::ordered_json make_summary_json(const planner::PlanSummary& summary);
-
-// Asks on stderr and reads stdin. Throws Error(kPaused) unless the answer is yes.
-void confirm_action(const std::string& question);
 
 }  // namespace nsrebuild::cli

@@ -1,4 +1,8 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include "cli/commands.h"
+#include "cli/confirmation.h"
 #include "cli/request.h"
 
 namespace nsrebuild::cli {
@@ -6,11 +10,16 @@ namespace nsrebuild::cli {
 void register_undo_command(CLI::App& app, CommonOptions& options) {
   CLI::App& command = add_command(
       app, options, "undo", "Restore what the latest job overwrote, if no MDS or client has written since");
-  command.add_flag("-y,--yes")->description("Has no effect: undo asks for no confirmation");
+  const auto is_confirmed = std::make_shared<bool>(false);
+  command.add_flag("-y,--yes", *is_confirmed, "Do not ask, even if stdin is a terminal");
   add_worker_options(command, options);
-  command.callback([&options] {
+  add_metrics_option(command, options);
+  command.callback([&options, is_confirmed] {
     const Connection connection(options);
     const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
+    if (!*is_confirmed && isatty(STDIN_FILENO) == 1) {
+      confirm_action(fmt::format("Return the filesystem to its state before job {}?", job.get_number()));
+    }
     print_outcome(job, run_with_progress(job, {recovery::RequestKind::kUndo}, options), options, false);
   });
 }

@@ -34,10 +34,11 @@ void print_report(const verify::Report& report) {
 
 void run_verify(const CommonOptions& options, const scan::ScanOptions& scan_options) {
   const Connection connection(options);
-  ProgressPrinter printer;
+  ProgressPrinter printer(stderr);
   const verify::Report report = recovery::verify_filesystem(
       connection.get_backend(), options.selector, make_interruptible_worker(options), scan_options,
       [&](const engine::JobStatus& status) { printer.print_progress(status); });
+  printer.clear_display();
   if (options.is_json()) {
     print_json(make_report_json(report));
   } else {

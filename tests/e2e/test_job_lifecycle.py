@@ -7,11 +7,11 @@ import time
 import pytest
 import rados
 
-from harness import faults
-from harness.checks import assert_scrub_clean
+from harness import damage, faults
+from harness.checks import assert_scrub_clean, assert_usable
 from harness.objects import read_namespace_versions, read_object, read_object_versions
 from harness.process import wait_until
-from harness.tree import is_within
+from harness.tree import DATA_FIELDS, assert_trees_equal, is_within
 
 STATE_POOL = "nsrebuild.cephfs"
 OBJECT_COUNT = 4000
@@ -193,6 +193,56 @@ def test_plan_is_replaced_after_new_damage(start_cluster):
     assert "is stale" in cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
     cluster.run_nsrebuild("recover", "--yes", "--keep-offline")
     assert_recovered(cluster, job_number=2)
+
+
+@pytest.mark.parametrize("point", ["scanning", "repaired"])
+def test_job_is_not_resumed_after_an_outside_write(start_cluster, point):
+    cluster = start_cluster(cephx=True)
+    with cluster.mount_client() as client:
+        client.make_directories("/directory")
+        client.write_file("/directory/file", b"data")
+        expected = client.snapshot_tree()
+    cluster.fail_flushed_filesystem()
+    key = cluster.create_key("limited", 'allow rw, allow command "auth get"', "allow rw")
+    if point == "scanning":
+        command = faults.start_until_logged(
+            cluster, faults.PHASE_LOG_LINES["resolve"], "recover", "--yes", *key
+        )
+        command.kill()
+    else:
+        cluster.run_nsrebuild("recover", "--yes", "--keep-offline", *key)
+    damage.delete_dirfrags(cluster, expected["/directory"].inode)
+    if point == "repaired":
+        result = cluster.run_nsrebuild("publish", "--yes", *key, expected_code=faults.EXIT_REFUSED)
+        assert "since the repair ended" in result.stderr
+    assert "job 1 is stale and is replaced" in cluster.recover_filesystem(*key).stderr
+    assert_trees_equal(assert_usable(cluster), expected, DATA_FIELDS)
+
+
+def test_pg_split_does_not_make_a_plan_stale(damaged_cluster):
+    cluster = damaged_cluster
+    cluster.run_nsrebuild("plan")
+    cluster.run_monitor_command("osd pool set", pool=cluster.data_pool, var="pg_num_actual", val="13")
+    cluster.run_nsrebuild("publish", "--yes", "--keep-offline")
+    assert_recovered(cluster)
+
+
+@pytest.mark.parametrize("monitor_capability", ["allow *", "allow rw, allow command sessions"])
+def test_client_of_a_destroyed_journal_is_blocklisted(start_cluster, monitor_capability):
+    cluster = start_cluster(cephx=True)
+    cluster.flush_journals()
+    keyring_path = cluster.directory / "user.keyring"
+    cluster.run_tool("ceph", "fs", "authorize", "cephfs", "client.user", "/", "rw", "-o", keyring_path)
+    client = cluster.mount_client({"id": "user", "keyring": str(keyring_path)})
+    cluster.stop_daemons("mds")
+    cluster.fail_filesystem()
+    damage.overwrite_journal(cluster, 0, include_header=True)
+    damage.delete_objects(cluster, ["mds0_sessionmap"])
+    cluster.run_tool("ceph", "osd", "pool", "create", STATE_POOL)
+    cluster.run_nsrebuild("plan", *cluster.create_key("operator", monitor_capability, "allow rw"))
+    # The test's own connection has a key for other pools too, so it is spared.
+    assert list(cluster.run_monitor_command("osd dump")["blocklist"]).count(client.address) == 1
+    assert cluster.list_objects(cluster.metadata_pool)
 
 
 def test_damaged_shuffle_runs_are_recomputed(damaged_cluster):

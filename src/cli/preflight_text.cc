@@ -1,0 +1,58 @@
+#include "cli/preflight_text.h"
+
+#include <fmt/format.h>
+
+#include "cli/units.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+std::string format_row(std::string_view label, std::string_view text) {
+  return fmt::format("  {:<13} {}\n", label, text);
+}
+
+std::string describe_pgs(const recovery::Preflight& preflight) {
+  constexpr size_t kMaxNamedPgCount = 5;
+  size_t pg_count = 0;
+  std::vector<std::string_view> inactive_pgs;
+  for (const recovery::PoolSurvey& survey : preflight.pools) {
+    pg_count += survey.placements.size();
+    for (const store::PgPlacement& pg : survey.placements) {
+      if (pg.is_inactive) inactive_pgs.push_back(pg.pg_id);
+    }
+  }
+  if (inactive_pgs.empty()) return fmt::format("all {} have enough OSDs up", pg_count);
+  return fmt::format(
+      "WARNING: {} of {} are inactive, and the scan will wait for them: {}{}", inactive_pgs.size(), pg_count,
+      fmt::join(std::span(inactive_pgs).first(std::min(inactive_pgs.size(), kMaxNamedPgCount)), ", "),
+      inactive_pgs.size() > kMaxNamedPgCount ? ", ..." : "");
+}
+
+std::string describe_time(const recovery::Preflight& preflight, uint32_t thread_count) {
+  const uint64_t host_count = preflight.count_hosts();
+  const std::string own_duration = format_duration(preflight.estimate_seconds(thread_count));
+  if (host_count == 1) return fmt::format("roughly {}; less with the object class", own_duration);
+  return fmt::format(
+      "roughly {} with agents on all {} storage servers, {} with none; less with the object class",
+      format_duration(preflight.estimate_seconds(host_count * thread_count)), host_count, own_duration);
+}
+
+}  // namespace
+
+std::string format_preflight(const recovery::Preflight& preflight, uint32_t thread_count) {
+  std::string text = "Preflight:\n" + format_row("capabilities", "sufficient");
+  text += format_row("PGs", describe_pgs(preflight));
+  for (const std::string& warning : preflight.health_warnings) text += format_row("health", warning);
+  std::vector<std::string> sizes;
+  for (const recovery::PoolSurvey& survey : preflight.pools) {
+    sizes.push_back(fmt::format("{} in {}", format_count(survey.object_count), survey.pool.name));
+  }
+  text += format_row("objects", fmt::format("about {}", fmt::join(sizes, ", ")));
+  text += format_row("state pool", fmt::format("needs about {}; {}", format_bytes(preflight.state_bytes),
+                                               preflight.available_bytes
+                                                   ? format_bytes(*preflight.available_bytes) + " available"
+                                                   : "the available space is unknown without ceph-mgr"));
+  return text + format_row("time", describe_time(preflight, thread_count));
+}
+
+}  // namespace nsrebuild::cli
