@@ -7,23 +7,15 @@ Run this while the pools are empty.
 
 import argparse
 import itertools
-import json
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import rados
+from markers import run_monitor_command
 
 # The monitors commit concurrent commands in one OSD map epoch.
 CONCURRENT_COMMAND_COUNT = 2048
 HEAVY_OSD_WEIGHT = 3
-
-
-def run_monitor_command(cluster: rados.Rados, prefix: str, **arguments: Any) -> Any:
-    command = json.dumps({"prefix": prefix, "format": "json", **arguments})
-    result, output, message = cluster.mon_command(command, b"")
-    if result != 0:
-        raise RuntimeError(f"{command} failed with errno {-result}: {message}")
-    return json.loads(output) if output.strip() else None
 
 
 def list_mappings(osd_map: Any, heavy_osd_count: int) -> list[tuple[str, list[int]]]:
@@ -45,7 +37,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--heavy-osds", type=int, default=0, help="number of OSDs with 3 times the primaries")
     arguments = parser.parse_args()
-    with rados.Rados(conffile="", conf={"rados_mon_op_timeout": "120"}) as cluster:
+    with rados.Rados(conffile="", conf={"rados_mon_op_timeout": "300"}) as cluster:
         if not run_monitor_command(cluster, "config-key dump", key="nsrebuild/lab"):
             raise SystemExit("nsrebuild-lab did not create this cluster")
         run_monitor_command(cluster, "osd set-require-min-compat-client", version="luminous")
