@@ -50,8 +50,8 @@ void ProgressPrinter::print_progress(const engine::JobStatus& status, Clock::tim
   now_ = now;
   const engine::Progress& progress = status.progress;
   if (std::exchange(update_time_us_, progress.update_time_us) != progress.update_time_us) update_time_ = now;
-  const bool is_silent = now - update_time_ >= kCoordinatorTimeout;
-  if (update_time_us_ == initial_update_time_us_ && !is_silent) return;
+  const bool is_overdue = now - update_time_ >= kCoordinatorTimeout;
+  if (update_time_us_ == initial_update_time_us_ && !is_overdue) return;
   print_finished_phases(status);
   if (status.state != engine::RequestState::kRunning) return clear_display();
 
@@ -61,9 +61,9 @@ void ProgressPrinter::print_progress(const engine::JobStatus& status, Clock::tim
     next_coverage_time_ = now + kMinLineInterval;
   }
   const std::string waiting =
-      is_silent ? fmt::format("waiting: no report from the coordinator on '{}' for {} s",
-                              escape_name(progress.coordinator_host), (now - update_time_) / seconds(1))
-                : describe_waiting(progress);
+      is_overdue ? fmt::format("waiting: no report from the coordinator on '{}' for {} s",
+                               escape_name(progress.coordinator_host), (now - update_time_) / seconds(1))
+                 : describe_waiting(progress);
   if (is_terminal_) return redraw_display(progress, waiting);
   print_log_lines(progress, waiting);
 }

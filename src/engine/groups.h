@@ -1,4 +1,4 @@
-// Helpers for task functions that process their inputs key by key.
+// Utilities for task functions that process their inputs key by key.
 #pragma once
 
 #include <algorithm>

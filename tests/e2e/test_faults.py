@@ -15,7 +15,7 @@ from harness.process import wait_until
 
 AGENT_COUNT = 3
 FAULTY_OSD = 1
-# Ceph's defaults take 20 s and more to mark a silent OSD down, and stop an OSD that was marked down 5 times.
+# By default, Ceph takes over 20 s to mark an unresponsive OSD down, and stops an OSD marked down 5 times.
 FAILURE_DETECTION_CONF = {
     "osd_heartbeat_grace": 4,
     "osd_heartbeat_interval": 1,
@@ -66,11 +66,11 @@ def assert_filesystem_opens(cluster):
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "cut-off"])
-@pytest.mark.parametrize("victim", ["osd", "coordinator", "agent"])
-def test_fault_in_each_phase(damaged_cluster, victim, fault):
-    """The fault lasts until the repair is complete, and the result is read after the victim has returned."""
+@pytest.mark.parametrize("target", ["osd", "coordinator", "agent"])
+def test_fault_in_each_phase(damaged_cluster, target, fault):
+    """The fault lasts until the repair is complete, and the result is read after the target has returned."""
     cluster = damaged_cluster
-    if victim == "osd":
+    if target == "osd":
         restart_osd(cluster, FAULTY_OSD)  # With the shim.
     agents = [faults.start_agent(cluster, f"host{index}") for index in range(AGENT_COUNT)]
     expected_result, reference_duration = run_reference_repair(cluster)
@@ -82,20 +82,20 @@ def test_fault_in_each_phase(damaged_cluster, victim, fault):
             "coordinator": command.pid,
             "osd": cluster.get_daemon_pid(f"osd.{FAULTY_OSD}"),
         }
-        faults.inject_fault(cluster, fault, pids[victim])
-        if (victim, fault) != ("coordinator", "pause"):
+        faults.inject_fault(cluster, fault, pids[target])
+        if (target, fault) != ("coordinator", "pause"):
             command.send_signal(signal.SIGCONT)
-        if victim != "coordinator":
+        if target != "coordinator":
             faults.resume_until_exit(command)
         status = faults.wait_until_request_ends(cluster)
-        print(f"{fault} {victim} in {phase}: {time.monotonic() - start_time - reference_duration:+.1f} s")
+        print(f"{fault} {target} in {phase}: {time.monotonic() - start_time - reference_duration:+.1f} s")
         assert (status["state"], status["phase"]) == ("succeeded", "repaired"), status["outcome"]
 
-        faults.lift_fault(cluster, fault, pids[victim])
-        if victim == "coordinator":
+        faults.lift_fault(cluster, fault, pids[target])
+        if target == "coordinator":
             assert status["coordinator_host"].startswith("host")
             faults.resume_until_exit(command, -signal.SIGKILL if fault == "kill" else 0)
-        elif victim == "osd":
+        elif target == "osd":
             cluster.start_daemons(f"osd.{FAULTY_OSD}")
             wait_until(lambda: is_osd_up(cluster, FAULTY_OSD), "the OSD is up again")
         elif fault == "kill":

@@ -36,7 +36,7 @@ class Views:
             if "blob" in call
         }
         self._kill_times = {
-            fault["victim"]: fault["end"]
+            fault["target"]: fault["end"]
             for fault in reversed(record.select_events("fault"))
             if fault["fault"] in ("kill", "replace")
         }

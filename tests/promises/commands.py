@@ -109,7 +109,7 @@ class Operator:
         process = self.start_command(arguments, fault and fault.trigger)
         if fault and self._wait_for_trigger(process, fault):
             kind = process.fields["fault"] = fault.kind or next(self._fault_kinds)
-            self._log.add_event("fault", fault=kind, victim="command", trigger=fault.trigger)
+            self._log.add_event("fault", fault=kind, target="command", trigger=fault.trigger)
             print(f"{kind} of {arguments[0]} in {fault.trigger}", flush=True)
             self._apply_fault(process, kind)
             if kind == "suspend":

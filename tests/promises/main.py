@@ -50,7 +50,7 @@ def parse_options(arguments):
 def print_totals(record):
     def describe_event(event):
         if event["kind"] == "fault":
-            return f"fault: {event['fault']} of {event['victim'].rstrip('0123456789.').split('-')[0]}"
+            return f"fault: {event['fault']} of {event['target'].rstrip('0123456789.').split('-')[0]}"
         if event["kind"] == "call":
             return f"call: {event['operation']} {event.get('error', 'succeeded')}"
         if event["kind"] == "command":

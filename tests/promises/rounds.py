@@ -19,7 +19,7 @@ from promises.commands import CommandFault, Operator
 from promises.mount_client import WRITTEN_PREFIX
 from promises.record import EventLog
 from promises.snapshot import Snapshot, is_dirfrag, parse_object
-from promises.victims import Agent, MountWithClient, Osd, inject_random_faults, run_threads
+from promises.fault_targets import Agent, MountWithClient, Osd, inject_random_faults, run_threads
 
 REPAIR_COMMAND = ["recover", "--yes", "--keep-offline"]
 RESTART_COMMAND = ["plan", "--restart"]
@@ -229,8 +229,10 @@ class Workload:
     def _inject_faults(self):
         groups = [*([agent] for agent in self._operator.agents), self._mounts, self._osds]
         injectors = [
-            functools.partial(inject_random_faults, victims, self._options.mean_gap, self._random.random())
-            for victims in filter(None, groups)
+            functools.partial(
+                inject_random_faults, fault_targets, self._options.mean_gap, self._random.random()
+            )
+            for fault_targets in filter(None, groups)
         ]
         with run_threads(injectors):
             yield
@@ -266,7 +268,7 @@ class Workload:
         """A second mount takes the lease from one that is paused while its client writes."""
         paused_mount = self._mounts.pop()
         with paused_mount.apply_fault("pause"):
-            self._log.add_event("fault", fault="replace", victim=paused_mount.name)
+            self._log.add_event("fault", fault="replace", target=paused_mount.name)
             self._start_mounts("write")
         time.sleep(OBSERVATION_SECONDS)
         paused_mount.stop_process()

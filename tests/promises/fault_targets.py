@@ -19,7 +19,7 @@ FAULT_SECONDS = (0.3, 2, 4.5, 5.5, 8)
 CLIENT_ENVIRONMENT = {**os.environ, "PYTHONPATH": f"{E2E_DIRECTORY}{os.pathsep}{E2E_DIRECTORY.parent}"}
 
 
-class Victim:
+class FaultTarget:
     """A subclass has start_process, stop_process, `name`, and `pid`, which is None without a process."""
 
     fault_kinds = ("kill", "pause", "cut-off")
@@ -34,7 +34,7 @@ class Victim:
         with self._lock:
             pid = self.pid
             if pid is not None:
-                self.log.add_event("fault", fault=fault, victim=self.name)
+                self.log.add_event("fault", fault=fault, target=self.name)
                 faults.inject_fault(self.cluster, fault, pid)
         yield
         with self._lock:
@@ -52,10 +52,10 @@ class Victim:
     def record_exit(self, process):
         """Kills `process`. Any other exit code than that of SIGKILL shows that it had ended by itself."""
         process.kill()
-        self.log.add_event("exit", victim=self.name, exit_code=process.wait(), log=process.log_path.name)
+        self.log.add_event("exit", target=self.name, exit_code=process.wait(), log=process.log_path.name)
 
 
-class Agent(Victim):
+class Agent(FaultTarget):
     def __init__(self, cluster, log, name, worker_options):
         super().__init__(cluster, log)
         self.name = name
@@ -70,7 +70,7 @@ class Agent(Victim):
         self.record_exit(self._process)
 
 
-class MountWithClient(Victim):
+class MountWithClient(FaultTarget):
     """`mode` is that of promises.mount_client."""
 
     def __init__(self, cluster, log, targets_path, mode):
@@ -105,7 +105,7 @@ class MountWithClient(Victim):
             unmount_directory(self._mount.directory)
 
 
-class Osd(Victim):
+class Osd(FaultTarget):
     """An OSD of the cluster that `nsrebuild-lab start` runs in `lab_directory`."""
 
     fault_kinds = ("kill", "pause")
@@ -137,11 +137,11 @@ def run_threads(functions):
             future.result()
 
 
-def inject_random_faults(victims, mean_gap, seed, stop_event):
+def inject_random_faults(fault_targets, mean_gap, seed, stop_event):
     """Injects one fault at a time, and ends it before returning."""
     generator = random.Random(seed)
     while not stop_event.wait(generator.expovariate(1 / mean_gap)):
-        victim = generator.choice(victims)
-        fault = generator.choice(victim.fault_kinds)
-        with victim.apply_fault(fault):
+        target = generator.choice(fault_targets)
+        fault = generator.choice(target.fault_kinds)
+        with target.apply_fault(fault):
             stop_event.wait(0.3 if fault == "kill" else generator.choice(FAULT_SECONDS))
