@@ -34,5 +34,12 @@ The last two are combined. Writing down the first option's failure showed that t
 journal held the removed directory only as clean context, an obsolete entry below it made it exist, and nothing
 checked it against its parent's dirfrag. It now goes to lost+found.
 
+Seeds 2000 to 2049 then passed, but 150 more found the same kind again, with no damage (seed 3043). An empty
+directory was moved, removed with its new parent, and purged. Its old dentry was still stored, and an idle rank's
+journal still had the move. Any stored dentry counted as proof of existence, so both directories came back. But a
+dentry that a journal has moved the inode away from is obsolete by the planner's own decision, and so is a hard link
+that a null dentry cancels. Neither vouches for the journal's location now. Such an inode is never dropped: if a
+dirfrag refutes the location, it goes to lost+found.
+
 One history stays ambiguous: an inode with no object, renamed in a lost journal to a lost dirfrag, looks exactly
-like one that was deleted and purged. It is dropped, and it has no data.
+like one that was deleted and purged. It has no data, and is dropped unless an old dentry remains.

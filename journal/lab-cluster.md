@@ -50,3 +50,11 @@ Of seeds 1000 to 1049, 47 passed at first. Seed 1010 is above. The other two fai
   exactly the histories with a rolled-back rename, and turning the check off for the cluster would have hidden a bad
   `first` written by nsrebuild. So it is off for the reference replay only. The saved crash of that seed then replayed,
   and `recover` gave the same tree.
+
+## What it found in the harness
+
+- Seed 3118: "a second recovery changed objects". The MDS had begun to split a directory between the flush and
+  `fs fail`, so the second recovery rightly finished the split. The check for a flushed journal looked for update
+  events only, and now looks for fragment events too.
+- An MDS that loses its rank executes itself again, and during `execve` its command line in `/proc` is empty. The lab
+  took it for dead and started a second daemon of the same name.

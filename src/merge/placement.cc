@@ -83,7 +83,7 @@ class InodePlacer {
       case Presence::kExists:
         return true;
       case Presence::kJournalOnly:
-        return is_required_ || !remotes_.empty() ||
+        return is_required_ || !remotes_.empty() || !resolution_.stored_links.empty() ||
                (!is_superseded() && resolution_.lost_reason != Finding::kDeleted);
       default:
         return is_required_;

@@ -77,7 +77,7 @@ struct BacktraceState {
 
 enum class Presence : uint8_t {
   kExists,
-  kJournalOnly,  // Exists unless its dirfrag was stored after the journal entry.
+  kJournalOnly,  // No object, and only a journal has its location. A dirfrag stored later can refute that.
   kReferenced,   // A directory that exists only if it is the parent of an inode that exists.
   kAbsent,
 };

@@ -95,6 +95,15 @@ void resolve_deletion(const InodeEvidence& evidence, const Settings& settings, R
   }
 }
 
+// Such an inode's stored dentries are obsolete, so they do not show that it still exists.
+bool is_moved_by_journal(const InodeEvidence& evidence, const Resolution& resolution) {
+  const std::optional<Claim>& location = resolution.location;
+  return location && location->source == Source::kJournal &&
+         absl::c_none_of(evidence.stored_primaries, [&](const StoredPrimary& stored) {
+           return stored.address.parent == location->parent && stored.address.name == location->name;
+         });
+}
+
 // An empty object without a backtrace proves nothing: a publisher that wakes from a pause may create one.
 Presence resolve_presence(const InodeEvidence& evidence, const Settings& settings,
                           const Resolution& resolution) {
@@ -108,11 +117,12 @@ Presence resolve_presence(const InodeEvidence& evidence, const Settings& setting
   const bool is_deleted =
       resolution.lost_reason == Finding::kDeleted && (resolution.is_unlinked_everywhere || !has_remote_link);
   const bool is_linked_empty_file = has_remote_link && !evidence.data_objects.empty();
-  if (!is_deleted && (!evidence.stored_primaries.empty() || is_linked_empty_file)) return Presence::kExists;
-  // A journal also holds clean copies of inodes as context, which another rank may have deleted since.
-  if (!is_deleted && evidence.has_dirty_journal_primary) {
-    return evidence.stored_remotes.empty() ? Presence::kJournalOnly : Presence::kExists;
+  if (!is_deleted && is_linked_empty_file) return Presence::kExists;
+  if (!is_deleted && !evidence.stored_primaries.empty()) {
+    return is_moved_by_journal(evidence, resolution) ? Presence::kJournalOnly : Presence::kExists;
   }
+  // A journal also holds clean copies of inodes as context, which another rank may have deleted since.
+  if (!is_deleted && evidence.has_dirty_journal_primary) return Presence::kJournalOnly;
   return resolution.is_directory() ? Presence::kReferenced : Presence::kAbsent;
 }
 

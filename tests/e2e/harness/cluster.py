@@ -278,9 +278,9 @@ class Cluster:
                 "get",
                 "summary",
             )
-            return "UPDATE" in self.run_tool(*command).stdout
+            return re.search("UPDATE|FRAGMENT", self.run_tool(*command).stdout)
 
-        # An MDS journals statistics some time after a flush, so only a stopped one is known to be done.
+        # An MDS journals statistics and splits some time after a flush, so only a stopped one is done.
         for _ in range(20):
             self.flush_journals()
             self.fail_filesystem()

@@ -98,6 +98,28 @@ TEST_F(UnstoredDirectoryTest, ObsoleteJournalEntryDoesNotReturnRemovedAncestorsT
   EXPECT_EQ(find_inode(format_lost_path("unlinked", outer, "outer") + "/inner/file"), descendant);
 }
 
+TEST_F(UnstoredDirectoryTest, ObsoleteDentryDoesNotReturnRemovedAncestorsToTheTree) {
+  cephfs::MetaBlob blob = make_creations(0);
+  blob.add_lump({inner}).full_bits.push_back(make_full_bit(directory_b, "nested", "moved", 200));
+  fs.write_journal(blob);
+  fs.write_object({.object = get_data_object(nested), .remove = true});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/outer"), 0);
+  EXPECT_EQ(find_inode(format_lost_path("unlinked", outer, "outer") + "/inner/moved"), nested);
+}
+
+TEST_F(FindingTest, ObsoleteHardLinkDoesNotReturnAPurgedFileToTheTree) {
+  cephfs::FullBit bit = make_full_bit(directory_a, "file", "purged", 50);
+  const InodeNumber purged = bit.store.inode.number = fs.allocate_inode();
+  cephfs::MetaBlob blob;
+  blob.add_lump({directory_a}).full_bits.push_back(bit);
+  blob.add_lump({directory_c}).null_bits.push_back({.name = "link", .version = 300});
+  fs.write_journal(blob);
+  fs.write_dentry(directory_c, "link", cephfs::make_remote_dentry(purged, DT_REG));
+  recover_and_verify();
+  EXPECT_EQ(find_inode(format_lost_path("unlinked", purged, "purged")), purged);
+}
+
 TEST_F(FindingTest, IntactFileThatLosesItsNameHasEveryClaimAudited) {
   cephfs::MetaBlob blob;
   blob.add_lump({directory_a}).null_bits.push_back({.name = "file", .version = 300});
