@@ -136,6 +136,8 @@ class InodePlacer {
       if (placement_.is_relocated) add_note(stored_count == 0 ? Finding::kDentryRestored : Finding::kMoved);
       if (misplaced_.contains(get_location(*location_))) add_note(Finding::kDentryMisplaced);
     }
+    // Through a losing dentry, the mount reaches the directory by a path that is not its repaired one.
+    placement_.is_relocated |= stored_count > 1 && resolution_.is_directory();
     if (!resolution_.summary) {
       add_note(cephfs::is_private_directory(resolution_.inode) ? Finding::kDentryRestored
                                                                : Finding::kAttributesLost);

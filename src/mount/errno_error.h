@@ -10,4 +10,12 @@ class ErrnoError : public std::system_error {
   explicit ErrnoError(int error_number) : std::system_error(error_number, std::generic_category()) {}
 };
 
+// Marks an error after which the write may have taken effect, or may still do so.
+struct UnknownOutcome {};
+
+template <class Cause>
+struct InterruptedWriteError : Cause, UnknownOutcome {
+  explicit InterruptedWriteError(const Cause& cause) : Cause(cause) {}
+};
+
 }  // namespace nsrebuild::mount

@@ -38,7 +38,7 @@ Filesystem::Filesystem(const job::Backend& backend, const job::JobSelector& sele
   nodes_.update_node(tree_.locate_inode(cephfs::kRootInode, true)->node, 1);
 }
 
-int Filesystem::handle_exception(bool is_write) {
+int Filesystem::handle_exception(const std::exception& exception, bool is_write) {
   int error_number = EIO;
   try {
     throw;
@@ -57,8 +57,10 @@ int Filesystem::handle_exception(bool is_write) {
   } catch (const std::exception& error) {
     spdlog::error("{}", error.what());
   }
-  if (is_closed()) return is_write ? EROFS : ESTALE;
-  return error_number;
+  if (!is_closed()) return error_number;
+  // EROFS would tell the caller that nothing was written.
+  if (dynamic_cast<const UnknownOutcome*>(&exception) != nullptr) return EIO;
+  return is_write ? EROFS : ESTALE;
 }
 
 Entry Filesystem::lookup_entry(InodeNumber directory, std::string_view name) {
@@ -105,9 +107,15 @@ std::unique_ptr<FileHandle> Filesystem::open_file(InodeNumber inode, bool is_for
     require_write_access();
     writer_.require_writable(entry);
   }
-  std::shared_ptr<OpenFile> file = nodes_.share_open_file(
-      inode, [&] { return std::make_shared<OpenFile>(store_, tree_, writer_, total_dirty_bytes_, entry); });
-  file->reload_entry();  // Another handle may have been flushed and released since get_entry.
+  std::unique_ptr<FileHandle> handle = make_file_handle(entry);
+  handle->file->reload_entry();  // Another handle may have been flushed and released since get_entry.
+  return handle;
+}
+
+std::unique_ptr<FileHandle> Filesystem::make_file_handle(const Entry& entry) {
+  std::shared_ptr<OpenFile> file = nodes_.share_open_file(entry.node->inode, [&] {
+    return std::make_shared<OpenFile>(store_, tree_, writer_, total_dirty_bytes_, entry);
+  });
   return std::make_unique<FileHandle>(std::move(file), read_ahead_pool_);
 }
 

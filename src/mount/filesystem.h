@@ -41,8 +41,8 @@ class Filesystem {
   void renew_lease() { writer_.renew_lease(); }
   bool is_closed() const { return monitor_.is_closed(); }
   std::string describe_state() const { return monitor_.describe_state(); }
-  // Call it in a catch block. Returns the errno value for the current exception, and logs an unexpected one.
-  int handle_exception(bool is_write);
+  // Call it in the block that caught `exception`. Returns its errno value, and logs an unexpected one.
+  int handle_exception(const std::exception& exception, bool is_write);
 
   // lookup_entry and create_inode add a reference to the inode, which the other operations require.
   Entry lookup_entry(InodeNumber directory, std::string_view name);
@@ -50,6 +50,8 @@ class Filesystem {
   Entry get_entry(InodeNumber inode);
   Listing list_directory(InodeNumber directory);
   std::unique_ptr<FileHandle> open_file(InodeNumber inode, bool is_for_writing);
+  // Opens the file that create_inode returned. It cannot fail, so a failed creation leaves no file.
+  std::unique_ptr<FileHandle> make_file_handle(const Entry& entry);
   FileSlice read_file(FileHandle& handle, uint64_t offset, uint64_t length);
 
   Entry create_inode(InodeNumber directory, const std::string& name, uint32_t mode, const Caller& caller);

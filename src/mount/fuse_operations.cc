@@ -1,6 +1,5 @@
 #include "mount/fuse_operations.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <sys/sysmacros.h>
 
 #include "mount/errno_error.h"
@@ -28,8 +27,8 @@ void run_operation(fuse_req_t request, Access access, Operation operation) {
   Filesystem& filesystem = get_filesystem(request);
   try {
     operation(filesystem);
-  } catch (const std::exception&) {
-    fuse_reply_err(request, filesystem.handle_exception(access == kWrite));
+  } catch (const std::exception& error) {
+    fuse_reply_err(request, filesystem.handle_exception(error, access == kWrite));
   }
 }
 
@@ -179,15 +178,12 @@ void handle_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
 void handle_create(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
                    fuse_file_info* info) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    const fuse_entry_param reply =
-        make_entry_reply(filesystem.create_inode(directory, name, mode, get_caller(request)));
-    absl::Cleanup release_reference = [&] { filesystem.release_references(reply.ino, 1); };
-    info->fh = reinterpret_cast<uint64_t>(filesystem.open_file(reply.ino, true).release());
-    if (fuse_reply_create(request, &reply, info) == 0) {
-      std::move(release_reference).Cancel();
-    } else {
-      delete &get_handle<FileHandle>(info);
-    }
+    const Entry entry = filesystem.create_inode(directory, name, mode, get_caller(request));
+    const fuse_entry_param reply = make_entry_reply(entry);
+    info->fh = reinterpret_cast<uint64_t>(filesystem.make_file_handle(entry).release());
+    if (fuse_reply_create(request, &reply, info) == 0) return;
+    delete &get_handle<FileHandle>(info);
+    filesystem.release_references(reply.ino, 1);
   });
 }
 

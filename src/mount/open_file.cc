@@ -102,7 +102,11 @@ void OpenFile::flush_locked() {
     resize_file(store_, store.inode, std::max(store.inode.size, dirty_end_offset_), transaction);
     store.inode.mtime = store.inode.ctime = written_at_;
   });
-  write_file_extents(store_, entry.store.inode, dirty_extents_);
+  try {
+    write_file_extents(store_, entry.store.inode, dirty_extents_);
+  } catch (const store::StoreError& error) {
+    throw InterruptedWriteError(error);
+  }
   set_entry(std::move(entry), true);
   dirty_extents_.clear();
   total_dirty_bytes_ -= std::exchange(dirty_bytes_, 0);

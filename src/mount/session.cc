@@ -27,8 +27,8 @@ std::jthread start_periodic_thread(Filesystem& filesystem, std::chrono::millisec
                                     [&] { return stop_token.stop_requested() || filesystem.is_closed(); })) {
       try {
         (filesystem.*action)();
-      } catch (const std::exception&) {
-        filesystem.handle_exception(false);
+      } catch (const std::exception& error) {
+        filesystem.handle_exception(error, false);
       }
     }
   });

@@ -92,12 +92,13 @@ void WriteLog::commit_transaction(size_t slot, const TransactionRecord& record) 
   try {
     log_transaction(slot, record);
     if (apply_transaction(store_, record)) return;
-  } catch (const store::StoreError&) {
+  } catch (const store::StoreError& error) {
     const std::lock_guard lock(pending_mutex_);
     pending_.emplace(slot, record);
-    throw;
+    throw InterruptedWriteError(error);
   }
-  throw LeaseLostError("another process wrote to a directory that this mount was changing");
+  throw InterruptedWriteError(
+      LeaseLostError("another process wrote to a directory that this mount was changing"));
 }
 
 void WriteLog::record_client_writes() {

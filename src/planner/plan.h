@@ -70,7 +70,7 @@ struct PlannedDirectory {
   InodeNumber inode = 0;
   std::string path;                    // In the repaired tree, as in merge::AuditRecord.
   std::vector<InodeNumber> ancestors;  // In the repaired tree, nearest first. Its size is the depth.
-  bool is_rebuilt_or_moved = false;    // Its own dentry is new, so everything below it is fenced.
+  bool is_rebuilt_or_moved = false;    // It gains or loses a dentry, so everything below it is fenced.
   // The repaired fragtree. It may reach the parent's dentry only with the parent's statistics.
   cephfs::FragTree frag_tree;
   NSREBUILD_FIELDS(inode, path, ancestors, is_rebuilt_or_moved, frag_tree)

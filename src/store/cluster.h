@@ -90,6 +90,7 @@ class Cluster {
   virtual std::vector<FilesystemInfo> list_filesystems() = 0;
   // Throws Error with ExitCode::kRefused, naming the existing filesystems, if there is none called `name`.
   virtual FilesystemInfo get_filesystem(const std::string& name);
+  // Making a filesystem joinable also reverts `fs set down true`, under which every rank would stop again.
   virtual void set_joinable(const std::string& filesystem_name, bool joinable) = 0;
   // `ceph mds repaired`. Succeeds if the rank is not damaged.
   virtual void mark_rank_repaired(const std::string& filesystem_name, Rank rank) = 0;

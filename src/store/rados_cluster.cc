@@ -122,10 +122,14 @@ class RadosCluster : public Cluster {
   }
 
   void set_joinable(const std::string& filesystem_name, bool joinable) override {
-    run_command({{"prefix", "fs set"},
-                 {"fs_name", filesystem_name},
-                 {"var", "joinable"},
-                 {"val", joinable ? "true" : "false"}});
+    const auto set_flag = [&](const char* name, bool value) {
+      run_command({{"prefix", "fs set"},
+                   {"fs_name", filesystem_name},
+                   {"var", name},
+                   {"val", value ? "true" : "false"}});
+    };
+    if (joinable && Cluster::get_filesystem(filesystem_name).max_mds == 0) set_flag("down", false);
+    set_flag("joinable", joinable);
   }
 
   void mark_rank_repaired(const std::string& filesystem_name, Rank rank) override {

@@ -144,3 +144,12 @@ def test_state_pool_fits_under_the_pg_limit(start_cluster):
     cluster.fail_filesystem()
     cluster.recover_filesystem()
     assert cluster.run_monitor_command("osd pool get", pool="nsrebuild.cephfs", var="pg_num")["pg_num"] == 4
+
+
+def test_reopening_reverts_the_down_flag(start_cluster):
+    cluster = start_cluster(ranks=2)
+    cluster.fail_filesystem()
+    cluster.run_monitor_command("fs set", fs_name=cluster.filesystem_name, var="down", val="true")
+    cluster.recover_filesystem()
+    assert cluster.get_mds_map()["max_mds"] == 2
+    checks.assert_ranks_active(cluster)

@@ -239,11 +239,56 @@ TEST_F(WriteTest, ARevokedLeaseStopsBufferedWritesWithoutTheBlocklist) {
   try {
     handle->file->flush_writes();
     ADD_FAILURE() << "the flush succeeded";
-  } catch (const std::exception&) {
-    EXPECT_EQ(filesystem->handle_exception(true), EROFS);
+  } catch (const std::exception& error) {
+    EXPECT_EQ(filesystem->handle_exception(error, true), EROFS);
   }
   EXPECT_TRUE(store_.dump_pool(parameters_.metadata_pool) == metadata);
   EXPECT_TRUE(store_.dump_pool(parameters_.data_pool) == data);
+}
+
+TEST_F(WriteTest, ACreationThatFailsWithErofsLeavesNoFile) {
+  generate_filesystem();
+  const job::RecoveryJob job = run_request(store_, RequestKind::kPlan);
+  const lab::MemoryStore planned = store_;
+  std::set<int> error_numbers;
+  for (int eviction_index = 0; !error_numbers.contains(0); ++eviction_index) {
+    store_ = planned;
+    HookedStore store(store_);
+    const std::unique_ptr<Filesystem> filesystem = start_mount(store, true);
+    int write_count = 0;
+    store.before_write = [&](const store::WriteRequest&) {
+      if (write_count++ >= eviction_index) throw store::StoreError("blocklisted", ESHUTDOWN);
+    };
+    int error_number = 0;
+    try {
+      filesystem->create_inode(kRootInode, "file", S_IFREG, {});
+    } catch (const std::exception& error) {
+      error_number = filesystem->handle_exception(error, true);
+    }
+    error_numbers.insert(error_number);
+    settle_writes(store_, job);
+    EXPECT_FALSE(error_number == EROFS && list_names(*start_mount(store_), kRootInode)->contains("file"));
+  }
+  EXPECT_THAT(error_numbers, testing::ElementsAre(0, EIO, EROFS));
+}
+
+TEST_F(WriteTest, ADirectoryWithTwoPrimaryDentriesIsFencedUntilPublished) {
+  generate_filesystem();
+  const store::ObjectId root = get_dirfrag_object(parameters_.metadata_pool, kRootInode, {});
+  const auto dentries = store_.read_object({.object = root, .omap_range = store::OmapRange{}}).omap;
+  const auto original = std::find_if(dentries.begin(), dentries.end(), [](const auto& entry) {
+    return cephfs::decode_dentry(entry.second).store.inode.is_directory();
+  });
+  cephfs::Dentry loser = cephfs::decode_dentry(original->second);
+  --loser.store.inode.version;
+  store_.write_object({.object = root, .set_omap = {{"loser_head", cephfs::encode_dentry(loser)}}});
+  run_request(store_, RequestKind::kPlan);
+
+  const std::unique_ptr<Filesystem> filesystem = start_mount(store_, true);
+  const InodeNumber directory = resolve_path(*filesystem, "/loser");
+  EXPECT_EQ(get_errno([&] { write_file(*filesystem, directory, "file", "text"); }), EROFS);
+  run_request(store_, RequestKind::kPublishSubtree, "/");
+  EXPECT_EQ(get_errno([&] { write_file(*filesystem, directory, "file", "text"); }), 0);
 }
 
 TEST_F(WriteTest, ConcurrentWritersLeaveAConsistentTree) {
