@@ -19,6 +19,7 @@ mtime 0). `object_writer_test.cc` pauses or crashes a writer at every step for s
 
 The MDS map's epoch also rises on a repeated `ceph fs fail`, which would discard an hour's scan for nothing.
 `last_failure_osd_epoch` changes when a daemon that held a rank goes away, so that and "no rank is up" is the test.
+It turned out that standby-replay resets this field: [assumptions-review.md](assumptions-review.md) has the correction.
 
 Guards cover only planned objects. `plan` on a healthy filesystem, then new damage, then `recover` would have resumed
 the empty plan. `plan` now records each PG's `last_user_version`. `recover --yes` has no pause and skips the queries.
@@ -42,6 +43,6 @@ the header salvages every object that it lists, so the objects are removed and s
   for 30 s and was retried forever. The flag is now on the I/O context, and the command exits in 0.2 s.
 - One run crashed with SIGSEGV in librados's `io_context_pool` thread, in `pthread_rwlock_wrlock` near address 0.
   The inferred cause is a notification that completes during the shutdown, so the client now drains them first. 280
-  runs of the old binary did not reproduce it, so no test confirms the fix.
+  runs of the old binary did not reproduce it. A test with 200 notifications in flight later did.
 - A wrong guess in a test: `status` right after a SIGKILL does not list all completed stages, because progress is
   written with lease renewals. The test now compares the stages' stored end times with the time of the kill.

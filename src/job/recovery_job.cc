@@ -164,7 +164,9 @@ std::optional<std::string> RecoveryJob::find_stale_reason(const store::Filesyste
       filesystem.data_pools != settings.data_pools) {
     return "the filesystem's pools have changed since the job was created";
   }
-  if (std::vector<uint32_t>(filesystem.in_ranks.begin(), filesystem.in_ranks.end()) != settings.ranks) {
+  std::set<store::Rank> job_in_ranks(settings.ranks.begin(), settings.ranks.end());
+  for (const store::Rank rank : filesystem.stopped_ranks) job_in_ranks.erase(rank);
+  if (filesystem.in_ranks != job_in_ranks) {
     return "the filesystem's ranks have changed since the job was created";
   }
   return std::nullopt;

@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "job/pool_versions.h"
+#include "recovery/job_ranks.h"
 #include "recovery/preconditions.h"
 #include "recovery/recovery.h"
 #include "recovery/undo.h"
@@ -95,7 +96,7 @@ job::JobParameters make_parameters(const store::FilesystemInfo& filesystem, cons
                                    const JobOptions& options) {
   merge::Settings settings{.metadata_pool = filesystem.metadata_pool,
                            .data_pools = filesystem.data_pools,
-                           .ranks = {filesystem.in_ranks.begin(), filesystem.in_ranks.end()},
+                           .ranks = select_job_ranks(backend.store, filesystem),
                            .prefer_dentries = options.prefer_dentries,
                            .infer_owners = options.infer_owners};
   for (const PoolSurvey& survey : preflight.pools) {

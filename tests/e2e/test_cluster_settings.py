@@ -153,3 +153,36 @@ def test_reopening_reverts_the_down_flag(start_cluster):
     cluster.recover_filesystem()
     assert cluster.get_mds_map()["max_mds"] == 2
     checks.assert_ranks_active(cluster)
+
+
+@pytest.mark.parametrize("is_reset", [True, False], ids=["fs-reset", "max-mds"])
+def test_stopped_rank_loses_no_update(start_cluster, is_reset):
+    """`fs reset` marks rank 1 as stopped while its journal still holds updates."""
+    cluster = start_cluster(ranks=2)
+    with cluster.mount_client() as client:
+        client.make_directories("/pinned")
+        client.write_file("/pinned/old-name", b"renamed")
+        cluster.pin_directory(client, "/pinned", 1)
+        cluster.flush_journals()
+        client.rename("/pinned/old-name", "/pinned/new-name")
+        client.write_file("/pinned/created", b"created")
+        expected = client.snapshot_tree()
+    name = cluster.filesystem_name
+    cluster.rank_count = 1
+    if is_reset:
+        cluster.crash_mds_daemons()
+        cluster.run_monitor_command("fs fail", fs_name=name)
+        cluster.run_monitor_command("fs reset", fs_name=name, yes_i_really_mean_it=True)
+        cluster.fail_filesystem()
+    else:
+        cluster.run_monitor_command("fs set", fs_name=name, var="max_mds", val="1")
+        wait_until(lambda: cluster.get_mds_map()["stopped"] == [1], "rank 1 has stopped")
+        cluster.fail_flushed_filesystem()
+    cluster.recover_filesystem()
+    assert is_reset or cluster.read_audit_log() == []
+    assert_trees_equal(cluster.snapshot_tree(), expected, DATA_FIELDS)
+
+    cluster.rank_count = 2
+    cluster.run_monitor_command("fs set", fs_name=name, var="max_mds", val="2")
+    cluster.wait_until_active()
+    assert_trees_equal(checks.assert_usable(cluster), expected, DATA_FIELDS)

@@ -274,7 +274,7 @@ TEST_F(WriteTest, ACreationThatFailsWithErofsLeavesNoFile) {
 
 TEST_F(WriteTest, ADirectoryWithTwoPrimaryDentriesIsFencedUntilPublished) {
   generate_filesystem();
-  const store::ObjectId root = get_dirfrag_object(parameters_.metadata_pool, kRootInode, {});
+  const store::ObjectId root = planner::get_dirfrag_object(parameters_.metadata_pool, {kRootInode, {}});
   const auto dentries = store_.read_object({.object = root, .omap_range = store::OmapRange{}}).omap;
   const auto original = std::find_if(dentries.begin(), dentries.end(), [](const auto& entry) {
     return cephfs::decode_dentry(entry.second).store.inode.is_directory();
