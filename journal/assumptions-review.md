@@ -15,6 +15,7 @@ depends on it, the assumption was also run on 16.2.15. "Run only" means that no 
 | `last_failure_osd_epoch` changes whenever an MDS has run | `FSMap::erase`; run | Removing a standby-replay daemon sets it to 0, and `fs fail` removes the highest id last. It stayed 0 over four MDS runs, so an outdated plan did not count as stale. | If it is 0, walk back through `fs dump <epoch>` to the last lost rank holder. `test_standby_replay_hides_no_mds` |
 | No rank is up, so no MDS caches metadata | Run only | After `joinable false` and `mds fail`, the standby-replay daemon stays. | It counts as holding the rank. Same test |
 | A stopped rank has nothing in its journal | Run only | `fs reset` marks ranks as stopped without replay. A rename on rank 1 was lost, and a new file went to lost+found. | A stopped rank joins the job unless its journal is empty. `test_stopped_rank_loses_no_update` |
+| Data beyond a file's size, with no truncation pending, means that the size is stale | `WRITE`; run | On a healthy filesystem, a buffered write can create an object after the truncation that should remove it. The object has `truncate_seq` 0, so the OSD hides it from clients. The plan grew 1,000-byte files to 5 MiB in 5 of 8 runs. The mount would have shown those bytes. | Both apply the OSD's rule, and the mount discards the bytes before it extends the file. `WriteThatATruncationHides...`, `HidesAndDiscards...` |
 | Joinable is enough to reopen | Run only | After `fs set down true` the ranks stop again, and `recover` waited forever. | Revert the flag. `test_reopening_reverts_the_down_flag` |
 | A listing has all of a pool's objects | `do_pg_op`; run | With a writeback cache tier, the data pool listed none of its files. | Refuse, with the commands to flush the tier. `test_pool_with_a_cache_tier_...` |
 | A write that timed out applies before later ones, or never | Run only | Order holds per connection, and a process has up to 8. With delayed messages, 5 of 8 acknowledged writes were overwritten by older ones. | An object's writes always use one librados instance. `AWriteThatTimedOutNeverOverwritesALaterOne` |
@@ -68,6 +69,9 @@ depends on it, the assumption was also run on 16.2.15. "Run only" means that no 
 - Not run: msgr1, IPv6, stretch mode, kernel clients, and any release but 16.2.15.
 
 ## Wrong guesses
+
+The grown files first showed as a mount test that got EROFS in a healthy directory, and looked like a regression in
+the planner. An older binary did the same: the race had only become likelier on a loaded host.
 
 The first attempt to show the standby-replay defect failed: the field rose each time, because the standby happened
 to have the lower id. Only restarting it gave it the higher one. The first cache tier test hung in Ceph itself, since

@@ -71,7 +71,21 @@ struct DataEnd {
   std::vector<size_t> needed_stats;
 };
 
-DataEnd find_data_end(const std::vector<DataObject>& objects, const cephfs::FileLayout& layout) {
+// Returns the file offset at which the readable data of `object` ends. A write that races with a truncation
+// can leave bytes beyond the size, which the OSD hides because the object has an older truncate_seq than the
+// inode.
+uint64_t get_readable_end(const DataObject& object, const cephfs::FileLayout& layout,
+                          const InodeSummary* summary) {
+  const uint64_t offset = cephfs::get_object_end_offset(layout, object.index, object.stat->size);
+  if (summary == nullptr || std::max(object.stat->truncate_sequence, 1U) >= summary->truncate_sequence)
+    return offset;
+  return cephfs::get_object_end_offset(layout, object.index, 1) > summary->size
+             ? 0
+             : std::min(offset, summary->size);
+}
+
+DataEnd find_data_end(const std::vector<DataObject>& objects, const cephfs::FileLayout& layout,
+                      const InodeSummary* summary) {
   DataEnd end;
   uint64_t object_set = UINT64_MAX;
   size_t known_count = 0;
@@ -90,7 +104,7 @@ DataEnd find_data_end(const std::vector<DataObject>& objects, const cephfs::File
       continue;
     }
     ++known_count;
-    const uint64_t offset = cephfs::get_object_end_offset(layout, object.index, object.stat->size);
+    const uint64_t offset = get_readable_end(object, layout, summary);
     if (offset <= kMaxFileSize) end.offset = std::max(end.offset, offset);
     end.mtime_ns = std::max(end.mtime_ns, object.stat->mtime_ns);
     end.truncate_sequence = std::max(end.truncate_sequence, object.stat->truncate_sequence);
@@ -149,7 +163,7 @@ std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& s
   if (absl::c_all_of(objects, [](const DataObject& object) { return object.stat.has_value(); })) return {};
   const InodeSummary* summary = choose_attributes(evidence).summary;
   if (summary == nullptr || summary->file_type == DT_REG) {
-    DataEnd end = find_data_end(objects, choose_layout(evidence, summary, settings));
+    DataEnd end = find_data_end(objects, choose_layout(evidence, summary, settings), summary);
     if (end.offset > 0 || !end.needed_stats.empty()) return std::move(end.needed_stats);
   }
   // has_file_data must not depend on which sizes the scan happened to give.
@@ -185,10 +199,10 @@ void resolve_file_state(const InodeEvidence& evidence, const Settings& settings,
     resolution.findings.push_back({Finding::kDataUnreferenced});
   }
   if (summary == nullptr) {
-    set_size_from_data(find_data_end(evidence.data_objects, layout), 0, file);
+    set_size_from_data(find_data_end(evidence.data_objects, layout, summary), 0, file);
     if (file.symlink_target) file.size = file.symlink_target->size();
   } else if (is_regular) {
-    resolve_recorded_size(evidence, find_data_end(evidence.data_objects, layout), resolution);
+    resolve_recorded_size(evidence, find_data_end(evidence.data_objects, layout, summary), resolution);
   }
 }
 

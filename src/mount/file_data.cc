@@ -37,6 +37,18 @@ uint64_t get_object_length(const cephfs::FileLayout& layout, uint64_t index, uin
          std::clamp(used_bytes % stripe_bytes, unit_offset, unit_offset + layout.stripe_unit) - unit_offset;
 }
 
+// For a CephFS client, an OSD hides the bytes beyond truncate_size in an object that has not seen the inode's
+// truncate_seq. librados sends neither value, so it reads them.
+uint64_t get_readable_length(const cephfs::Inode& inode, uint64_t index, const store::ReadResult& object) {
+  if (inode.truncate_size == UINT64_MAX || object.truncate_sequence >= inode.truncate_seq) return object.size;
+  return std::min(object.size, get_object_length(inode.layout, index, inode.truncate_size));
+}
+
+// Returns the index of the first object of the object set that holds `file_offset`.
+uint64_t get_first_set_index(const cephfs::FileLayout& layout, uint64_t file_offset) {
+  return file_offset / (uint64_t{layout.object_size} * layout.stripe_count) * layout.stripe_count;
+}
+
 // An OSD silently drops the part of a write that lies beyond the end of an object whose truncate_seq exceeds
 // the write's, and librados sends 0. Extending the object first avoids that.
 void extend_objects(store::ObjectStore& store, const std::vector<store::WriteRequest>& writes) {
@@ -77,12 +89,21 @@ std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& ino
                      if (is_new) {
                        requests.push_back({get_data_object(inode.number, inode.layout, position.index),
                                            store::ByteRange{position.offset}});
+                       requests.back().truncate_sequence = offset + length > inode.truncate_size;
                      }
                      requests[found->second].data->length += size;
                    });
   std::vector<store::ReadResult> results = store.read_batch(requests);
-  for (size_t index = 0; index < results.size(); ++index)
-    results[index].data.resize(requests[index].data->length);
+  for (const auto& [object_index, index] : request_indexes) {
+    const store::ByteRange range = *requests[index].data;
+    std::string& data = results[index].data;
+    if (requests[index].truncate_sequence) {
+      const uint64_t end_offset =
+          std::max(range.offset, get_readable_length(inode, object_index, results[index]));
+      data.resize(std::min(range.length, end_offset - range.offset));
+    }
+    data.resize(range.length);
+  }
   if (results.size() == 1) return std::move(results[0].data);
 
   std::string bytes;
@@ -116,13 +137,33 @@ void write_file_extents(store::ObjectStore& store, const cephfs::Inode& inode,
   store.write_batch(requests);
 }
 
+void discard_hidden_data(store::ObjectStore& store, const cephfs::Inode& inode, uint64_t end_offset) {
+  end_offset = std::min(end_offset, inode.max_size_ever);
+  if (end_offset <= inode.truncate_size) return;
+  const uint64_t object_count = cephfs::get_object_count(inode.layout, end_offset);
+  for (uint64_t first = get_first_set_index(inode.layout, inode.truncate_size); first < object_count;
+       first += kTruncationBatchSize) {
+    std::vector<store::ReadRequest> reads;
+    for (uint64_t index = first; index < std::min(object_count, first + kTruncationBatchSize); ++index) {
+      reads.push_back(
+          {.object = get_data_object(inode.number, inode.layout, index), .truncate_sequence = true});
+    }
+    const std::vector<store::ReadResult> results = store.read_batch(reads);
+    std::vector<store::WriteRequest> writes;
+    for (size_t index = 0; index < results.size(); ++index) {
+      const uint64_t length = get_readable_length(inode, first + index, results[index]);
+      if (length < results[index].size)
+        writes.push_back({.object = reads[index].object, .truncate_size = length});
+    }
+    store.write_batch(writes);
+  }
+}
+
 void truncate_file_objects(store::ObjectStore& store, const Truncation& truncation) {
   const cephfs::FileLayout& layout = truncation.layout;
-  const uint64_t set_bytes = uint64_t{layout.object_size} * layout.stripe_count;
   const uint64_t object_count = cephfs::get_object_count(layout, truncation.old_size);
   std::vector<store::WriteRequest> requests;
-  for (uint64_t index = truncation.new_size / set_bytes * layout.stripe_count; index < object_count;
-       ++index) {
+  for (uint64_t index = get_first_set_index(layout, truncation.new_size); index < object_count; ++index) {
     const uint64_t length = get_object_length(layout, index, truncation.new_size);
     store::WriteRequest request{.object = get_data_object(truncation.inode, layout, index)};
     if (length == 0 && index != 0) {

@@ -23,6 +23,9 @@ std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& ino
 void write_file_extents(store::ObjectStore& store, const cephfs::Inode& inode,
                         const std::vector<FileExtent>& extents);
 
+// Removes the bytes below `end_offset` that only inode.truncate_size hides. Reads return the same afterwards.
+void discard_hidden_data(store::ObjectStore& store, const cephfs::Inode& inode, uint64_t end_offset);
+
 struct Truncation {
   cephfs::InodeNumber inode = 0;
   cephfs::FileLayout layout;

@@ -23,6 +23,7 @@ void resize_file(store::ObjectStore& store, cephfs::Inode& inode, uint64_t size,
   if (const uint64_t kept_size = std::min(size, inode.size); kept_size < stored_size) {
     transaction.set_truncation({inode.number, inode.layout, stored_size, kept_size});
   }
+  discard_hidden_data(store, inode, size);
   inode.truncate_pending = 0;
   inode.truncate_from = 0;
   inode.size = size;

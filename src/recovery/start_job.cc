@@ -92,8 +92,8 @@ void abandon_job(const PreviousJob& previous, const engine::WorkerOptions& worke
   }
 }
 
-job::JobParameters make_parameters(const store::FilesystemInfo& filesystem, const Preflight& preflight,
-                                   const JobOptions& options) {
+job::JobParameters make_parameters(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                                   const Preflight& preflight, const JobOptions& options) {
   merge::Settings settings{.metadata_pool = filesystem.metadata_pool,
                            .data_pools = filesystem.data_pools,
                            .ranks = select_job_ranks(backend.store, filesystem),
@@ -134,7 +134,7 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   const store::PoolId state_pool = create_state_pool(backend, filesystem, state_pool_name);
   if (previous) abandon_job(*previous, options.worker);
   return job::RecoveryJob::create_or_join(backend, state_pool,
-                                          make_parameters(filesystem, preflight, options),
+                                          make_parameters(backend, filesystem, preflight, options),
                                           previous ? previous->job.get_number() : 0);
 }
 

@@ -63,6 +63,9 @@ def create_varied_tree(filesystem):
         filesystem.write_file(f"/{name}/truncated", content[: 5 * MIB])
         for size in (MIB, 1000):
             filesystem.truncate(f"/{name}/truncated", size)
+    filesystem.write_file("/plain/regrown", content[: 5 * MIB])
+    for size in (MIB, 6 * MIB):  # The write's last object can reach the OSD after the truncation.
+        filesystem.truncate("/plain/regrown", size)
     filesystem.make_directories("/split")
     for index in range(300):
         filesystem.write_file(f"/split/file-{index}", str(index).encode())
@@ -192,6 +195,7 @@ def change_varied_tree(root):
         write_at(directory / "link", b"through the link", 5 * MIB)
         (directory / "empty").mkdir()
         (directory / "empty").rmdir()
+    write_at(root / "plain/regrown", b"amid the hole", 4 * MIB + 100)
     (root / "striped/link").unlink()
     (root / "pool/sub/large").unlink()
     write_at(root / "pool/link", b"after the primary is unlinked", 3)

@@ -340,6 +340,25 @@ TEST(FileDataTest, MatchesAByteArrayInEveryLayout) {
   }
 }
 
+TEST(FileDataTest, HidesAndDiscardsTheBytesOfObjectsThatMissedATruncation) {
+  constexpr uint32_t kUnit = 65536;
+  lab::MemoryStore store;
+  cephfs::Inode inode = cephfs::make_inode(0x10000000000, S_IFREG, {}, {kUnit, 1, kUnit, 2, ""});
+  inode.size = inode.max_size_ever = 3 * kUnit;
+  write_file_extents(store, inode, {{0, std::string(inode.size, 'x')}});
+  // The file was truncated to 10 bytes, and then its last object was written again.
+  inode.truncate_seq = 2;
+  inode.truncate_size = 10;
+  store.set_truncate_sequence({2, "", cephfs::format_object_name(inode.number, 2)}, 2);
+  const std::string expected =
+      std::string(10, 'x') + std::string(2 * kUnit - 10, '\0') + std::string(kUnit, 'x');
+  EXPECT_TRUE(read_file_range(store, inode, 0, inode.size) == expected);
+  EXPECT_TRUE(read_file_range(store, inode, 20, 5) == expected.substr(20, 5));
+  discard_hidden_data(store, inode, inode.size);
+  inode.truncate_size = inode.size;
+  EXPECT_TRUE(read_file_range(store, inode, 0, inode.size) == expected);
+}
+
 TEST(ReadAheadTest, ReturnsTheRightBytesAndSurvivesFailedPrefetches) {
   lab::MemoryStore memory;
   auto inode = std::make_shared<cephfs::Inode>(

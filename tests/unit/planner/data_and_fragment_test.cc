@@ -37,6 +37,21 @@ TEST_F(FindingTest, TruncationKnownOnlyToTheObjectSetsTheSize) {
   EXPECT_GT(get_inode("/a/file").truncate_seq, 7);
 }
 
+TEST_F(FindingTest, WriteThatATruncationHidesDoesNotGrowTheFile) {
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) {
+    dentry.store.inode.truncate_size = dentry.store.inode.size;
+    dentry.store.inode.truncate_seq = 2;
+  });
+  fs.get_store().set_truncate_sequence(get_data_object(file), 2);
+  fs.write_object({.object = get_data_object(file, 1), .replace_data = "hidden"});
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(file), Codes{});
+
+  fs.write_object({.object = get_data_object(file), .write_data = {{7, "more"}}});
+  recover_and_verify();
+  EXPECT_EQ(get_inode("/a/file").size, 11);
+}
+
 TEST_F(FindingTest, InterruptedTruncationDoesNotGrowTheFile) {
   fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) {
     cephfs::Inode& inode = dentry.store.inode;
