@@ -46,6 +46,9 @@ SyntheticParameters make_parameters(uint64_t seed) {
 job::RecoveryJob run_job(const job::Backend& backend, recovery::RequestKind kind) {
   job::RecoveryJob job = recovery::start_job(backend, {"cephfs"}, {.restart = true});
   recovery::run_request(job, {kind}, {.thread_count = 2});
+  if (kind == recovery::RequestKind::kRepair) {  // Otherwise the next restart rolls the repair back.
+    job.get_control_object().advance_phase(job::Phase::kRepaired, job::Phase::kFinished);
+  }
   return job;
 }
 

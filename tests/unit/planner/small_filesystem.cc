@@ -133,6 +133,8 @@ RecoveryOutcome SmallFilesystem::recover(const recovery::JobOptions& options) {
   new_job_options.restart = true;
   const job::RecoveryJob job = recovery::start_job({store_, cluster_}, {"cephfs"}, new_job_options);
   recovery::run_request(job, {recovery::RequestKind::kRepair}, options.worker);
+  // Otherwise the next restart rolls the repair back.
+  job.get_control_object().advance_phase(job::Phase::kRepaired, job::Phase::kFinished);
   RecoveryOutcome outcome{job.read_plan_summary().value()};
   const auto datasets = job.get_engine_job().open_datasets();
   for (auto cursor = datasets->open_cursor(merge::kAuditDataset, {}); cursor->is_valid(); cursor->advance()) {
