@@ -38,7 +38,7 @@ Seeds 2000 to 2049 then passed, but 150 more found the same kind again, with no 
 directory was moved, removed with its new parent, and purged. Its old dentry was still stored, and an idle rank's
 journal still had the move. Any stored dentry counted as proof of existence, so both directories came back. But a
 dentry that a journal has moved the inode away from is obsolete by the planner's own decision, and so is a hard link
-that a null dentry cancels. Neither vouches for the journal's location now. Such an inode is never dropped: if a
+that a null dentry cancels. Neither confirms the journal's location now. Such an inode is never dropped: if a
 dirfrag refutes the location, it goes to lost+found.
 
 One history stays ambiguous: an inode with no object, renamed in a lost journal to a lost dirfrag, looks exactly
