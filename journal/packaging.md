@@ -43,4 +43,6 @@ Decoding stored records in a unit test would not show that a command can use the
 - A job is stale unless the MDS map has the failure epoch that it recorded. The capture and the test both advance the
   OSD map to a fixed epoch before `fs fail`.
 - An import gives objects new versions. `undo` compares contents and works, but pending publication is guarded by
-  versions. So the test cannot finish the publication of an imported job; it reads and undoes it, or reopens it.
+  versions. So the test cannot finish the publication of an imported job; it reads it, and undoes or replaces it.
+
+An archive that was captured 50 minutes earlier in development, before some records changed, failed all three tests.

@@ -50,9 +50,9 @@ set(CPACK_DEBIAN_NSREBUILD_DESCRIPTION "rebuilds the directory tree of a damaged
 nsrebuild recovers a filesystem whose MDS journals or directory objects are
 lost, from the backtraces of its objects. This package has the command and
 the systemd unit of the agent that runs on each storage server.")
-# Without osdmaptool from ceph-base, a job cannot assign PGs to the agents on their hosts. `mount` needs fuse3.
-set(CPACK_DEBIAN_NSREBUILD_PACKAGE_RECOMMENDS "ceph-base, fuse3")
-set(CPACK_DEBIAN_NSREBUILD_PACKAGE_SUGGESTS nsrebuild-osd-class)
+# `mount` needs fuse3. osdmaptool from ceph-base saves one monitor command per PG, but has large dependencies.
+set(CPACK_DEBIAN_NSREBUILD_PACKAGE_RECOMMENDS fuse3)
+set(CPACK_DEBIAN_NSREBUILD_PACKAGE_SUGGESTS "ceph-base, ceph-common, nsrebuild-osd-class")
 set(CPACK_DEBIAN_NSREBUILD_PACKAGE_CONTROL_EXTRA
     ${debian_directory}/postinst ${debian_directory}/prerm ${debian_directory}/postrm)
 

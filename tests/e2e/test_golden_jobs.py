@@ -9,7 +9,7 @@ import tarfile
 import pytest
 
 from harness import golden
-from harness.faults import hash_pool
+from harness.faults import EXIT_REFUSED, hash_pool
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import E2E_DIRECTORY
 
@@ -64,10 +64,14 @@ def test_repaired_job_is_undone(cluster, states):
     cluster.run_nsrebuild("cleanup")
 
 
-def test_repaired_job_is_reopened(cluster, states):
-    import_state(cluster, states / "repaired")
-    assert cluster.query_nsrebuild("publish", "--yes")["phase"] == "finished"
+def test_new_job_keeps_the_earlier_audit_log(cluster, states):
+    import_and_query_job(cluster, states / "repaired")
+    audit_log = cluster.run_nsrebuild("audit").stdout
+    # The import has changed the PG versions that the job recorded.
+    assert "another program" in cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
+    assert cluster.query_nsrebuild("recover", "--yes")["job"] == 2
     assert cluster.snapshot_tree()["/fenced/file"].size == 4
+    assert cluster.run_nsrebuild("audit", "--job", 1).stdout == audit_log
 
 
 @pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
