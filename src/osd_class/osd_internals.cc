@@ -1,15 +1,15 @@
 #include "osd_class/osd_internals.h"
 
-#include <dlfcn.h>
 #include <link.h>
-#include <rados/buffer.h>
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <cerrno>
-#include <cstring>
 #include <map>
 
+#include "osd_class/bluestore_format.h"
+#include "osd_class/osd_symbols.h"
+#include "osd_class/rocksdb_cursor.h"
 #include "store/object_info.h"
 #include "store/placement.h"
 
@@ -25,16 +25,22 @@ struct OsdBuild {
   size_t pg_missing_map;  // PrimaryLogPG::recovery_state.pg_log.missing.missing
   size_t pg_backend;      // PrimaryLogPG::pgbackend
   size_t backend_store;   // PGBackend::store
+  size_t store_database;  // BlueStore::db
+  RocksDbLayout rocksdb;
 };
 
 constexpr OsdBuild kTestedBuilds[] = {
     // Debian 12, amd64, 16.2.15+ds-0+deb12u2
-    {"fb66b3cec5f264a2f863d96fa875eb4ae39bb0bf", 0x608, 0x18, 0xa0, 0x1e08, 0x2708, 0x10},
+    {"fb66b3cec5f264a2f863d96fa875eb4ae39bb0bf",
+     0x608,
+     0x18,
+     0xa0,
+     0x1e08,
+     0x2708,
+     0x10,
+     0x180,
+     {0x88, 0x188, 0x180}},
 };
-
-constexpr uint64_t kHeadSnapId = 0xfffffffffffffffe;
-constexpr int kListingChunkSize = 256;
-constexpr std::string_view kInternalNamespace = ".ceph-internal";  // RADOS's listing omits it.
 
 // spg_t
 struct PgId {
@@ -43,43 +49,12 @@ struct PgId {
   alignas(8) int8_t shard;
 };
 
-// hobject_t
-struct HashedObject {
-  std::string name;
-  uint64_t snap_id = 0;
-  uint32_t hash = 0;
-  bool is_max = false;
-  uint32_t nibble_reversed_hash = 0;
-  uint32_t position = 0;
-  int64_t pool = INT64_MIN;
-  std::string rados_namespace;
-  std::string locator;
-};
-
-// ghobject_t
-struct StoredObject {
-  HashedObject object;
-  uint64_t generation = UINT64_MAX;
-  int8_t shard = -1;
-  bool is_max = false;
-};
-static_assert(sizeof(PgId) == 24 && sizeof(HashedObject) == 128 && sizeof(StoredObject) == 144);
-
-using AttributeMap = std::map<std::string, ceph::bufferptr>;
+static_assert(sizeof(PgId) == 24);
 
 // Member functions of the OSD. The first parameter is `this`.
 struct OsdFunctions {
-  int (*list_objects)(void* backend, const HashedObject& begin, int min_count, int max_count,
-                      std::vector<HashedObject>* objects, HashedObject* next);
-  int (*get_collection_bits)(void* store, void* collection);
-  int (*get_attributes)(void* store, void* collection, const StoredObject&, AttributeMap&);
-  int (*get_omap_header)(void* store, void* collection, const StoredObject&, ceph::bufferlist*,
-                         bool allow_eio);
-  std::shared_ptr<void> (*get_omap_iterator)(void* store, void* collection, const StoredObject&);
-  bool (*is_iterator_valid)(void* iterator);
-  int (*advance_iterator)(void* iterator);
-  std::string (*get_iterator_key)(void* iterator);
-  ceph::bufferlist (*get_iterator_value)(void* iterator);
+  int (*get_collection_bits)(void* store, void* collection_handle);
+  void (*flush_collection)(void* collection);
   const std::type_info* bluestore_type;
 };
 
@@ -87,40 +62,21 @@ struct OsdFunctions {
 const OsdBuild* osd_build = nullptr;
 OsdFunctions osd;
 
-template <class Pointer>
-bool bind_symbol(Pointer& pointer, const char* name) {
-  pointer = reinterpret_cast<Pointer>(dlsym(RTLD_DEFAULT, name));
-  return pointer != nullptr;
-}
-
-template <class Member>
-Member& get_member(void* object, size_t offset) {
-  return *reinterpret_cast<Member*>(static_cast<char*>(object) + offset);
-}
-
-std::string_view get_bytes(ceph::bufferlist& buffer) {
-  return buffer.length() == 0 ? std::string_view() : std::string_view(buffer.c_str(), buffer.length());
-}
-
-// Stands for any polymorphic class of the OSD.
-struct Polymorphic {
-  virtual ~Polymorphic() = default;
-};
-
+// Reads onodes and omaps from RocksDB in key order, which is position order, past BlueStore's onode cache.
 class BlueStorePg : public scan::PgReader, private scan::PgReader::Object {
  public:
   explicit BlueStorePg(void* pg)
       : id_(get_member<PgId>(pg, osd_build->pg_id)),
         collection_(&get_member<void*>(pg, osd_build->pg_collection)),
-        backend_(get_member<void*>(pg, osd_build->pg_backend)),
-        store_(get_member<Polymorphic*>(backend_, osd_build->backend_store)) {
-    if (typeid(*store_) != *osd.bluestore_type)
+        store_(get_member<void*>(get_member<void*>(pg, osd_build->pg_backend), osd_build->backend_store)) {
+    if (!has_type(store_, osd.bluestore_type))
       throw store::StoreError("the store is not BlueStore", EOPNOTSUPP);
     // Until it has recovered, the OSD's own store lacks these objects or has old versions of them.
     if (!get_member<std::map<int, int>>(pg, osd_build->pg_missing_map).empty()) {
       throw store::StoreError("the PG has missing objects", EBUSY);
     }
-    current_.shard = id_.shard;
+    // Waits until RocksDB has the PG's queued transactions. The call holds the PG's lock, so none follows.
+    osd.flush_collection(*collection_);
   }
 
   store::PoolId get_pool() override { return id_.pool; }
@@ -133,73 +89,71 @@ class BlueStorePg : public scan::PgReader, private scan::PgReader::Object {
   }
 
   void list_objects(uint32_t first_position, const std::function<bool(PgReader::Object&)>& consume) override {
-    HashedObject next{
-        .hash = store::reverse_bits(first_position), .position = first_position, .pool = id_.pool};
-    std::vector<HashedObject> objects;
-    while (!next.is_max) {
-      objects.clear();
-      const HashedObject begin = next;
-      if (osd.list_objects(backend_, begin, kListingChunkSize, kListingChunkSize, &objects, &next) != 0) {
-        throw store::StoreError("the PG cannot be listed", EIO);
-      }
-      for (HashedObject& object : objects) {
-        if (object.snap_id != kHeadSnapId || object.rados_namespace == kInternalNamespace) continue;
-        current_.object = std::move(object);
-        position = current_.object.position;
-        rados_namespace = current_.object.rados_namespace;
-        name = current_.object.name;
-        has_locator = !current_.object.locator.empty();
-        if (!consume(*this)) return;
-      }
+    onodes_ =
+        open_cursor(kOnodeKeySpace, encode_onode_position_prefix(id_.shard, id_.pool, get_range().last));
+    OnodeKey key;
+    onodes_->seek_key(encode_onode_position_prefix(id_.shard, id_.pool, first_position));
+    for (; onodes_->is_valid(); onodes_->advance()) {
+      if (!decode_listed_key(onodes_->get_key(), key)) continue;
+      position = key.position;
+      rados_namespace = key.rados_namespace;
+      name = key.name;
+      has_locator = key.has_locator;
+      onode_ = decode_onode(onodes_->get_value());
+      if (!consume(*this)) return;
     }
   }
 
  private:
-  std::optional<std::string_view> find_attribute(const std::string& stored_name) const {
-    const auto found = attributes_.find(stored_name);
-    if (found == attributes_.end()) return std::nullopt;
-    const ceph::bufferptr& value = found->second;
-    return value.length() == 0 ? std::string_view() : std::string_view(value.c_str(), value.length());
+  std::unique_ptr<RocksDbCursor> open_cursor(const char* key_space, const std::string& last_position_prefix) {
+    return std::make_unique<RocksDbCursor>(get_member<void*>(store_, osd_build->store_database),
+                                           osd_build->rocksdb, key_space,
+                                           last_position_prefix + kEndOfPositionTag);
+  }
+
+  // Moves to the object's first omap key with `tag`, and returns the prefix of those keys.
+  std::string seek_omap(char tag) {
+    if (!omaps_)
+      omaps_ = open_cursor(kPerPgOmapKeySpace, encode_omap_position_prefix(id_.pool, get_range().last));
+    std::string prefix = encode_omap_object_prefix(id_.pool, position, onode_.id) + tag;
+    omaps_->seek_key(prefix);
+    return prefix;
   }
 
   std::optional<scan::ObjectAttributes> read_attributes() override {
-    attributes_.clear();
-    if (osd.get_attributes(store_, collection_, current_, attributes_) != 0) return std::nullopt;
-    // The OSD stores its own record as "_", and a client's xattr with that prefix.
-    const std::string prefix = "_";
-    const auto info = store::decode_object_info(find_attribute(prefix).value_or(""));
+    const auto info = store::decode_object_info(onode_.object_info);
     if (!info) return std::nullopt;
-    return scan::ObjectAttributes{info->size,
-                                  info->mtime_ns,
-                                  info->truncate_sequence,
-                                  find_attribute(prefix + cephfs::kBacktraceXattr),
-                                  find_attribute(prefix + cephfs::kLayoutXattr),
-                                  find_attribute(prefix + cephfs::kSymlinkXattr)};
+    return scan::ObjectAttributes{info->size,       info->mtime_ns, info->truncate_sequence,
+                                  onode_.backtrace, onode_.layout,  onode_.symlink};
   }
 
   std::optional<std::string_view> read_omap_header() override {
+    if (onode_.omap_format == Onode::OmapFormat::kOlder) return std::nullopt;
     omap_header_.clear();
-    if (osd.get_omap_header(store_, collection_, current_, &omap_header_, false) != 0) return std::nullopt;
-    return get_bytes(omap_header_);
+    if (onode_.omap_format == Onode::OmapFormat::kPerPg) {
+      const std::string key = seek_omap(kOmapHeaderTag);
+      if (omaps_->is_valid() && omaps_->get_key() == key) omap_header_ = omaps_->get_value();
+    }
+    return omap_header_;
   }
 
   bool read_omap(const std::function<bool(std::string_view, std::string_view)>& consume) override {
-    const std::shared_ptr<void> iterator = osd.get_omap_iterator(store_, collection_, current_);
-    if (!iterator) return false;
-    for (; osd.is_iterator_valid(iterator.get()); osd.advance_iterator(iterator.get())) {
-      ceph::bufferlist value = osd.get_iterator_value(iterator.get());
-      if (!consume(osd.get_iterator_key(iterator.get()), get_bytes(value))) return false;
+    if (onode_.omap_format != Onode::OmapFormat::kPerPg)
+      return onode_.omap_format == Onode::OmapFormat::kNone;
+    const std::string prefix = seek_omap(kOmapEntryTag);
+    for (; omaps_->is_valid() && omaps_->get_key().starts_with(prefix); omaps_->advance()) {
+      if (!consume(omaps_->get_key().substr(prefix.size()), omaps_->get_value())) return false;
     }
     return true;
   }
 
   PgId id_;
-  void* collection_;
-  void* backend_;
-  Polymorphic* store_;
-  StoredObject current_;
-  AttributeMap attributes_;
-  ceph::bufferlist omap_header_;
+  void** collection_;
+  void* store_;
+  std::unique_ptr<RocksDbCursor> onodes_;
+  std::unique_ptr<RocksDbCursor> omaps_;
+  Onode onode_;
+  std::string omap_header_;
 };
 
 // The first object that dl_iterate_phdr reports is the executable.
@@ -236,23 +190,11 @@ bool bind_osd_internals(std::string_view build_id) {
   osd_build = std::find_if(std::begin(kTestedBuilds), std::end(kTestedBuilds),
                            [&](const OsdBuild& build) { return build.build_id == build_id; });
   if (osd_build == std::end(kTestedBuilds)) return false;
-#define COLLECTION "ERN5boost13intrusive_ptrIN11ObjectStore14CollectionImplEEE"
-  return bind_symbol(osd.list_objects,
-                     "_ZN9PGBackend20objects_list_partialERK9hobject_tiiPSt6vectorIS0_SaIS0_EEPS0_") &&
-         bind_symbol(osd.get_collection_bits, "_ZN9BlueStore15collection_bits" COLLECTION) &&
-         bind_symbol(osd.get_attributes, "_ZN9BlueStore8getattrs" COLLECTION
-                                         "RK10ghobject_tRSt3mapINSt7__cxx1112basic_stringIcSt11char_"
-                                         "traitsIcESaIcEEEN4ceph6buffer7v15_2_03ptr"
-                                         "ESt4lessISF_ESaISt4pairIKSF_SJ_EEE") &&
-         bind_symbol(osd.get_omap_header, "_ZN9BlueStore15omap_get_header" COLLECTION
-                                          "RK10ghobject_tPN4ceph6buffer7v15_2_04listEb") &&
-         bind_symbol(osd.get_omap_iterator, "_ZN9BlueStore17get_omap_iterator" COLLECTION "RK10ghobject_t") &&
-         bind_symbol(osd.is_iterator_valid, "_ZN9BlueStore16OmapIteratorImpl5validEv") &&
-         bind_symbol(osd.advance_iterator, "_ZN9BlueStore16OmapIteratorImpl4nextEv") &&
-         bind_symbol(osd.get_iterator_key, "_ZN9BlueStore16OmapIteratorImpl3keyB5cxx11Ev") &&
-         bind_symbol(osd.get_iterator_value, "_ZN9BlueStore16OmapIteratorImpl5valueEv") &&
-         bind_symbol(osd.bluestore_type, "_ZTI9BlueStore");
-#undef COLLECTION
+  return bind_symbol(
+             osd.get_collection_bits,
+             "_ZN9BlueStore15collection_bitsERN5boost13intrusive_ptrIN11ObjectStore14CollectionImplEEE") &&
+         bind_symbol(osd.flush_collection, "_ZN9BlueStore10Collection5flushEv") &&
+         bind_symbol(osd.bluestore_type, "_ZTI9BlueStore") && bind_rocksdb_symbols();
 }
 
 std::unique_ptr<scan::PgReader> open_pg(void* method_context) {

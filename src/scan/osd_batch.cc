@@ -50,8 +50,12 @@ class BatchBuilder : private engine::Output {
   }
 
   bool is_full() const {
+    // Each call starts with a disk read in every column family, which alone can outlast the deadline.
+    constexpr uint64_t kMinObjectCount = 1024;
+    constexpr uint64_t kMinReadBytes = 512 << 10;
+    const bool has_used_read_ahead = batch_.listed_count >= kMinObjectCount || read_bytes_ >= kMinReadBytes;
     return batch_.listed_count >= limits_.object_count || read_bytes_ >= limits_.read_bytes ||
-           std::chrono::steady_clock::now() > deadline_;
+           (has_used_read_ahead && std::chrono::steady_clock::now() > deadline_);
   }
 
   void add_object(PgReader::Object& object) {
@@ -76,7 +80,6 @@ class BatchBuilder : private engine::Output {
       extract_later_object(object, classified.id);
       return true;
     }
-    ++other_object_count_;
     if (classified.kind != ObjectKind::kFirstDataObject && classified.kind != ObjectKind::kDirfrag)
       return false;
     std::optional<ObjectAttributes> attributes = object.read_attributes();
@@ -93,11 +96,9 @@ class BatchBuilder : private engine::Output {
   }
 
   // The planner needs the size of each file's last object, and reads it over the network unless it is given.
-  // Giving every size is cheaper while files have few objects. An empty object may be a whiteout.
+  // An empty object may be a whiteout.
   void extract_later_object(PgReader::Object& object, cephfs::ObjectId id) {
-    constexpr uint64_t kMaxSizedObjectsPerFile = 8;
-    const bool gives_size = request_.format != BatchFormat::kRaw &&
-                            batch_.listed_count <= (other_object_count_ + 1) * kMaxSizedObjectsPerFile;
+    const bool gives_size = request_.format != BatchFormat::kRaw;
     const std::optional<ObjectAttributes> attributes = gives_size ? object.read_attributes() : std::nullopt;
     get_visitor().visit_data_object(id, object.rados_namespace,
                                     attributes && attributes->size > 0 ? &*attributes : nullptr);
@@ -125,7 +126,6 @@ class BatchBuilder : private engine::Output {
   EvidenceExtractor extractor_;
   RawRecorder recorder_{batch_.records};
   uint64_t read_bytes_ = 0;
-  uint64_t other_object_count_ = 0;  // Objects other than later data objects.
 };
 
 }  // namespace

@@ -98,6 +98,35 @@ def test_both_paths_give_the_same_plan_and_tree(start_class_cluster):
     assert totals["object_counts"]["snapshot_whiteout"] > 0 and audit_log and report["consistent"]
 
 
+@pytest.mark.parametrize(
+    ("option", "value", "reads_dirfrags"),
+    [("bluestore_rocksdb_cf", "false", True), ("bluestore_debug_legacy_omap", "true", False)],
+)
+def test_osds_with_the_key_layouts_of_older_releases_give_the_same_plan(
+    start_class_cluster, option, value, reads_dirfrags
+):
+    cluster = start_class_cluster(conf={option: value})
+    cluster.run_lab("generate", "--objects", 10000)
+    cluster.run_lab("damage")
+    fraction, actual = run_plan(cluster, "osd")
+    assert actual == run_plan(cluster, "agent")[1]
+    assert fraction > 0.99 if reads_dirfrags else 0.9 < fraction < 0.96
+
+
+def test_both_paths_list_objects_with_unusual_keys(start_class_cluster):
+    """BlueStore escapes these names, and stores a fragmented object's extent map under further keys."""
+    cluster = start_class_cluster()
+    cluster.run_lab("generate", "--objects", 1000)
+    for namespace in ("", "a!b#c~ é"):
+        pool = cluster.open_pool(cluster.data_pool, namespace)
+        for name in ("!#~", "é = <x", "1ffffffff00.00000000"):
+            pool.write_full(name, b"data")
+        for index in range(200):
+            pool.write("1ffffffff01.00000000", b"data", index << 14)
+    fraction, actual = run_plan(cluster, "osd")
+    assert fraction > 0.9 and actual == run_plan(cluster, "agent")[1]
+
+
 def write_untested_osd(directory):
     """Copies ceph-osd into `directory` with another build id."""
     original = Path(shutil.which("ceph-osd"))
