@@ -75,7 +75,7 @@ class AttachedCluster(Cluster):
         Every fragment of the largest directory loses dentries, so that a listing of a partly written
         directory matches neither view. A few files lose both their dentry and their backtrace.
         """
-        largest_directory = max(snapshot.directories.values(), key=len)
+        largest_directory = snapshot.directories[snapshot.find_largest_directory()]
         removed_dentries = list(largest_directory.values())[::REMOVED_DENTRY_INTERVAL]
         object_names = {
             get_object_inode(key): key.rpartition("/")[2]

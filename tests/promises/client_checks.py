@@ -201,10 +201,9 @@ def list_possible_names(record, round_index):
     for call in record.select_events("call", round=round_index):
         if call["operation"] in READ_OPERATIONS or "name" not in call:
             continue
-        is_refused = call.get("error") in ("EROFS", "ENOENT") and not call.get("is_accepted")
-        if "error" not in call:
+        if call.get("is_accepted"):
             outcomes[call["directory"], call["name"]] = call["operation"] != "unlink_file", call
-        elif not is_refused:
+        elif call["error"] not in ("EROFS", "ENOENT"):
             outcomes[call["directory"], call["name"]] = None, call
         elif call["operation"] != "unlink_file":
             outcomes[call["directory"], call["name"]] = False, call
@@ -233,7 +232,7 @@ def check_served_tree(record):
                 expected[location] = expected.pop((location[0], call["old_name"]), None)
             elif entry:
                 expected[location] = call.get("inode", entry[0])
-                if must_exist and bytes.fromhex(entry[2]) != call["name"].encode():
+                if "error" not in call and bytes.fromhex(entry[2]) != call["name"].encode():
                     yield f"{prefix}: the content is {bytes.fromhex(entry[2])} after {call}"
         actual = {location: entry[0] for location, entry in served.items()}
         for (parent, name), inode in sorted(actual.items() ^ expected.items(), key=repr):

@@ -260,8 +260,7 @@ def find_call(record, view, operation="list_directory"):
 def list_half_written_directory(record):
     views = client_checks.Views(record)
     call = find_call(record, "old")
-    directories = views.repaired.directories
-    call["directory"] = max(directories, key=lambda inode: len(directories[inode]))
+    call["directory"] = views.repaired.find_largest_directory()
     old_view = {name: dentry.inode for name, dentry in views.damaged.directories[call["directory"]].items()}
     restored_entry = min(views.get_repaired_view(call["directory"]).items() - old_view.items())
     call["blob"] = store_blob(record, [*old_view.items(), restored_entry])
@@ -291,7 +290,9 @@ def fail_on_intact_path(record):
 def find_acknowledged_creation(record):
     round_index = record.select_events("served_tree")[0]["round"]
     outcomes = client_checks.list_possible_names(record, round_index).values()
-    return next(call for must_exist, call in outcomes if must_exist and "old_name" not in call)
+    return next(
+        call for must_exist, call in outcomes if must_exist and not call.keys() & {"old_name", "error"}
+    )
 
 
 def change_served_tree(record, modify):

@@ -36,13 +36,14 @@ class FaultTarget:
             if pid is not None:
                 self.log.add_event("fault", fault=fault, target=self.name)
                 faults.inject_fault(self.cluster, fault, pid)
-        yield
-        with self._lock:
-            if pid is None or pid != self.pid:
-                return
-            faults.lift_fault(self.cluster, fault, pid)
-            if fault == "kill":
-                self.restart_process()
+        try:
+            yield
+        finally:
+            with self._lock:
+                if pid is not None and pid == self.pid:
+                    faults.lift_fault(self.cluster, fault, pid)
+                    if fault == "kill":
+                        self.restart_process()
 
     def restart_process(self):
         with self._lock:

@@ -59,7 +59,7 @@ def choose_targets(damaged, repaired, generator):
     changed = [inode for inode in inodes if changes[inode]]
     moved = [inode for inode in inodes if damaged.paths.get(inode) != repaired.paths[inode]]
     selected = [
-        *[max(changed, key=lambda inode: len(repaired.directories[inode]))] * (CHANGED_TARGET_COUNT // 3),
+        *[repaired.find_largest_directory()] * (CHANGED_TARGET_COUNT // 3),
         *generator.choices(changed, k=CHANGED_TARGET_COUNT),
         *generator.choices(moved, k=UNCHANGED_TARGET_COUNT),
         *generator.choices(inodes, k=UNCHANGED_TARGET_COUNT),
@@ -254,15 +254,17 @@ class Workload:
             self._operator.resume_suspended_commands()
             self._record_snapshot("after waking")
 
-    def _publish_subtrees(self, count):
-        """Chooses top-level directories below which clients call."""
-        paths = {target["path"] for target in self._targets}
-        top_paths = {"/" + path.split("/")[1] for path in paths & self._repaired.directory_paths.keys()}
-        # A new top-level directory, such as lost+found, would publish the whole tree.
-        subtrees = sorted((top_paths & self._damaged.directory_paths.keys()) - {"/"})
-        for subtree in self._random.choices(subtrees, k=count):
-            fault = self._choose_fault(["write", "publish", "publish"])
-            self._operator.complete_command(["publish", "--yes", "--subtree", subtree], fault)
+    def _publish_subtree(self, path):
+        """Publishes the top-level directory above `path`."""
+        command = ["publish", "--yes", "--subtree", "/" + path.split("/")[1]]
+        self._operator.complete_command(command, self._choose_fault(["write", "publish", "publish"]))
+
+    def _choose_old_path(self):
+        """A path below a new top-level directory, such as lost+found, would publish the whole tree."""
+        paths = {target["path"] for target in self._targets} - {"/"}
+        return self._random.choice(
+            sorted(paths & self._damaged.directory_paths.keys() & self._repaired.directory_paths.keys())
+        )
 
     def _replace_writer(self):
         """A second mount takes the lease from one that is paused while its client writes."""
@@ -314,15 +316,19 @@ class Workload:
             self._operator.record_query("audit", moment="after the plan")
         self._start_workers(PUBLISHING_MAX_OPS)
         with self._run_observers(), self._inject_faults():
-            self._publish_subtrees(1)
+            self._publish_subtree(self._repaired.paths[self._repaired.find_largest_directory()])
             self._record_refusal("cleanup")
             fault = self._choose_fault(["publish"], kind="interrupt")
             self._operator.attempt_command(["publish", "--yes", "--keep-offline"], fault)
-        # --restart keeps a complete repair.
-        if self._log.round_index % 2 and self._operator.read_status()["phase"] != "repaired":
-            self._restart_job()
-        with self._inject_faults():
-            self._undo_job(self._choose_fault(["undo"]))
+        # This mount is probably in mid-listing.
+        paused_mount = self._mounts.pop()
+        with paused_mount.apply_fault("pause"):
+            # --restart keeps a complete repair.
+            if self._log.round_index % 2 and self._operator.read_status()["phase"] != "repaired":
+                self._restart_job()
+            with self._inject_faults():
+                self._undo_job(self._choose_fault(["undo"]))
+        paused_mount.stop_process()
         self._operator.record_query("audit", moment="after undo")
         self._resume_suspended_commands()
 
@@ -333,7 +339,8 @@ class Workload:
             self._operator.complete_command(["plan"], self._choose_fault(PLANNING_TRIGGERS))
         self._start_workers(PUBLISHING_MAX_OPS)
         with self._inject_faults():
-            self._publish_subtrees(2)
+            for _ in range(2):
+                self._publish_subtree(self._choose_old_path())
         self._replace_writer()
         self._record_refused_undo()
         self._cluster.skip_mds_logs()

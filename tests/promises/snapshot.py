@@ -183,6 +183,9 @@ class Snapshot:
             result[inode][location] = max(version, result[inode].get(location, 0))
         return dict(result)
 
+    def find_largest_directory(self):
+        return max(self.directories, key=lambda inode: len(self.directories[inode]))
+
     def get_locations(self, inode):
         return {dentry.location for dentry in self.dentries_by_inode.get(inode, [])}
 
