@@ -10,6 +10,7 @@ import math
 import posixpath
 
 from harness.tree import is_within
+from promises.snapshot import get_object_inode
 
 
 READ_OPERATIONS = ("list_directory", "look_up_name")
@@ -35,6 +36,12 @@ class Views:
             for call in record.select_events("call", round=0)
             if "blob" in call
         }
+        # An fnode has a fixed length, so these have a dirfrag that is lost or whose header is truncated.
+        self._damaged_directories = {
+            get_object_inode(key)
+            for key, stored in self.repaired.objects.items()
+            if len(stored.header) != len(getattr(self.damaged.objects.get(key), "header", b""))
+        }
         self._kill_times = {
             fault["target"]: fault["end"]
             for fault in reversed(record.select_events("fault"))
@@ -50,7 +57,8 @@ class Views:
         return {name: dentry.inode for name, dentry in self.repaired.directories.get(directory, {}).items()}
 
     def is_changed(self, directory):
-        return self._old_views.get(directory) != self.get_repaired_view(directory)
+        is_listed_differently = self._old_views.get(directory) != self.get_repaired_view(directory)
+        return is_listed_differently or directory in self._damaged_directories
 
     def is_rebuilt_or_moved(self, directory):
         is_moved = not self.repaired.get_locations(directory) <= self.damaged.get_locations(directory)

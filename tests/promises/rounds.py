@@ -14,6 +14,7 @@ import rados
 from harness import checks, faults
 from harness.objects import read_object_versions
 from harness.process import BUILD_DIRECTORY, NSREBUILD_LAB, wait_until
+from harness.tree import LOST_AND_FOUND, is_within
 from promises.attached_cluster import COMMAND_TIMEOUT, AttachedCluster
 from promises.commands import CommandFault, Operator
 from promises.mount_client import WRITTEN_PREFIX
@@ -259,12 +260,10 @@ class Workload:
         command = ["publish", "--yes", "--subtree", "/" + path.split("/")[1]]
         self._operator.complete_command(command, self._choose_fault(["write", "publish", "publish"]))
 
-    def _choose_old_path(self):
-        """A path below a new top-level directory, such as lost+found, would publish the whole tree."""
-        paths = {target["path"] for target in self._targets} - {"/"}
-        return self._random.choice(
-            sorted(paths & self._damaged.directory_paths.keys() & self._repaired.directory_paths.keys())
-        )
+    def _choose_path(self):
+        """Publishing lost+found, which is new, would publish the whole tree."""
+        paths = {target["path"] for target in self._targets} & self._repaired.directory_paths.keys() - {"/"}
+        return self._random.choice([path for path in sorted(paths) if not is_within(path, LOST_AND_FOUND)])
 
     def _replace_writer(self):
         """A second mount takes the lease from one that is paused while its client writes."""
@@ -323,8 +322,7 @@ class Workload:
         # This mount is probably in mid-listing.
         paused_mount = self._mounts.pop()
         with paused_mount.apply_fault("pause"):
-            # --restart keeps a complete repair.
-            if self._log.round_index % 2 and self._operator.read_status()["phase"] != "repaired":
+            if self._log.round_index % 2:
                 self._restart_job()
             with self._inject_faults():
                 self._undo_job(self._choose_fault(["undo"]))
@@ -340,7 +338,7 @@ class Workload:
         self._start_workers(PUBLISHING_MAX_OPS)
         with self._inject_faults():
             for _ in range(2):
-                self._publish_subtree(self._choose_old_path())
+                self._publish_subtree(self._choose_path())
         self._replace_writer()
         self._record_refused_undo()
         self._cluster.skip_mds_logs()
