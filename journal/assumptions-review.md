@@ -66,7 +66,7 @@ depends on it, the assumption was also run on 16.2.15. "Run only" means that no 
 - If the monitors trim the MDS maps back to the last failure while `last_failure_osd_epoch` is 0, the job counts as
   stale although no MDS ran.
 - A rank that `fs reset` stopped long ago, with updates still in its journal, now contributes them as evidence.
-- Not run: msgr1, IPv6, stretch mode, kernel clients, and any release but 16.2.15.
+- This review ran nothing on msgr1, IPv6, stretch mode, kernel clients or any release but 16.2.15.
 
 ## Wrong guesses
 
