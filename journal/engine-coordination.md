@@ -43,6 +43,17 @@ timeout, and needs no second code path.
 - **"Equal versions mean equal code."** A stale binary on one host could emit other records. The build id is checked
   per request, not per job, so that a fixed binary can still resume or undo a job.
 
+- **"Stealing can only help."** On 100 real hosts (21 million objects, in-OSD scan) 93% of the scan was done after
+  11.5 s and the rest took until 128.6 s; a repeat took 62 s. One OSD was behind. The 99 idle agents split its
+  ranges 16 ways again and again, each new piece began with a listing, its latency passed the stall timeout, and the
+  copies discarded what progress there was. The OSD does 85% of that path's work, so other agents had nothing to
+  take over. Now at most twice an average host's share of the threads read one host, plus one copy
+  (`HostLoad`). The limit follows the thread count because `recover` without agents may have 32 threads for 4 hosts.
+- **"A heartbeat per second is cheap."** It is a replicated write and a notification, about 4 ms of OSD CPU on
+  one-core hosts. By that estimate 1,000 agents would use half of each of the 8 inboxes' OSDs, and make those the
+  scan's stragglers. More inboxes would slow down the start of small jobs. The interval now grows with the agent
+  count instead, at the price of noticing a dead agent after 9 s instead of 5. This was not measured by itself.
+
 ## Open
 
 Every thread commits every 7 s, so a scan of an hour on 640 hosts with 4 threads would log over a million commits.
