@@ -16,7 +16,7 @@ using report::format_inode;
 
 // A path names the inode that has it after the repair, and the one that had it before.
 std::vector<cephfs::InodeNumber> find_inodes(const CommittedPlan& plan, const std::string& target) {
-  if (!target.starts_with('/')) return {parse_inode_argument(target)};
+  if (const auto inode = report::parse_inode(target)) return {*inode};
   const std::string path = normalize_path_argument(target);
   std::vector<cephfs::InodeNumber> inodes;
   for (const report::TreeVersion version : {report::TreeVersion::kRepaired, report::TreeVersion::kDamaged}) {

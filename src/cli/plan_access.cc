@@ -21,10 +21,8 @@ CommittedPlan::CommittedPlan(const CommonOptions& options)
 
 cephfs::InodeNumber parse_inode_argument(const std::string& text) {
   if (const auto inode = report::parse_inode(text)) return *inode;
-  throw Error(
-      fmt::format("'{}' is not an inode number (0x and hex digits, or decimal) or a path that starts with /",
-                  escape_name(text)),
-      ExitCode::kUsage);
+  throw Error(fmt::format("'{}' is not an inode number (0x and hex digits, or decimal)", escape_name(text)),
+              ExitCode::kUsage);
 }
 
 std::string normalize_path_argument(const std::string& path) {

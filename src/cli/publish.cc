@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/plan_access.h"
 #include "cli/request.h"
 #include "job/fence_check.h"
+#include "report/path_lookup.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -12,6 +14,17 @@ struct PublishCommandOptions {
   PublishOptions publish;
   std::optional<std::string> subtree_path;
 };
+
+void require_repaired_path(const job::RecoveryJob& job, const std::string& path) {
+  if (report::find_path_inode(*job.get_engine_job().open_datasets(), job.get_backend().store,
+                              job.get_parameters().settings.metadata_pool, path,
+                              report::TreeVersion::kRepaired)) {
+    return;
+  }
+  throw Error(
+      fmt::format("{} is not in the repaired tree; paths start at the filesystem's root", escape_name(path)),
+      ExitCode::kRefused);
+}
 
 void run_publish(const CommonOptions& options, const PublishCommandOptions& own) {
   const Connection connection(options);
@@ -28,6 +41,7 @@ void run_publish(const CommonOptions& options, const PublishCommandOptions& own)
                                         ? recovery::Request{recovery::RequestKind::kPublishSubtree,
                                                             normalize_path_argument(*own.subtree_path)}
                                         : own.publish.make_request();
+  if (own.subtree_path) require_repaired_path(job, request.subtree_path);
   if (!own.publish.is_confirmed) confirm_publication(job, request);
   print_outcome(job, run_with_progress(job, request, options), options, false);
 }

@@ -68,11 +68,33 @@ void confirm_publication(const job::RecoveryJob& job, const recovery::Request& r
     if (reopens) confirm_action("The repair is written. Let the MDS daemons start, which rules out `undo`?");
     return;
   }
-  fmt::print(stderr, "{}", format_summary(job.read_plan_summary().value()));
+  fmt::print(stderr, "{}", format_summary(job));
   confirm_action(reopens ? "Publish this plan and let the MDS daemons start, which rules out `undo`?"
                  : request.subtree_path.empty() ? "Publish this plan?"
                                                 : fmt::format("Publish the part of this plan for {}?",
                                                               escape_name(request.subtree_path)));
+}
+
+std::string describe_next_step(const job::RecoveryJob& job) {
+  switch (job.get_control_object().read_control().phase) {
+    case job::Phase::kPlanning:
+      if (!job.read_plan_summary()) return "Next: `nsrebuild recover` resumes the job.\n";
+      return "Next: review the plan with `nsrebuild report`, `audit` and `explain`, then run `nsrebuild "
+             "publish`.\n";
+    case job::Phase::kRepaired:
+      return "Next: `nsrebuild verify` checks the repair, `undo` reverts it, and `publish` lets the MDS "
+             "daemons start.\n";
+    case job::Phase::kPublishing:
+    case job::Phase::kReopening:
+    case job::Phase::kActivating:
+      return "Next: `nsrebuild publish` finishes the job.\n";
+    case job::Phase::kFinished:
+      return "Next: remount the clients, and send the users the page that `nsrebuild report` writes.\n";
+    case job::Phase::kUndoing:
+      return "Next: `nsrebuild undo` finishes the undo.\n";
+    default:
+      return "Next: `nsrebuild recover` starts a new job.\n";
+  }
 }
 
 void print_outcome(const job::RecoveryJob& job, const std::string& outcome, const CommonOptions& options,
@@ -83,8 +105,8 @@ void print_outcome(const job::RecoveryJob& job, const std::string& outcome, cons
     print_json(document);
     return;
   }
-  if (includes_summary) fmt::print("{}", format_summary(job.read_plan_summary().value()));
-  fmt::print("{}\n", outcome);
+  if (includes_summary) fmt::print("{}", format_summary(job));
+  fmt::print("{}\n{}", outcome, describe_next_step(job));
 }
 
 }  // namespace nsrebuild::cli

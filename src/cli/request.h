@@ -34,6 +34,9 @@ std::string run_with_progress(const job::RecoveryJob& job, const recovery::Reque
 // Shows the committed plan on stderr and asks whether to run `request`.
 void confirm_publication(const job::RecoveryJob& job, const recovery::Request& request);
 
+// A line for an operator whose job is not running and not stale.
+std::string describe_next_step(const job::RecoveryJob& job);
+
 // Prints the job's JSON document, or as text `outcome`, after the plan's summary if `includes_summary`.
 void print_outcome(const job::RecoveryJob& job, const std::string& outcome, const CommonOptions& options,
                    bool includes_summary);

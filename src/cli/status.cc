@@ -10,6 +10,7 @@
 #include "cli/metrics.h"
 #include "cli/progress.h"
 #include "cli/progress_text.h"
+#include "cli/request.h"
 #include "publish/fenced_subtrees.h"
 
 namespace nsrebuild::cli {
@@ -126,6 +127,8 @@ void run_status(const CommonOptions& options, bool is_watching) {
   }
   if (control.mount) fmt::print("Writing mount: host '{}'\n", control.mount->host);
   print_fenced_directories(fence.fenced);
+  if (status.state != engine::RequestState::kRunning && !fence.stale_reason)
+    fmt::print("{}", describe_next_step(job));
 }
 
 }  // namespace

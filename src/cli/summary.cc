@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/units.h"
 
 namespace nsrebuild::cli {
 
@@ -34,38 +35,79 @@ std::string format_findings(const FindingCounts& counts, Severity severity, std:
   return rows.empty() ? "" : fmt::format("\n{}:\n{}", heading, rows);
 }
 
-std::string format_lost_journal_ranges(const std::vector<merge::JournalReport>& journals) {
-  std::string text;
-  for (const merge::JournalReport& journal : journals) {
-    if (journal.is_purge_queue || (!journal.is_header_lost && journal.lost_ranges.empty())) continue;
-    uint64_t lost_bytes = 0;
-    for (const auto& [begin, end] : journal.lost_ranges) lost_bytes += end - begin;
-    text +=
-        fmt::format("              journal of rank {}: {}{} bytes lost in {} ranges, {} entries salvaged\n",
-                    journal.rank, journal.is_header_lost ? "header and " : "", lost_bytes,
-                    journal.lost_ranges.size(), journal.entry_count);
+std::string format_lost_journal_ranges(const merge::JournalReport& journal) {
+  constexpr size_t kMaxPrintedRangeCount = 3;
+  if (journal.is_purge_queue || (!journal.is_header_lost && journal.lost_ranges.empty())) return "";
+  std::vector<std::string> losses;
+  if (journal.is_header_lost) losses.emplace_back("its header");
+  uint64_t lost_bytes = 0;
+  std::vector<std::string> ranges;
+  for (const auto& [begin, end] : journal.lost_ranges) {
+    lost_bytes += end - begin;
+    if (ranges.size() <= kMaxPrintedRangeCount) {
+      ranges.push_back(
+          ranges.size() < kMaxPrintedRangeCount
+              ? fmt::format("{:#x}-{:#x}", begin, end)
+              : fmt::format("{} more ranges", journal.lost_ranges.size() - kMaxPrintedRangeCount));
+    }
   }
-  return text;
+  if (lost_bytes > 0)
+    losses.push_back(fmt::format("{} at {}", format_bytes(lost_bytes), fmt::join(ranges, ", ")));
+  return fmt::format("  The journal of rank {} has lost {}. Entries salvaged: {}.\n", journal.rank,
+                     fmt::join(losses, " and "), journal.entry_count);
+}
+
+// Says what the job's options mean for this plan.
+std::string format_option_notes(const FindingCounts& counts, const merge::Settings& settings) {
+  std::string text;
+  if (counts.contains(Finding::kAttributesLost)) {
+    text += settings.infer_owners
+                ? "Inodes with lost attributes get their likely owner and mode (--infer-owners).\n"
+                : "Inodes with lost attributes become accessible to root only. `nsrebuild report` shows "
+                  "their likely\n"
+                  "owners, and `--restart --infer-owners` applies them.\n";
+  }
+  if (counts.contains(Finding::kDescendantOverride)) {
+    text +=
+        settings.prefer_dentries
+            ? "Dentries win against descendants' backtraces (--prefer-dentries).\n"
+            : "Descendants' newer backtraces win against dentries. If cephfs-data-scan has ever run on this\n"
+              "filesystem, use `--restart --prefer-dentries`.\n";
+  }
+  return text.empty() ? "" : "\n" + text;
 }
 
 std::string format_projects(const std::vector<planner::ProjectSummary>& projects) {
-  if (projects.empty()) return "";
-  constexpr std::string_view kRow = "  {:>10} {:>10} {:>10} {:>11} {:>10}  {}\n";
-  std::string text = "\nBy top-level directory:\n" + fmt::format(kRow, "rebuilt", "moved", "lost+found",
-                                                                 "owners lost", "links lost", "directory");
-  for (const planner::ProjectSummary& project :
-       std::span(projects).first(std::min(projects.size(), kMaxPrintedProjectCount))) {
+  const auto format_row = [](const auto& cells, std::string_view name) {
+    return fmt::format("  {:>10}  {}\n", fmt::join(cells, " "), name);
+  };
+  std::vector<std::string> rows;
+  for (const planner::ProjectSummary& project : projects) {
     const auto count_finding = [&](Finding finding) {
       return sum_counts(project.finding_counts, [&](const auto& info) { return info.finding == finding; });
     };
-    text += fmt::format(kRow, count_finding(Finding::kDentryRestored), count_finding(Finding::kMoved),
-                        sum_counts(project.finding_counts,
-                                   [](const auto& info) { return info.severity == Severity::kLostFound; }),
-                        count_finding(Finding::kAttributesLost), count_finding(Finding::kLinkCount),
-                        escape_name(project.name));
+    const std::vector<uint64_t> cells = {
+        count_finding(Finding::kDentryRestored),
+        count_finding(Finding::kMoved),
+        sum_counts(project.finding_counts,
+                   [](const auto& info) { return info.severity == Severity::kLostFound; }),
+        count_finding(Finding::kAttributesLost),
+        count_finding(Finding::kLinkCount),
+        project.possible_symlink_count,
+        count_finding(Finding::kDataMissing)};
+    if (cells != std::vector<uint64_t>(cells.size()))
+      rows.push_back(format_row(cells, escape_name(project.name)));
   }
-  if (projects.size() > kMaxPrintedProjectCount) text += "  `nsrebuild report` lists the others.\n";
-  return text;
+  if (rows.empty()) return "";
+  std::string text = "\nInodes by top-level directory:\n";
+  text += fmt::format("{:35}{:-^43}\n", "", " lost for good ");
+  text += format_row(
+      std::array{"rebuilt", "moved", "lost+found", "owner,mode", "link names", "symlinks*", "data"},
+      "directory");
+  text +=
+      fmt::format("{}", fmt::join(std::span(rows).first(std::min(rows.size(), kMaxPrintedProjectCount)), ""));
+  if (rows.size() > kMaxPrintedProjectCount) text += "  `nsrebuild report` lists more directories.\n";
+  return text + "  * At most: a symlink that has lost its target comes back as an empty file.\n";
 }
 
 nlohmann::ordered_json make_findings_json(const FindingCounts& counts) {
@@ -77,7 +119,8 @@ nlohmann::ordered_json make_findings_json(const FindingCounts& counts) {
 
 }  // namespace
 
-std::string format_summary(const planner::PlanSummary& summary) {
+std::string format_summary(const job::RecoveryJob& job) {
+  const planner::PlanSummary summary = job.read_plan_summary().value();
   std::string text = fmt::format("The repaired tree has {} files and {} directories.\n", summary.file_count,
                                  summary.directory_count);
   text += summary.object_change_count == 0
@@ -86,17 +129,22 @@ std::string format_summary(const planner::PlanSummary& summary) {
                             summary.planned_directory_count, summary.object_change_count);
   text += format_findings(summary.finding_counts, Severity::kRepaired, "Repaired");
   text += format_findings(summary.finding_counts, Severity::kReview, "To review");
-  text += format_findings(summary.finding_counts, Severity::kLostFound, "Sent to lost+found");
+  text +=
+      format_findings(summary.finding_counts, Severity::kLostFound,
+                      "Sent to lost+found (a directory counts once, and takes everything below it along)");
   text += format_findings(summary.finding_counts, Severity::kLost, "Lost for good");
-  text += format_lost_journal_ranges(summary.journals) + format_projects(summary.projects);
+  for (const merge::JournalReport& journal : summary.journals) text += format_lost_journal_ranges(journal);
+  text += format_projects(summary.projects);
+  text += format_option_notes(summary.finding_counts, job.get_parameters().settings);
   return summary.finding_counts.empty() ? text : text + "\n";
 }
 
 nlohmann::ordered_json make_summary_json(const planner::PlanSummary& summary) {
   nlohmann::ordered_json projects = nlohmann::ordered_json::array();
   for (const planner::ProjectSummary& project : summary.projects) {
-    projects.push_back(
-        {{"name", escape_name(project.name)}, {"findings", make_findings_json(project.finding_counts)}});
+    projects.push_back({{"name", escape_name(project.name)},
+                        {"findings", make_findings_json(project.finding_counts)},
+                        {"possible_symlink_count", project.possible_symlink_count}});
   }
   nlohmann::ordered_json journals = nlohmann::ordered_json::array();
   for (const merge::JournalReport& journal : summary.journals) {

@@ -8,7 +8,7 @@
 
 namespace nsrebuild::cli {
 
-std::string format_summary(const planner::PlanSummary& summary);
+std::string format_summary(const job::RecoveryJob& job);
 nlohmann::ordered_json make_summary_json(const planner::PlanSummary& summary);
 
 }  // namespace nsrebuild::cli

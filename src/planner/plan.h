@@ -80,7 +80,9 @@ struct PlannedDirectory {
 struct ProjectSummary {
   std::string name;  // Raw bytes.
   std::map<audit::Finding, uint64_t> finding_counts;
-  NSREBUILD_FIELDS(name, finding_counts)
+  // Empty files whose attributes are lost. Before Ceph 17, a symlink leaves the same evidence.
+  uint64_t possible_symlink_count = 0;
+  NSREBUILD_FIELDS(name, finding_counts, possible_symlink_count)
 };
 
 struct PlanSummary {

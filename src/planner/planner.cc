@@ -97,6 +97,7 @@ std::vector<ProjectSummary> summarize_projects(engine::DatasetReader& reader) {
       if (projects.size() == 2 * kMaxProjectCount) keep_largest_projects(projects);
       projects.push_back({partial.name});
     }
+    projects.back().possible_symlink_count += partial.possible_symlink_count;
     for (const auto& [finding, count] : partial.finding_counts)
       projects.back().finding_counts[finding] += count;
   }

@@ -103,9 +103,10 @@ class PathTracer {
           for (const auto& [inode, delta] : std::exchange(deltas_, {})) {
             emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{SubtreeDelta{delta}});
           }
-          for (auto& [name, counts] : std::exchange(project_counts_, {})) {
+          for (auto& [name, project] : std::exchange(projects_, {})) {
+            project.name = name;
             context_.get_output(kProjectFindingsDataset)
-                .append_record(XXH3_64bits(name.data(), name.size()), ProjectSummary{name, counts});
+                .append_record(XXH3_64bits(name.data(), name.size()), project);
           }
         });
   }
@@ -182,7 +183,10 @@ class PathTracer {
                                    merge::SetOwnership{request.final_name, *record.likely_ownership});
       }
       emitter_.emit_audit_record(record);
-      ++project_counts_[project][note.finding];
+      ProjectSummary& summary = projects_[project];
+      ++summary.finding_counts[note.finding];
+      if (note.finding == Finding::kAttributesLost && record.file_type == DT_REG && record.size == 0)
+        ++summary.possible_symlink_count;
     }
   }
 
@@ -193,7 +197,7 @@ class PathTracer {
   engine::GroupReader<PathRequest> requests_;
   engine::GroupReader<merge::Resolution> resolutions_;
   absl::flat_hash_map<InodeNumber, Usage> deltas_;
-  absl::flat_hash_map<std::string, std::map<Finding, uint64_t>> project_counts_;
+  absl::flat_hash_map<std::string, ProjectSummary> projects_;
 };
 
 }  // namespace

@@ -49,15 +49,19 @@ void require_stopped(const store::FilesystemInfo& filesystem) {
   }
 }
 
-// The probe changes nothing: it is a write that requires an absent object to exist.
-void require_usable_pool(const job::Backend& backend, const store::PoolInfo& pool,
-                         std::span<const store::PgPlacement> placements) {
+void require_no_cache_tier(const store::PoolInfo& pool) {
   if (pool.has_cache_tier) {
     refuse(
         fmt::format("pool '{0}' has a cache tier, whose objects a scan would miss; flush it with `rados -p "
                     "TIER cache-flush-evict-all`, and run `ceph osd tier remove-overlay {0}`",
                     pool.name));
   }
+}
+
+// The probe changes nothing: it is a write that requires an absent object to exist.
+void require_usable_pool(const job::Backend& backend, const store::PoolInfo& pool,
+                         std::span<const store::PgPlacement> placements) {
+  require_no_cache_tier(pool);
   // The job names an inactive PG and waits for it, whereas a probe would only time out.
   if (absl::c_any_of(placements, std::mem_fn(&store::PgPlacement::is_inactive))) return;
   require_capability(format_pool_capability(pool.name), [&] {

@@ -27,6 +27,7 @@ std::string format_pool_capability(const std::string& pool_name);
 // Refuses if an MDS holds a rank of `filesystem`, or it has no ranks.
 void require_stopped(const store::FilesystemInfo& filesystem);
 
+void require_no_cache_tier(const store::PoolInfo& pool);
 // Refuses a pool with a cache tier, or one that this client may not read and write. `placements` are its PGs.
 void require_usable_pool(const job::Backend& backend, const store::PoolInfo& pool,
                          std::span<const store::PgPlacement> placements);

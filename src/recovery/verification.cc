@@ -27,6 +27,9 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
                                  const std::function<void(const engine::JobStatus&)>& on_progress) {
   const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(selector.filesystem_name);
   require_stopped(filesystem);
+  for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
+    if (filesystem.uses_pool(pool.id)) require_no_cache_tier(pool);
+  }
   require_usable_state_pool(backend, filesystem, selector.get_state_pool_name());
   const job::JobCounter counter(
       backend.store, create_state_pool(backend, filesystem, selector.get_state_pool_name()), filesystem.id);

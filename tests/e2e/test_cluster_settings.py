@@ -131,6 +131,7 @@ def test_pool_with_a_cache_tier_is_refused_until_the_tier_is_flushed(start_clust
     damage.delete_dirfrags(cluster, expected["/lost"].inode)
     assert cluster.list_objects(cluster.data_pool) == []
     assert "cache tier" in cluster.recover_filesystem(expected_code=faults.EXIT_REFUSED).stderr
+    assert "cache tier" in cluster.run_nsrebuild("verify", expected_code=faults.EXIT_REFUSED).stderr
 
     cluster.run_tool("rados", "-p", "tier", "cache-flush-evict-all")
     cluster.run_tool("ceph", "osd", "tier", "remove-overlay", cluster.data_pool)

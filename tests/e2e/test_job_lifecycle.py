@@ -80,6 +80,10 @@ def test_subtree_is_published_first_without_reopening(damaged_cluster):
     cluster.run_nsrebuild("plan")
     entries = cluster.query_nsrebuild("status")["fenced"]
     fenced = [entry["path"] for entry in entries]
+    result = cluster.run_nsrebuild(
+        "publish", "--yes", "--subtree", "/typo", expected_code=faults.EXIT_REFUSED
+    )
+    assert "not in the repaired tree" in result.stderr
     path = max(fenced, key=lambda path: path.count("/"))
     # A rebuilt or moved ancestor becomes visible only with its parent.
     fencing = [entry["path"] for entry in entries if entry["includes_descendants"]]

@@ -77,7 +77,7 @@ def test_audit_filters_and_explain(planned_cluster):
         assert explanation["inode"] == hex(results_inode)
         assert [record["code"] for record in explanation["records"]] == ["dentry-restored", "attributes-lost"]
         assert explanation["records"][0]["winner"]["source"] == "own-backtrace"
-        assert "no finding" in cluster.run_nsrebuild("explain", "/shared/intact").stdout
+        assert "no finding" in cluster.run_nsrebuild("explain", "shared/intact").stdout
         assert "neither" in cluster.run_nsrebuild("explain", "/absent", expected_code=3).stderr
         if cluster.query_nsrebuild("status")["phase"] != "finished":
             cluster.run_nsrebuild("publish", "--yes")
