@@ -32,10 +32,13 @@ report::AuditFilter make_filter(const AuditOptions& options) {
 void run_audit(const CommonOptions& options, const AuditOptions& audit_options) {
   const report::AuditFilter filter = make_filter(audit_options);
   const CommittedPlan plan(options);
-  report::for_each_audit_record(*plan.datasets, filter, [](const merge::AuditRecord& record) {
+  bool has_match = false;
+  report::for_each_audit_record(*plan.datasets, filter, [&](const merge::AuditRecord& record) {
+    has_match = true;
     fmt::print("{}\n", report::make_record_json(record).dump());
   });
   if (std::fflush(stdout) != 0) throw fmt::system_error(errno, "cannot write the audit log");
+  if (!has_match) fmt::print(stderr, "No audit record of job {} matches.\n", plan.job.get_number());
   if (!filter.is_empty()) return;
   try {
     plan.job.get_control_object().update_control(

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <atomic>
@@ -57,7 +58,12 @@ void add_worker_options(CLI::App& command, CommonOptions& options) {
   command
       .add_option("--memory-limit", options.worker.memory_limit_bytes,
                   "Memory for all tasks of this process, for example 512MiB (default: 1GiB)")
-      ->check(CLI::Range(kMinMemoryLimitBytes, UINT64_MAX).description(""))
+      ->check([](const std::string& text) {
+        uint64_t bytes = 0;
+        return absl::SimpleAtoi(text, &bytes) && bytes >= kMinMemoryLimitBytes
+                   ? ""
+                   : "must be 16MiB or more; add a unit, as in 512MiB";
+      })
       ->transform(CLI::AsSizeValue(false).description(""))
       ->type_name("SIZE");
   command.add_option("--host", options.worker.host,

@@ -53,8 +53,10 @@ void print_claims(const AuditRecord& record) {
 
 void print_explanation(cephfs::InodeNumber inode, const std::vector<AuditRecord>& records) {
   if (records.empty())
-    return fmt::print("Inode {} has no finding: the recovery decided nothing about it.\n",
-                      format_inode(inode));
+    return fmt::print(
+        "Inode {} has no finding: it is intact, or does not exist. `nsrebuild audit --path` lists the "
+        "findings below a directory.\n",
+        format_inode(inode));
   const AuditRecord* previous = nullptr;
   for (const AuditRecord& record : records) {
     if (previous == nullptr || previous->path != record.path || previous->winner != record.winner) {

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 
@@ -47,6 +48,15 @@ int run_command_line(int argc, char** argv) {
   app.require_subcommand(1);
   CommonOptions options;
   register_commands(app, options);
+  if (argc == 1) throw Error("a command is required\n\n" + app.help(), ExitCode::kUsage);
+  const auto is_named = [name = std::string(argv[1])](const CLI::App* command) {
+    return command->check_name(name);
+  };
+  if (argv[1][0] != '-' && std::as_const(app).get_subcommands(is_named).empty()) {
+    throw Error(
+        fmt::format("unknown command '{}'; `nsrebuild --help` lists the commands", escape_name(argv[1])),
+        ExitCode::kUsage);
+  }
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

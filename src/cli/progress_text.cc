@@ -55,6 +55,9 @@ std::string describe_slowest_hosts(const engine::Progress& progress) {
   std::vector<std::string> entries;
   if (!progress.slowest_hosts.empty()) {
     if (progress.agent_coverage && progress.agent_coverage->data_host_count == 1) return "";
+    // A host's share counts only commits, so all hosts are equal until the first one.
+    const engine::StageStatus* stage = find_running_stage(progress);
+    if (stage == nullptr || (stage->counters.empty() && stage->written_records == 0)) return "";
     for (const engine::SlowHost& host : progress.slowest_hosts) {
       entries.push_back(fmt::format("{} ({}%)", escape_name(host.host), host.progress_ppm / 10'000));
     }

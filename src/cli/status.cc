@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <nlohmann/json.hpp>
 
@@ -17,7 +18,8 @@ namespace nsrebuild::cli {
 namespace {
 
 constexpr size_t kMaxFencedDirectoryCount = 1000;
-constexpr size_t kMaxPrintedDirectoryCount = 20;
+constexpr size_t kMaxPrintedDirectoryCount = 10;
+constexpr std::chrono::seconds kPollInterval{1};
 
 struct FenceStatus {
   std::optional<std::string> stale_reason;
@@ -67,21 +69,23 @@ void print_progress(const engine::Progress& progress, engine::Duration now) {
   for (const std::string& reason : progress.wait_reasons) fmt::print("  waiting: {}\n", reason);
 }
 
-void print_fenced_directories(const publish::FencedDirectories& fenced) {
+void print_fenced_directories(publish::FencedDirectories fenced) {
   if (fenced.directories.empty()) return;
+  std::ranges::stable_sort(fenced.directories, {},
+                           [](const auto& directory) { return std::ranges::count(directory.path, '/'); });
   fmt::print("Fenced against writes:\n");
   const size_t count = std::min(fenced.directories.size(), kMaxPrintedDirectoryCount);
   for (const publish::FencedDirectory& directory : std::span(fenced.directories).first(count)) {
     fmt::print("  {}{}\n", escape_name(directory.path),
                directory.includes_descendants ? "  (and everything below it)" : "");
   }
-  if (fenced.is_truncated || count < fenced.directories.size()) fmt::print("  and more\n");
+  if (fenced.is_truncated || count < fenced.directories.size())
+    fmt::print("  and more; `--format json` lists up to {}\n", kMaxFencedDirectoryCount);
 }
 
 // Prints the status whenever the job's state changes, and its progress in between. As JSON, prints one line
 // per poll.
 void watch_job(const job::RecoveryJob& job, const CommonOptions& options, MetricsFile& metrics) {
-  constexpr std::chrono::seconds kPollInterval{1};
   ProgressPrinter printer(stdout);
   std::optional<std::pair<job::Phase, engine::RequestState>> printed_state;
   for (const auto should_stop = make_interruptible_worker(options).should_stop; !should_stop();
@@ -110,8 +114,17 @@ void watch_job(const job::RecoveryJob& job, const CommonOptions& options, Metric
   }
 }
 
+void wait_for_first_job(const job::Backend& backend, const job::JobSelector& selector) {
+  if (job::RecoveryJob::find(backend, selector)) return;
+  spdlog::info("waiting for a job of filesystem '{}' in pool '{}'", selector.filesystem_name,
+               selector.get_state_pool_name());
+  while (!job::RecoveryJob::find(backend, selector)) backend.runtime.sleep_for(kPollInterval);
+}
+
 void run_status(const CommonOptions& options, bool is_watching) {
   const Connection connection(options);
+  if (is_watching && options.selector.job_number == 0)
+    wait_for_first_job(connection.get_backend(), options.selector);
   const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
   MetricsFile metrics(options.metrics_path, job);
   if (is_watching) return watch_job(job, options, metrics);

@@ -243,7 +243,7 @@ void DriverRun::execute_stage(const Stage& stage, const StageDescriptor& descrip
     append_entry(CommitAccepted{stage.index, time_us, std::move(commit)});
   });
   Duration progress_time = context_.runtime.get_monotonic_time();
-  const StageMeter meter(stage, progress_time);
+  StageMeter meter(stage, progress_time);
   const auto update_coverage = [&] {
     if (auto coverage = meter.measure_coverage(term_.channel.list_live_workers()))
       agent_coverage_ = std::move(coverage);

@@ -40,8 +40,6 @@ Scheduler::Scheduler(Runtime& runtime, WorkerChannel& channel, const Stage& stag
       stage_(stage),
       launch_(std::move(launch)),
       accept_commit_(std::move(accept_commit)),
-      start_time_(runtime.get_monotonic_time()),
-      initial_covered_tasks_(stage.covered_tasks),
       queue_(stage) {
   channel_.replay_reports();
 }
@@ -313,14 +311,8 @@ void Scheduler::describe_attempts(Progress& progress) const {
                     count_keys(stage_.definition.tasks[piece.task_index].range);
     }
   }
-  StageStatus& status = progress.stages[stage_.index];
-  const auto task_count = static_cast<double>(stage_.task_count);
-  status.progress_ppm = static_cast<uint64_t>(1e6 * done_tasks / task_count);
-  if (done_tasks > initial_covered_tasks_ + 1e-6) {
-    status.remaining_us =
-        static_cast<uint64_t>(static_cast<double>((now - start_time_).count()) *
-                              std::max(0.0, task_count - done_tasks) / (done_tasks - initial_covered_tasks_));
-  }
+  progress.stages[stage_.index].progress_ppm =
+      static_cast<uint64_t>(1e6 * done_tasks / static_cast<double>(stage_.task_count));
 
   std::stable_sort(oldest.begin(), oldest.end(), [](const auto* left, const auto* right) {
     return std::tie(left->progress_time, left->start_time) <

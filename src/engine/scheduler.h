@@ -33,7 +33,7 @@ class Scheduler {
 
   // Handles new reports and sends new assignments. Throws the error of an attempt that cannot be retried.
   void run_round();
-  // Sets the fields that describe running attempts, and this stage's progress and remaining time.
+  // Sets the fields that describe running attempts, and this stage's progress.
   void describe_attempts(Progress& progress) const;
 
  private:
@@ -83,8 +83,6 @@ class Scheduler {
   const Stage& stage_;
   const StageLaunch launch_;
   const std::function<void(Commit)> accept_commit_;
-  const Duration start_time_;
-  const double initial_covered_tasks_;
 
   TaskQueue queue_;
   std::map<WorkerId, WorkerState> workers_;

@@ -7,18 +7,34 @@
 namespace nsrebuild::engine {
 
 StageMeter::StageMeter(const Stage& stage, Duration now)
-    : stage_(stage), initial_status_(stage.get_status()), start_time_(now) {
+    : stage_(stage),
+      initial_status_(stage.get_status()),
+      start_time_(now),
+      recent_progress_{{now, initial_status_.progress_ppm}} {
   for (uint32_t index = 0; index < stage.definition.tasks.size(); ++index) {
     const std::string& host = stage.definition.tasks[index].preferred_host;
     if (!host.empty()) task_indexes_[host].push_back(index);
   }
 }
 
-void StageMeter::describe_stage(Progress& progress, Duration now) const {
+// Tasks differ in cost, as the PGs of two pools do, so the estimate follows the pace of the latest third of
+// the elapsed time.
+uint64_t StageMeter::estimate_remaining_us(uint64_t progress_ppm, Duration now) {
+  const Duration window_start = now - std::max<Duration>((now - start_time_) / 3, std::chrono::seconds(3));
+  while (recent_progress_.size() > 1 && recent_progress_[1].first <= window_start)
+    recent_progress_.pop_front();
+  const auto [earlier_time, earlier_ppm] = recent_progress_.front();
+  recent_progress_.emplace_back(now, progress_ppm);
+  if (progress_ppm <= earlier_ppm || progress_ppm >= 1'000'000) return 0;
+  return (now - earlier_time).count() * (1'000'000 - progress_ppm) / (progress_ppm - earlier_ppm);
+}
+
+void StageMeter::describe_stage(Progress& progress, Duration now) {
   const auto compute_rate = [elapsed_us = (now - start_time_).count()](uint64_t count) {
     return absl::Uint128Low64(absl::uint128(count) * 1'000'000 / elapsed_us);
   };
   StageStatus& status = progress.stages[stage_.index];
+  status.remaining_us = estimate_remaining_us(status.progress_ppm, now);
   status.records_per_second = compute_rate(status.written_records - initial_status_.written_records);
   auto initial_counters = initial_status_.counters;
   for (const auto& [name, count] : status.counters) {

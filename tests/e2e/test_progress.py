@@ -11,7 +11,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from harness import faults
-from harness.process import NSREBUILD, wait_until
+from harness.process import NSREBUILD, run_program, wait_until
 
 OBJECT_COUNT = 8000
 # Makes the scan last for several reports of the coordinator.
@@ -98,13 +98,26 @@ def test_terminal_shows_one_display_and_keeps_no_trace_of_it(damaged_cluster):
     assert " elapsed" not in text and "of stage" not in text
 
 
+@pytest.mark.parametrize(
+    "arguments, expected_text",
+    [
+        ([], "recover"),
+        (["recovr"], "unknown command"),
+        (["plan", "--fs=a", "--memory-limit=512"], "add a unit"),
+    ],
+)
+def test_usage_error_says_what_to_type(arguments, expected_text):
+    assert expected_text in run_program(NSREBUILD, *arguments, expected_code=2).stderr
+
+
 def test_watch_and_metrics_follow_a_job_to_its_end(damaged_cluster):
     cluster = damaged_cluster
     command_path, watch_path = cluster.directory / "command.prom", cluster.directory / "watch.prom"
+    text_watch = cluster.start_nsrebuild("status", "--watch", "--metrics-file", watch_path)
+    wait_until(lambda: "waiting for a job" in text_watch.log_path.read_text(), "the watch starts")
     command = faults.start_until_logged(
         cluster, "] scan: ", "recover", "--yes", *SLOW_OPTIONS[:4], "--metrics-file", command_path
     )
-    text_watch = cluster.start_nsrebuild("status", "--watch", "--metrics-file", watch_path)
     json_watch = cluster.start_nsrebuild("status", "--watch", "--format", "json")
     interrupted_watch = cluster.start_nsrebuild("status", "--watch")
     wait_until(lambda: "no report from the coordinator" in text_watch.log_path.read_text(), "the watch warns")

@@ -56,6 +56,7 @@ TEST_F(ProgressTest, ShowsRateEtaHostsAndPhases) {
                          .phase = "scan",
                          .progress_ppm = 456'000,
                          .remaining_us = 125'000'000,
+                         .written_records = 1,
                          .counter_rates = {{"listed_objects", 1'234'567}}};
   progress_.agent_count = 638;
   progress_.agent_coverage = {640, 2, {"a", "b"}};

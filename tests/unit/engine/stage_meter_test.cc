@@ -29,13 +29,24 @@ class StageMeterTest : public ::testing::Test {
 
 TEST_F(StageMeterTest, RanksUnfinishedHostsAndExcludesEarlierWorkFromTheRate) {
   commit_piece(0, 99, 1000);
-  const StageMeter meter(get_stage(), std::chrono::seconds(10));
+  StageMeter meter(get_stage(), std::chrono::seconds(10));
   commit_piece(2, 24, 100);
   commit_piece(3, 99, 300);
   Progress progress{.stages = {get_stage().get_status()}};
   meter.describe_stage(progress, std::chrono::seconds(12));
   EXPECT_EQ(progress.stages[0].counter_rates.at("objects"), 200);
   EXPECT_THAT(progress.slowest_hosts, ElementsAre(FieldsAre("b", 250'000), FieldsAre("a", 500'000)));
+}
+
+TEST_F(StageMeterTest, RemainingTimeFollowsTheRecentPace) {
+  StageMeter meter(get_stage(), {});
+  Progress progress{.stages = {get_stage().get_status()}};
+  // Half of the stage takes 10 s, and then each percent takes 2 s.
+  for (uint64_t second = 1; second <= 30; ++second) {
+    progress.stages[0].progress_ppm = second <= 10 ? 50'000 * second : 500'000 + 5'000 * (second - 10);
+    meter.describe_stage(progress, std::chrono::seconds(second));
+  }
+  EXPECT_EQ(progress.stages[0].remaining_us, 80'000'000);
 }
 
 TEST_F(StageMeterTest, CountsOnlyAgentsAsCoverage) {
