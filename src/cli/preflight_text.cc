@@ -28,13 +28,16 @@ std::string describe_pgs(const recovery::Preflight& preflight) {
       inactive_pgs.size() > kMaxNamedPgCount ? ", ..." : "");
 }
 
-std::string describe_time(const recovery::Preflight& preflight, uint32_t thread_count) {
+std::string format_time_rows(const recovery::Preflight& preflight, uint32_t thread_count) {
   const uint64_t host_count = preflight.count_hosts();
   const std::string own_duration = format_duration(preflight.estimate_seconds(thread_count));
-  if (host_count == 1) return fmt::format("roughly {}; less with the object class", own_duration);
-  return fmt::format(
-      "roughly {} with agents on all {} storage servers, {} with none; less with the object class",
-      format_duration(preflight.estimate_seconds(host_count * thread_count)), host_count, own_duration);
+  if (host_count == 1)
+    return format_row("time", fmt::format("roughly {}; less with the object class", own_duration));
+  return format_row("time",
+                    fmt::format("roughly {} with agents on all {} storage servers,",
+                                format_duration(preflight.estimate_seconds(host_count * thread_count)),
+                                host_count)) +
+         format_row("", fmt::format("{} with none; less with the object class", own_duration));
 }
 
 }  // namespace
@@ -51,8 +54,8 @@ std::string format_preflight(const recovery::Preflight& preflight, uint32_t thre
   text += format_row("state pool", fmt::format("needs about {}; {}", format_bytes(preflight.state_bytes),
                                                preflight.available_bytes
                                                    ? format_bytes(*preflight.available_bytes) + " available"
-                                                   : "the available space is unknown without ceph-mgr"));
-  return text + format_row("time", describe_time(preflight, thread_count));
+                                                   : "free space is unknown without ceph-mgr"));
+  return text + format_time_rows(preflight, thread_count);
 }
 
 }  // namespace nsrebuild::cli

@@ -1,0 +1,38 @@
+# Preflight and progress
+
+## Capabilities for a pool that does not exist
+
+A key without access to the state pool was noticed only after the pool had been created. An OSD cannot be probed for
+an absent pool, a client cannot read its own ticket, and the monitors forbid deleting pools by default. So the
+command reads its key with `auth get`. If it may not, it refuses and names both remedies. The price is that a key with
+just `mon 'allow rw'` needs one more grant, or a pool that an administrator has created.
+
+## Size and time without ceph-mgr
+
+`ceph df` has no pool statistics without a manager. Object names are hashed, so a listing page is a random sample, and
+its end position gives the density. Real Ceph 16.2.15, 4 OSDs, 3 agents with 2 threads each, one run on a host with a
+load average near 55:
+
+| | Preflight | Actual |
+|---|---|---|
+| Data objects | 2.01 million | 1,999,910 |
+| Metadata objects | 99,500 | about 101,800 |
+| Time | 50 s for the job with 4 agents | 52 s for `plan` with 3 |
+
+The costliest step is `osdmaptool`, which maps the PGs: 4.4 s for 64,000 PGs on a flat map of 1,000 OSDs on that host.
+The capability check had already run it once per pool. The pools are now surveyed concurrently.
+
+## ETA
+
+The first version divided the remaining share of the tasks by the mean pace. Every PG is one task, and the small PGs
+of the metadata pool came first: at 5.7 s, with 36 s to go, the ETA was 10 s, and at 15.8 s, with 26 s to go, 14 s.
+Weighting the tasks needs costs that the engine does not know, so the ETA now uses the pace of the latest third of the
+stage. It is still too low until the cheap tasks have left that window.
+
+## The display
+
+Log messages come from any thread. The display leaves the cursor at its own first row, and on a terminal each message
+starts by erasing the rest of the screen, so neither needs a lock.
+
+Up to five lines of "no progress for N s" used to be printed whenever N changed. The scheduler now gives one reason for
+all stalled tasks, and the log treats reasons that differ only in digits as the same.
