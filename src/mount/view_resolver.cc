@@ -43,7 +43,10 @@ View ViewResolver::get_view(const Node& directory) {
 
 bool ViewResolver::confirm_view(ViewKind kind, InodeNumber directory) {
   if (kind == ViewKind::kBeforePlan) return monitor_->read_plan() == nullptr;
-  return kind == ViewKind::kCurrent || monitor_->get_plan()->is_unpublished(directory);
+  if (kind == ViewKind::kPrior) return monitor_->get_plan()->is_unpublished(directory);
+  // A rollback may have overwritten a part of a published directory. Then read_plan throws ESTALE.
+  if (monitor_ != nullptr && monitor_->get_plan()->find_directory(directory)) monitor_->read_plan();
+  return true;
 }
 
 std::shared_ptr<const PriorValues> ViewResolver::find_prior_values(ViewKind kind,

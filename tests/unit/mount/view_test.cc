@@ -126,6 +126,19 @@ TEST_F(ViewTest, AMountOfARepairedTreeListsNothingDuringUndo) {
   EXPECT_EQ(get_errno([&] { filesystem->list_directory(cephfs::kRootInode); }), ESTALE);
 }
 
+TEST_F(ViewTest, AnUndoDuringTheListingOfAPublishedDirectoryEndsIt) {
+  generate_filesystem(kDamage);
+  const job::RecoveryJob job = run_request(store_, RequestKind::kPublishSubtree, "/");
+  HookedStore store(store_);
+  const std::unique_ptr<Filesystem> filesystem = start_mount(store);
+  // The root is published, because it gains lost+found.
+  ASSERT_TRUE(list_names(*filesystem, cephfs::kRootInode).value().contains("lost+found"));
+  store.before_read = [&] {
+    job.get_control_object().advance_phase(job::Phase::kPublishing, job::Phase::kUndoing);
+  };
+  EXPECT_EQ(get_errno([&] { filesystem->list_directory(cephfs::kRootInode); }), ESTALE);
+}
+
 TEST_F(ViewTest, NoMountStartsDuringARollback) {
   generate_filesystem(kDamage);
   const job::RecoveryJob job = run_request(store_, RequestKind::kPublishSubtree, "/");
