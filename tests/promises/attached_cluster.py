@@ -12,9 +12,16 @@ from promises.snapshot import DATA_PREFIX, get_object_inode
 
 # Longer than any injected fault.
 COMMAND_TIMEOUT = 600
+# A process that starts while it is cut off from the monitors is refused with this text.
+NO_MONITOR_MESSAGE = "no Ceph monitor answered"
 DAMAGE_MTIME = 1_700_000_000
 ORPHAN_COUNT = 5
 REMOVED_DENTRY_INTERVAL = 20
+
+
+def read_last_message(process):
+    """Returns the end of the log of a process that has exited with an error."""
+    return process.log_path.read_text(errors="replace")[-300:] if process.returncode > 0 else ""
 
 
 class AttachedCluster(Cluster):

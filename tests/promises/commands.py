@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness import faults
 from harness.process import wait_until
-from promises.attached_cluster import COMMAND_TIMEOUT
+from promises.attached_cluster import COMMAND_TIMEOUT, NO_MONITOR_MESSAGE, read_last_message
 
 TRIGGER_LOG_LINES = {
     **faults.PHASE_LOG_LINES,
@@ -51,12 +51,12 @@ class Operator:
         self._suspended_commands = []
 
     def run_query(self, command, *arguments):
-        """Runs a command that only reads, again after each exit code 1. Returns the CompletedProcess."""
+        """Runs a command that only reads, again if it fails to reach Ceph. Returns the CompletedProcess."""
 
         def run_once():
             options = {"expected_code": None, "timeout": COMMAND_TIMEOUT}
             result = self._cluster.run_nsrebuild(command, *arguments, **options)
-            if result.returncode != faults.EXIT_FAILURE:
+            if result.returncode != faults.EXIT_FAILURE and NO_MONITOR_MESSAGE not in result.stderr:
                 return result
             self._log.add_event("failed_query", command=command, message=result.stderr[-500:])
             return None
@@ -100,7 +100,7 @@ class Operator:
 
     def finish_command(self, process):
         exit_code = process.wait(COMMAND_TIMEOUT)
-        message = process.log_path.read_text(errors="replace")[-300:] if exit_code > 0 else ""
+        message = read_last_message(process)
         self._log.add_event("command", exit_code=exit_code, message=message, **process.fields)
         return exit_code
 
@@ -115,7 +115,7 @@ class Operator:
             if kind == "suspend":
                 return None
         exit_code = self.finish_command(process)
-        if exit_code == faults.EXIT_PAUSED and "the job is paused" in process.log_path.read_text():
+        if exit_code == faults.EXIT_PAUSED and "the job is paused" in read_last_message(process):
             self._log.add_event("pause", state=self.read_status()["state"], **process.fields)
         return exit_code
 

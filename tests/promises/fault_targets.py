@@ -12,7 +12,7 @@ from pathlib import Path
 from harness import faults
 from harness.mount import Mount, unmount_directory
 from harness.process import E2E_DIRECTORY
-from promises.attached_cluster import COMMAND_TIMEOUT
+from promises.attached_cluster import COMMAND_TIMEOUT, NO_MONITOR_MESSAGE, read_last_message
 
 # Some are shorter than the 5 s lease, and some are longer.
 FAULT_SECONDS = (0.3, 2, 4.5, 5.5, 8)
@@ -53,7 +53,13 @@ class FaultTarget:
     def record_exit(self, process):
         """Kills `process`. Any other exit code than that of SIGKILL shows that it had ended by itself."""
         process.kill()
-        self.log.add_event("exit", target=self.name, exit_code=process.wait(), log=process.log_path.name)
+        self.log.add_event(
+            "exit",
+            target=self.name,
+            exit_code=process.wait(),
+            message=read_last_message(process),
+            log=process.log_path.name,
+        )
 
 
 class Agent(FaultTarget):
@@ -84,6 +90,8 @@ class MountWithClient(FaultTarget):
         try:
             self._mount = Mount(self.cluster, *["--read-write"] * (self._mode == "write"))
         except AssertionError as error:
+            if NO_MONITOR_MESSAGE in str(error):
+                return self.start_process()
             self.log.add_event("refused_mount", message=str(error))
             self.pid = None
             return

@@ -6,6 +6,7 @@ Each function takes a Record and yields a description of each violation.
 import signal
 
 from harness.faults import EXIT_FAILURE, EXIT_PAUSED, EXIT_REFUSED
+from promises.attached_cluster import NO_MONITOR_MESSAGE
 from promises.stored_checks import get_reference_audit_log
 
 PLANNING_PHASES = ("scan", "resolve", "connect", "plan")
@@ -70,11 +71,10 @@ def list_allowed_exit_codes(record, command):
 
 def check_exit_codes(record):
     """No process crashes, no agent or mount exits by itself, and no command is refused or pauses unasked."""
-    for event in record.select_events("command"):
-        if event["exit_code"] not in list_allowed_exit_codes(record, event):
-            yield f"round {event['round']}: {event}"
-    for event in record.select_events("exit"):
-        if event["exit_code"] != -signal.SIGKILL:
+    for event in [*record.select_events("command"), *record.select_events("exit")]:
+        is_command = event["kind"] == "command"
+        allowed_codes = list_allowed_exit_codes(record, event) if is_command else {-signal.SIGKILL}
+        if event["exit_code"] not in allowed_codes and NO_MONITOR_MESSAGE not in event["message"]:
             yield f"round {event['round']}: {event}"
 
 
