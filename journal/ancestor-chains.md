@@ -42,7 +42,22 @@ them, and writes the same `AncestorClaim` records as before. The planner did not
 The CPU figure includes the faster serializer, which was changed in the same step. At 200 million objects the
 scanners write 4.2 records per inode, the same as at 10 million.
 
+## The table of written claims
+
+It began as a hash map of 8 MiB per task that was emptied when full, with a comment that a larger one would cost more
+in cache misses than it saved. That was true of the map: hashing the names and probing it, one dependent miss after
+another, was a tenth of our CPU time. The comment drew the wrong conclusion.
+
+It is now a two-way set-associative array of 64-byte entries. A set's index needs no more of the name than its length
+and last byte, so all the sets of a chain are prefetched together. A claim is protected once it is seen again. A
+direct-mapped array was rejected on paper: two frequent ancestors in one slot would make every chain below them long.
+The array grows by factors of 8 to 18 MiB, asks for huge pages, and lasts for an attempt instead of one PG. That is
+safe because an attempt's commits are accepted in order, and a recomputed range writes claims at least as strong.
+
+At 6 million objects the chain writer fell from 0.9 to 0.4 µs per object, and wrote 1.7 million fewer chains. At 200
+million, a chain has 3.4 links and 25 compressed bytes.
+
 ## Cost
 
-One more stage, and at large sizes one more merge pass. The bytes still grow with the size, because a chain has
+One more stage, and at billions of objects one more merge pass. The bytes still grow with the size, because a chain has
 more unseen links: the names of directories that a scanner meets once have to be sent.

@@ -1,14 +1,18 @@
 # Our own CPU, bytes and memory per object
 
 All figures are from the synthetic store. The targets at 200 million objects are 3 µs of CPU per object, 80 bytes
-per inode out of the scanners, 1 GiB per agent and 256 MiB for the coordinator. Memory is met. CPU (10.7 µs) and
-bytes (104) are not.
+per inode out of the scanners, 1 GiB per agent and 256 MiB for the coordinator. Memory and bytes (76) are met.
+CPU (7.3 µs, on a host with twice as many runnable threads as cores) is not.
 
 ## Measuring
 
 The host is a shared virtual machine. One binary took 4.9 µs per object at one time and 8.7 µs fifteen minutes
 later, with the guest nearly idle. The generator's own time per object, which the command also reports, moved with
 it (5.5 and 8.8 µs), so it serves as a control. CPU gains below 15% could not be resolved.
+
+It has no hardware counters. Later comparisons ran the binaries at the same time, which gives them the same load;
+two copies of one binary still differed by up to 10%. A part's cost is its share of a call-graph profile, without the
+samples inside the generator, times the run's CPU per object.
 
 The first plan for separate agent processes was a file-backed store. It would have needed guarded writes and
 notifications across processes. A lab cluster has both, and lets the agents run on other hosts, so the synthetic
@@ -33,6 +37,25 @@ Bit reversal was a wrong guess. Multiplied keys have deltas of six or seven rand
 should have made half of them constant. A likely reason that nothing changed is that the gaps between multiples of
 one constant take few distinct values, which the compressor had already found.
 
+## Second round
+
+It started at 10.7 µs, 104 bytes from the scanners and 212 in all, and ended at 7.3, 76 and 104. Side by side at 3
+million objects, three seeds took 7.4, 8.4 and 7.4 µs before and 5.3, 4.3 and 6.1 after. Gains in µs per object are
+from one profile of each version at 6 million objects, in which the generator took 9.2 and 8.4 µs.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Short records and a shortcut for intact files ([plain-records.md](plain-records.md)), with a varint decoder that has no loop | 0.9 µs in `resolve-inodes` | Yes |
+| A set-associative chain table ([ancestor-chains.md](ancestor-chains.md)) | 0.5 µs; with the short records, 104 to 81 bytes | Yes |
+| The order of the short records' fields | 81 to 76 bytes | Yes |
+| Partitioned output buffers ([engine-shuffle.md](engine-shuffle.md)) | No measurable CPU; a fifth more records per run | Yes |
+| A fan-in of 768 for the scan's output | No merge pass: 38% of the state pool's bytes | Yes |
+| Output buffers in huge pages, and prefetching and early freeing of read results | Own over generator time: 0.70 to 0.74 before, 0.68 to 0.74 after, four runs each | No |
+| 13 settings of zstd's hash size, match length, step and literal coding | None was faster than level 1's 3.5 ns per byte by more than the noise; decoding takes 1.2 | No |
+| jemalloc, preloaded | 14 to 21% in four side-by-side runs; mimalloc 17% and tcmalloc 11%, one run each | No: on real Ceph it changes the total by at most 3% ([rados-client.md](rados-client.md)), which does not pay for a dependency |
+
+The first round had dismissed the allocator as noise. That was wrong; alternating runs could not resolve it.
+
 ## The agent that exceeded 1 GiB
 
 Tasks get three quarters of the limit, yet an agent reached 1,092 MiB. Three agents then ran one job of 60 million
@@ -40,14 +63,28 @@ objects side by side: glibc peaked at 729 MiB, jemalloc at 580, and glibc with `
 524. glibc raises the threshold to the size of the largest block freed. After the first 8 MiB run, runs and sort
 arrays come from per-thread arenas and stay resident. One `mallopt` call avoids a new dependency.
 
+It came back with the partitioned buffers, whose 8 KiB chunks are below that threshold: an agent reached 1,020 MiB in
+the last stage, which copies the journals in large allocations on top of the retained heap. `malloc_trim` after each
+long attempt lowered the peak to 759 MiB, for 1% of the CPU time.
+
 ## What is left
 
-A profile at 5 million objects and 4.8 µs: about a fifth is zstd, a tenth each the chain table and the sort, a sixth
-`resolve-inodes`, and no other part exceeds 5%. At 200 million objects two merge passes decompress and compress the
-evidence again, and write 38% of the state pool's bytes. Not tried:
+The profile is flat. Shares at 30 million objects, with an agent:
 
-- One record for a file's first object and its backtrace, instead of two: a quarter fewer records.
-- A fan-in above 192 for agents with memory to spare, which would postpone the merge passes.
+| Part | Share |
+|---|---|
+| The stages after `resolve-inodes` | 20%, partly zstd |
+| zstd, in all stages | About 18% |
+| Freeing and searching the store's read results | 12% |
+| Decoding dentries and backtraces | 8% |
+| Ancestor chains, both stages | 8% |
+| librados and the kernel, for the state pool | 5% |
 
-Of the 104 bytes, each file's name is sent twice (from its dentry and from its backtrace), and the names of the
-directories that a scanner meets only once are sent per file. Exact comparison needs all of them.
+At 200 million objects the time after the scan grows faster than the scan, because lookups of directory rows miss the
+cache. No single change would give the factor of 2.4 that is missing. The largest that remain:
+
+- An intact directory still gets a full resolution, which five later stages decompress. The shortcut for files has no
+  counterpart, so a namespace with 25% directories costs much more per object.
+- LZ4 would halve the compressor's share, but add a quarter to the bytes and miss that target.
+- Read results that refer to one buffer per batch, instead of a map of strings each. The object class, which is the
+  default scan path, does not have that cost.
