@@ -42,6 +42,9 @@ class Views:
             for key, stored in self.repaired.objects.items()
             if len(stored.header) != len(getattr(self.damaged.objects.get(key), "header", b""))
         }
+        self._reopen_times = {
+            index: record.get_first_command_time(index, "recover") for index in list_rounds(record)
+        }
         self._kill_times = {
             fault["target"]: fault["end"]
             for fault in reversed(record.select_events("fault"))
@@ -65,7 +68,10 @@ class Views:
         return is_moved or directory not in self.damaged.directories
 
     def is_interrupted(self, call):
-        """Whether the call's mount was killed or replaced, or a RADOS operation may have timed out."""
+        """Whether the call's mount was killed or may have lost its lease, or RADOS may have timed out."""
+        if call.get("error") == "EIO" and call["operation"] not in READ_OPERATIONS:
+            if call["end"] > self._reopen_times[call["round"]]:
+                return True
         kill_time = self._kill_times.get(call["client"], math.inf)
         return call["end"] > kill_time or call["end"] - call["start"] > OPERATION_TIMEOUT
 

@@ -1,0 +1,84 @@
+# The independent promise check
+
+A model that wrote none of the product listed its promises, wrote `tests/promises`, and ran it.
+[docs/promise-check.md](../docs/promise-check.md) has the rounds, and maps P1 to P6 and the documents' promises to
+the 23 checks.
+
+## Method
+
+| Question | Options | Choice |
+|---|---|---|
+| What is the expected tree? | `verify`; the lab's checker; the check's own decoding | Its own. `verify` is the product, and the lab's checker shares the product's codec and store. The check decodes a librados dump with the end-to-end harness's Python decoders, and derives each inode's newest claims itself. |
+| How are events ordered while clocks are skewed? | Wall clocks; markers in RADOS; all clients on one host | One host, with one monotonic clock. Each client still has its own RADOS session, which is paused or cut off alone. |
+| What identifies a directory? | Its path; its inode | The inode. A path leads to another directory, or to none, as its ancestors are published. |
+| What is the old view? | The stored dentries; a mount's listing before any job | The listing, because a damaged directory may give EIO. |
+| How is P6 observed? | Sampling; stopping the writer | Both. `audit` runs while a command is stopped just before its first write, and when a watched object first changes. |
+
+Some promises are only checked by other tests: full pools, corrupt runs, an MDS that starts in mid-job, PG splits,
+cephx capabilities, `explain`, `report`, the metrics, and every figure for time or memory. The check confirms that
+committed work is never repeated, but does not measure the 10 s between checkpoints. Its writers create, rename and
+unlink files, and do not use `mkdir` or `truncate`.
+
+## Each check can fail
+
+`test_promises.py` changes a passing record in 32 ways, at least one per check. Two of those changes were at first
+not detected. One showed a hole: a round with `--restart` was exempt from the one-job rule from its start.
+
+Four builds with a deliberate defect ran two rounds each:
+
+| Defect | Reported by (violations) |
+|---|---|
+| The mount does not overlay prior values | `atomic_views` (27), `publication_order` (25) |
+| The fence ignores rebuilt and moved ancestors | `publication_order` (101) |
+| Directories are committed before they are written | `atomic_views` (85), `publication_order` (124) |
+| `undo` skips journals and tables | `undo` (2), and five other checks in the next round |
+
+## What it found
+
+All were found on one host, with 3 OSDs, 3 replicas and 5,000 objects.
+
+| | Seed | Violation | Cause | Fix |
+|---|---|---|---|---|
+| 1 | 1, 2, 3 | P5: up to 183 mixed listings in one `undo` | A mount that started after `--keep-offline` ignored the job | It follows the job, and does not start during a rollback |
+| 2 | 2 | P5: files were created below unpublished, rebuilt directories | The directory had two primary dentries, and the fence followed the losing one | The plan counts such a directory as moved |
+| 3 | 3 | `open` gave EROFS, and the file existed afterwards | The lease was lost after the transaction was logged | EIO for an interrupted write |
+| 4 | 2 | After SIGINT the command said "paused", but the job was fully published | The command joined a thread that was blocked for 13 s on a killed OSD before it stored the pause, so an agent took over | It stores the pause first, and reports the outcome of a request that has ended |
+| 5 | 2 | `--restart` did not roll back a job in phase `repaired`, unlike its documentation | That phase counted as finished | It rolls back |
+| 6 | 5 | P5: a mixed listing from a mount that was paused across a rollback | Reads of a published directory were never confirmed | They are confirmed against the job's phase |
+
+The sixth was guessed from the code of the first one's fix. The check then gained a step that pauses a mount across
+`undo`, and reported it. P1, P2, P4 and P6 were never violated by the fault of a process.
+
+## Mistakes of the check
+
+| It reported | Why that was wrong |
+|---|---|
+| Mixed views in its first run | The cluster still had a plan for an earlier generated namespace. Use a new cluster. |
+| ENOENT in a published subtree | The subtree had been rolled back. |
+| EIO in an unchanged directory | Its fnode was corrupt, although its entries were not. Such a directory now counts as damaged, which also forbids writes to it. |
+| EIO for a write during reopening | That is the documented result of losing the lease. |
+| An agent that exited with code 3 | It was cut off while it connected. That refusal is now documented, and the systemd unit restarts it. |
+| An agent that died of SIGHUP | The shell that started the check exited while the agent was stopped. Use `setsid`. |
+
+## Results
+
+| Run | Rounds | Faults | Calls on mounts | Violations |
+|---|---|---|---|---|
+| One host, seed 6, 12,000 objects, after fix 1 | 9 | 290 | 50,181 | 0 |
+
+## Review of changed tests
+
+Each change was compared with what it replaced, by the same model.
+
+| Change | Verdict |
+|---|---|
+| `test_every_process_is_killed_in_each_phase`, e3abdb8 | Weaker. Only the demand for a non-empty list was wrong, but the comparison of completed stages went too. Restored. |
+| The same test, faa46f5 | Weaker: no job was killed more than once. Restored as `test_one_job_is_killed_in_every_phase`. |
+| `publish --subtree`, 0377231 | Weaker: any path in the message passed. The old assertion was wrong, since the subtree widens to the parent of a rebuilt ancestor. The test now computes that path. |
+| 082ff10 | Weaker: the second recovery was judged by the product's own count and digest, before any MDS had run. The check by object versions after an MDS, and the lab's checker, are restored. The default of 100,000 objects instead of 200,000 stays: the test still asserts spill and cycles. |
+| The normalisation in `osd_path_test.cc`, b7b1364 | As strict. It fills in only absent sizes, from the store, so a wrong size still fails. |
+| 300,000 records in `run_test.cc`, bcbe0a8 | As strict. More input, and the same assertions. |
+| `list_tree` in the mount's fixture, bcbe0a8 | As strict. Without a concurrent publication, the second listing repeats the mismatch and fails. |
+| `fail_flushed_filesystem`, bcbe0a8 and 5ac5482 | As strict. It establishes the precondition better, and no assertion changed. |
+| d034896 | As strict. It only waits until SIGSTOP has taken effect. |
+| The random workload accepts ENOTEMPTY, and Ceph's reference replay skips its dentry check, 995df86 | As strict. Both precede `nsrebuild`, and the check is on again for every MDS after it. |
