@@ -58,3 +58,17 @@ Of seeds 1000 to 1049, 47 passed at first. Seed 1010 is above. The other two fai
   events only, and now looks for fragment events too.
 - An MDS that loses its rank executes itself again, and during `execve` its command line in `/proc` is empty. The lab
   took it for dead and started a second daemon of the same name.
+
+## Totals
+
+| Seeds | Passed | Failures |
+|---|---|---|
+| 1000 to 1049 | 47 | 1002 and 1047 (Ceph), 1010 (nsrebuild) |
+| 2000 to 2049, after those fixes | 50 | |
+| 3000 to 3149 | 148 | 3043 (nsrebuild), 3118 (harness) |
+| 4000 to 4049 and 5000 to 5049, after those fixes | 100 | |
+
+Fifty clean seeds did not show that the planner was right: the next defect appeared once in 200.
+
+The case `depth_of_1000` was suspected of a cost in the product. Of 109 s under load, the two recoveries took 3.5 s.
+Client calls took 92 s, since the harness names every file by its whole path.

@@ -29,3 +29,13 @@ nothing would, and clients would wait on the inode forever. Trimming the objects
 data, needs a snapshot context, and would make undo images as large as the data. Instead the flag is cleared and
 the sequence kept: the OSD hides the old bytes from any reader with the higher sequence. `truncate_from` stays set,
 which tells a later recovery not to grow the file over those bytes.
+
+Hiding is not complete. If the file later grows and is then truncated to a size between the two, with no write to the
+object in between, the OSD cuts the object at the new size and the old bytes below it are readable again. Two ways to
+close this were examined and not built:
+
+- Trim the objects when the filesystem reopens. Without the file's snapshot context that destroys data which a snapshot
+  still shares, and the object store interface has none.
+- Keep `truncate_pending`, and put a `truncate_start` event into the fresh journal so that the MDS finishes the job. This
+  is the right fix. The event must carry the file's whole path as it is after the mount's writes, whereas the fresh
+  journals are now fixed with the plan.
