@@ -80,6 +80,8 @@ std::string describe_agent_coverage(const engine::Progress& progress) {
     return fmt::format("agents: every storage server has one ({} in all)", coverage.data_host_count);
   }
   if (progress.agent_count == 0 && coverage.data_host_count == 1) return "";
+  // The agents joined after a short scan had ended.
+  if (progress.slowest_hosts.empty() && progress.agent_count >= coverage.data_host_count) return "";
   return fmt::format("agents: none on {} of {} storage servers ({}{}); their PGs are read from other hosts",
                      coverage.agentless_host_count, coverage.data_host_count,
                      fmt::join(coverage.agentless_hosts, ", "),

@@ -83,6 +83,8 @@ void abandon_job(const PreviousJob& previous, const engine::WorkerOptions& worke
     return;
   }
   if (!mark_abandoned(job, previous.phase).has_started_publication) return;
+  spdlog::info("job {} is abandoned; its writes are rolled back unless an MDS or a client has written since",
+               job.get_number());
   try {
     run_request(job, {RequestKind::kAbandon}, worker);
   } catch (const Error& error) {
