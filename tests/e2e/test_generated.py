@@ -132,6 +132,9 @@ def test_recovery_is_correct_with_spill_and_independent_of_the_agent_count(start
     single_digest, status = recover_with_agents(cluster, 1, "--memory-limit", "16MiB")
     assert count_spilled_bytes(status) > 0 and single_digest == digest
 
+    # After an outside write, the next job keeps the repair instead of rolling it back.
+    cluster.open_pool(cluster.data_pool).write_full("outside_write", b"")
+    cluster.open_pool(cluster.data_pool).remove_object("outside_write")
     second_digest, status = recover_with_agents(cluster, 0)
     assert status["plan"]["object_change_count"] == 0 and second_digest == digest
 
