@@ -65,8 +65,8 @@ These stay, each for a reason:
 ## Dead code
 
 Removed: `PlannedDirectory::changed_frags`, `ObjectChange::part_count` and three evidence fields, all of which were
-stored and never read; `format_open_files_object_name`; seven unused format constants. Encoders and decoders
-that only tests call stay, because the round-trip tests need both directions.
+stored and never read; `format_open_files_object_name`; `Cluster::get_fsid`; seven unused format constants.
+Encoders and decoders that only tests call stay, because the round-trip tests need both directions.
 
 ## Names
 

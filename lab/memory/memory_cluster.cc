@@ -73,8 +73,6 @@ void MemoryCluster::fail_filesystem(const std::string& filesystem_name) {
   });
 }
 
-std::string MemoryCluster::get_fsid() { return "00000000-0000-4000-8000-000000000001"; }
-
 std::vector<store::FilesystemInfo> MemoryCluster::list_filesystems() { return get_state().filesystems; }
 
 void MemoryCluster::set_joinable(const std::string& filesystem_name, bool joinable) {

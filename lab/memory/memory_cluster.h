@@ -36,7 +36,6 @@ class MemoryCluster : public store::Cluster {
   // `ceph fs fail`.
   void fail_filesystem(const std::string& filesystem_name);
 
-  std::string get_fsid() override;
   std::vector<store::FilesystemInfo> list_filesystems() override;
   void set_joinable(const std::string& filesystem_name, bool joinable) override;
   void mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) override;

@@ -10,7 +10,6 @@ class SimulatedCluster : public store::Cluster {
  public:
   SimulatedCluster(SimulatedNode& node, store::Cluster& cluster) : node_(node), cluster_(cluster) {}
 
-  std::string get_fsid() override { return call_monitor(&Cluster::get_fsid); }
   std::vector<store::FilesystemInfo> list_filesystems() override {
     return call_monitor(&Cluster::list_filesystems);
   }

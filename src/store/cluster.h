@@ -85,8 +85,6 @@ class Cluster {
  public:
   virtual ~Cluster() = default;
 
-  virtual std::string get_fsid() = 0;
-
   virtual std::vector<FilesystemInfo> list_filesystems() = 0;
   // Throws Error with ExitCode::kRefused, naming the existing filesystems, if there is none called `name`.
   virtual FilesystemInfo get_filesystem(const std::string& name);

@@ -93,12 +93,6 @@ class RadosCluster : public Cluster {
  public:
   explicit RadosCluster(std::shared_ptr<RadosClientPool> clients) : clients_(std::move(clients)) {}
 
-  std::string get_fsid() override {
-    std::string fsid;
-    clients_->get_first_client().get_rados().cluster_fsid(&fsid);
-    return fsid;
-  }
-
   std::vector<FilesystemInfo> list_filesystems() override {
     const Json dump = run_query({{"prefix", "fs dump"}});
     std::vector<FilesystemInfo> filesystems;
