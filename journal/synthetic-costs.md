@@ -2,7 +2,7 @@
 
 All figures are from the synthetic store. The targets at 200 million objects are 3 µs of CPU per object, 80 bytes
 per inode out of the scanners, 1 GiB per agent and 256 MiB for the coordinator. Memory and bytes (76) are met.
-CPU (7.3 µs, on a host with twice as many runnable threads as cores) is not.
+CPU (7.3 and 6.3 µs in two runs, on a loaded host) is not.
 
 ## Measuring
 
@@ -39,7 +39,7 @@ one constant take few distinct values, which the compressor had already found.
 
 ## Second round
 
-It started at 10.7 µs, 104 bytes from the scanners and 212 in all, and ended at 7.3, 76 and 104. Side by side at 3
+It started at 10.7 µs, 104 bytes from the scanners and 212 in all, and ended at 6.3 to 7.3, 76 and 104. Side by side at 3
 million objects, three seeds took 7.4, 8.4 and 7.4 µs before and 5.3, 4.3 and 6.1 after. Gains in µs per object are
 from one profile of each version at 6 million objects, in which the generator took 9.2 and 8.4 µs.
 
@@ -53,6 +53,9 @@ from one profile of each version at 6 million objects, in which the generator to
 | Output buffers in huge pages, and prefetching and early freeing of read results | Own over generator time: 0.70 to 0.74 before, 0.68 to 0.74 after, four runs each | No |
 | 13 settings of zstd's hash size, match length, step and literal coding | None was faster than level 1's 3.5 ns per byte by more than the noise; decoding takes 1.2 | No |
 | jemalloc, preloaded | 14 to 21% in four side-by-side runs; mimalloc 17% and tcmalloc 11%, one run each | No: on real Ceph it changes the total by at most 3% ([rados-client.md](rados-client.md)), which does not pay for a dependency |
+
+With the metadata pool lost no file is intact, and the short records only add their expansion. Side by side at 500,000
+objects, that case took 23.1, 25.7 and 28.1 µs before and 22.6, 23.3 and 24.1 after.
 
 The first round had dismissed the allocator as noise. That was wrong; alternating runs could not resolve it.
 
@@ -81,7 +84,7 @@ The profile is flat. Shares at 30 million objects, with an agent:
 | librados and the kernel, for the state pool | 5% |
 
 At 200 million objects the time after the scan grows faster than the scan, because lookups of directory rows miss the
-cache. No single change would give the factor of 2.4 that is missing. The largest that remain:
+cache. No single change would give the factor of 2 that is missing. The largest that remain:
 
 - An intact directory still gets a full resolution, which five later stages decompress. The shortcut for files has no
   counterpart, so a namespace with 25% directories costs much more per object.
