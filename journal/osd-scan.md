@@ -9,10 +9,42 @@ operation. All figures are from real Ceph 16.2.15, 1,050,898 objects, 4 OSDs jus
    sees one xattr per listing, and the evidence needs three or four (`parent`, `layout`, `symlink`, the object info).
    Each fetch logs about 400 bytes. By the earlier measurements, three passes add up to 56 µs and 1.2 KB of log per
    object, before dirfrags. Records would also have to wait in the OSD between two operations.
-2. **One stateless method that lists the PG and reads BlueStore.** Chosen. A filter needs private OSD symbols too, so
+2. **One stateless method that lists the PG and reads BlueStore.** Chosen first. A filter needs private OSD symbols too, so
    both options are tied to a build id. First run: 23 µs in the OSD and 3 µs in the agent, and identical evidence.
-3. **Iterating RocksDB's onode keys directly.** Not tried. The profile of option 2 is mostly the allocation, caching
-   and eviction of onodes, so there is headroom, at the price of parsing BlueStore's own format.
+3. **Iterating RocksDB's keys directly.** Replaced option 2's reads; the method and its protocol stayed.
+
+## Reading RocksDB in key order
+
+In option 2's profile, the class's own code had 3% of the OSD's samples. The rest was malloc, the block cache, Bloom
+filters, index seeks, the onode cache and the scheduler: each object was listed, then looked up again by key. On a
+disk capped at 150 IOPS it read 560 data objects or 32 dirfrags per second, about one 4 KiB block per disk read.
+
+Onode keys and per-PG omap keys both sort by position, so one merged iterator over each key space's column families
+reads a batch sequentially. The class now parses those keys and the start of the onode itself.
+
+1 million objects, 4 OSDs on tmpfs, cold, three alternating runs on a host at load average 60 to 70:
+
+| | OSD CPU s, whole job | Scan s |
+|---|---|---|
+| BlueStore's calls (`f30c038`) | 53.6, 46.1, 51.2 | 11.5, 5.5, 6.5 |
+| RocksDB iterators (`f0254aa`) | 23.1, 19.4, 26.5 | 2.2, 2.1, 2.1 |
+
+Other commits lie between the two, among them smaller evidence records, so this is not the change's gain alone.
+The whole job's wall time showed no gain under that load: 9.4 to 10.3 s against 9.2 to 19.3 s.
+
+Three parts came with it. None was timed alone, and none on a slow disk:
+
+- **256 KiB of read-ahead** in each iterator.
+- **A minimum batch** of 1,024 objects or 512 KiB before the 10 ms deadline counts. On a hard drive the first read of
+  each column family outlasts the deadline, and a call would return one object. The price is a longer PG lock there.
+  The latency table below predates this.
+- **The size of every later data object.** The iterator has its onode anyway. Before, the class gave sizes only up to
+  8 objects per file, and the planner made one random read per file for the rest. Files with many objects now
+  shuffle a size and an mtime for each.
+
+Considered and not built: keeping the OSD's listing and iterating only for attributes, which leaves the listing's
+reads without read-ahead; and `fill_cache = false`, which would also keep index blocks out of the cache.
+Omaps in the two older key formats go to the agent, because the lab can create only one of them to test with.
 
 ## The length of a call
 
