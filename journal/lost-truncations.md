@@ -25,17 +25,30 @@ follows the data.
 ## Truncations in progress
 
 A dentry with `truncate_pending` set relies on its journal entry to finish the truncation. After a journal reset
-nothing would, and clients would wait on the inode forever. Trimming the objects at publication would destroy
-data, needs a snapshot context, and would make undo images as large as the data. Instead the flag is cleared and
-the sequence kept: the OSD hides the old bytes from any reader with the higher sequence. `truncate_from` stays set,
-which tells a later recovery not to grow the file over those bytes.
+nothing would, and clients would wait on the inode forever.
 
-Hiding is not complete. If the file later grows and is then truncated to a size between the two, with no write to the
-object in between, the OSD cuts the object at the new size and the old bytes below it are readable again. Two ways to
-close this were examined and not built:
+The first design only cleared the flag and kept the sequence, since the OSD hides the old bytes from any reader with the
+higher sequence. That was a wrong result. If the file grows and is then truncated to a size between the two, the OSD cuts
+the object at the new size, and the old bytes below it are readable again. The case `truncation_in_progress` showed it on
+16.2.15, with a file of 6 MB truncated to 4 bytes, grown to 7 MiB and truncated to 5 MiB.
 
-- Trim the objects when the filesystem reopens. Without the file's snapshot context that destroys data which a snapshot
-  still shares, and the object store interface has none.
-- Keep `truncate_pending`, and put a `truncate_start` event into the fresh journal so that the MDS finishes the job. This
-  is the right fix. The event must carry the file's whole path as it is after the mount's writes, whereas the fresh
-  journals are now fixed with the plan.
+| Option | Result |
+|---|---|
+| Trim the objects at publication or reopening | Without the file's snapshot context it destroys data that a snapshot shares. Undo images would be as large as the data |
+| Keep `truncate_pending` in the dentry, and journal `truncate_start` | If that journal is reset, clients wait on the inode forever |
+| Append the event at reopening | The journal then has neither its prior nor its planned bytes, so undo needs a second set of images |
+| Append it when the ranks are released | Missed if the operator makes the filesystem joinable after `--keep-offline` |
+| **Plan the event, and rebuild it only if a mount has written** | Chosen. No stored format changes |
+
+The dentry has `truncate_pending` cleared and keeps `truncate_from`. Rank 0's fresh journal has, after the reset event,
+one update with `truncate_start` and each file's path from the root. Only its copy of the inode has `truncate_pending`.
+No bit is dirty and all versions equal the stored ones, so a later recovery prefers the stored dentry and rewrites
+nothing. It sees `truncate_from`, and plans the same event. The MDS clears `truncate_from` when it has trimmed the objects.
+
+The path is read through the plan, so the event is an ordinary planned change: deterministic, audited first, guarded and
+undone like the rest. A mount can rename, unlink or rewrite the file afterwards, and replaying the planned event would
+then bring back the old dentries. But a mount's write also rules out undo, so reopening can replace the journal without
+an undo image, using the same function on the stored tree.
+
+The trim removes only bytes that the OSD already hides: both depend on the object's sequence being below the inode's.
+The event is built on the coordinator, with a few serial reads for each file. That was not measured with many files.

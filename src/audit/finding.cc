@@ -59,7 +59,7 @@ constexpr auto kFindings = std::to_array<FindingInfo>({
      "nlink is corrected. The names of lost hard links cannot be recovered."},
     {kSizeGrown, "size-grown", kRepaired, "Data lies beyond the recorded size.", "The size is increased."},
     {kTruncateInterrupted, "truncate-interrupted", kRepaired, "A truncation was in progress.",
-     "It is marked complete, and the data beyond the size stays hidden."},
+     "The MDS finishes it when the filesystem reopens."},
     {kTruncateSequence, "truncate-sequence", kRepaired,
      "The objects record a truncation that the inode does not.",
      "The size follows the data, and truncate_seq is raised so that later writes are stored."},

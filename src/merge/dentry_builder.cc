@@ -40,7 +40,7 @@ void apply_file_state(const FileState& file, cephfs::InodeStore& store) {
     inode.max_size_ever = std::max({inode.max_size_ever, inode.size, inode.truncate_from, file.size});
   }
   inode.size = file.size;
-  // No MDS will finish the truncation. truncate_from stays set, and marks the data beyond the size as stale.
+  // truncate_from stays set until an MDS finishes the truncation: see recovery/truncations.h.
   inode.truncate_pending = 0;
   if (file.truncate_sequence != 0 && inode.is_regular_file()) {
     inode.truncate_seq = file.truncate_sequence;

@@ -133,7 +133,7 @@ void resolve_recorded_size(const InodeEvidence& evidence, const DataEnd& end, Re
   } else if (summary.size > 0 && !is_inline && evidence.data_objects.empty()) {
     resolution.findings.push_back({Finding::kDataMissing});
   }
-  if ((summary.flags & InodeSummary::kTruncatePending) != 0) {
+  if ((summary.flags & kTruncating) != 0) {
     resolution.findings.push_back({Finding::kTruncateInterrupted});
   }
 }

@@ -214,6 +214,11 @@ class InodePlacer {
     const bool is_directory = resolution_.is_directory();
     Scope widest = !settles_statistics ? Scope::kNothing : get_scope(Finding::kStatistics, is_directory);
     for (const FindingNote& note : notes_) {
+      // After an earlier recovery has cleared truncate_pending, only the journal event is missing.
+      if (note.finding == Finding::kTruncateInterrupted &&
+          (resolution_.summary->flags & InodeSummary::kTruncatePending) == 0) {
+        continue;
+      }
       const bool is_statistics =
           note.finding == Finding::kJournalUpdate && resolution_.has_journaled_statistics;
       const Scope scope = is_statistics ? Scope::kVersion : get_scope(note.finding, is_directory);

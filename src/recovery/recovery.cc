@@ -13,6 +13,7 @@
 #include "recovery/fence.h"
 #include "recovery/reopen.h"
 #include "recovery/system_objects.h"
+#include "recovery/truncations.h"
 #include "recovery/undo.h"
 
 namespace nsrebuild::recovery {
@@ -61,7 +62,7 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   coordinator.set_value(job::kScanTotalsValue, serialize(totals));
   fence_journal_clients(coordinator, job);
   const planner::PlanSummary summary = planner::build_plan(coordinator, parameters.settings);
-  plan_system_objects(coordinator, parameters.settings, summary);
+  plan_system_objects(coordinator, job, summary);
   job::enforce_fence(coordinator, job);
   coordinator.seal_datasets(publish::list_sealed_datasets(), job::kPlanValue, serialize(summary));
 }
@@ -118,6 +119,7 @@ engine::Program make_program(const job::RecoveryJob& job) {
   scan::register_tasks(program.functions);
   planner::register_tasks(program.functions);
   register_system_object_task(program.functions);
+  register_truncation_task(program.functions);
   for (auto& [name, function] : program.functions) {
     function = [fence, body = std::move(function)](engine::TaskContext& context) {
       fence->confirm_fence(kMaxFenceAgeForReads);

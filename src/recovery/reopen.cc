@@ -7,6 +7,7 @@
 #include "publish/mount_lease.h"
 #include "publish/object_stage.h"
 #include "recovery/concurrency.h"
+#include "recovery/system_objects.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -74,6 +75,7 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
   mount::settle_mount_writes(coordinator.get_store(), job.get_location(),
                              job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name),
                              [&] { coordinator.confirm_lease(); });
+  update_root_journal(coordinator, job);
   if (stays_offline) job::record_pool_versions(job, job::VersionPoint::kRepairEnd);
   job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kReopening, Phase::kRepaired);

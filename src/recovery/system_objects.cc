@@ -8,7 +8,9 @@
 #include "cephfs/inode_table.h"
 #include "cephfs/journal.h"
 #include "cephfs/session_map.h"
+#include "planner/plan_overlay.h"
 #include "publish/object_stage.h"
+#include "recovery/truncations.h"
 #include "recovery/whole_object.h"
 #include "scan/scan.h"
 
@@ -119,8 +121,9 @@ cephfs::SnapTable repair_snap_table(const cephfs::SnapTable& table,
 
 void register_system_object_task(engine::TaskRegistry& registry) { registry[kStageName] = plan_replacements; }
 
-void plan_system_objects(engine::Coordinator& coordinator, const merge::Settings& settings,
+void plan_system_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                          const planner::PlanSummary& summary) {
+  const merge::Settings& settings = job.get_parameters().settings;
   Replacements replacements;
   for (auto cursor = coordinator.open_cursor(scan::kSystemObjectsDataset, {}); cursor->is_valid();
        cursor->advance()) {
@@ -129,6 +132,13 @@ void plan_system_objects(engine::Coordinator& coordinator, const merge::Settings
     }
   }
   for (const cephfs::Rank rank : settings.ranks) reset_rank_logs(replacements, settings.metadata_pool, rank);
+  if (const auto inodes = list_truncated_inodes(coordinator, summary, "plan"); !inodes.empty()) {
+    planner::PlanOverlay repaired(coordinator, coordinator.get_store(), &planner::ValueChange::planned);
+    const auto filesystem = job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+    for (auto& [name, data] : make_root_journal(repaired, filesystem, inodes)) {
+      replacements[name] = {.data = std::move(data)};
+    }
+  }
   repair_tables(replacements, coordinator, settings.metadata_pool, summary);
 
   engine::StageSpec stage{.name = kStageName,
@@ -144,6 +154,37 @@ void plan_system_objects(engine::Coordinator& coordinator, const merge::Settings
         {.parameters = serialize(batch), .range = {0, 0}, .description = "object " + batch.begin()->first});
   }
   coordinator.run_stage(stage);
+}
+
+void update_root_journal(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  store::ObjectStore& store = coordinator.get_store();
+  const job::ControlObject control(store, job.get_location());
+  if (!control.read_control().has_client_writes) return;
+  const auto inodes = list_truncated_inodes(coordinator, job.read_plan_summary().value(), "reopen");
+  if (inodes.empty()) return;
+
+  const auto filesystem = job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  const auto replace_object = [&](const store::ObjectId& object,
+                                  const std::optional<ObjectContents>& contents) {
+    publish::write_changes(store, make_replacement(object, read_whole_object(store, object), contents),
+                           publish::WriteMode::kApply, [&](auto changes) {
+                             job::enforce_fence(coordinator, job);
+                             coordinator.confirm_lease();
+                             return std::vector<bool>(changes.size());
+                           });
+  };
+  const auto get_object = [&](uint64_t index) {
+    return store::ObjectId{filesystem.metadata_pool, "",
+                           cephfs::format_object_name(cephfs::get_journal_inode(0), index)};
+  };
+  const std::map<std::string, std::string> objects = make_root_journal(store, filesystem, inodes);
+  for (const auto& [name, data] : objects) {
+    replace_object({filesystem.metadata_pool, "", name}, ObjectContents{.data = data});
+  }
+  // Surplus objects are removed from the last one down, so that a repeated call finds the remaining ones.
+  uint64_t end_index = objects.size();
+  while (store.read_object({get_object(end_index)}).exists) ++end_index;
+  while (end_index > objects.size()) replace_object(get_object(--end_index), std::nullopt);
 }
 
 }  // namespace nsrebuild::recovery

@@ -142,29 +142,58 @@ def appends_and_truncations_in_a_lost_journal(cluster):
     return Expectation(tree, {"size-grown", "truncate-sequence"}, check_further=check_appends(cluster, paths))
 
 
-@register_case()
-def truncation_in_progress(cluster):
-    add_data_pool(cluster, "stalled")
-    client = cluster.mount_client()
-    create_directory(client, "/directory", "pool=stalled")
-    for path in ("/directory/file", "/expected"):
-        client.write_file(path, b"0123456789")
-    client.truncate("/expected", 4)
-    tree = client.snapshot_tree()
-    tree["/directory/file"] = dataclasses.replace(tree["/expected"], inode=tree["/directory/file"].inode)
+def interrupt_truncations(cluster, client, paths, size):
+    """Stops the filesystem while it truncates `paths`, which are in the pool `stalled`, to `size`."""
     flush_changes(cluster, client)
-    # With no OSD for the pool, the MDS journals the truncation and cannot trim the object.
+    # With no OSD for the pool, the MDS journals a truncation and cannot trim the objects.
     cluster.run_tool("ceph", "osd", "crush", "add-bucket", "nowhere", "root")
     cluster.run_tool("ceph", "osd", "crush", "rule", "create-replicated", "nowhere", "nowhere", "osd")
     cluster.run_monitor_command("osd pool set", pool="stalled", var="crush_rule", val="nowhere")
-    cluster.run_mds_command(
-        0, "osdmap barrier", target_epoch=cluster.run_monitor_command("osd dump")["epoch"]
-    )
-    client.truncate("/directory/file", 4)
+    epoch = cluster.run_monitor_command("osd dump")["epoch"]
+    for rank in range(cluster.rank_count):
+        cluster.run_mds_command(rank, "osdmap barrier", target_epoch=epoch)
+    for path in paths:
+        client.truncate(path, size)
     client.sync_fs()
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
     cluster.run_monitor_command("osd pool set", pool="stalled", var="crush_rule", val="replicated_rule")
-    return Expectation(
-        tree, {"truncate-interrupted"}, check_further=check_appends(cluster, ["/directory/file"])
-    )
+
+
+def assert_truncated_bytes_are_gone(cluster, client, path):
+    """Grows the file and truncates it again, which exposes bytes that only its truncate_size hid."""
+    content = client.read_file(path)
+    for size in (7 * MIB, 5 * MIB):
+        client.truncate(path, size)
+    with cluster.mount_client() as reader:
+        assert reader.read_file(path).rstrip(b"\0")[:100] == content
+    client.truncate(path, len(content))
+
+
+@register_case(ranks=2)
+def truncation_in_progress(cluster):
+    add_data_pool(cluster, "stalled")
+    client = cluster.mount_client()
+    create_directory(client, "/directory", "pool=stalled")
+    client.make_directories("/directory/pinned/nested")
+    cluster.pin_directory(client, "/directory/pinned", 1)
+    paths = ["/directory/appended", "/directory/regrown", "/directory/pinned/nested/regrown"]
+    old_content = b"0123456789" * 600_000
+    for path in (*paths, "/expected"):
+        client.write_file(path, old_content)
+    client.truncate("/expected", 4)
+    client.sync_fs()
+    tree = client.snapshot_tree()
+    for path in paths:
+        tree[path] = dataclasses.replace(tree["/expected"], inode=tree[path].inode)
+    client.mkdir("/directory/pinned/.snap/before", 0o755)
+    interrupt_truncations(cluster, client, paths, 4)
+
+    def check_files(client):
+        check_appends(cluster, paths[:1])(client)
+        for path in paths:
+            assert_truncated_bytes_are_gone(cluster, client, path)
+        assert client.read_file("/directory/pinned/.snap/before/nested/regrown") == old_content
+        client.rmdir("/directory/pinned/.snap/before")
+
+    return Expectation(tree, {"truncate-interrupted"}, check_further=check_files)

@@ -1,4 +1,5 @@
 // The rules for file data, backtraces and fragments.
+#include "cephfs/journal.h"
 #include "finding_fixture.h"
 
 namespace nsrebuild::testing {
@@ -52,7 +53,7 @@ TEST_F(FindingTest, WriteThatATruncationHidesDoesNotGrowTheFile) {
   EXPECT_EQ(get_inode("/a/file").size, 11);
 }
 
-TEST_F(FindingTest, InterruptedTruncationDoesNotGrowTheFile) {
+TEST_F(FindingTest, InterruptedTruncationKeepsTheSizeAndIsJournaled) {
   fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) {
     cephfs::Inode& inode = dentry.store.inode;
     inode.truncate_from = std::exchange(inode.size, 0);
@@ -64,6 +65,20 @@ TEST_F(FindingTest, InterruptedTruncationDoesNotGrowTheFile) {
   EXPECT_EQ(outcome.list_codes(file), Codes{"truncate-interrupted"});
   EXPECT_EQ(get_inode("/a/file").size, 0);
   EXPECT_EQ(get_inode("/a/file").truncate_pending, 0);
+
+  // This journal is the second recovery's.
+  std::vector<cephfs::JournalEvent> events;
+  cephfs::JournalParser parser(cephfs::kJournalObjectSize, [&](uint64_t, std::string_view payload) {
+    events.push_back(cephfs::decode_journal_event(payload));
+  });
+  parser.add_chunk(cephfs::kJournalObjectSize, fs.read_object({kMetadataPool, "", "200.00000001"}).data);
+  ASSERT_EQ(events.size(), 2);
+  const cephfs::MetaBlob& metablob = *events[1].get_metablob();
+  EXPECT_EQ(metablob.truncate_start, std::vector{file});
+  EXPECT_EQ(metablob.lump_order, (std::vector<cephfs::DirfragId>{{kRoot}, {directory_a}}));
+  cephfs::Inode expected = get_inode("/a/file");
+  expected.truncate_pending = 1;
+  EXPECT_EQ(metablob.lumps.at({directory_a}).full_bits.at(0).store.inode, expected);
 }
 
 TEST_F(FindingTest, DataInAnotherPoolAndNamespaceCorrectsAnEmptyFile) {
