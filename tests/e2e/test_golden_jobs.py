@@ -13,7 +13,7 @@ from harness.faults import EXIT_REFUSED, hash_pool
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import E2E_DIRECTORY
 
-ARCHIVE_NAMES = []
+ARCHIVE_NAMES = ["format-1"]
 
 
 @pytest.fixture(params=ARCHIVE_NAMES)
