@@ -6,7 +6,8 @@ namespace nsrebuild::planner {
 
 void build_objects(engine::TaskContext& context) {
   constexpr size_t kBytesPerEdit = 4096;
-  const size_t edits_per_batch = std::min<size_t>(8192, context.get_memory_budget() / kBytesPerEdit);
+  constexpr size_t kMaxEditsPerBatch = 1024;  // Hard drives must reach a checkpoint within seconds.
+  const size_t edits_per_batch = std::min(kMaxEditsPerBatch, context.get_memory_budget() / kBytesPerEdit);
   const merge::Settings settings = Emitter(context).get_settings();
   const auto cursor = context.open_cursor(kObjectEditsDataset, context.get_range());
   while (cursor->is_valid()) {
