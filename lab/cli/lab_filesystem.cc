@@ -16,7 +16,7 @@ const ConnectionOptions& get_lab_options(const ConnectionOptions& options) {
 // The lab's bulk operations saturate the OSDs on purpose.
 store::RadosConnection connect_without_backoff(ConnectionOptions options) {
   options.target_latency = {};
-  options.operation_timeout = std::chrono::minutes(5);
+  options.operation_timeout = std::chrono::hours(1);  // 1,000 shards queue at the slowest OSD for minutes.
   return store::connect_to_rados(options);
 }
 
