@@ -25,3 +25,12 @@ alternated. An attempt to time `3ea77cd` on the shared machine met a load averag
 - On the `osd` path the scan grew by 1.2 s and resolve shrank by 2.2 s. That matches `b7b1364`, which takes the
   sizes of later objects from the object class instead of one read each, but the commit was not timed alone here.
 - Open question: under the load average of 100, two `osd` runs shuffled 277 and 299 MiB instead of 178 MiB.
+
+## Later commits
+
+`--baseline-directory` and the cases `osd/baseline` and `agent/baseline` now alternate two builds on one cluster. The one
+attempt to use them with `599ee7a` on an idle machine gave no figure: its `nsrebuild` was not built there, and the
+script did not check. So the ratios in `docs/performance.md` still rest on the table above.
+
+Between `45179ce` and `f0254aa`, on idle machines, the `agent` path's client CPU rose from 112-118 s to 143-156 s at
+2 million objects, and reopen from 0.3 s to 0.5 s. The cause is not isolated.
