@@ -5,7 +5,7 @@ fact, not chosen by bisection: it is the commit that added the end-to-end test o
 recovers the benchmark's filesystem to the expected tree with all four ranks active, on both scan paths. The
 other end-to-end tests were not rerun at it, and later commits fix cases that it gets wrong.
 
-    git worktree add ../baseline 599ee7a
+    git worktree add ../baseline 599ee7a && ../baseline/packaging/install-packages
     cmake -S ../baseline -B ../baseline/build -G Ninja && ninja -C ../baseline/build
     TMPDIR=/dev/shm /usr/bin/python3 bench/run_benchmark.py --seed 7 --build-directory ../baseline/build agent osd
 
@@ -29,8 +29,8 @@ alternated. An attempt to time `3ea77cd` on the shared machine met a load averag
 ## Later commits
 
 `--baseline-directory` and the cases `osd/baseline` and `agent/baseline` now alternate two builds on one cluster. The one
-attempt to use them with `599ee7a` on an idle machine gave no figure: its `nsrebuild` was not built there, and the
-script did not check. So the ratios in `docs/performance.md` still rest on the table above.
+attempt to use them with `599ee7a` on an idle machine gave no figure: that commit needs `liblz4-dev`, which is no
+longer in `packaging/packages.txt`, so it did not build. So the ratios in `docs/performance.md` still rest on the table above.
 
 Between `45179ce` and `f0254aa`, on idle machines, the `agent` path's client CPU rose from 112-118 s to 143-156 s at
 2 million objects, and reopen from 0.3 s to 0.5 s. The cause is not isolated.
