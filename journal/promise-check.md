@@ -47,7 +47,7 @@ All were found on one host, with 3 OSDs, 3 replicas and 5,000 objects.
 | 6 | 5 | P5: a mixed listing from a mount that was paused across a rollback | Reads of a published directory were never confirmed | They are confirmed against the job's phase |
 
 The sixth was guessed from the code of the first one's fix. The check then gained a step that pauses a mount across
-`undo`, and reported it. P1, P2, P4 and P6 were never violated by the fault of a process.
+`undo`, and reported it. No run violated P1, P2 or P4.
 
 ## Mistakes of the check
 
@@ -60,11 +60,52 @@ The sixth was guessed from the code of the first one's fix. The check then gaine
 | An agent that exited with code 3 | It was cut off while it connected. That refusal is now documented, and the systemd unit restarts it. |
 | An agent that died of SIGHUP | The shell that started the check exited while the agent was stopped. Use `setsid`. |
 
-## Results
+## Results on separate machines
 
-| Run | Rounds | Faults | Calls on mounts | Violations |
-|---|---|---|---|---|
-| One host, seed 6, 12,000 objects, after fix 1 | 9 | 290 | 50,181 | 0 |
+Commit 3008977, after the last fix. Sixteen virtual machines with one core each: 3 with a monitor, two of those
+with an MDS; 12 with an OSD and an agent; one with the clients. 3 replicas, and the object class.
+
+```sh
+tests/promises/run RECORD --conf CONF --has-remote-agents --agents 1 --max-ops 500 \
+  --seed 11 --objects 8000 --seconds 800 --mean-gap 15
+```
+
+**All 23 checks passed**, in the only run: 8 rounds in 889 s, with 13,636 calls on mounts, 97 accepted writes and
+three reopenings. The check injected 63 faults into its own processes, and the machines had these:
+
+| Fault | Of | Count | While a command ran |
+|---|---|---|---|
+| Partition, 8 to 13 s | the clients, a monitor, one OSD host, four OSD hosts, or a minority of all three kinds | 9 | 4 |
+| One-way partition, 8 to 12 s | the clients, a monitor or an OSD host, in either direction | 9 | 6 |
+| Power loss, which drops unsynced writes | an OSD host or a monitor | 8 | 3 |
+| Pause of every process, 7 to 12 s | the clients or an OSD host | 5 | 2 |
+| A disk at 20 IOPS, 14 s | an OSD host | 4 | 3 |
+| Clock step | the clients by 20 minutes, an OSD host by 3 hours | 2 | 0, but the offsets stayed |
+| 5% loss, with reordering, 15 s | the clients | 1 | 0 |
+| Destroyed for good, during `plan` | an OSD host | 1 | 1 |
+
+Two more OSD hosts had clock offsets of a day and of minus an hour throughout, and the agents of both took over as
+coordinator.
+
+The machine faults followed a fixed schedule, so half of them hit only the mounts, the observers or the stock MDS,
+and they do not cover each phase. Five attempts to kill or stop an agent while it was the coordinator found none in that
+role. The namespace is small, because one core ran all clients.
+
+## Results on one host
+
+3 OSDs and 3 replicas, with the default options unless stated. The runs that found the violations above are omitted.
+
+| Commit | Seed | Rounds | Faults | Calls on mounts | Violations |
+|---|---|---|---|---|---|
+| 5614bed, 12,000 objects | 6 | 9 | 290 | 50,181 | 0 |
+| 2af527c | 3 | 8 | 156 | 32,819 | 0 |
+| 8bec88c | 5 | 9 | 205 | 65,434 | 0 |
+| c8b90ca | 2 | 8 | 187 | 34,433 | 0 |
+| c8b90ca | 8 | 8 | 169 | 37,759 | 0 |
+| c8b90ca | 7 | 8 | 251 | 82,842 | None of a promise, but `completion` fails |
+
+Seed 7 loses the root's dirfrag, so every refused write fails with EIO, and the record lacks the EROFS that
+`completion` requires as evidence of the fence.
 
 ## Review of changed tests
 
