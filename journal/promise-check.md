@@ -102,6 +102,7 @@ role. The namespace is small, because one core ran all clients.
 | 8bec88c | 5 | 9 | 205 | 65,434 | 0 |
 | c8b90ca | 2 | 8 | 187 | 34,433 | 0 |
 | c8b90ca | 8 | 8 | 169 | 37,759 | 0 |
+| 22cc2b9 | 12 | 6 | 122 | 29,854 | 0 |
 | c8b90ca | 7 | 8 | 251 | 82,842 | None of a promise, but `completion` fails |
 
 Seed 7 loses the root's dirfrag, so every refused write fails with EIO, and the record lacks the EROFS that
