@@ -26,11 +26,31 @@ alternated. An attempt to time `3ea77cd` on the shared machine met a load averag
   sizes of later objects from the object class instead of one read each, but the commit was not timed alone here.
 - Open question: under the load average of 100, two `osd` runs shuffled 277 and 299 MiB instead of 178 MiB.
 
-## Later commits
+## Alternated with `694ec4c`
 
-`--baseline-directory` and the cases `osd/baseline` and `agent/baseline` now alternate two builds on one cluster. The one
-attempt to use them with `599ee7a` on an idle machine gave no figure: that commit needs `liblz4-dev`, which is no
-longer in `packaging/packages.txt`, so it did not build. So the ratios in `docs/performance.md` still rest on the table above.
+`--baseline-directory` and the cases `osd/baseline` and `agent/baseline` alternate two builds on one cluster. The first
+attempt gave no figure: `599ee7a` needs `liblz4-dev`, which only its own `packaging/install-packages` installs.
 
-Between `45179ce` and `f0254aa`, on idle machines, the `agent` path's client CPU rose from 112-118 s to 143-156 s at
-2 million objects, and reopen from 0.3 s to 0.5 s. The cause is not isolated.
+The second ran on an idle machine with seed 104, one invocation of the driver per run on a cluster kept with
+`--directory`. Every tree was the expected one. Wall s, then client + OSD CPU s:
+
+| Case | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| `agent/baseline` | 22.13; 123 + 348 | 22.25; 120 + 345 | 25.28; 126 + 360 |
+| `osd/baseline` | 10.17; 44 + 148 | 10.32; 42 + 143 | 9.10; 37 + 129 |
+| `agent` | 26.79; 206 + 361 | 23.28; 165 + 342 | 23.93; 165 + 354 |
+| `osd` | 7.39; 43 + 53 | 6.33; 36 + 51 | 5.70; 24 + 46 |
+| `osd/warm` | 7.37; 41 + 50 | 6.70; 33 + 47 | 6.86; 30 + 47 |
+| `agent/warm` | 23.19; 173 + 308 | 21.87; 164 + 301 | 22.18; 163 + 302 |
+| `read` | not run | 15.48; 79 + 264 | 14.15; 74 + 250 |
+
+- A time limit per round excluded `read/warm`, and `read` in round 1.
+- In round 1, the virtual CPUs waited three times as long for the host during the runs of `694ec4c` as in the other rounds.
+- The ratios that were derived without alternation (0.70 for `osd`, 0.99 for `agent`) were off: they are 0.62 and 1.08.
+- The `agent` path now takes 19.5 times less CPU than the stock procedure, which misses the target of 20 that `45179ce` met.
+- `publish` takes 0.9 to 1.3 s in five of six cold runs, against 0.5 to 0.7 s at the baseline. The cause is not isolated.
+
+## Client CPU of the `agent` path
+
+At 2 million objects on idle machines, it was 112-118 s at `45179ce`, 143-156 s at `f0254aa` (wall 22.2 s; `osd` path
+6.1 s) and 165-206 s at `694ec4c`. The cause is not isolated.
