@@ -53,4 +53,19 @@ The second ran on an idle machine with seed 104, one invocation of the driver pe
 ## Client CPU of the `agent` path
 
 At 2 million objects on idle machines, it was 112-118 s at `45179ce`, 143-156 s at `f0254aa` (wall 22.2 s; `osd` path
-6.1 s) and 165-206 s at `694ec4c`. The cause is not isolated.
+6.1 s) and 165-206 s at `694ec4c`.
+
+`2508a57` calls `malloc_trim(0)` after every attempt of at least 500 ms. To test it, `694ec4c` alternated with itself
+under an `LD_PRELOAD` library whose `malloc_trim` only returns 0
+(`--objects 300000 --osds 4 --pgs 32 --seed 105 agent`, every tree as expected):
+
+| `malloc_trim` | Wall s | Client CPU s | OSD CPU s | Peak MiB |
+|---|---|---|---|---|
+| glibc's | 8.3, 8.2, 10.4 | 58, 40, 72 | 56, 54, 61 | 247, 246, 243 |
+| Disabled | 6.2, 6.4, 6.3 | 24, 24, 24 | 53, 55, 55 | 266, 267, 263 |
+
+So the call costs 16 to 48 s of CPU here, which is the order of the increase at 2 million objects. The comparison was not
+repeated at that size, and no profile shows whether the time is in the call or in the page faults after it.
+
+It is not fixed: the call keeps an agent under 1 GiB on the synthetic store, so a change needs that measurement again.
+The candidates are one call per stage and process, or a call only above a threshold of resident memory.
