@@ -67,5 +67,7 @@ under an `LD_PRELOAD` library whose `malloc_trim` only returns 0
 So the call costs 16 to 48 s of CPU here, which is the order of the increase at 2 million objects. The comparison was not
 repeated at that size, and no profile shows whether the time is in the call or in the page faults after it.
 
-It is not fixed: the call keeps an agent under 1 GiB on the synthetic store, so a change needs that measurement again.
-The candidates are one call per stage and process, or a call only above a threshold of resident memory.
+The call now runs once per stage and process, and only after the process has peaked above 256 MiB. At 2 million objects
+(seed 105, three runs, not alternated with the old code) the client CPU time is 134 to 138 s instead of 165 s, with no
+gain in wall time. That is still above the 114 s of `45179ce`. On the synthetic store (200 million objects, seed 54,
+5 agents of 4 threads, one run on a loaded host) an agent peaked at 700 MiB, at 8.0 µs per object, with no mismatch.

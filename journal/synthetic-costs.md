@@ -68,7 +68,8 @@ arrays come from per-thread arenas and stay resident. One `mallopt` call avoids 
 
 It came back with the partitioned buffers, whose 8 KiB chunks are below that threshold: an agent reached 1,020 MiB in
 the last stage, which copies the journals in large allocations on top of the retained heap. `malloc_trim` after each
-long attempt lowered the peak to 759 MiB, for 1% of the CPU time.
+long attempt lowered the peak to 759 MiB, for 1% of the CPU time. It cost much more on real Ceph, so it now runs
+once per stage: see [baseline.md](baseline.md).
 
 ## What is left
 

@@ -16,8 +16,8 @@ namespace {
 // An attempt with less remaining time finishes sooner than its rest could be redistributed.
 constexpr Duration kMinYieldedWork = std::chrono::milliseconds(200);
 
-// A shorter attempt cannot have used much memory.
-constexpr Duration kMinDurationForTrim = std::chrono::milliseconds(500);
+// Below this peak, the freed heap is too small to be worth the page faults that follow its release.
+constexpr uint64_t kMinPeakBytesForTrim = 256 << 20;
 
 // Shares of a thread's memory. An input lowers the outputs' share when it is opened.
 constexpr double kFunctionShare = 0.25;
@@ -42,6 +42,8 @@ uint64_t& find_or_insert(Map& values, std::string_view name) {
 std::shared_ptr<const StageDescriptor> SharedDescriptor::load_descriptor(const JobContext& context) {
   const std::lock_guard lock(*mutex_);
   if (descriptor_) return descriptor_;
+  // glibc keeps the previous stage's freed chunks resident, but cannot reuse them for large allocations.
+  if (context.runtime.get_peak_memory_bytes() >= kMinPeakBytesForTrim) malloc_trim(0);
   const store::ObjectId object = get_descriptor_object(context, id_);
   if (encoded_.empty())
     encoded_ = context.store.read_object({.object = object, .data = store::ByteRange{}}).data;
@@ -194,7 +196,6 @@ class Attempt::Execution : public TaskContext {
 };
 
 void Attempt::run_pieces(const JobContext& context, const TaskRegistry& functions, uint64_t memory_bytes) {
-  const Duration start_time = context.runtime.get_monotonic_time();
   try {
     if (!is_cancelled_) Execution(*this, context, memory_bytes).run_pieces(functions);
   } catch (const Interrupted&) {
@@ -204,8 +205,6 @@ void Attempt::run_pieces(const JobContext& context, const TaskRegistry& function
     failure_ = classify_exception(exception);
   }
   add_commit(std::nullopt, true);
-  // glibc keeps freed chunks resident, but cannot reuse them for the large allocations of another stage.
-  if (context.runtime.get_monotonic_time() - start_time >= kMinDurationForTrim) malloc_trim(0);
 }
 
 void Attempt::add_commit(std::optional<Commit> commit, bool is_last) {
