@@ -3,6 +3,9 @@
 // Integers and enums are varints (signed ones zigzag-encoded). Strings and containers have a varint length.
 // A variant is its index and then its value, so serialized variants sort by alternative. A struct is the
 // fields that it lists in NSREBUILD_FIELDS, in order.
+//
+// A struct that is never nested in another may gain fields at its end. It then declares kRequiredFieldCount,
+// the number of its original fields. A later field that a stored record lacks gets its default value.
 #pragma once
 
 #include <algorithm>
@@ -196,6 +199,13 @@ void consume_serialized(std::string_view& input, T& value) {
     const size_t length = consume_length(input);
     value = input.substr(0, length);
     input.remove_prefix(length);
+  } else if constexpr (requires { T::kRequiredFieldCount; }) {
+    value = T{};
+    size_t index = 0;
+    const auto consume_field = [&](auto& field) {
+      if (index++ < T::kRequiredFieldCount || !input.empty()) consume_serialized(input, field);
+    };
+    std::apply([&](auto&... fields) { (consume_field(fields), ...); }, value.tie_fields());
   } else if constexpr (HasFields<T>) {
     std::apply([&](auto&... fields) { (consume_serialized(input, fields), ...); }, value.tie_fields());
   } else if constexpr (kIsInstance<T, std::optional>) {

@@ -4,24 +4,27 @@
 
 #include <algorithm>
 
+#include "job/format_1.h"
+
 namespace nsrebuild::job {
 namespace {
 
 // Each new watch rewrites the list of all watchers of its object.
 constexpr uint64_t kWatchObjectCount = 32;
 
-// Consumes the leading format version of `bytes`, which holds `subject`.
-void consume_format_version(std::string_view& bytes, uint32_t expected_version, std::string_view subject) {
+// Returns the leading format version of `bytes`, which holds `subject`.
+uint64_t read_format_version(std::string_view bytes, uint32_t max_version, std::string_view subject) {
   const uint64_t version = consume_varint(bytes);
-  if (version == expected_version) return;
-  throw Error(fmt::format("the stored {} has format version {}, but this nsrebuild reads version {}; use the "
-                          "nsrebuild that created it",
-                          subject, version, expected_version),
-              ExitCode::kRefused);
+  if (version >= 1 && version <= max_version) return version;
+  throw Error(
+      fmt::format("the stored {} has format version {}, but this nsrebuild reads versions 1 to {}; use "
+                  "the nsrebuild that created it",
+                  subject, version, max_version),
+      ExitCode::kRefused);
 }
 
 JobParameters decode_parameters(std::string_view bytes) {
-  consume_format_version(bytes, kJobFormatVersion, "job");
+  if (read_format_version(bytes, kJobFormatVersion, "job") == 1) return format_1::decode_parameters(bytes);
   return deserialize<JobParameters>(bytes);
 }
 
@@ -129,8 +132,7 @@ RecoveryJob RecoveryJob::create_or_join(const Backend& backend, store::PoolId st
   const engine::JobLocation location = counter.get_job_location(number);
   RecoveryJob job(
       backend, number, location,
-      engine::Job::create_or_join(backend.store, location,
-                                  serialize(kJobFormatVersion) + serialize(parameters), backend.runtime));
+      engine::Job::create_or_join(backend.store, location, serialize(parameters), backend.runtime));
   job.get_control_object().create_if_absent();
   counter.raise_number(number);
   return job;
@@ -169,6 +171,9 @@ std::optional<std::string> RecoveryJob::find_stale_reason(const store::Filesyste
   if (filesystem.in_ranks != job_in_ranks) {
     return "the filesystem's ranks have changed since the job was created";
   }
+  if (parameters_.format_version < kJobFormatVersion && !engine_job_.get_value(kPlanValue)) {
+    return "an earlier release of nsrebuild began its scan, and committed no plan";
+  }
   return std::nullopt;
 }
 
@@ -179,8 +184,9 @@ std::optional<std::string> RecoveryJob::query_stale_reason() const {
 void RecoveryJob::delete_state() const { engine_job_.delete_job(); }
 
 planner::PlanSummary decode_plan_summary(std::string_view bytes) {
-  std::string_view prefix = bytes;
-  consume_format_version(prefix, planner::kPlanFormatVersion, "plan");
+  if (read_format_version(bytes, planner::kPlanFormatVersion, "plan") == 1) {
+    return format_1::decode_plan_summary(bytes);
+  }
   return deserialize<planner::PlanSummary>(bytes);
 }
 

@@ -18,7 +18,7 @@
 namespace nsrebuild::job {
 
 // Covers JobParameters, Control, the directory commits and the object claims.
-constexpr uint32_t kJobFormatVersion = 1;
+constexpr uint32_t kJobFormatVersion = 2;
 // The engine value that holds the PlanSummary. Setting it commits the plan.
 constexpr std::string_view kPlanValue = "plan";
 // The engine value that holds the scan::ScanTotals. It is set before kPlanValue.
@@ -47,7 +47,8 @@ struct JobParameters {
   uint64_t last_failure_id = 0;
   merge::Settings settings;
   scan::ScanOptions scan_options;
-  NSREBUILD_FIELDS(filesystem_name, filesystem_id, last_failure_id, settings, scan_options)
+  uint32_t format_version = kJobFormatVersion;
+  NSREBUILD_FIELDS(format_version, filesystem_name, filesystem_id, last_failure_id, settings, scan_options)
 };
 
 // The object in the state pool that holds the number of a filesystem's newest job.
@@ -120,7 +121,7 @@ class RecoveryJob {
   JobParameters parameters_;
 };
 
-// Throws Error(kRefused) if `bytes` has another format version.
+// Throws Error(kRefused) if `bytes` has a newer format version.
 planner::PlanSummary decode_plan_summary(std::string_view bytes);
 
 }  // namespace nsrebuild::job

@@ -17,7 +17,8 @@ using audit::Finding;
 struct FindingNote {
   Finding finding = Finding::kStatistics;
   std::string detail;
-  NSREBUILD_FIELDS(finding, detail)
+  uint64_t lost_bytes = 0;  // See AuditRecord.
+  NSREBUILD_FIELDS(finding, detail, lost_bytes)
 };
 
 // Where the bytes of a dentry are. If both members are empty, the dentry is built from defaults.

@@ -176,6 +176,7 @@ class PathTracer {
       (is_lost || note.finding == Finding::kDentryRemoved ? record.previous_path : record.path) = path;
       record.finding = note.finding;
       record.detail = std::move(note.detail);
+      record.lost_bytes = note.lost_bytes;
       record.likely_ownership =
           note.finding == Finding::kAttributesLost ? infer_ownership(request, chain) : std::nullopt;
       if (record.likely_ownership && emitter_.get_settings().infer_owners) {

@@ -62,6 +62,7 @@ Json make_record_json(const merge::AuditRecord& record) {
   if (!record.path.empty()) document["path"] = escape_name(record.path);
   if (!record.previous_path.empty()) document["previous_path"] = escape_name(record.previous_path);
   if (!record.detail.empty()) document["detail"] = record.detail;
+  if (record.lost_bytes > 0) document["lost_bytes"] = record.lost_bytes;
   if (record.likely_ownership) document["likely_ownership"] = format_ownership(*record.likely_ownership);
   if (record.claims.empty() && !record.winner) return document;
   Json& claims = document["claims"] = Json::array();
