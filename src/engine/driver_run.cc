@@ -36,6 +36,13 @@ std::string Coordinator::memoize_value(std::string_view name, const std::functio
   return value;
 }
 
+uint64_t Coordinator::increment_value(std::string_view name) {
+  const std::optional<std::string> stored = get_value(name);
+  const uint64_t count = stored ? deserialize<uint64_t>(*stored) + 1 : 1;
+  set_value(name, serialize(count));
+  return count;
+}
+
 void DriverRun::load_catalog() {
   catalog_ = Catalog::load_log(context_);
   for (const Stage& stage : catalog_.get_stages()) {

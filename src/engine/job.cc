@@ -66,7 +66,9 @@ std::optional<Job> Job::open_existing(store::ObjectStore& store, const JobLocati
   const auto control = decode_job_key<Control>(values, kControlKey);
   const auto parameters = decode_job_key<std::string>(values, kParametersKey);
   if (!control || !parameters) throw_corrupt_job_key(control ? kParametersKey : kControlKey);
-  return Job(store, location, runtime, control->job_id, *parameters);
+  Job job(store, location, runtime, control->job_id, *parameters);
+  job.is_partly_deleted_ = control->is_deleted;
+  return job;
 }
 
 Job Job::create_or_join(store::ObjectStore& store, const JobLocation& location, std::string_view parameters,

@@ -37,6 +37,8 @@ class Coordinator : public StageRunner {
   virtual void set_value(std::string_view name, std::string_view value) = 0;
   // Returns the stored value, after storing the result of `compute` if there is none.
   std::string memoize_value(std::string_view name, const std::function<std::string()>& compute);
+  // Adds 1 to a stored count that starts at 0, and returns the sum.
+  uint64_t increment_value(std::string_view name);
 
   // One write that sets the value `name` and seals `datasets`. The stages so far are never recomputed
   // afterwards: a missing or corrupt run of theirs fails the request. Does nothing if `name` is already set.
@@ -108,6 +110,8 @@ class Job {
   // Stops the job's processes and deletes every object in its RADOS namespace, including the caller's own.
   // The job exists until the last step, so an interrupted deletion can be repeated.
   void delete_job() const;
+  // Whether delete_job had begun when this handle was opened.
+  bool is_partly_deleted() const { return is_partly_deleted_; }
 
  private:
   Job(store::ObjectStore& store, JobLocation location, Runtime& runtime, uint64_t id, std::string parameters);
@@ -118,6 +122,7 @@ class Job {
   Runtime* runtime_;
   uint64_t id_;
   std::string parameters_;
+  bool is_partly_deleted_ = false;
 };
 
 }  // namespace nsrebuild::engine

@@ -276,9 +276,30 @@ struct TableSnapshot {
   NSREBUILD_FIELDS(snapshot)
 };
 
-using Evidence = std::variant<StoredPrimary, JournalPrimary, StoredRemote, JournalRemote, OwnBacktrace,
-                              AncestorClaim, ParentReference, DataObject, FragmentSummary, CorruptEntry,
-                              JournalNull, JournalSnapshotDentry, SnapshotReference, Deletion, TableSnapshot>;
+// The rank of the journal evidence, and of the claim, that an InheritedDentry becomes.
+constexpr uint32_t kEarlierJobRank = UINT32_MAX;
+
+// Key: the linked inode. A head dentry from the state of a job that this one replaces.
+struct InheritedDentry {
+  enum Kind : uint8_t {
+    kMoved,            // The planned result of a move whose source is already removed.
+    kUnlinkedByMount,  // In a stray directory.
+    kLinkedByMount,    // A stored dentry whose name a journal had unlinked before the mount reused it.
+  };
+  Kind kind = kMoved;
+  InodeNumber parent = 0;
+  std::string name;
+  uint64_t version = 0;
+  uint64_t source_version = 0;    // Unless it is 0, a copy of the inode that is as new outdates this record.
+  bool proves_existence = false;  // The inode may have no object, although nobody has deleted it.
+  std::string encoded_dentry;
+  NSREBUILD_FIELDS(kind, parent, name, version, source_version, proves_existence, encoded_dentry)
+};
+
+using Evidence =
+    std::variant<StoredPrimary, JournalPrimary, StoredRemote, JournalRemote, OwnBacktrace, AncestorClaim,
+                 ParentReference, DataObject, FragmentSummary, CorruptEntry, JournalNull,
+                 JournalSnapshotDentry, SnapshotReference, Deletion, TableSnapshot, InheritedDentry>;
 
 // The index of `Record` in Evidence, which is also the first byte of its payload.
 template <class Record, size_t Index = 0>

@@ -76,6 +76,7 @@ struct RecordCollector {
   void operator()(const JournalSnapshotDentry& record) const { (*this)(ParentReference{record.version}); }
   void operator()(const SnapshotReference&) const {}
   void operator()(const Deletion&) const { evidence.is_deleted = true; }
+  void operator()(InheritedDentry& record) const { evidence.inherited_dentries.push_back(std::move(record)); }
   void operator()(TableSnapshot& record) const {
     evidence.table_snapshots.push_back(std::move(record.snapshot));
   }
@@ -94,6 +95,8 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   data_objects.clear();
   fragments.clear();
   table_snapshots.clear();
+  inherited_dentries.clear();
+  is_unlinked_by_mount = has_unfinished_move = false;
   corrupt_entry_count = journal_fnode_version = 0;
   has_dirty_journal_primary = is_parent = is_deleted = false;
 }

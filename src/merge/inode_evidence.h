@@ -20,6 +20,9 @@ struct InodeEvidence {
   std::vector<DataObject> data_objects;
   std::vector<FragmentSummary> fragments;
   std::vector<cephfs::SnapInfo> table_snapshots;
+  std::vector<InheritedDentry> inherited_dentries;  // Until adopt_inherited_dentries sets the next two.
+  bool is_unlinked_by_mount = false;
+  bool has_unfinished_move = false;
   uint64_t corrupt_entry_count = 0;
   uint64_t journal_fnode_version = 0;
   bool is_parent = false;

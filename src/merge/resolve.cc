@@ -84,9 +84,10 @@ void resolve_deletion(const InodeEvidence& evidence, const Settings& settings, R
   const bool has_no_links = summary && summary->link_count <= 0;
   resolution.is_unlinked_everywhere = evidence.is_deleted || (is_stray && has_no_links);
   if (evidence.is_deleted || is_stray) {
-    const bool is_retained = !evidence.is_deleted && has_no_links &&
-                             (summary->flags & InodeSummary::kNeededBySnapshots) != 0 &&
-                             belongs_to_active_rank(location->parent, settings);
+    const bool is_retained =
+        !evidence.is_deleted && has_no_links &&
+        ((summary->flags & InodeSummary::kNeededBySnapshots) != 0 || evidence.is_unlinked_by_mount) &&
+        belongs_to_active_rank(location->parent, settings);
     if (!is_retained) resolution.lost_reason = Finding::kDeleted;
   } else if (!location) {
     resolution.lost_reason = !resolution.claims.empty()  ? Finding::kInvalidName
@@ -117,7 +118,7 @@ Presence resolve_presence(const InodeEvidence& evidence, const Settings& setting
   const bool is_deleted =
       resolution.lost_reason == Finding::kDeleted && (resolution.is_unlinked_everywhere || !has_remote_link);
   const bool is_linked_empty_file = has_remote_link && !evidence.data_objects.empty();
-  if (!is_deleted && is_linked_empty_file) return Presence::kExists;
+  if (!is_deleted && (is_linked_empty_file || evidence.has_unfinished_move)) return Presence::kExists;
   if (!is_deleted && !evidence.stored_primaries.empty()) {
     return is_moved_by_journal(evidence, resolution) ? Presence::kJournalOnly : Presence::kExists;
   }

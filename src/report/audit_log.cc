@@ -24,7 +24,8 @@ bool matches_filter(const merge::AuditRecord& record, const AuditFilter& filter)
 std::string format_source_object(const merge::Claim& claim) {
   switch (claim.source) {
     case merge::Source::kJournal:
-      return fmt::format("rank {}", claim.source_object);
+      return claim.source_object == merge::kEarlierJobRank ? "earlier job"
+                                                           : fmt::format("rank {}", claim.source_object);
     case merge::Source::kDentry:
       return cephfs::format_object_name(claim.parent, claim.source_object);
     case merge::Source::kOwnBacktrace:
