@@ -1,175 +1,13 @@
-// Random histories of creates, renames, links, unlinks, partial flushes and damage, with the journal lost.
-// The model below applies docs/decision-rules.md naively to what each history left on disk.
-#include <dirent.h>
+// Recovers random histories. With the journal lost, the model below applies docs/decision-rules.md naively to
+// what each history left on disk. With journal events, the history's own final tree is the reference.
+#include "random_history.h"
+
 #include <gtest/gtest.h>
 
-#include <random>
 #include <tuple>
 
-#include "small_filesystem.h"
-
-namespace nsrebuild::testing {
+namespace nsrebuild::testing::random_history {
 namespace {
-
-using Location = std::pair<InodeNumber, std::string>;
-constexpr InodeNumber kRoot = cephfs::kRootInode;
-constexpr InodeNumber kStray = cephfs::get_stray_inode(0, 0);
-const Location kLostFound{0, ""};
-
-struct ModelInode {
-  bool is_directory = false;
-  Location location;
-  uint64_t version = 0;
-  int link_count = 1;
-};
-
-struct ModelDirfrag {
-  uint64_t version = 0;
-  std::map<std::string, std::pair<InodeNumber, std::optional<ModelInode>>>
-      entries;  // No inode for a hard link.
-};
-
-struct Disk {
-  std::map<InodeNumber, ModelDirfrag> dirfrags;
-  std::map<InodeNumber, std::vector<cephfs::Backpointer>> backtraces;
-  std::set<InodeNumber> files_with_data;
-};
-
-// A metadata server that flushes dirfrags and backtraces in any order. One clock gives every version.
-class History {
- public:
-  History(uint64_t seed, SmallFilesystem& fs) : random_(seed), fs_(fs) {
-    for (int step = 0; step < 400; ++step) run_step();
-    for (int count = static_cast<int>(random_() % 4); count > 0; --count) swap_with_parent(pick_directory());
-    for (int count = static_cast<int>(random_() % 6); count > 0; --count)
-      disk.dirfrags.erase(pick_directory());
-    for (int count = static_cast<int>(random_() % 6); count > 0; --count) disk.backtraces.erase(pick_inode());
-    write_disk();
-  }
-
-  Disk disk;
-  std::set<InodeNumber> directories{kRoot};
-
- private:
-  template <class Container>
-  auto pick_element(const Container& container) {
-    return *std::next(container.begin(), random_() % container.size());
-  }
-  InodeNumber pick_directory() { return pick_element(directories); }
-  InodeNumber pick_inode() { return inodes_.empty() ? 0 : pick_element(inodes_).first; }
-
-  bool is_within(InodeNumber inode, InodeNumber ancestor) const {
-    while (inode != ancestor && inodes_.contains(inode)) inode = inodes_.at(inode).location.first;
-    return inode == ancestor;
-  }
-
-  void move_inode(InodeNumber inode, const Location& target) {
-    entries_.erase(inodes_[inode].location);
-    entries_[inodes_[inode].location = target] = inode;
-    inodes_[inode].version = ++clock_;
-  }
-
-  void unlink_entry(const Location& location) {
-    const InodeNumber inode = entries_.at(location);
-    ModelInode& state = inodes_.at(inode);
-    if (state.is_directory) return;
-    --state.link_count;
-    state.version = ++clock_;
-    entries_.erase(location);
-    if (location == state.location) move_inode(inode, {kStray, cephfs::format_stray_dentry_name(inode)});
-    if (state.link_count > 0 || random_() % 2 == 0) return;
-    entries_.erase(state.location);
-    inodes_.erase(inode);
-    disk.backtraces.erase(inode);
-    disk.files_with_data.erase(inode);
-  }
-
-  void flush_dirfrag(InodeNumber directory) {
-    ModelDirfrag& dirfrag = disk.dirfrags[directory] = {++clock_};
-    for (const auto& [location, inode] : entries_) {
-      if (location.first != directory) continue;
-      const ModelInode& state = inodes_.at(inode);
-      dirfrag.entries[location.second] = {inode,
-                                          state.location == location ? std::optional(state) : std::nullopt};
-    }
-  }
-
-  void flush_backtrace(InodeNumber inode) {
-    std::vector<cephfs::Backpointer>& ancestors = disk.backtraces[inode] = {};
-    for (; inodes_.contains(inode); inode = ancestors.back().parent) {
-      const ModelInode& state = inodes_.at(inode);
-      ancestors.push_back({state.location.first, state.location.second, state.version});
-    }
-  }
-
-  void run_step() {
-    const Location target{pick_directory(), std::string(1, static_cast<char>('a' + random_() % 4))};
-    const InodeNumber inode = pick_inode();
-    const bool is_linked = inode != 0 && inodes_.at(inode).location.first != kStray;
-    const uint64_t action = random_() % 12;
-    if (action < 3) return flush_dirfrag(action == 0 && random_() % 3 == 0 ? kStray : target.first);
-    if (action < 6) return inode != 0 ? flush_backtrace(inode) : void();
-    if (entries_.contains(target)) return unlink_entry(target);
-    if (action < 8) {
-      const InodeNumber created = fs_.allocate_inode();
-      inodes_[created].is_directory = random_() % 4 == 0;
-      (inodes_[created].is_directory ? directories : disk.files_with_data).insert(created);
-      move_inode(created, target);
-    } else if (action < 11 && is_linked && !is_within(target.first, inode)) {
-      move_inode(inode, target);
-    } else if (is_linked && !inodes_.at(inode).is_directory) {
-      entries_[target] = inode;
-      ++inodes_[inode].link_count;
-      inodes_[inode].version = ++clock_;
-    }
-  }
-
-  // Only the second rename is stored, so the newest claims of the two directories can form a cycle.
-  void swap_with_parent(InodeNumber directory) {
-    if (directory == kRoot || inodes_.at(directory).location.first == kRoot) return;
-    const InodeNumber parent = inodes_.at(directory).location.first;
-    const std::string name = std::to_string(clock_);
-    move_inode(directory, {inodes_.at(parent).location.first, name});
-    move_inode(parent, {directory, name});
-    flush_dirfrag(directory);
-  }
-
-  void write_disk() {
-    for (const auto& [directory, dirfrag] : disk.dirfrags) {
-      fs_.write_object(
-          {.object = get_dirfrag(directory), .omap_header = cephfs::encode_fnode({dirfrag.version})});
-      for (const auto& [name, entry] : dirfrag.entries) {
-        const auto& [number, state] = entry;
-        cephfs::Dentry dentry = cephfs::make_remote_dentry(number, DT_REG);
-        if (state) {
-          dentry = cephfs::make_primary_dentry(
-              {state->is_directory ? cephfs::make_inode(number, S_IFDIR | 0755, {1, 0})
-                                   : cephfs::make_inode(number, S_IFREG | 0644, {1, 0},
-                                                        cephfs::make_default_layout(kDataPool))});
-          dentry.store.inode.version = state->version;
-          dentry.store.inode.nlink = state->link_count;
-        }
-        fs_.write_dentry(directory, name, dentry);
-      }
-    }
-    for (const InodeNumber file : disk.files_with_data)
-      fs_.write_object({.object = get_data_object(file), .replace_data = "data"});
-    for (const auto& [inode, ancestors] : disk.backtraces) {
-      fs_.write_backtrace(directories.contains(inode) ? kMetadataPool : kDataPool, inode, ancestors);
-    }
-  }
-
-  std::mt19937_64 random_;
-  SmallFilesystem& fs_;
-  uint64_t clock_ = 10;
-  std::map<InodeNumber, ModelInode> inodes_;
-  std::map<Location, InodeNumber> entries_;
-};
-
-struct Tree {
-  std::map<InodeNumber, Location> primaries;
-  std::map<Location, InodeNumber> links;
-};
 
 class Model {
  public:
@@ -311,31 +149,129 @@ Tree read_recovered_tree(SmallFilesystem& fs, InodeNumber first_inode) {
   return tree;
 }
 
-class RandomHistoryTest : public ::testing::TestWithParam<uint64_t> {};
+// Each inode's location in its newest surviving record, and every hard link that a surviving record has.
+struct SurvivingRecords {
+  explicit SurvivingRecords(const Disk& disk) {
+    for (const auto& [directory, dirfrag] : disk.dirfrags) {
+      for (const auto& [name, entry] : dirfrag.entries) {
+        if (entry.second) {
+          add_location(entry.first, entry.second->version, {directory, name});
+        } else {
+          links.insert({entry.first, {directory, name}});
+        }
+      }
+    }
+    for (const auto& [owner, ancestors] : disk.backtraces) {
+      InodeNumber inode = owner;
+      for (const cephfs::Backpointer& entry : ancestors)
+        add_location(std::exchange(inode, entry.parent), entry.version, {entry.parent, entry.name});
+    }
+    for (const cephfs::MetaBlob& event : disk.readable_events) {
+      for (const auto& [dirfrag, lump] : event.lumps) {
+        for (const cephfs::FullBit& bit : lump.full_bits)
+          add_location(bit.store.inode.number, bit.version, {dirfrag.inode, bit.name});
+        for (const cephfs::RemoteBit& bit : lump.remote_bits)
+          links.insert({bit.inode, {dirfrag.inode, bit.name}});
+      }
+    }
+  }
 
-TEST_P(RandomHistoryTest, RecoveryMatchesTheModel) {
+  void add_location(InodeNumber inode, uint64_t version, const Location& location) {
+    if (version <= versions[inode]) return;
+    versions[inode] = version;
+    locations[inode] = location;
+  }
+
+  Location get_location(InodeNumber inode) const {
+    return locations.contains(inode) ? locations.at(inode) : kLostFound;
+  }
+
+  bool is_in_cycle(InodeNumber inode) const {
+    InodeNumber ancestor = inode;
+    for (size_t depth = 0; depth < locations.size(); ++depth) {
+      ancestor = get_location(ancestor).first;
+      if (ancestor == inode) return true;
+    }
+    return false;
+  }
+
+  std::map<InodeNumber, uint64_t> versions;
+  std::map<InodeNumber, Location> locations;
+  std::set<std::pair<InodeNumber, Location>> links;
+};
+
+// Returns the inode of each name outside lost+found and the stray directory, whether primary or remote.
+std::map<Location, InodeNumber> list_names(const Tree& tree) {
+  std::map<Location, InodeNumber> names = tree.links;
+  for (const auto& [inode, location] : tree.primaries) {
+    if (location != kLostFound && location.first != kStray) names[location] = inode;
+  }
+  return names;
+}
+
+class RandomHistoryTest : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  // Also checks that the result is consistent, stable under a second recovery, and deterministic.
+  Tree recover_tree() {
+    const lab::MemoryStore damaged = fs.get_store();
+    const RecoveryOutcome outcome = fs.recover();
+    Tree tree = read_recovered_tree(fs, first_inode);
+    const verify::Report report = fs.verify_tree();
+    EXPECT_TRUE(report.is_consistent());
+    EXPECT_EQ(fs.recover().summary.object_change_count, 0);
+
+    fs.get_store() = damaged;
+    const RecoveryOutcome rerun = fs.recover({.worker = {.thread_count = 7, .memory_limit_bytes = 1 << 20}});
+    EXPECT_EQ(fs.verify_tree().digest, report.digest);
+    EXPECT_EQ(serialize(rerun.audit_log), serialize(outcome.audit_log));
+    return tree;
+  }
+
   SmallFilesystem fs;
   const InodeNumber first_inode = fs.allocate_inode();
-  const History history(GetParam(), fs);
-  const lab::MemoryStore damaged = fs.get_store();
-  const RecoveryOutcome outcome = fs.recover();
+};
 
-  const Tree actual = read_recovered_tree(fs, first_inode);
+TEST_P(RandomHistoryTest, RecoveryMatchesTheModel) {
+  const History history(GetParam(), JournalState::kLost, fs);
+  const Tree actual = recover_tree();
   const Tree expected = Model(history.disk).tree;
   EXPECT_GT(expected.primaries.size(), 10);
   EXPECT_EQ(actual.primaries, expected.primaries);
   EXPECT_EQ(actual.links, expected.links);
-  const verify::Report report = fs.verify_tree();
-  EXPECT_TRUE(report.is_consistent());
-  EXPECT_EQ(fs.recover().summary.object_change_count, 0);
+}
 
-  fs.get_store() = damaged;
-  const RecoveryOutcome rerun = fs.recover({.worker = {.thread_count = 7, .memory_limit_bytes = 1 << 20}});
-  EXPECT_EQ(fs.verify_tree().digest, report.digest);
-  EXPECT_EQ(serialize(rerun.audit_log), serialize(outcome.audit_log));
+TEST_P(RandomHistoryTest, ReadableJournalGivesTheFinalTree) {
+  const History history(GetParam(), JournalState::kReadable, fs);
+  const Tree actual = recover_tree();
+  EXPECT_EQ(list_names(actual), list_names(history.get_final_tree()));
+  for (const InodeNumber file : history.disk.files_with_data)
+    EXPECT_TRUE(actual.primaries.contains(file)) << file;
+}
+
+TEST_P(RandomHistoryTest, PartlyReadableJournalKeepsEveryFinalNameThatHasARecord) {
+  const History history(GetParam(), JournalState::kPartlyReadable, fs);
+  const Tree actual = recover_tree();
+  const Tree final_tree = history.get_final_tree();
+  const SurvivingRecords records(history.disk);
+  for (const InodeNumber file : history.disk.files_with_data)
+    EXPECT_TRUE(actual.primaries.contains(file)) << file;
+  std::map<Location, InodeNumber> names = list_names(actual);
+  for (const auto& [location, inode] : names) {
+    EXPECT_TRUE(records.get_location(inode) == location || records.links.contains({inode, location}))
+        << inode;
+  }
+  for (const auto& [inode, location] : final_tree.primaries) {
+    if (location.first == kStray || records.get_location(inode) != location || records.is_in_cycle(inode))
+      continue;
+    EXPECT_EQ(names[location], inode) << "primary " << location.first << "/" << location.second;
+  }
+  for (const auto& [location, inode] : final_tree.links) {
+    if (!records.links.contains({inode, location})) continue;
+    EXPECT_EQ(names[location], inode) << "link " << location.first << "/" << location.second;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomHistoryTest, ::testing::Range<uint64_t>(0, 300));
 
 }  // namespace
-}  // namespace nsrebuild::testing
+}  // namespace nsrebuild::testing::random_history
