@@ -1,5 +1,6 @@
 #include "planner/emitter.h"
 #include "planner/object_builder.h"
+#include "planner/plan_check.h"
 #include "planner/stages.h"
 
 namespace nsrebuild::planner {
@@ -8,7 +9,8 @@ void build_objects(engine::TaskContext& context) {
   constexpr size_t kBytesPerEdit = 4096;
   constexpr size_t kMaxEditsPerBatch = 1024;  // Hard drives must reach a checkpoint within seconds.
   const size_t edits_per_batch = std::min(kMaxEditsPerBatch, context.get_memory_budget() / kBytesPerEdit);
-  const merge::Settings settings = Emitter(context).get_settings();
+  Emitter emitter(context);
+  const merge::Settings& settings = emitter.get_settings();
   const auto cursor = context.open_cursor(kObjectEditsDataset, context.get_range());
   while (cursor->is_valid()) {
     std::vector<ObjectWork> batch;
@@ -29,6 +31,7 @@ void build_objects(engine::TaskContext& context) {
       for (const ObjectChange& part : build_object_change(work, settings, reads, context.get_store())) {
         context.get_output(kObjectChangesDataset)
             .append_record(merge::get_object_key(part.inode, part.index), part);
+        emit_encoded_balances(part, emitter);
       }
     }
     if (cursor->is_valid() && !context.checkpoint(cursor->get_key())) return;

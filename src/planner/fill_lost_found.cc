@@ -109,6 +109,7 @@ class LostFoundBuilder {
         kResolutionsDataset, inode,
         merge::Resolution{.inode = inode, .presence = merge::Presence::kExists, .file_type = DT_DIR});
     emitter_.emit_entry_change(inode, DirectoryMark{true, true});
+    emitter_.emit_record(kDentryBalancesDataset, inode, DentryBalance{.primary_count = -1});
     context_.add_counter(kDirectoryCounter, 1);
     // Existing snapshots must not show the new directory.
     merge::PrimaryLink link{.dentry = merge::PutPrimary{.inode = inode,

@@ -7,6 +7,7 @@
 #include "merge/resolve.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
+#include "planner/plan_check.h"
 #include "planner/stages.h"
 #include "scan/plausibility.h"
 
@@ -53,6 +54,7 @@ void emit_link_changes(Placement& placement, Emitter& emitter) {
 void emit_placement(const Resolution& resolution, Placement& placement, engine::TaskContext& context,
                     Emitter& emitter) {
   const InodeNumber inode = resolution.inode;
+  emit_decided_balance(resolution, placement, emitter);
   emit_link_changes(placement, emitter);
   if (!placement.exists) return;
   if (placement.updates_statistics) {

@@ -75,6 +75,7 @@ const Stage kRouteChanges{"route-changes",
                           {kResolutionsDataset, kDirectoryRowsDataset},
                           3};
 const Stage kBuildObjects{"build-objects", "plan", build_objects, {kObjectEditsDataset}, {}, {}, 30};
+const Stage kCheckDentries{"check-dentries", "plan", check_dentries, {kDentryBalancesDataset}, {}, {}, 1};
 
 uint64_t count_findings(const ProjectSummary& project) {
   return std::accumulate(project.finding_counts.begin(), project.finding_counts.end(), uint64_t{0},
@@ -144,7 +145,7 @@ class StageSequence {
 void register_tasks(engine::TaskRegistry& registry) {
   for (const Stage* stage :
        {&kResolveInodes, &kRequireParents, &kSettleNames, &kCutCycles, &kPlaceInodes, &kFillLostFound,
-        &kTracePaths, &kSumStatistics, &kRouteChanges, &kBuildObjects}) {
+        &kTracePaths, &kSumStatistics, &kRouteChanges, &kBuildObjects, &kCheckDentries}) {
     registry.emplace(stage->name, stage->function);
   }
 }
@@ -171,6 +172,7 @@ PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& setti
   stages.run_stage(kSumStatistics);
   stages.run_stage(kRouteChanges);
   stages.run_stage(kBuildObjects);
+  stages.run_stage(kCheckDentries);
 
   summary.object_change_count = stages.get_record_count(kObjectChangesDataset);
   summary.planned_directory_count = stages.get_record_count(kPlannedDirectoriesDataset);

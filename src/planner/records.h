@@ -149,6 +149,14 @@ struct ObjectEdit {
   NSREBUILD_FIELDS(target, edit)
 };
 
+// Key: the inode. The records of an inode sum to zero in a correct plan: see planner/plan_check.h.
+constexpr std::string_view kDentryBalancesDataset = "dentry_balances";
+struct DentryBalance {
+  int64_t primary_count = 0;
+  int64_t remote_count = 0;
+  NSREBUILD_FIELDS(primary_count, remote_count)
+};
+
 // The parameters of every stage. The members after `settings` are set once an earlier stage has found them.
 struct StageParameters {
   merge::Settings settings;

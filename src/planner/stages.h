@@ -28,6 +28,8 @@ void sum_statistics(engine::TaskContext& context);
 void route_changes(engine::TaskContext& context);
 // By object: reads the prior contents and encodes the planned ones.
 void build_objects(engine::TaskContext& context);
+// By inode: checks that the encoded changes give each inode the dentries that were decided.
+void check_dentries(engine::TaskContext& context);
 
 constexpr std::string_view kFileCounter = "files";
 constexpr std::string_view kDirectoryCounter = "directories";

@@ -6,6 +6,7 @@
 #include "engine/groups.h"
 #include "merge/fragments.h"
 #include "planner/emitter.h"
+#include "planner/plan_check.h"
 #include "planner/stages.h"
 
 namespace nsrebuild::planner {
@@ -115,8 +116,11 @@ class PathTracer {
   // Key 0 holds the requests of inodes that have no parent; its chain is empty.
   void trace_directory(uint64_t key) {
     const std::vector<Ancestor> chain = ancestry_.list_chain(get_key_inode(key));
-    if (!chain.empty() && chain.front().row != nullptr && chain.front().row->is_in_tree())
+    if (is_reachable(chain)) {
       total_entry_changes(key, chain);
+    } else {
+      changes_.read_group(key, [&](const EntryChange& change) { check_unreachable_change(chain, change); });
+    }
     requests_.read_group(key, [&](PathRequest&& request) {
       std::visit([&](auto& alternative) { serve_request(alternative, chain); }, request);
     });
