@@ -38,7 +38,8 @@ MemoryClusterState make_failed_filesystem_state(int32_t rank_count, int32_t data
   return state;
 }
 
-MemoryCluster::MemoryCluster(MemoryClusterState state) : state_(std::move(state)) {}
+MemoryCluster::MemoryCluster(MemoryClusterState state, const MemoryStore* store)
+    : state_(std::move(state)), store_(store) {}
 
 MemoryClusterState MemoryCluster::get_state() const {
   const std::lock_guard lock(mutex_);
@@ -127,8 +128,9 @@ std::vector<store::PgPlacement> MemoryCluster::list_pg_placements(store::PoolId 
   return placements;
 }
 
-std::vector<std::optional<uint64_t>> MemoryCluster::query_pg_versions(store::PoolId pool) {
-  return std::vector<std::optional<uint64_t>>(get_pool(pool).pg_count);  // It does not know the store.
+std::vector<uint64_t> MemoryCluster::query_pg_versions(store::PoolId pool) {
+  const uint32_t pg_count = get_pool(pool).pg_count;
+  return store_ != nullptr ? store_->get_pg_versions(pool, pg_count) : std::vector<uint64_t>(pg_count);
 }
 
 uint32_t MemoryCluster::count_up_osds() { return get_state().osd_hosts.size(); }

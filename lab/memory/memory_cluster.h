@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "lab/memory/memory_store.h"
 #include "store/cluster.h"
 
 namespace nsrebuild::lab {
@@ -29,7 +30,9 @@ MemoryClusterState make_failed_filesystem_state(int32_t rank_count = 1, int32_t 
 
 class MemoryCluster : public store::Cluster {
  public:
-  explicit MemoryCluster(MemoryClusterState state = make_failed_filesystem_state());
+  // Without `store`, every PG keeps version 0, so no outside write is detected.
+  explicit MemoryCluster(MemoryClusterState state = make_failed_filesystem_state(),
+                         const MemoryStore* store = nullptr);
 
   MemoryClusterState get_state() const;
   void update_state(const std::function<void(MemoryClusterState&)>& update);
@@ -44,7 +47,7 @@ class MemoryCluster : public store::Cluster {
   store::PoolInfo create_pool_like(const std::string& name, const store::PoolInfo& model,
                                    uint32_t pg_count) override;
   std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override;
-  std::vector<std::optional<uint64_t>> query_pg_versions(store::PoolId pool) override;
+  std::vector<uint64_t> query_pg_versions(store::PoolId pool) override;
   uint32_t count_up_osds() override;
   // It is healthy, and has no cephx.
   std::map<std::string, std::string> query_health_checks() override { return {}; }
@@ -63,6 +66,7 @@ class MemoryCluster : public store::Cluster {
 
   mutable std::mutex mutex_;
   MemoryClusterState state_;
+  const MemoryStore* store_;
 };
 
 }  // namespace nsrebuild::lab

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kLogicalClockOriginNs = 1'700'000'000'000'000'000;
 constexpr uint64_t kLogicalClockTickNs = 1'000;
+constexpr uint32_t kRangeMask = 0xff000000;
 constexpr uint64_t kMaxObjectSize = 128 << 20;  // osd_max_object_size
 constexpr uint64_t kMaxWriteSize = 90 << 20;    // osd_max_write_size
 
@@ -207,6 +208,8 @@ store::WriteResult MemoryStore::apply_write(const store::WriteRequest& request) 
   if (!check_guards(request, entry == contents_.objects.end() ? nullptr : entry->second.get())) return {};
   // RADOS draws versions from a counter of the PG, so a recreated object never repeats one.
   const uint64_t version = ++contents_.last_version;
+  if (!request.remove || entry != contents_.objects.end())
+    contents_.range_versions[{key.pool, key.position & kRangeMask}] = version;
   if (request.remove) {
     contents_.objects.erase(key);
     return {.applied = true};
@@ -244,6 +247,16 @@ void MemoryStore::set_truncate_sequence(const store::ObjectId& object, uint32_t 
   std::shared_ptr<MemoryObject>& contents = contents_.objects.at(make_key(object));
   contents = std::make_shared<MemoryObject>(*contents);
   contents->truncate_sequence = truncate_sequence;
+}
+
+std::vector<uint64_t> MemoryStore::get_pg_versions(store::PoolId pool, uint32_t pg_count) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<uint64_t> versions(pg_count);
+  for (const auto& [range, version] : contents_.range_versions) {
+    uint64_t& pg_version = versions[store::compute_pg_index(range.second, pg_count)];
+    if (range.first == pool) pg_version = std::max(pg_version, version);
+  }
+  return versions;
 }
 
 std::map<store::ObjectId, MemoryObject> MemoryStore::dump_pool(store::PoolId pool) const {

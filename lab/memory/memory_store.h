@@ -49,6 +49,9 @@ class MemoryStore : public store::ObjectStore {
   // Records a CephFS truncate on an existing object, which only a CephFS client or an MDS can do on RADOS.
   void set_truncate_sequence(const store::ObjectId& object, uint32_t truncate_sequence);
 
+  // See Cluster::query_pg_versions. `pg_count` is at most 256.
+  std::vector<uint64_t> get_pg_versions(store::PoolId pool, uint32_t pg_count) const;
+
   // A deep copy of one pool, for comparisons in tests.
   std::map<store::ObjectId, MemoryObject> dump_pool(store::PoolId pool) const;
 
@@ -64,6 +67,8 @@ class MemoryStore : public store::ObjectStore {
   struct Contents {
     MemoryStoreOptions options;
     uint64_t last_version = 0;
+    // By pool and the first position of each of 256 ranges.
+    std::map<std::pair<store::PoolId, uint32_t>, uint64_t> range_versions;
     std::map<Key, std::shared_ptr<MemoryObject>> objects;  // Copied on write while shared with a snapshot.
   };
   class WatchRegistry;

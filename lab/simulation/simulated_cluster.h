@@ -30,7 +30,7 @@ class SimulatedCluster : public store::Cluster {
   std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override {
     return call_monitor(&Cluster::list_pg_placements, pool);
   }
-  std::vector<std::optional<uint64_t>> query_pg_versions(store::PoolId pool) override {
+  std::vector<uint64_t> query_pg_versions(store::PoolId pool) override {
     return call_monitor(&Cluster::query_pg_versions, pool);
   }
   uint32_t count_up_osds() override { return call_monitor(&Cluster::count_up_osds); }

@@ -12,8 +12,9 @@ void register_plan_command(CLI::App& app, CommonOptions& options) {
   add_metrics_option(command, options);
   command.callback([&options, job_options] {
     const Connection connection(options);
-    const job::RecoveryJob job = start_job(connection, options, *job_options);
-    print_outcome(job, run_with_progress(job, {recovery::RequestKind::kPlan}, options), options, true);
+    start_and_run_job(connection, options, *job_options, [&](const job::RecoveryJob& job) {
+      print_outcome(job, run_with_progress(job, {recovery::RequestKind::kPlan}, options), options, true);
+    });
   });
 }
 

@@ -5,6 +5,7 @@
 #include "cli/plan_access.h"
 #include "cli/request.h"
 #include "job/fence_check.h"
+#include "recovery/outside_writes.h"
 #include "report/path_lookup.h"
 
 namespace nsrebuild::cli {
@@ -36,7 +37,7 @@ void run_publish(const CommonOptions& options, const PublishCommandOptions& own)
                 ExitCode::kRefused);
   }
   if (phase < job::Phase::kActivating) job::require_not_stale(job);
-  job::require_no_outside_write(job, job::VersionPoint::kScanStart);
+  if (const auto reason = recovery::read_outside_write(job)) job::throw_stale_job(job, *reason);
   const recovery::Request request = own.subtree_path
                                         ? recovery::Request{recovery::RequestKind::kPublishSubtree,
                                                             normalize_path_argument(*own.subtree_path)}

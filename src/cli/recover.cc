@@ -9,9 +9,7 @@ struct RecoverOptions {
   PublishOptions publish;
 };
 
-void run_recover(const CommonOptions& options, const RecoverOptions& recover) {
-  const Connection connection(options);
-  const job::RecoveryJob job = start_job(connection, options, recover.job);
+void recover_job(const job::RecoveryJob& job, const CommonOptions& options, const RecoverOptions& recover) {
   // With --yes, one request covers all phases, so the agents finish the job if this process dies.
   if (!recover.publish.is_confirmed) {
     if (!job.read_plan_summary()) run_with_progress(job, {recovery::RequestKind::kPlan}, options);
@@ -31,7 +29,11 @@ void register_recover_command(CLI::App& app, CommonOptions& options) {
   add_plan_options(command, recover->job);
   add_worker_options(command, options);
   add_metrics_option(command, options);
-  command.callback([&options, recover] { run_recover(options, *recover); });
+  command.callback([&options, recover] {
+    const Connection connection(options);
+    start_and_run_job(connection, options, recover->job,
+                      [&](const job::RecoveryJob& job) { recover_job(job, options, *recover); });
+  });
 }
 
 }  // namespace nsrebuild::cli

@@ -11,6 +11,7 @@
 #include "cli/preflight_text.h"
 #include "cli/progress.h"
 #include "cli/summary.h"
+#include "recovery/outside_writes.h"
 
 namespace nsrebuild::cli {
 
@@ -33,16 +34,29 @@ void add_plan_options(CLI::App& command, recovery::JobOptions& job_options) {
                    "Start even if the preflight expects the state pool to become full");
 }
 
-job::RecoveryJob start_job(const Connection& connection, const CommonOptions& options,
-                           recovery::JobOptions job_options) {
+void start_and_run_job(const Connection& connection, const CommonOptions& options,
+                       recovery::JobOptions job_options,
+                       const std::function<void(const job::RecoveryJob&)>& run_job) {
+  bool is_new_job = false;
   job_options.worker = options.worker;
   job_options.on_preflight = [&](const recovery::Preflight& preflight) {
+    is_new_job = true;
     fmt::print(stderr, "{}", format_preflight(preflight, options.worker.thread_count));
   };
-  job::RecoveryJob job = recovery::start_job(connection.get_backend(), options.selector, job_options);
-  fmt::print(stderr, "Job {} of filesystem '{}'; its state is in pool '{}'.\n", job.get_number(),
-             options.selector.filesystem_name, options.selector.get_state_pool_name());
-  return job;
+  const auto start_job = [&] {
+    job::RecoveryJob job = recovery::start_job(connection.get_backend(), options.selector, job_options);
+    fmt::print(stderr, "Job {} of filesystem '{}'; its state is in pool '{}'.\n", job.get_number(),
+               options.selector.filesystem_name, options.selector.get_state_pool_name());
+    return job;
+  };
+  const job::RecoveryJob job = start_job();
+  try {
+    run_job(job);
+  } catch (const Error& error) {
+    if (is_new_job || error.get_exit_code() != ExitCode::kRefused || !recovery::read_outside_write(job))
+      throw;
+    run_job(start_job());
+  }
 }
 
 void add_publish_options(CLI::App& command, PublishOptions& publish_options) {

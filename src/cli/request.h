@@ -12,9 +12,11 @@ void add_scan_options(CLI::App& command, scan::ScanOptions& scan_options);
 // Adds the options that shape a new job.
 void add_plan_options(CLI::App& command, recovery::JobOptions& job_options);
 
-// Calls recovery::start_job, and says on stderr which job runs.
-job::RecoveryJob start_job(const Connection& connection, const CommonOptions& options,
-                           recovery::JobOptions job_options);
+// Calls recovery::start_job, says on stderr which job runs, and passes it to `run_job`. If a resumed scan
+// then proves to have missed an outside write, does the same once more, which replaces that job.
+void start_and_run_job(const Connection& connection, const CommonOptions& options,
+                       recovery::JobOptions job_options,
+                       const std::function<void(const job::RecoveryJob&)>& run_job);
 
 struct PublishOptions {
   bool is_confirmed = false;

@@ -13,6 +13,7 @@
 #include "cli/progress_text.h"
 #include "cli/request.h"
 #include "publish/fenced_subtrees.h"
+#include "recovery/outside_writes.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -28,8 +29,9 @@ struct FenceStatus {
 
 FenceStatus read_fence_status(const job::RecoveryJob& job, job::Phase phase) {
   FenceStatus status;
+  if (phase <= job::Phase::kRepaired) status.stale_reason = recovery::read_outside_write(job);
   if (phase >= job::Phase::kRepaired) return status;
-  status.stale_reason = job.query_stale_reason();
+  if (!status.stale_reason) status.stale_reason = job.query_stale_reason();
   if (phase == job::Phase::kReopening) return status;
   status.fenced = job.read_plan_summary() ? publish::list_fenced_directories(job, kMaxFencedDirectoryCount)
                                           : publish::FencedDirectories{{{"/", true}}};

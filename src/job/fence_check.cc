@@ -3,16 +3,13 @@
 #include <fmt/format.h>
 
 namespace nsrebuild::job {
-namespace {
 
-[[noreturn]] void throw_stale_job(const RecoveryJob& job, const std::string& reason) {
+void throw_stale_job(const RecoveryJob& job, const std::string& reason) {
   throw Error(fmt::format("job {0} is stale: {1}. To start a new job, run `ceph fs fail {2}` and then "
                           "`nsrebuild recover --fs {2}`",
                           job.get_number(), reason, job.get_parameters().filesystem_name),
               ExitCode::kRefused);
 }
-
-}  // namespace
 
 store::FilesystemInfo require_not_stale(const RecoveryJob& job) {
   store::FilesystemInfo filesystem =
@@ -20,11 +17,6 @@ store::FilesystemInfo require_not_stale(const RecoveryJob& job) {
   if (const std::optional<std::string> reason = job.find_stale_reason(filesystem))
     throw_stale_job(job, *reason);
   return filesystem;
-}
-
-void require_no_outside_write(const RecoveryJob& job, VersionPoint first_point) {
-  if (const std::optional<std::string> reason = find_outside_write(job, first_point))
-    throw_stale_job(job, *reason);
 }
 
 void enforce_fence(engine::Coordinator& coordinator, const RecoveryJob& job) {

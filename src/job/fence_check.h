@@ -1,17 +1,17 @@
-// Stops a job whose filesystem an MDS or another program has used.
+// Stops a job whose filesystem an MDS has used.
 #pragma once
 
 #include <atomic>
 
-#include "job/pool_versions.h"
+#include "job/recovery_job.h"
 
 namespace nsrebuild::job {
 
 // Throws Error(kRefused) if `job` is stale. Otherwise returns the filesystem's MDS map.
 store::FilesystemInfo require_not_stale(const RecoveryJob& job);
 
-// Throws the same Error if find_outside_write finds one.
-void require_no_outside_write(const RecoveryJob& job, VersionPoint first_point);
+// Throws the same Error for another `reason`.
+[[noreturn]] void throw_stale_job(const RecoveryJob& job, const std::string& reason);
 
 // For the driver: like require_not_stale, and makes a joinable filesystem not joinable.
 void enforce_fence(engine::Coordinator& coordinator, const RecoveryJob& job);

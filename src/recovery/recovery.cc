@@ -7,10 +7,10 @@
 #include <array>
 
 #include "base/text.h"
-#include "job/pool_versions.h"
 #include "planner/planner.h"
 #include "publish/publish.h"
 #include "recovery/fence.h"
+#include "recovery/outside_writes.h"
 #include "recovery/reopen.h"
 #include "recovery/system_objects.h"
 #include "recovery/truncations.h"
@@ -21,8 +21,8 @@ namespace {
 
 using job::Phase;
 
-constexpr std::array<std::string_view, 6> kRequestNames = {"plan", "publish-subtree", "repair", "recover",
-                                                           "undo", "abandon"};
+constexpr std::array<std::string_view, 7> kRequestNames = {"plan", "publish-subtree", "repair", "recover",
+                                                           "undo", "abandon",         "check"};
 // Read-only tasks only need to notice an MDS soon: the plan is checked again before it is committed.
 constexpr std::chrono::seconds kMaxFenceAgeForReads{10};
 
@@ -40,29 +40,19 @@ Request parse_request(std::string_view text) {
           std::string(text.substr(std::min(text.size(), name.size() + 1)))};
 }
 
-// Only a resumed job needs these versions, so the scan does not wait for them.
-std::unique_ptr<engine::Thread> start_version_recorder(const job::RecoveryJob& job) {
-  return job.get_backend().runtime.start_thread([&job] {
-    try {
-      job::record_pool_versions(job, job::VersionPoint::kScanStart);
-    } catch (const std::exception& error) {
-      spdlog::warn("cannot record the PG versions, which show writes to a paused job's pools: {}",
-                   error.what());
-    }
-  });
-}
-
 // Phases 1 to 5. They only read the filesystem.
 void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::JobParameters& parameters = job.get_parameters();
   fence_filesystem(coordinator, job);
-  const auto version_recorder = start_version_recorder(job);
-  const scan::ScanTotals totals =
-      scan::run_scan(coordinator, job.get_backend().cluster, parameters.settings, parameters.scan_options);
-  coordinator.set_value(job::kScanTotalsValue, serialize(totals));
-  fence_journal_clients(coordinator, job);
-  const planner::PlanSummary summary = planner::build_plan(coordinator, parameters.settings);
-  plan_system_objects(coordinator, job, summary);
+  planner::PlanSummary summary;
+  read_without_outside_writes(coordinator, job, [&] {
+    const scan::ScanTotals totals =
+        scan::run_scan(coordinator, job.get_backend().cluster, parameters.settings, parameters.scan_options);
+    coordinator.set_value(job::kScanTotalsValue, serialize(totals));
+    fence_journal_clients(coordinator, job);
+    summary = planner::build_plan(coordinator, parameters.settings);
+    plan_system_objects(coordinator, job, summary);
+  });
   job::enforce_fence(coordinator, job);
   coordinator.seal_datasets(publish::list_sealed_datasets(), job::kPlanValue, serialize(summary));
 }
@@ -82,13 +72,13 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
                                const Request& request) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const Phase phase = control.require_phase(Phase::kPlanning, Phase::kFinished).phase;
-  if (!coordinator.get_value(job::kPlanValue)) make_plan(coordinator, job);
-  if (request.kind == RequestKind::kPlan) {
-    job::record_pool_versions(job, job::VersionPoint::kPlanEnd);
-    return "The plan is committed.";
+  if (coordinator.get_value(job::kPlanValue)) {
+    require_no_outside_write(coordinator, job);
+  } else {
+    make_plan(coordinator, job);
   }
+  if (request.kind == RequestKind::kPlan) return "The plan is committed.";
 
-  job::require_no_outside_write(job, job::VersionPoint::kPlanEnd);
   if (request.kind == RequestKind::kPublishSubtree) {
     if (phase > Phase::kPublishing) return "Every directory is already published.";
     return publish_subtree(coordinator, job, request.subtree_path);
@@ -105,6 +95,10 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
 
 std::string drive_request(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                           const Request& request) {
+  if (request.kind == RequestKind::kCheck) {
+    require_no_outside_write(coordinator, job);
+    return "No other program has changed an object of the filesystem.";
+  }
   if (request.kind == RequestKind::kUndo) return undo_job(coordinator, job);
   if (request.kind != RequestKind::kAbandon) return recover_filesystem(coordinator, job, request);
   roll_back_abandoned_job(coordinator, job);

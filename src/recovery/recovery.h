@@ -38,6 +38,7 @@ enum class RequestKind : uint8_t {
   kRecover,         // All seven phases.
   kUndo,
   kAbandon,  // Fence the job's delayed writers, and roll back what can be.
+  kCheck,    // Refuse if another program has changed an object of the filesystem.
 };
 
 struct Request {

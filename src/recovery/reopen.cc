@@ -7,6 +7,7 @@
 #include "publish/mount_lease.h"
 #include "publish/object_stage.h"
 #include "recovery/concurrency.h"
+#include "recovery/outside_writes.h"
 #include "recovery/system_objects.h"
 
 namespace nsrebuild::recovery {
@@ -76,7 +77,7 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
                              job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name),
                              [&] { coordinator.confirm_lease(); });
   update_root_journal(coordinator, job);
-  if (stays_offline) job::record_pool_versions(job, job::VersionPoint::kRepairEnd);
+  if (stays_offline) record_repaired_pools(coordinator, job);
   job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kReopening, Phase::kRepaired);
 }

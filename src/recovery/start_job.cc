@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "job/pool_versions.h"
 #include "recovery/job_ranks.h"
+#include "recovery/outside_writes.h"
 #include "recovery/preconditions.h"
 #include "recovery/recovery.h"
 #include "recovery/undo.h"
@@ -29,7 +29,8 @@ struct PreviousJob {
 };
 
 std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobSelector& selector,
-                                             const store::FilesystemInfo& filesystem) {
+                                             const store::FilesystemInfo& filesystem,
+                                             const engine::WorkerOptions& worker) {
   const std::optional<job::RecoveryJob> job =
       require_capability(format_pool_capability(selector.get_state_pool_name()),
                          [&] { return job::RecoveryJob::find(backend, selector); });
@@ -39,8 +40,7 @@ std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const 
       (previous.phase == Phase::kActivating && !filesystem.up_ranks.empty()))
     return previous;
   previous.stale_reason = job->find_stale_reason(filesystem);
-  if (!previous.stale_reason)
-    previous.stale_reason = job::find_outside_write(*job, job::VersionPoint::kScanStart);
+  if (!previous.stale_reason) previous.stale_reason = find_outside_write(*job, worker);
   return previous;
 }
 
@@ -123,7 +123,8 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
                            const JobOptions& options) {
   const store::FilesystemInfo filesystem = require_capability(
       "mon 'allow r'", [&] { return backend.cluster.get_filesystem(selector.filesystem_name); });
-  const std::optional<PreviousJob> previous = find_previous_job(backend, selector, filesystem);
+  const std::optional<PreviousJob> previous =
+      find_previous_job(backend, selector, filesystem, options.worker);
   if (previous && !job::is_final_phase(previous->phase) && !previous->stale_reason && !options.restart) {
     require_resumable(*previous, options);
     return previous->job;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "scan/manifest.h"
 #include "scan/plausibility.h"
 
 namespace nsrebuild::scan {
@@ -114,6 +115,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
 
 void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
                                           const ObjectAttributes* attributes) {
+  append_to_manifest(totals_.manifest, rados_namespace, id);
   data_object_.pool = pool_;
   data_object_.rados_namespace = rados_namespace;
   data_object_.index = id.index;
@@ -174,6 +176,7 @@ void EvidenceExtractor::write_ancestors(cephfs::InodeNumber inode) {
 std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::DirfragId dirfrag,
                                                                  const ObjectAttributes& attributes,
                                                                  std::string_view header) {
+  append_to_manifest(totals_.manifest, "", cephfs::ObjectId{dirfrag.inode, dirfrag.frag.value});
   if (attributes.backtrace) {
     decode_own_backtrace(dirfrag.inode, attributes, *attributes.backtrace);
     writer_.write_record(dirfrag.inode, own_backtrace_);
@@ -183,6 +186,7 @@ std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::Dirfrag
 }
 
 void EvidenceExtractor::visit_base_inode(cephfs::InodeNumber inode, std::string_view data) {
+  append_to_manifest(totals_.manifest, "", cephfs::format_base_inode_object_name(inode));
   auto store = try_decode_base_inode(inode, data);
   totals_.counts.count_object(store ? Category::kBaseInode : Category::kCorruptBaseInode);
   if (!store) return;
@@ -191,6 +195,7 @@ void EvidenceExtractor::visit_base_inode(cephfs::InodeNumber inode, std::string_
 }
 
 void EvidenceExtractor::visit_other_object(ObjectKind kind, std::string_view name) {
+  if (kind == ObjectKind::kLog || kind == ObjectKind::kTable) append_to_manifest(totals_.manifest, "", name);
   switch (kind) {
     case ObjectKind::kLog:
       totals_.system_object_names.emplace_back(name);

@@ -19,6 +19,7 @@ class EvidenceExtractor : public ObjectVisitor {
   struct Totals {
     ObjectCounts counts;
     std::vector<std::string> system_object_names;  // For kSystemObjectsDataset.
+    std::string manifest;  // Without whiteouts, which an OSD removes when it trims snapshots.
   };
 
   EvidenceExtractor(int64_t pool, engine::Output& evidence, ChainWriter& chain_writer)
@@ -34,6 +35,7 @@ class EvidenceExtractor : public ObjectVisitor {
   // Passes on a record of another extractor, without the links of an ancestor chain that this one has
   // written.
   void forward_record(cephfs::InodeNumber inode, std::string_view payload);
+  void forward_manifest(std::string_view manifest) { totals_.manifest += manifest; }
   // Returns the totals since the previous call. No dirfrag may be open.
   Totals take_totals() { return std::exchange(totals_, {}); }
 

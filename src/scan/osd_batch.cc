@@ -35,7 +35,9 @@ class BatchBuilder : private engine::Output {
       add_object(object);
       return true;
     });
-    batch_.counts = extractor_.take_totals().counts;
+    EvidenceExtractor::Totals totals = extractor_.take_totals();
+    batch_.counts = std::move(totals.counts);
+    batch_.manifest = std::move(totals.manifest);
     return std::move(batch_);
   }
 

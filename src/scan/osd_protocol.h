@@ -41,7 +41,8 @@ struct Batch {
   // The objects that the agent must read itself: all that are unusual, too large or unreadable.
   std::vector<store::ObjectId> deferred_objects;
   std::string records;
-  NSREBUILD_FIELDS(first_position, next_position, listed_count, counts, deferred_objects, records)
+  std::string manifest;  // See scan/manifest.h. Empty with BatchFormat::kRaw.
+  NSREBUILD_FIELDS(first_position, next_position, listed_count, counts, deferred_objects, records, manifest)
 };
 
 struct BatchRecord {

@@ -107,6 +107,7 @@ bool PoolWalker::visit_page(store::ListPage& page, uint64_t first_position) {
 }
 
 bool PoolWalker::checkpoint_position(uint64_t next_position, uint64_t listed_count) {
+  last_position_ = next_position - 1;
   flush_(listed_count);
   return next_position > context_.get_range().last || context_.checkpoint(next_position);
 }

@@ -35,6 +35,8 @@ class PoolWalker {
   void visit_objects(std::span<store::ObjectId> objects);
   // Declares that every object below `next_position` has been visited. Returns false like walk_range.
   bool checkpoint_position(uint64_t next_position, uint64_t listed_count);
+  // The last position that the current call of `flush` covers.
+  uint32_t get_last_position() const { return last_position_; }
 
  private:
   struct OpenDirfrag {
@@ -55,6 +57,7 @@ class PoolWalker {
   ObjectVisitor& visitor_;
   std::function<void(uint64_t)> flush_;
   uint64_t omap_entry_limit_;  // Over all reads of one batch.
+  uint32_t last_position_ = 0;
   std::vector<store::ReadRequest> requests_;
   std::vector<ClassifiedObject> requested_objects_;
   std::vector<OpenDirfrag> open_dirfrags_;

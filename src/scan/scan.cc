@@ -7,7 +7,9 @@
 
 #include "scan/ancestor_cache.h"
 #include "scan/evidence_extractor.h"
+#include "scan/manifest.h"
 #include "scan/osd_client.h"
+#include "scan/pool_comparison.h"
 #include "scan/system_scan.h"
 
 namespace nsrebuild::scan {
@@ -36,6 +38,7 @@ void forward_batch(engine::TaskContext& context, const Batch& batch, EvidenceExt
     consume_serialized(records, record);
     extractor.forward_record(record.inode, record.payload);
   }
+  extractor.forward_manifest(batch.manifest);
   write_totals(context, {batch.counts});
 }
 
@@ -50,7 +53,11 @@ void run_pool_task(engine::TaskContext& context) {
                               *static_cast<ChainWriter*>(chain_writer.get()));
   PoolWalker walker(context, extractor, [&](uint64_t listed_count) {
     context.add_counter(kListedObjectsCounter, listed_count);
-    write_totals(context, extractor.take_totals());
+    const EvidenceExtractor::Totals totals = extractor.take_totals();
+    write_totals(context, totals);
+    if (totals.manifest.empty()) return;
+    context.get_output(kManifestDataset)
+        .append_payload(get_manifest_key(task.pool, walker.get_last_position()), totals.manifest);
   });
   walk_pool_task(context, walker, deserialize<ScanOptions>(context.get_stage_parameters()).path,
                  BatchFormat::kEvidence,
@@ -88,6 +95,7 @@ void register_tasks(engine::TaskRegistry& registry) {
   registry[kScanStageName] = run_pool_task;
   registry[kChainStageName] = run_chain_task;
   registry[kSystemStageName] = run_system_task;
+  register_comparison_tasks(registry);
 }
 
 ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,

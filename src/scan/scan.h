@@ -15,6 +15,8 @@ constexpr char kScanStageName[] = "scan";
 // The name of each object of a journal, journal pointer, purge queue or open file table. Key: get_inode_key()
 // of the inode in the name, or 0.
 constexpr char kSystemObjectsDataset[] = "system_objects";
+// The objects that the scan found: see scan/manifest.h.
+constexpr char kManifestDataset[] = "manifests";
 // Key 0. The address of each client whose session a journal opens, as `osd blocklist add` takes it.
 constexpr char kClientAddressesDataset[] = "client_addresses";
 

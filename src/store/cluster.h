@@ -109,8 +109,9 @@ class Cluster {
 
   // The pool's PGs in position order. Their ranges tile the hash space.
   virtual std::vector<PgPlacement> list_pg_placements(PoolId pool) = 0;
-  // By PG index, a number that every write to the PG raises. nullopt if its primary OSD does not answer.
-  virtual std::vector<std::optional<uint64_t>> query_pg_versions(PoolId pool) = 0;
+  // By PG index, the version that the PG last gave to an object, or to its removal. Throws StoreError with
+  // ETIMEDOUT, naming the PG, if one does not answer.
+  virtual std::vector<uint64_t> query_pg_versions(PoolId pool) = 0;
   virtual uint32_t count_up_osds() = 0;
   // The summary of each failing check of `ceph health`, by its code. Those about PGs need ceph-mgr.
   virtual std::map<std::string, std::string> query_health_checks() = 0;

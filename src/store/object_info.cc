@@ -48,13 +48,15 @@ std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
   FieldReader reader(bytes);
   if (reader.read_integer<uint8_t>() < kOldestVersion) return std::nullopt;
   if (reader.read_integer<uint8_t>() > kKnownVersion) return std::nullopt;
-  reader.read_integer<uint32_t>();       // payload length
-  reader.skip_structure();               // soid
-  reader.skip_structure();               // locator
-  reader.skip_string();                  // category
-  reader.skip_bytes(2 * kEversionSize);  // version, prior_version
-  reader.skip_structure();               // last_reqid
-  ObjectInfo info{.size = reader.read_integer<uint64_t>()};
+  reader.read_integer<uint32_t>();  // payload length
+  reader.skip_structure();          // soid
+  reader.skip_structure();          // locator
+  reader.skip_string();             // category
+  reader.read_integer<uint64_t>();  // version, before its epoch
+  const auto write_epoch = reader.read_integer<uint32_t>();
+  reader.skip_bytes(kEversionSize);  // prior_version
+  reader.skip_structure();           // last_reqid
+  ObjectInfo info{.size = reader.read_integer<uint64_t>(), .write_epoch = write_epoch};
   info.mtime_ns = uint64_t{reader.read_integer<uint32_t>()} * std::nano::den;
   info.mtime_ns += reader.read_integer<uint32_t>();
   reader.skip_structure();  // wrlock_by

@@ -12,6 +12,7 @@ struct ObjectInfo {
   uint64_t size = 0;
   uint64_t mtime_ns = 0;
   uint32_t truncate_sequence = 0;
+  uint32_t write_epoch = 0;
 };
 
 // nullopt if `bytes` is truncated or has an incompatible encoding. Does not allocate or throw.

@@ -89,6 +89,7 @@ struct ReadResult {
   uint64_t size = 0;
   uint64_t mtime_ns = 0;
   uint32_t truncate_sequence = 0;  // The CephFS truncate_seq that the OSD recorded for the object, or 0.
+  uint32_t write_epoch = 0;  // The OSD map epoch of the last write. Read together with truncate_sequence.
   std::string data;
   std::map<std::string, std::string> xattrs;
   std::string omap_header;

@@ -9,12 +9,20 @@
 #include <numeric>
 
 #include "store/placement.h"
+#include "store/rados_operation.h"
 
 namespace nsrebuild::store {
 namespace {
 
 constexpr char kProbeNamespace[] = "nsrebuild";
 constexpr size_t kMaxPendingCount = 1024;
+// The reply to an operation that librados sent twice has version 0, as has a PG that was never written.
+constexpr int kZeroConfirmationCount = 3;
+
+struct PendingProbe {
+  uint32_t pg_index = 0;
+  AsyncCompletion completion;
+};
 
 // Returns an object name in each PG, by PG index.
 std::vector<std::string> find_probe_names(uint32_t pg_count) {
@@ -31,25 +39,30 @@ std::vector<std::string> find_probe_names(uint32_t pg_count) {
 
 }  // namespace
 
-std::vector<std::optional<uint64_t>> read_pg_versions(RadosClient& client, PoolId pool, uint32_t pg_count) {
+std::vector<uint64_t> read_pg_versions(RadosClient& client, PoolId pool, uint32_t pg_count) {
   librados::IoCtx& io_context = client.get_io_context(pool, kProbeNamespace);
   const std::vector<std::string> names = find_probe_names(pg_count);
-  std::vector<std::optional<uint64_t>> versions(pg_count);
+  std::vector<uint64_t> versions(pg_count);
+  std::vector<int> zero_counts(pg_count);
   std::deque<uint32_t> queued(pg_count);
   std::iota(queued.begin(), queued.end(), 0);
-  std::deque<std::pair<uint32_t, std::unique_ptr<librados::AioCompletion>>> pending;
-  while (!queued.empty() || !pending.empty()) {
+  for (std::deque<PendingProbe> pending; !queued.empty() || !pending.empty(); pending.pop_front()) {
     for (; !queued.empty() && pending.size() < kMaxPendingCount; queued.pop_front()) {
-      pending.emplace_back(queued.front(), librados::Rados::aio_create_completion());
-      io_context.aio_remove(names[queued.front()], pending.back().second.get());
+      PendingProbe& probe = pending.emplace_back();
+      probe.pg_index = queued.front();
+      probe.completion.start_operation(io_context, [&](librados::AioCompletion* completion) {
+        return io_context.aio_remove(names[probe.pg_index], completion);
+      });
     }
-    const auto [pg_index, completion] = std::move(pending.front());
-    pending.pop_front();
-    completion->wait_for_complete();
-    if (completion->get_return_value() != -ENOENT) continue;
-    // The reply to an operation that librados sent twice has version 0.
-    if (completion->get_version64() == 0 && !versions[pg_index]) queued.push_back(pg_index);
-    versions[pg_index] = completion->get_version64();
+    auto& [pg_index, completion] = pending.front();
+    const int error_number = completion.wait_for_result();
+    if (error_number != ENOENT && error_number != 0) {
+      client.throw_osd_error(error_number, "read", "the version of PG " + format_pg_id(pool, pg_index), pool,
+                             compute_pg_range(pg_index, pg_count).first);
+    }
+    versions[pg_index] = completion.get_object_version();
+    if (versions[pg_index] == 0 && ++zero_counts[pg_index] < kZeroConfirmationCount)
+      queued.push_back(pg_index);
   }
   return versions;
 }

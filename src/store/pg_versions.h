@@ -5,6 +5,6 @@
 
 namespace nsrebuild::store {
 
-std::vector<std::optional<uint64_t>> read_pg_versions(RadosClient& client, PoolId pool, uint32_t pg_count);
+std::vector<uint64_t> read_pg_versions(RadosClient& client, PoolId pool, uint32_t pg_count);
 
 }  // namespace nsrebuild::store

@@ -184,7 +184,7 @@ class RadosCluster : public Cluster {
     return placements;
   }
 
-  std::vector<std::optional<uint64_t>> query_pg_versions(PoolId pool) override {
+  std::vector<uint64_t> query_pg_versions(PoolId pool) override {
     return read_pg_versions(clients_->get_first_client(), pool, get_pool(pool).pg_count);
   }
 

@@ -100,7 +100,7 @@ class JobFixture : public ::testing::Test {
                                       .destroyed_journal_count = 1};
   lab::MemoryStore store_;
   HookedStore hooked_{store_};
-  lab::MemoryCluster cluster_{lab::make_failed_filesystem_state(2)};
+  lab::MemoryCluster cluster_{lab::make_failed_filesystem_state(2), &store_};
   const job::Backend backend_{hooked_, cluster_};
   const job::JobSelector selector_{"cephfs"};
   PoolContents damaged_contents_;

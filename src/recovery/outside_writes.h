@@ -1,0 +1,35 @@
+// Detects an offline tool, an unfenced client or new damage that changes the filesystem's objects while the
+// job itself writes none. The guards of publication cover only the objects that the plan changes; this covers
+// all of them, and ignores the objects of other applications in the same pools.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "job/recovery_job.h"
+
+namespace nsrebuild::recovery {
+
+// Records the PG versions, unless an earlier call has. Then runs `read_filesystem`, which includes the scan,
+// and require_no_outside_write.
+void read_without_outside_writes(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                 const std::function<void()>& read_filesystem);
+
+// Records the state of the pools after the last write of a repair that stays offline.
+void record_repaired_pools(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+
+// Throws Error(kRefused), naming the object, if one has changed since the state was last recorded; the job is
+// then stale. Does nothing if the job or a mount may have written since.
+void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+
+// Returns why require_no_outside_write has refused the job, if it has.
+std::optional<std::string> read_outside_write(const job::RecoveryJob& job);
+
+// The same after a new check, for a command that has submitted no request. If PG versions have changed, that
+// takes a request, which `worker` may run. A job that has no plan, a running request or an unreachable PG is
+// not checked now, but by its driver.
+std::optional<std::string> find_outside_write(const job::RecoveryJob& job,
+                                              const engine::WorkerOptions& worker);
+
+}  // namespace nsrebuild::recovery

@@ -1,0 +1,24 @@
+// A manifest names objects of one pool. It shows which of them another program removes later.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cephfs/types.h"
+#include "store/object_store.h"
+
+namespace nsrebuild::scan {
+
+void append_to_manifest(std::string& manifest, std::string_view rados_namespace, std::string_view name);
+// The same for the name format_object_name(id.inode, id.index), in fewer bytes.
+void append_to_manifest(std::string& manifest, std::string_view rados_namespace, cephfs::ObjectId id);
+
+std::vector<store::ObjectId> decode_manifest(store::PoolId pool, std::string_view manifest);
+
+// The dataset key of the manifest of a range of positions. The ranges in a dataset do not overlap.
+inline uint64_t get_manifest_key(store::PoolId pool, uint32_t last_position) {
+  return static_cast<uint64_t>(pool) << 32 | last_position;
+}
+
+}  // namespace nsrebuild::scan
