@@ -1,6 +1,7 @@
 # make          builds build/nsrebuild and build/nsrebuild-lab
 # make demo     damages and recovers a throwaway Ceph cluster
 # make test     runs the unit tests and the end-to-end tests
+# make test-ceph-18  builds and runs the same tests on Ceph 18, in a Debian 13 root below build-debian-13
 # make package  writes the Debian packages build/nsrebuild_*.deb and build/nsrebuild-osd-class_*.deb
 # make install  installs the files of the package nsrebuild below PREFIX, and honours DESTDIR
 # make bench    times the stock procedure and nsrebuild; BENCH_OPTIONS=--help lists the options
@@ -14,7 +15,7 @@ PREFIX ?= /usr/local
 FUZZ_SECONDS ?= 600
 NINJA = ninja -C build -j$(JOBS)
 
-.PHONY: all demo test unit-test e2e-test package install bench lint fuzz clean
+.PHONY: all demo test test-ceph-18 unit-test e2e-test package install bench lint fuzz clean
 .NOTPARALLEL:
 
 all: configure-build
@@ -29,6 +30,9 @@ demo: configure-cluster all
 	/usr/bin/python3 tests/e2e/demo.py
 
 test: unit-test e2e-test
+
+test-ceph-18:
+	tests/run-in-debian-13 make test JOBS=$(JOBS)
 
 unit-test: configure-test
 	$(NINJA)
@@ -58,5 +62,7 @@ lint: configure-test
 fuzz: configure-test
 	tests/fuzz/run $(FUZZ_SECONDS)
 
+# build-debian-13 belongs to root.
 clean:
 	rm -rf build
+	test ! -e build-debian-13 || $$(test "$$(id -u)" = 0 || echo sudo) rm -rf --one-file-system build-debian-13

@@ -1,7 +1,8 @@
 #include "lab/cli/lab_filesystem.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
+
+#include <boost/algorithm/hex.hpp>
 
 #include "store/placement.h"
 
@@ -44,7 +45,7 @@ Shard LabFilesystem::add_placement(Shard shard) {
 
 void LabFilesystem::fail_filesystem() {
   if (info_.joinable || !info_.up_ranks.empty()) {
-    monitor_.run_command({{"prefix", "fs fail"}, {"fs_name", info_.name}});
+    monitor_.run_command({{"prefix", "fs fail"}, {"fs_name", info_.name}, {"yes_i_really_mean_it", true}});
   }
   connection_.cluster->wait_for_latest_osd_map();  // It blocklists the MDS daemons.
 }
@@ -58,7 +59,7 @@ LabFilesystem::StoredParameters LabFilesystem::load_parameters() {
         fmt::format("filesystem '{}' has no generated namespace: run `nsrebuild-lab generate`", info_.name),
         ExitCode::kRefused);
   }
-  return deserialize<StoredParameters>(absl::HexStringToBytes(values.at(get_key()).get<std::string>()));
+  return deserialize<StoredParameters>(boost::algorithm::unhex(values.at(get_key()).get<std::string>()));
 }
 
 NamespaceParameters LabFilesystem::load_namespace_parameters() { return load_parameters().first; }
@@ -67,7 +68,7 @@ std::optional<DamageParameters> LabFilesystem::load_damage_parameters() { return
 
 void LabFilesystem::store_parameters(const NamespaceParameters& parameters,
                                      const std::optional<DamageParameters>& damage) {
-  const std::string value = absl::BytesToHexString(serialize(StoredParameters{parameters, damage}));
+  const std::string value = boost::algorithm::hex_lower(serialize(StoredParameters{parameters, damage}));
   monitor_.run_command({{"prefix", "config-key set"}, {"key", get_key()}, {"val", value}});
 }
 

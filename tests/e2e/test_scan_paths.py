@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import damage
-from harness.process import BUILD_DIRECTORY, run_program, wait_until
+from harness.process import BUILD_DIRECTORY, get_ceph_major_version, run_program, wait_until
 
 CLASS_CONF = {
     "osd_class_dir": BUILD_DIRECTORY / "rados-classes",
@@ -16,14 +16,16 @@ CLASS_CONF = {
     "osd_class_default_list": "*",
 }
 REFUSAL_MESSAGE = "class nsrebuild is disabled"
+# On any other release the class must disable itself, and the tests check the fallback's result.
+IS_CLASS_SUPPORTED = get_ceph_major_version() == 16
 
 
 @pytest.fixture
 def start_class_cluster(start_cluster):
     def start_with_class(conf=None, **parameters):
         cluster = start_cluster(conf={**CLASS_CONF, **(conf or {})}, **parameters)
-        if REFUSAL_MESSAGE in read_osd_log(cluster, 0):
-            pytest.skip("the object class does not list the installed build of ceph-osd")
+        is_enabled = REFUSAL_MESSAGE not in read_osd_log(cluster, 0)
+        assert is_enabled == IS_CLASS_SUPPORTED, "docs/scan-paths.md describes how to add a build of ceph-osd"
         return cluster
 
     return start_with_class
@@ -37,6 +39,7 @@ def run_plan(cluster, scan_path):
     """Returns the fraction of the objects that OSDs decoded, and everything that must not depend on it."""
     job = cluster.query_nsrebuild("plan", "--restart", "--scan-path", scan_path)
     fraction = job["scan"].pop("osd_decoded_object_count") / job["scan"]["listed_object_count"]
+    assert IS_CLASS_SUPPORTED or fraction == 0
     return fraction, (job["scan"], job["plan"], cluster.read_audit_log())
 
 
@@ -90,7 +93,7 @@ def test_both_paths_give_the_same_plan_and_tree(start_class_cluster):
     for scan_path in ("osd", "agent"):
         cluster.restore_checkpoint()
         fraction, plan = run_plan(cluster, scan_path)
-        assert fraction > 0.8 if scan_path == "osd" else fraction == 0
+        assert fraction > 0.8 if scan_path == "osd" and IS_CLASS_SUPPORTED else fraction == 0
         cluster.run_nsrebuild("publish", "--yes", "--keep-offline")
         results[scan_path] = plan, cluster.query_nsrebuild("verify", "--scan-path", scan_path)
     assert results["osd"] == results["agent"]
@@ -110,7 +113,8 @@ def test_osds_with_the_key_layouts_of_older_releases_give_the_same_plan(
     cluster.run_lab("damage")
     fraction, actual = run_plan(cluster, "osd")
     assert actual == run_plan(cluster, "agent")[1]
-    assert fraction > 0.99 if reads_dirfrags else 0.9 < fraction < 0.96
+    if IS_CLASS_SUPPORTED:
+        assert fraction > 0.99 if reads_dirfrags else 0.9 < fraction < 0.96
 
 
 def test_both_paths_list_objects_with_unusual_keys(start_class_cluster):
@@ -124,7 +128,9 @@ def test_both_paths_list_objects_with_unusual_keys(start_class_cluster):
         for index in range(200):
             pool.write("1ffffffff01.00000000", b"data", index << 14)
     fraction, actual = run_plan(cluster, "osd")
-    assert fraction > 0.9 and actual == run_plan(cluster, "agent")[1]
+    assert actual == run_plan(cluster, "agent")[1]
+    if IS_CLASS_SUPPORTED:
+        assert fraction > 0.9
 
 
 def write_untested_osd(directory):
@@ -155,7 +161,8 @@ def test_agent_reads_the_pgs_of_osds_that_lack_or_refuse_the_class(start_class_c
     lowest_fraction, actual = run_plan(cluster, "osd")
     assert actual == expected
     assert REFUSAL_MESSAGE in read_osd_log(cluster, 2)
-    assert 0 < lowest_fraction < partial_fraction < 0.99 < full_fraction
+    if IS_CLASS_SUPPORTED:
+        assert 0 < lowest_fraction < partial_fraction < 0.99 < full_fraction
 
 
 def test_objects_that_a_primary_has_not_recovered_are_not_missed(start_class_cluster):

@@ -1,6 +1,8 @@
 """Running the built programs and Ceph's tools, and polling, always with a timeout."""
 
+import functools
 import os
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -27,6 +29,12 @@ def run_program(*arguments, expected_code=0, timeout=300, stdin_text="", **optio
         f"{result.stdout[-4000:]}\n{result.stderr[-4000:]}"
     )
     return result
+
+
+@functools.cache
+def get_ceph_major_version():
+    """Returns the installed daemons' major version: 16 on Debian 12, and 18 on Debian 13."""
+    return int(re.search(r"version (\d+)", run_program("ceph-mds", "--version").stdout)[1])
 
 
 def wait_until(predicate, description, timeout=120, interval=0.05):
