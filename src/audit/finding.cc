@@ -95,7 +95,8 @@ constexpr auto kFindings = std::to_array<FindingInfo>({
     {kSnapshotRestored, "snapshot-restored", kReview,
      "Only the snap table holds a snapshot of the directory.",
      "The snapshot is restored with the snapshot dentries that survive."},
-    {kSnapshotLost, "snapshot-lost", kLost, "The directory of a snapshot in the snap table does not exist.",
+    {kSnapshotLost, "snapshot-lost", kLost,
+     "A snapshot's directory does not exist, or nothing but its id survives.",
      "The snapshot is dropped from the table, and its id is never reused."},
     {kLostFoundCreated, "lost-found-created", kRepaired, "lost+found needs a directory.",
      "It is created, accessible to root only."},
@@ -111,6 +112,23 @@ constexpr auto kFindings = std::to_array<FindingInfo>({
      "A directory whose attributes are lost was probably case-insensitive or encrypted.",
      "It becomes an ordinary directory. Its entries keep their stored names, which are case-folded or "
      "encrypted."},
+    {kSnapshotIncomplete, "snapshot-incomplete", kLost,
+     "Entries, attributes or data in the snapshot are lost.",
+     "The snapshot shows what its surviving dentries and the objects' clones prove."},
+    {kSnapshotUncertain, "snapshot-uncertain", kReview,
+     "The snapshot has inferred entries, or may have been removed in a lost journal.",
+     "The snapshot is kept."},
+    {kSnapshotRemoved, "snapshot-removed", kRepaired,
+     "The OSD map or the snap table shows that a snapshot was removed, but other metadata still lists it.",
+     "The snapshot stays removed."},
+    {kSnapshotEntriesLost, "snapshot-entries-lost", kLost,
+     "A directory that snapshots include has lost dentries.",
+     "Its entries in those snapshots are rebuilt from backtraces and clones."},
+    {kSnapshotEntryInferred, "snapshot-entry-inferred", kReview,
+     "No dentry or journal records whether the entry is in some snapshots.",
+     "The clones decide. Otherwise a lost rename or unlink counts as later than the snapshots."},
+    {kSnapRealmStale, "snap-realm-stale", kRepaired, "The directory's metadata lists a removed snapshot.",
+     "The snapshot is taken out of its snap realm."},
 });
 
 constexpr bool is_indexed_by_finding() {

@@ -56,6 +56,12 @@ enum class Finding : uint8_t {
   kInodeTable,
   kSnapTable,
   kNameEncodingLost,
+  kSnapshotIncomplete,
+  kSnapshotUncertain,
+  kSnapshotRemoved,
+  kSnapshotEntriesLost,
+  kSnapshotEntryInferred,
+  kSnapRealmStale,
 };
 
 enum class Severity : uint8_t {

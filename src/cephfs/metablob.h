@@ -70,6 +70,7 @@ struct NullBit {
 Dentry make_dentry(const FullBit& bit);
 Dentry make_dentry(const RemoteBit& bit);
 
+constexpr uint32_t kDirlumpComplete = 2;
 constexpr uint32_t kDirlumpDirty = 4;
 
 // The journaled part of one dirfrag. Replay applies the full, remote and null bits in this order.

@@ -68,4 +68,17 @@ SnapTable decode_snap_table(std::string_view bytes) {
 
 std::string encode_snap_table(const SnapTable& table) { return wire::encode(table); }
 
+SnapMutation decode_snap_mutation(std::string_view bytes) {
+  wire::Reader reader(bytes, "snap table mutation");
+  uint32_t kind = 0;
+  SnapInfo snapshot;
+  reader(kind, snapshot.inode);
+  reader.require(kind <= SnapMutation::kRemove, "has an unknown operation");
+  // The creation of a realm without a snapshot ends here.
+  if (kind == SnapMutation::kCreate && bytes.size() == sizeof(kind) + sizeof(snapshot.inode)) return {};
+  if (kind != SnapMutation::kCreate) reader(snapshot.id);
+  if (kind != SnapMutation::kRemove) reader(snapshot.name, snapshot.stamp);
+  return {static_cast<SnapMutation::Kind>(kind), std::move(snapshot)};
+}
+
 }  // namespace nsrebuild::cephfs

@@ -87,4 +87,13 @@ struct SnapTable {
 SnapTable decode_snap_table(std::string_view bytes);
 std::string encode_snap_table(const SnapTable& table);
 
+// The mutation in a journal event that prepares a transaction of the snap table.
+struct SnapMutation {
+  enum Kind : uint8_t { kCreate, kRename, kRemove, kNone };  // Those before kNone have Ceph's values.
+  Kind kind = kNone;
+  SnapInfo snapshot;  // kCreate has no id, and kRemove only the id and the inode.
+};
+
+SnapMutation decode_snap_mutation(std::string_view bytes);
+
 }  // namespace nsrebuild::cephfs

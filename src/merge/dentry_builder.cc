@@ -10,6 +10,10 @@ namespace nsrebuild::merge {
 namespace {
 
 // Any guess at lost permissions can expose someone's data, so only root gets access.
+uint32_t get_default_permissions(uint8_t file_type) {
+  return file_type == DT_DIR ? S_IRWXU : file_type == DT_LNK ? ACCESSPERMS : S_IRUSR | S_IWUSR;
+}
+
 cephfs::InodeStore make_default_inode(const PutPrimary& change, const Settings& settings) {
   if (change.inode == cephfs::kRootInode) {
     cephfs::InodeStore root = cephfs::make_root_inode(settings.data_pools.front(), {});
@@ -19,9 +23,7 @@ cephfs::InodeStore make_default_inode(const PutPrimary& change, const Settings& 
   if (cephfs::is_private_directory(change.inode)) {
     return cephfs::make_system_directory_inode(change.inode, {});
   }
-  const uint32_t permissions = change.file_type == DT_DIR   ? S_IRWXU
-                               : change.file_type == DT_LNK ? ACCESSPERMS
-                                                            : S_IRUSR | S_IWUSR;
+  const uint32_t permissions = get_default_permissions(change.file_type);
   const cephfs::Time time = make_time(change.file ? change.file->mtime_ns : 0);
   return {cephfs::make_inode(change.inode, cephfs::get_file_type(change.file_type) | permissions, time)};
 }
@@ -74,6 +76,54 @@ void restore_snapshots(const std::vector<cephfs::SnapInfo>& snapshots, cephfs::I
   store.snap_blob = cephfs::encode_snap_realm(realm);
 }
 
+void apply_version(const InodeVersion& version, cephfs::InodeStore& store) {
+  cephfs::Inode& inode = store.inode;
+  inode.client_ranges.clear();
+  inode.stray_prior_path.clear();
+  inode.nlink = std::max(inode.nlink, 1);
+  if (version.resets_ownership) {
+    apply_ownership({0, 0, get_default_permissions(cephfs::get_dentry_type(inode.mode))}, inode);
+    store.xattrs.clear();
+    if (version.file && version.file->mtime_ns != 0) inode.mtime = inode.ctime = {};
+  }
+  if (version.file) apply_file_state(*version.file, store);
+}
+
+// Copies the attributes in `dentry` for the snapshots that must not see the change that follows.
+void copy_old_inodes(const SnapshotEdit& edit, cephfs::Dentry& dentry) {
+  cephfs::InodeStore& store = dentry.store;
+  for (const InodeVersion& version : edit.old_inodes) {
+    cephfs::InodeStore copy{.inode = store.inode, .xattrs = store.xattrs};
+    apply_version(version, copy);
+    store.old_inodes[version.range.last] = {version.range.first, std::move(copy.inode),
+                                            std::move(copy.xattrs)};
+  }
+  if (edit.oldest_snap_id < store.oldest_snap) {
+    store.oldest_snap = edit.oldest_snap_id;
+    store.omitted_field_count = 0;
+  }
+  if (edit.first != 0) dentry.first = edit.first;
+}
+
+void update_snap_realm(const SnapshotEdit& edit, cephfs::InodeStore& store) {
+  if (!edit.realm_snap_ids && edit.removed_snapshots.empty()) return;
+  cephfs::SnapRealm realm = store.snap_blob.empty() ? cephfs::SnapRealm{.created = edit.last_snap_id}
+                                                    : cephfs::decode_snap_realm(store.snap_blob);
+  for (const SnapId id : edit.removed_snapshots) realm.snapshots.erase(id);
+  realm.sequence = std::max(realm.sequence, edit.last_snap_id);
+  if (edit.realm_snap_ids) {
+    for (const SnapId id : *edit.realm_snap_ids) {
+      if (!realm.snapshots.contains(id)) realm.past_parent_snapshots.insert(id);
+    }
+    realm.current_parent_since = edit.last_snap_id + 1;
+    if (edit.joins_global_realm) realm.flags |= cephfs::kSnapRealmParentIsGlobal;
+    // In a global realm, this field holds the current_parent_since that applies after the last unlink.
+    if ((realm.flags & cephfs::kSnapRealmParentIsGlobal) != 0)
+      realm.last_destroyed = realm.current_parent_since;
+  }
+  store.snap_blob = cephfs::encode_snap_realm(realm);
+}
+
 }  // namespace
 
 cephfs::Dentry build_primary_dentry(const PutPrimary& change, std::optional<cephfs::Dentry> source,
@@ -83,6 +133,8 @@ cephfs::Dentry build_primary_dentry(const PutPrimary& change, std::optional<ceph
              : cephfs::make_primary_dentry(make_default_inode(change, settings), change.first);
   if (dentry.first >= kSnapIdLimit) dentry.first = change.first;
   if (change.is_renamed) dentry.alternate_name.clear();
+  if (!source) dentry.store.inode.nlink = change.link_count;
+  if (change.snapshots) copy_old_inodes(*change.snapshots, dentry);
 
   cephfs::Inode& inode = dentry.store.inode;
   inode.version = change.version;
@@ -96,12 +148,31 @@ cephfs::Dentry build_primary_dentry(const PutPrimary& change, std::optional<ceph
     if (change.directory_layout) inode.layout = expand_layout(*change.directory_layout);
     if (!change.restored_snapshots.empty()) restore_snapshots(change.restored_snapshots, dentry.store);
   }
+  if (change.snapshots) update_snap_realm(*change.snapshots, dentry.store);
+  return dentry;
+}
+
+cephfs::Dentry build_snapshot_dentry(const SnapshotCopy& copy, std::optional<cephfs::Dentry> source,
+                                     const Settings& settings) {
+  cephfs::Dentry dentry = cephfs::make_remote_dentry(copy.inode, copy.file_type, copy.version.range.first);
+  if (!copy.is_remote) {
+    cephfs::InodeStore store =
+        source ? std::move(source->store)
+               : make_default_inode(
+                     {.inode = copy.inode, .file_type = copy.file_type, .file = copy.version.file}, settings);
+    // Only the head inode has a realm and old_inodes.
+    store.snap_blob.clear();
+    store.old_inodes.clear();
+    apply_version(copy.version, store);
+    dentry = cephfs::make_primary_dentry(std::move(store), dentry.first);
+  }
+  if (source && !copy.is_renamed) dentry.alternate_name = std::move(source->alternate_name);
   return dentry;
 }
 
 cephfs::Dentry build_remote_dentry(const PutRemote& change, cephfs::Dentry source) {
   source.remote_type = change.file_type;
-  if (source.first >= kSnapIdLimit) source.first = cephfs::kFirstSnapId;
+  if (change.resets_first) source.first = cephfs::kFirstSnapId;
   return source;
 }
 

@@ -9,10 +9,13 @@
 
 namespace nsrebuild::merge {
 
-// `source` is the decoded change.source, if there is one.
+// `source` is the decoded change.source, if there is one. The result has the old_inodes and the snap realm
+// that keep the inode's snapshots as they were.
 cephfs::Dentry build_primary_dentry(const PutPrimary& change, std::optional<cephfs::Dentry> source,
                                     const Settings& settings);
 cephfs::Dentry build_remote_dentry(const PutRemote& change, cephfs::Dentry source);
+cephfs::Dentry build_snapshot_dentry(const SnapshotCopy& copy, std::optional<cephfs::Dentry> source,
+                                     const Settings& settings);
 
 void apply_ownership(const Ownership& ownership, cephfs::Inode& inode);
 void apply_statistics(const UpdateStatistics& change, cephfs::InodeStore& store);

@@ -17,6 +17,31 @@ struct RemoveEntry {
   NSREBUILD_FIELDS(frag, omap_key, usage, is_repair)
 };
 
+// The attributes that the snapshots in `range` see: those of a source dentry, with these changes.
+struct InodeVersion {
+  SnapRange range;
+  std::optional<FileState> file;
+  bool resets_ownership = false;  // The source is newer, so its owner and mode may grant too much.
+  NSREBUILD_FIELDS(range, file, resets_ownership)
+  bool operator==(const InodeVersion&) const = default;
+};
+
+// The copy-on-write and the snap realm bookkeeping that go with a change to a primary head dentry.
+struct SnapshotEdit {
+  SnapId first = 0;  // 0 keeps it.
+  bool is_first_inferred = false;
+  std::vector<InodeVersion> old_inodes;
+  SnapId oldest_snap_id = cephfs::kHeadSnapId;
+  // If set, the inode's realm has these snapshots, and gets only later ones from its parent.
+  std::optional<SnapIds> realm_snap_ids;
+  bool joins_global_realm = false;
+  SnapIds removed_snapshots;
+  SnapId last_snap_id = 1;  // SnapshotHistory::last_snap_id
+  NSREBUILD_FIELDS(first, is_first_inferred, old_inodes, oldest_snap_id, realm_snap_ids, joins_global_realm,
+                   removed_snapshots, last_snap_id)
+  bool operator==(const SnapshotEdit&) const = default;
+};
+
 struct PutPrimary {
   std::string name;
   InodeNumber inode = 0;
@@ -32,8 +57,9 @@ struct PutPrimary {
   uint8_t dir_hash = 0;
   std::optional<CompactLayout> directory_layout;
   std::vector<cephfs::SnapInfo> restored_snapshots;
+  std::optional<SnapshotEdit> snapshots;
   NSREBUILD_FIELDS(name, inode, file_type, usage, is_repair, source, version, link_count, is_renamed, first,
-                   file, dir_hash, directory_layout, restored_snapshots)
+                   file, dir_hash, directory_layout, restored_snapshots, snapshots)
 };
 
 struct PutRemote {
@@ -42,14 +68,28 @@ struct PutRemote {
   uint8_t file_type = 0;
   uint64_t version = 0;
   DentrySource source;
-  NSREBUILD_FIELDS(name, inode, file_type, version, source)
+  bool resets_first = false;
+  NSREBUILD_FIELDS(name, inode, file_type, version, source, resets_first)
+};
+
+// A snapshot dentry that no MDS wrote.
+struct SnapshotCopy {
+  InodeNumber inode = 0;
+  uint8_t file_type = 0;
+  bool is_remote = false;
+  bool is_inferred = false;  // It comes from a backtrace rather than from a head dentry of its name.
+  bool is_renamed = false;   // The name differs from that of the source.
+  DentrySource source;
+  InodeVersion version;
+  NSREBUILD_FIELDS(inode, file_type, is_remote, is_inferred, is_renamed, source, version)
 };
 
 struct PutSnapshotDentry {
   std::string name;
   cephfs::SnapId last = 0;
-  std::string encoded_dentry;
-  NSREBUILD_FIELDS(name, last, encoded_dentry)
+  std::string encoded_dentry;  // Empty if `copy` is set.
+  std::optional<SnapshotCopy> copy;
+  NSREBUILD_FIELDS(name, last, encoded_dentry, copy)
 };
 
 struct SetOwnership {

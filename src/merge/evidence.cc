@@ -45,8 +45,22 @@ void summarize_snap_realm(const cephfs::InodeStore& store, InodeSummary& summary
   if (!realm.past_parent_snapshots.empty() && (summary.directory || !store.old_inodes.empty())) {
     summary.flags |= InodeSummary::kNeededBySnapshots;
   }
+  VersionSummary& versions = *summary.versions;
+  versions.parent_since = realm.current_parent_since;
+  versions.past_parent_snap_ids.assign(realm.past_parent_snapshots.begin(),
+                                       realm.past_parent_snapshots.end());
+  versions.is_global = (realm.flags & cephfs::kSnapRealmParentIsGlobal) != 0;
   if (!summary.directory) return;
   for (const auto& [snap_id, snapshot] : realm.snapshots) summary.directory->snapshots.push_back(snapshot);
+}
+
+VersionSummary summarize_old_inodes(const cephfs::Dentry& dentry) {
+  VersionSummary versions{.oldest_snap_id = std::min(dentry.first, dentry.store.oldest_snap)};
+  for (const auto& [last, old_inode] : dentry.store.old_inodes) {
+    versions.oldest_snap_id = std::min(versions.oldest_snap_id, old_inode.first);
+    if (last < kSnapIdLimit) versions.last_old_inode_id = last;
+  }
+  return versions;
 }
 
 }  // namespace
@@ -124,6 +138,9 @@ InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
                          Ownership{inode.uid, inode.gid, inode.mode & ALLPERMS}};
     summary.directory->xattr_version = inode.xattr_version;
   }
+  summary.first = std::max(dentry.first, cephfs::kFirstSnapId);
+  if (!dentry.store.snap_blob.empty() || !dentry.store.old_inodes.empty())
+    summary.versions = summarize_old_inodes(dentry);
   if (!dentry.store.snap_blob.empty()) summarize_snap_realm(dentry.store, summary);
   return summary;
 }

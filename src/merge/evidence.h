@@ -19,11 +19,15 @@
 #include "cephfs/types.h"
 #include "merge/claim.h"
 #include "merge/inode_key.h"
+#include "merge/snap_ids.h"
 
 namespace nsrebuild::merge {
 
 constexpr std::string_view kEvidenceDataset = "evidence";
 constexpr std::string_view kSystemEvidenceDataset = "system_evidence";  // SystemEvidence, under key 0.
+
+// Key: a snapshot id that a clone of some file's first object belongs to. The payload is empty.
+constexpr std::string_view kClonedSnapIdsDataset = "cloned_snap_ids";
 
 // What an entry contributes to the statistics of its fragment, or the sum over several entries.
 struct Usage {
@@ -56,6 +60,7 @@ struct CompactLayout {
   int64_t pool = -1;
   std::optional<cephfs::FileLayout> custom;
   NSREBUILD_FIELDS(pool, custom)
+  bool operator==(const CompactLayout&) const = default;
 };
 CompactLayout compact_layout(const cephfs::FileLayout& layout);
 cephfs::FileLayout expand_layout(const CompactLayout& layout);
@@ -79,6 +84,16 @@ struct DirectorySummary {
   NSREBUILD_FIELDS(dir_hash, frag_tree, dirstat, rstat, ownership, snapshots, xattr_version)
 };
 
+// The snap realm and the old_inodes of an inode that has either.
+struct VersionSummary {
+  SnapId oldest_snap_id = 0;     // The lowest `first` that the inode records.
+  SnapId last_old_inode_id = 0;  // 0 if it has no old_inodes.
+  SnapId parent_since = 0;       // It has its parent realm's snapshots from this id on.
+  SnapIds past_parent_snap_ids;
+  bool is_global = false;  // Its parent realm is the global one, which has all snapshots.
+  NSREBUILD_FIELDS(oldest_snap_id, last_old_inode_id, parent_since, past_parent_snap_ids, is_global)
+};
+
 // The attributes that the decision rules need. The rest stay in the dentry until the plan copies them.
 struct InodeSummary {
   enum Flag : uint32_t {
@@ -90,6 +105,7 @@ struct InodeSummary {
     kInvalidFirst = 32,       // The dentry's `first` is not a plausible snapshot id.
     kNeededBySnapshots = 64,  // As a stray, the MDS keeps this inode for past snapshots.
     kNameEncoding = 128,      // A directory with cephfs::has_name_encoding().
+    kOpenForWriting = 256,    // It has client_ranges.
   };
   uint64_t version = 0;
   uint8_t file_type = 0;  // (mode & S_IFMT) >> 12, which equals d_type.
@@ -103,9 +119,11 @@ struct InodeSummary {
   std::optional<cephfs::NestStat> accounted_rstat;
   uint64_t newest_snap_id = 0;  // The highest snapshot id that `first` or the snap realm implies; 0 for <= 1.
   uint64_t realm_sequence = 0;  // The snap realm's seq, or 0.
+  SnapId first = cephfs::kFirstSnapId;  // Of the dentry.
+  std::optional<VersionSummary> versions;
   std::optional<DirectorySummary> directory;
   NSREBUILD_FIELDS(version, file_type, flags, link_count, size, truncate_sequence, layout, ctime_ceiling,
-                   accounted_rstat, newest_snap_id, realm_sequence, directory)
+                   accounted_rstat, newest_snap_id, realm_sequence, first, versions, directory)
 };
 
 // `dentry` must be primary. Throws cephfs::DecodeError if its snap realm is corrupt.
@@ -148,7 +166,8 @@ struct StoredRemote {
   DentryAddress address;
   uint64_t fnode_version = 0;  // 0 if the fnode is unreadable.
   uint8_t file_type = 0;
-  NSREBUILD_FIELDS(address, fnode_version, file_type)
+  SnapId first = cephfs::kFirstSnapId;
+  NSREBUILD_FIELDS(address, fnode_version, file_type, first)
 };
 
 // Key: the target inode. A journal's dirty remotebit with last == HEAD.
@@ -159,7 +178,8 @@ struct JournalRemote {
   uint8_t file_type = 0;
   uint32_t rank = 0;
   std::string encoded_dentry;
-  NSREBUILD_FIELDS(parent, name, version, file_type, rank, encoded_dentry)
+  SnapId first = cephfs::kFirstSnapId;
+  NSREBUILD_FIELDS(parent, name, version, file_type, rank, encoded_dentry, first)
 };
 
 // Key: the object's inode. The `parent` xattr of `<inode>.00000000` in the default RADOS namespace, in a data
@@ -191,7 +211,8 @@ struct AncestorClaim {
 // Key: the parent. A journal's dirlump, or the parent in the last entry of a backtrace.
 struct ParentReference {
   uint64_t fnode_version = 0;  // Of a dirlump, otherwise 0.
-  NSREBUILD_FIELDS(fnode_version)
+  bool is_complete = false;    // A dirlump has all entries of its dirfrag, as after a mkdir or an import.
+  NSREBUILD_FIELDS(fnode_version, is_complete)
 };
 
 struct ObjectStat {
@@ -259,18 +280,44 @@ struct JournalSnapshotDentry {
   NSREBUILD_FIELDS(name, last, version, encoded_dentry)
 };
 
-// Key: the embedded inode. A stored primary snapshot dentry: its inode number is in use.
+// Key: the embedded or target inode. A snapshot dentry of a dirfrag or a journal.
 struct SnapshotReference {
-  NSREBUILD_FIELDS()
+  InodeNumber parent = 0;
+  std::string name;
+  SnapRange range;
+  uint8_t remote_type = 0;  // The d_type of a remote dentry; 0 for a primary one.
+  NSREBUILD_FIELDS(parent, name, range, remote_type)
+  bool operator==(const SnapshotReference&) const = default;
+};
+
+// Key: the inode that the entry names. An entry of the backtrace on a clone of a file's first object. Emitted
+// unless the head object has a backtrace with the same first entry.
+struct CloneBacktrace {
+  InodeNumber parent = 0;
+  std::string name;
+  SnapRange range;  // The clone's snapshots.
+  uint64_t version = 0;
+  bool is_ancestor = false;
+  std::optional<CompactLayout> layout;  // These two as in OwnBacktrace.
+  std::optional<std::string> symlink_target;
+  NSREBUILD_FIELDS(parent, name, range, version, is_ancestor, layout, symlink_target)
+};
+
+// Key: the object's inode. A listed object of index 0 of which only clones exist.
+struct Whiteout {
+  int64_t pool = -1;
+  std::string rados_namespace;
+  NSREBUILD_FIELDS(pool, rados_namespace)
 };
 
 // Key: the inode. A purge queue has an unexpired item that deletes it (not one that only truncates it), or a
 // journal lists it as destroyed.
 struct Deletion {
-  NSREBUILD_FIELDS()
+  std::optional<SnapIds> purge_context;  // The snapshots for which the purge of a file keeps its data.
+  NSREBUILD_FIELDS(purge_context)
 };
 
-// Key: the snapshot's directory. An entry of the snap table.
+// Key: the snapshot's directory. An entry of the snap table, after its journaled updates.
 struct TableSnapshot {
   cephfs::SnapInfo snapshot;
   NSREBUILD_FIELDS(snapshot)
@@ -296,10 +343,10 @@ struct InheritedDentry {
   NSREBUILD_FIELDS(kind, parent, name, version, source_version, proves_existence, encoded_dentry)
 };
 
-using Evidence =
-    std::variant<StoredPrimary, JournalPrimary, StoredRemote, JournalRemote, OwnBacktrace, AncestorClaim,
-                 ParentReference, DataObject, FragmentSummary, CorruptEntry, JournalNull,
-                 JournalSnapshotDentry, SnapshotReference, Deletion, TableSnapshot, InheritedDentry>;
+using Evidence = std::variant<StoredPrimary, JournalPrimary, StoredRemote, JournalRemote, OwnBacktrace,
+                              AncestorClaim, ParentReference, DataObject, FragmentSummary, CorruptEntry,
+                              JournalNull, JournalSnapshotDentry, SnapshotReference, Deletion, TableSnapshot,
+                              CloneBacktrace, Whiteout, InheritedDentry>;
 
 // The index of `Record` in Evidence, which is also the first byte of its payload.
 template <class Record, size_t Index = 0>
@@ -332,8 +379,14 @@ struct InodeTableReport {
 // Exactly one.
 struct SnapTableReport {
   bool is_readable = false;
-  cephfs::SnapId last_snap_id = 0;
-  NSREBUILD_FIELDS(is_readable, last_snap_id)
+  SnapId last_snap_id = 0;  // Of the stored table. The members below include the updates in rank 0's journal.
+  bool is_complete = false;  // The table is readable, and none of those updates is lost.
+  SnapId replayed_last_snap_id = 0;
+  SnapId last_removal_id = 0;  // Each removal of a snapshot takes an id of its own.
+  SnapIds removed_ids;         // The snapshots whose removal is committed, as far as it is still recorded.
+  SnapIds released_ids;        // The ids of journaled and pending removals, and of their snapshots.
+  NSREBUILD_FIELDS(is_readable, last_snap_id, is_complete, replayed_last_snap_id, last_removal_id,
+                   removed_ids, released_ids)
 };
 
 using SystemEvidence = std::variant<JournalReport, InodeTableReport, SnapTableReport>;

@@ -1,5 +1,7 @@
 #include "merge/inode_evidence.h"
 
+#include <dirent.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -16,6 +18,20 @@ void add_claim(std::vector<Claim>& claims, Claim claim) {
     }
   }
   claims.push_back(std::move(claim));
+}
+
+// Merges adjacent records, for the same reason.
+void add_clone_backtrace(std::vector<CloneBacktrace>& backtraces, CloneBacktrace backtrace) {
+  if (backtraces.empty() || backtraces.back().parent != backtrace.parent ||
+      backtraces.back().name != backtrace.name)
+    return backtraces.push_back(std::move(backtrace));
+  CloneBacktrace& last = backtraces.back();
+  const SnapRange range{std::min(last.range.first, backtrace.range.first),
+                        std::max(last.range.last, backtrace.range.last)};
+  if (std::pair(backtrace.layout.has_value(), backtrace.version) >
+      std::pair(last.layout.has_value(), last.version))
+    last = std::move(backtrace);
+  last.range = range;
 }
 
 // The order decides ties, so it must not depend on whether a record was stored in its plain form.
@@ -65,6 +81,7 @@ struct RecordCollector {
   void operator()(const ParentReference& record) const {
     evidence.is_parent = true;
     evidence.journal_fnode_version = std::max(evidence.journal_fnode_version, record.fnode_version);
+    evidence.is_complete_in_journal |= record.is_complete;
   }
   void operator()(DataObject& record) const { evidence.data_objects.push_back(std::move(record)); }
   void operator()(FragmentSummary& record) const {
@@ -74,8 +91,22 @@ struct RecordCollector {
   void operator()(const CorruptEntry&) const { ++evidence.corrupt_entry_count; }
   void operator()(const JournalNull& record) const { (*this)(ParentReference{record.version}); }
   void operator()(const JournalSnapshotDentry& record) const { (*this)(ParentReference{record.version}); }
-  void operator()(const SnapshotReference&) const {}
-  void operator()(const Deletion&) const { evidence.is_deleted = true; }
+  void operator()(SnapshotReference& record) const {
+    evidence.is_parent |= record.remote_type == DT_DIR;
+    std::vector<SnapshotReference>& references = evidence.snapshot_references;
+    if (references.empty() || references.back() != record) references.push_back(std::move(record));
+  }
+  void operator()(CloneBacktrace& record) const {
+    evidence.is_parent |= record.is_ancestor;
+    add_clone_backtrace(evidence.clone_backtraces, std::move(record));
+  }
+  void operator()(Whiteout& record) const {
+    evidence.whiteouts.push_back({record.pool, std::move(record.rados_namespace)});
+  }
+  void operator()(Deletion& record) const {
+    evidence.is_deleted = true;
+    if (record.purge_context) evidence.purge_context = std::move(record.purge_context);
+  }
   void operator()(InheritedDentry& record) const { evidence.inherited_dentries.push_back(std::move(record)); }
   void operator()(TableSnapshot& record) const {
     evidence.table_snapshots.push_back(std::move(record.snapshot));
@@ -95,6 +126,11 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   data_objects.clear();
   fragments.clear();
   table_snapshots.clear();
+  snapshot_references.clear();
+  clone_backtraces.clear();
+  whiteouts.clear();
+  purge_context.reset();
+  is_complete_in_journal = false;
   inherited_dentries.clear();
   is_unlinked_by_mount = has_unfinished_move = false;
   corrupt_entry_count = journal_fnode_version = 0;

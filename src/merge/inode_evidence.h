@@ -20,6 +20,11 @@ struct InodeEvidence {
   std::vector<DataObject> data_objects;
   std::vector<FragmentSummary> fragments;
   std::vector<cephfs::SnapInfo> table_snapshots;
+  std::vector<SnapshotReference> snapshot_references;
+  std::vector<CloneBacktrace> clone_backtraces;  // One for each parent and name.
+  std::vector<DataObject> whiteouts;             // Those of index 0, and the others that were read.
+  std::optional<SnapIds> purge_context;
+  bool is_complete_in_journal = false;              // See ParentReference::is_complete.
   std::vector<InheritedDentry> inherited_dentries;  // Until adopt_inherited_dentries sets the next two.
   bool is_unlinked_by_mount = false;
   bool has_unfinished_move = false;

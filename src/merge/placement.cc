@@ -258,16 +258,20 @@ class InodePlacer {
     for (const RemoteLink* link : remotes_) {
       const Location location = get_location(link->claim);
       const size_t stored_count = count_stored_links(resolution_, link->claim, false);
-      if (stored_count == 1 && link->file_type == resolution_.file_type && !misplaced_.contains(location)) {
+      const bool has_valid_first = link->first < kSnapIdLimit;
+      if (stored_count == 1 && link->file_type == resolution_.file_type && has_valid_first &&
+          !link->changes_first && !misplaced_.contains(location)) {
         kept_remotes_.insert(location);
         continue;
       }
       rewritten_remotes_.insert(location);
       placement_.added_remotes.emplace_back(
           location.first, PutRemote{link->claim.name, resolution_.inode, resolution_.file_type,
-                                    link->claim.version, link->source});
+                                    link->claim.version, link->source, !has_valid_first});
       add_link_finding(location,
-                       misplaced_.contains(location) ? Finding::kDentryMisplaced : Finding::kLinkRestored,
+                       misplaced_.contains(location) ? Finding::kDentryMisplaced
+                       : has_valid_first             ? Finding::kLinkRestored
+                                                     : Finding::kFirstInvalid,
                        nullptr);
     }
   }

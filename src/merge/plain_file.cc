@@ -76,7 +76,8 @@ void expand_record(const PlainDentry& plain, EvidenceConsumer consume) {
                          .truncate_sequence = plain.truncate_sequence,
                          .layout = {plain.pool},
                          .ctime_ceiling = plain.ctime_ceiling,
-                         .newest_snap_id = plain.newest_snap_id}});
+                         .newest_snap_id = plain.newest_snap_id,
+                         .first = std::max(plain.newest_snap_id + 1, cephfs::kFirstSnapId)}});
 }
 
 void expand_record(const PlainFirstObject& plain, EvidenceConsumer consume) {
@@ -107,7 +108,7 @@ std::string_view PlainEncoder::encode_fields(std::string_view name, Fields... fi
 std::optional<std::string_view> PlainEncoder::encode_dentry(InodeNumber inode, const StoredPrimary& record) {
   const InodeSummary& summary = record.summary;
   if (summary.file_type != DT_REG || summary.flags != 0 || summary.link_count != 1 || summary.layout.custom ||
-      summary.accounted_rstat || summary.realm_sequence != 0 || summary.directory) {
+      summary.accounted_rstat || summary.versions || summary.directory) {
     return std::nullopt;
   }
   return encode_fields(record.address.name, kPlainDentryTag, summary.version, summary.size,

@@ -9,6 +9,7 @@
 
 #include "audit/finding.h"
 #include "merge/evidence.h"
+#include "merge/snapshot_state.h"
 
 namespace nsrebuild::merge {
 
@@ -32,7 +33,8 @@ struct StoredLink {
   DentryAddress address;
   Usage usage;
   bool is_primary = false;
-  NSREBUILD_FIELDS(address, usage, is_primary)
+  SnapId first = cephfs::kFirstSnapId;
+  NSREBUILD_FIELDS(address, usage, is_primary, first)
 };
 
 // A hard link other than the primary dentry.
@@ -40,7 +42,9 @@ struct RemoteLink {
   Claim claim;
   DentrySource source;
   uint8_t file_type = 0;
-  NSREBUILD_FIELDS(claim, source, file_type)
+  SnapId first = cephfs::kFirstSnapId;  // At least kSnapIdLimit if it is invalid.
+  bool changes_first = false;           // The stored dentry is an earlier link of the same name.
+  NSREBUILD_FIELDS(claim, source, file_type, first, changes_first)
 };
 
 // The repaired attributes of a non-directory.
@@ -51,6 +55,7 @@ struct FileState {
   uint32_t truncate_sequence = 0;  // The new truncate_seq, or 0 to keep it.
   std::optional<std::string> symlink_target;
   std::vector<int64_t> old_pools;  // The other pools that hold or need a backtrace, ascending.
+  bool operator==(const FileState&) const = default;
   NSREBUILD_FIELDS(layout, size, mtime_ns, truncate_sequence, symlink_target, old_pools)
 };
 
@@ -103,10 +108,11 @@ struct Resolution {
   DirectoryState directory;  // A non-directory has `fragments` too if its number was a directory's.
   bool has_pending_statistics = false;    // Valid statistics that the MDS has not yet passed to the parent.
   bool has_journaled_statistics = false;  // Finding::kJournalUpdate changes only a directory's statistics.
+  SnapshotState snapshots;
   std::vector<FindingNote> findings;
   NSREBUILD_FIELDS(inode, presence, file_type, claims, location, rule, lost_reason, is_unlinked_everywhere,
                    max_version, summary, source, stored_links, remote_links, backtrace, file, directory,
-                   has_pending_statistics, has_journaled_statistics, findings)
+                   has_pending_statistics, has_journaled_statistics, snapshots, findings)
 
   bool is_directory() const { return file_type == DT_DIR; }
   // True for a deleted inode that stays in its stray directory because snapshots need it.

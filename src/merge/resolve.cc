@@ -8,6 +8,7 @@
 #include "merge/file_data.h"
 #include "merge/fragments.h"
 #include "merge/location.h"
+#include "merge/snapshot_resolution.h"
 
 namespace nsrebuild::merge {
 namespace {
@@ -129,21 +130,24 @@ Presence resolve_presence(const InodeEvidence& evidence, const Settings& setting
 
 void collect_links(const InodeEvidence& evidence, Resolution& resolution) {
   for (const StoredPrimary& primary : evidence.stored_primaries) {
-    resolution.stored_links.push_back({primary.address, get_summary_usage(primary.summary), true});
+    resolution.stored_links.push_back(
+        {primary.address, get_summary_usage(primary.summary), true, primary.summary.first});
   }
   std::vector<RemoteLink>& links = resolution.remote_links;
   for (const StoredRemote& remote : evidence.stored_remotes) {
     const DentryAddress& address = remote.address;
-    resolution.stored_links.push_back({address, {.entry_files = 1}, false});
+    resolution.stored_links.push_back({address, {.entry_files = 1}, false, remote.first});
     links.push_back(
         {{address.parent, address.name, remote.fnode_version, Source::kDentry, address.frag.value},
          {address},
-         remote.file_type});
+         remote.file_type,
+         remote.first});
   }
   for (const JournalRemote& remote : evidence.journal_remotes) {
     links.push_back({{remote.parent, remote.name, remote.version, Source::kJournal, remote.rank},
                      {std::nullopt, remote.encoded_dentry},
-                     remote.file_type});
+                     remote.file_type,
+                     remote.first});
   }
   const auto get_location = [](const Claim& claim) { return std::tie(claim.parent, claim.name); };
   absl::c_sort(resolution.stored_links, [](const StoredLink& left, const StoredLink& right) {
@@ -155,6 +159,11 @@ void collect_links(const InodeEvidence& evidence, Resolution& resolution) {
     const auto order = get_location(left.claim) <=> get_location(right.claim);
     return order != 0 ? order < 0 : is_stronger_claim(left.claim, right.claim);
   });
+  for (size_t index = 1, strongest = 0; index < links.size(); ++index) {
+    if (get_location(links[index].claim) != get_location(links[strongest].claim)) strongest = index;
+    links[strongest].changes_first |=
+        links[index].source.address && links[index].first != links[strongest].first;
+  }
   links.erase(std::unique(links.begin(), links.end(),
                           [&](const RemoteLink& left, const RemoteLink& right) {
                             return get_location(left.claim) == get_location(right.claim);
@@ -252,6 +261,7 @@ Resolution resolve_inode(const InodeEvidence& evidence, const Settings& settings
     if (!evidence.fragments.empty()) resolution.findings.push_back({Finding::kFragmentLeftover});
     resolution.directory.restored_snapshots = evidence.table_snapshots;
   }
+  resolve_snapshot_state(evidence, resolution);
   if (resolution.summary && resolution.summary->version < resolution.max_version) {
     resolution.findings.push_back({Finding::kVersionBehind});
   }
@@ -265,9 +275,9 @@ bool is_intact_file(const Resolution& resolution) {
          !resolution.lost_reason && location && location->source == Source::kDentry &&
          resolution.summary->link_count == 1 && resolution.stored_links.size() == 1 &&
          resolution.remote_links.empty() && resolution.directory.restored_snapshots.empty() &&
-         backtrace.status == BacktraceState::kReadable && !backtrace.lacks_first_pool_copy &&
-         backtrace.parent == location->parent && backtrace.name == location->name &&
-         absl::c_all_of(resolution.claims, [](const Claim& claim) {
+         resolution.snapshots.clone_backtraces.empty() && backtrace.status == BacktraceState::kReadable &&
+         !backtrace.lacks_first_pool_copy && backtrace.parent == location->parent &&
+         backtrace.name == location->name && absl::c_all_of(resolution.claims, [](const Claim& claim) {
            return claim.source == Source::kDentry || claim.source == Source::kOwnBacktrace;
          });
 }
@@ -281,12 +291,13 @@ Resolution resolve_intact_file(const InodeEvidence& evidence, const Settings& se
                         .file_type = summary.file_type,
                         .summary = summary,
                         .source = {address},
-                        .stored_links = {{address, get_summary_usage(summary), true}},
+                        .stored_links = {{address, get_summary_usage(summary), true, summary.first}},
                         .backtrace = {BacktraceState::kReadable, address.parent, address.name},
                         .file = {.layout = summary.layout, .size = summary.size}};
   resolve_location(evidence, settings, resolution);
   if (summary.layout.pool != settings.data_pools.front())
     resolution.file.old_pools = {settings.data_pools.front()};
+  resolve_snapshot_state(evidence, resolution);
   return resolution;
 }
 

@@ -5,8 +5,17 @@
 #include <vector>
 
 #include "base/serialize.h"
+#include "merge/snap_ids.h"
 
 namespace nsrebuild::merge {
+
+// What the monitors know of the filesystem's snapshots.
+struct PoolSnapshots {
+  bool may_have_clones = false;     // If not, the scan reads only the snap sets of whiteouts.
+  std::vector<SnapRange> removed;   // From the OSD maps.
+  SnapId forgotten_removal_id = 0;  // The highest id that was removed before the oldest of those maps, or 0.
+  NSREBUILD_FIELDS(may_have_clones, removed, forgotten_removal_id)
+};
 
 struct Settings {
   int64_t metadata_pool = -1;
@@ -15,7 +24,9 @@ struct Settings {
   uint64_t pool_snap_sequence = 0;  // The highest snap_seq of any of the pools.
   bool prefer_dentries = false;
   bool infer_owners = false;
-  NSREBUILD_FIELDS(metadata_pool, data_pools, ranks, pool_snap_sequence, prefer_dentries, infer_owners)
+  PoolSnapshots pool_snapshots;
+  NSREBUILD_FIELDS(metadata_pool, data_pools, ranks, pool_snap_sequence, prefer_dentries, infer_owners,
+                   pool_snapshots)
 };
 
 }  // namespace nsrebuild::merge

@@ -17,7 +17,7 @@ void check_lump(const cephfs::Dirlump& lump) {
   }
   for (const cephfs::RemoteBit& bit : lump.remote_bits) {
     check_version(bit.version);
-    check_snap_range(bit.first, bit.last);
+    if (bit.last != cephfs::kHeadSnapId) check_snap_range(bit.first, bit.last);
     check_remote_link(bit.inode, bit.dentry_type);
   }
   for (const cephfs::NullBit& bit : lump.null_bits) check_version(bit.version);
@@ -42,26 +42,29 @@ void MetablobExtractor::extract_metablob(const cephfs::MetaBlob& metablob, uint6
   for (const cephfs::InodeNumber inode : metablob.destroyed_inodes) {
     writer_.write_record(inode, merge::Deletion{});
   }
-  if (primaries_.size() + fnode_versions_.size() > kMaxDeferredCount) flush_evidence();
+  if (primaries_.size() + parents_.size() > kMaxDeferredCount) flush_evidence();
 }
 
 template <class Bit>
 void MetablobExtractor::write_snapshot_dentry(cephfs::InodeNumber directory, const Bit& bit) {
-  writer_.write_record(directory,
-                       merge::JournalSnapshotDentry{bit.name, bit.last, bit.version,
-                                                    cephfs::encode_dentry(cephfs::make_dentry(bit))});
+  const cephfs::Dentry dentry = cephfs::make_dentry(bit);
+  writer_.write_record(directory, merge::JournalSnapshotDentry{bit.name, bit.last, bit.version,
+                                                               cephfs::encode_dentry(dentry)});
+  writer_.write_record(
+      dentry.get_inode_number(),
+      merge::SnapshotReference{directory, bit.name, {bit.first, bit.last}, dentry.remote_type});
 }
 
 void MetablobExtractor::extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump,
                                      uint64_t position) {
-  uint64_t& fnode_version = fnode_versions_[directory];
-  fnode_version = std::max(fnode_version, lump.fnode.version);
+  merge::ParentReference& parent = parents_[directory];
+  parent.fnode_version = std::max(parent.fnode_version, lump.fnode.version);
+  parent.is_complete |= (lump.state & cephfs::kDirlumpComplete) != 0;
   for (const cephfs::FullBit& bit : lump.full_bits) {
     if (bit.last == cephfs::kHeadSnapId) {
       defer_primary(directory, bit, position);
     } else if (bit.is_dirty()) {
       write_snapshot_dentry(directory, bit);
-      writer_.write_record(bit.store.inode.number, merge::SnapshotReference{});
     }
   }
   for (const cephfs::RemoteBit& bit : lump.remote_bits) {
@@ -69,7 +72,7 @@ void MetablobExtractor::extract_lump(cephfs::InodeNumber directory, const cephfs
     if (bit.last == cephfs::kHeadSnapId) {
       writer_.write_record(bit.inode,
                            merge::JournalRemote{directory, bit.name, bit.version, bit.dentry_type, rank_,
-                                                cephfs::encode_dentry(cephfs::make_dentry(bit))});
+                                                cephfs::encode_dentry(cephfs::make_dentry(bit)), bit.first});
     } else {
       write_snapshot_dentry(directory, bit);
     }
@@ -101,11 +104,9 @@ void MetablobExtractor::flush_evidence() {
                          merge::JournalPrimary{parent, name, merge::summarize_inode(dentry), is_dirty, rank_,
                                                deferred->position, cephfs::encode_dentry(dentry)});
   }
-  for (const auto& [directory, version] : fnode_versions_) {
-    writer_.write_record(directory, merge::ParentReference{version});
-  }
+  for (const auto& [directory, parent] : parents_) writer_.write_record(directory, parent);
   primaries_.clear();
-  fnode_versions_.clear();
+  parents_.clear();
 }
 
 }  // namespace nsrebuild::scan

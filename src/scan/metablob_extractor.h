@@ -39,7 +39,7 @@ class MetablobExtractor {
   EvidenceWriter writer_;
   // Each event repeats its ancestors, so only the newest record of each is written.
   absl::flat_hash_map<PrimaryKey, std::unique_ptr<DeferredPrimary>> primaries_;
-  absl::flat_hash_map<cephfs::InodeNumber, uint64_t> fnode_versions_;
+  absl::flat_hash_map<cephfs::InodeNumber, merge::ParentReference> parents_;
 };
 
 }  // namespace nsrebuild::scan

@@ -55,8 +55,9 @@ void check_base_inode(const cephfs::InodeStore& store) {
 }
 
 void check_dentry(const cephfs::Dentry& dentry, cephfs::SnapId last) {
-  // cephfs-data-scan writes primary head dentries with an invalid `first`, which the planner repairs.
-  if (!dentry.is_primary() || last != cephfs::kHeadSnapId) check_snap_range(dentry.first, last);
+  // cephfs-data-scan and faulty MDS releases write head dentries with an invalid `first`. The planner repairs
+  // it.
+  if (last != cephfs::kHeadSnapId) check_snap_range(dentry.first, last);
   if (dentry.is_primary()) check_linked_inode(dentry.store);
   if (dentry.is_remote()) check_remote_link(dentry.remote_inode, dentry.remote_type);
 }

@@ -9,9 +9,12 @@
 #include "scan/log_reader.h"
 #include "scan/metablob_extractor.h"
 #include "scan/scan.h"
+#include "scan/snap_table_replay.h"
 
 namespace nsrebuild::scan {
 namespace {
+
+constexpr cephfs::Rank kTableServerRank = 0;
 
 enum class SystemTaskKind : uint8_t { kJournal, kPurgeQueue, kTables };
 
@@ -36,10 +39,13 @@ class SystemScanner {
   void scan_journal(cephfs::Rank rank) {
     const LogReader journal = open_log(rank, false);
     MetablobExtractor extractor(rank, output_);
+    SnapTableReplay snap_table(rank == kTableServerRank ? read_snap_table() : std::nullopt);
     const merge::JournalReport report =
         journal.read_entries([&](uint64_t position, std::string_view payload) {
           const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
           write_client_addresses(event);
+          if (const auto* update = std::get_if<cephfs::TableServerEvent>(&event.body))
+            snap_table.apply_event(*update);
           const cephfs::MetaBlob* metablob = event.get_metablob();
           if (metablob == nullptr) return;
           check_metablob(*metablob);
@@ -62,6 +68,7 @@ class SystemScanner {
       extractor.extract_metablob(*cephfs::decode_journal_event(payload).get_metablob(), position);
     });
     extractor.flush_evidence();
+    if (rank == kTableServerRank) write_snap_table(snap_table, !journal.has_loss_from(report, 0));
     write_log_report(report);
   }
 
@@ -70,8 +77,10 @@ class SystemScanner {
     write_log_report(open_log(rank, true).read_entries([&](uint64_t, std::string_view payload) {
       const cephfs::PurgeItem item = cephfs::decode_purge_item(payload);
       require_plausible(is_linkable_inode(item.inode), "inode number");
-      if (item.action == cephfs::PurgeAction::kPurgeFile ||
-          item.action == cephfs::PurgeAction::kPurgeDirectory) {
+      if (item.action == cephfs::PurgeAction::kPurgeFile) {
+        const std::set<cephfs::SnapId> ids(item.snap_ids.begin(), item.snap_ids.end());
+        writer.write_record(item.inode, merge::Deletion{merge::SnapIds(ids.begin(), ids.end())});
+      } else if (item.action == cephfs::PurgeAction::kPurgeDirectory) {
         writer.write_record(item.inode, merge::Deletion{});
       }
     }));
@@ -79,7 +88,8 @@ class SystemScanner {
 
   void scan_tables() {
     for (const cephfs::Rank rank : settings_.ranks) scan_inode_table(rank);
-    scan_snap_table();
+    if (!absl::c_binary_search(settings_.ranks, kTableServerRank))
+      write_snap_table(SnapTableReplay(read_snap_table()), true);
   }
 
  private:
@@ -156,7 +166,7 @@ class SystemScanner {
     write_report(report);
   }
 
-  void scan_snap_table() {
+  std::optional<cephfs::SnapTable> read_snap_table() {
     cephfs::SnapTable table;
     const bool is_readable = read_table(cephfs::kSnapTableObjectName, [&](std::string_view data) {
       table = cephfs::decode_snap_table(data);
@@ -166,10 +176,13 @@ class SystemScanner {
                           "snapshot");
       }
     });
-    write_report(merge::SnapTableReport{is_readable, is_readable ? table.last_snap : 0});
-    if (!is_readable) return;
+    return is_readable ? std::optional(std::move(table)) : std::nullopt;
+  }
+
+  void write_snap_table(const SnapTableReplay& table, bool is_journal_complete) {
+    write_report(table.make_report(is_journal_complete));
     EvidenceWriter writer(output_);
-    for (const auto& [id, snapshot] : table.snapshots) {
+    for (const auto& [id, snapshot] : table.get_snapshots()) {
       writer.write_record(snapshot.inode, merge::TableSnapshot{snapshot});
     }
   }

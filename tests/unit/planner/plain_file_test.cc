@@ -36,6 +36,8 @@ class PlainFileTest : public testing::Test {
 
   StoredPrimary generate_dentry(InodeNumber parent, const std::string& name, uint64_t last_index) {
     const uint64_t size = last_index * kObjectSize + 100;
+    const SnapId first = cephfs::kFirstSnapId + random_() % 3;
+    const bool has_realm = choose_value(false, {true});
     return {{choose_value(parent, {kParent + 1}), {choose_value<uint32_t>(0, {0x01800000})}, name},
             {.version = 10,
              .file_type = choose_value<uint8_t>(DT_REG, {DT_LNK}),
@@ -47,8 +49,10 @@ class PlainFileTest : public testing::Test {
              .layout = generate_layout(),
              .ctime_ceiling = static_cast<uint32_t>(random_()),
              .accounted_rstat = choose_value<std::optional<cephfs::NestStat>>({}, {cephfs::NestStat{}}),
-             .newest_snap_id = random_() % 3,
-             .realm_sequence = choose_value<uint64_t>(0, {4})}};
+             .newest_snap_id = first > cephfs::kFirstSnapId ? first - 1 : 0,
+             .realm_sequence = has_realm ? 4U : 0U,
+             .first = first,
+             .versions = has_realm ? std::optional(VersionSummary{}) : std::nullopt}};
   }
 
   OwnBacktrace generate_backtrace(int64_t pool, InodeNumber parent, const std::string& name) {

@@ -1,0 +1,27 @@
+// The rules for snapshots that need only one inode's evidence.
+#pragma once
+
+#include "merge/inode_evidence.h"
+#include "merge/resolution.h"
+
+namespace nsrebuild::merge {
+
+// Sets resolution.snapshots. The other members of `resolution` are set.
+void resolve_snapshot_state(const InodeEvidence& evidence, Resolution& resolution);
+
+// Takes the snapshots that `history` lists as removed out of a directory's resolution, and returns them.
+std::vector<cephfs::SnapInfo> drop_removed_snapshots(const SnapshotHistory& history, Resolution& resolution);
+
+// Returns nothing for an undamaged directory that has exactly the snapshots of its winning parent.
+std::optional<RealmRecord> make_realm_record(const InodeEvidence& evidence, const Resolution& resolution);
+
+// The highest `first` of the head dentries that may stay in the tree.
+SnapId find_highest_first(const Resolution& resolution);
+
+// The location of resolution.source. `resolution` has a summary.
+EntryLocation get_source_location(const Resolution& resolution);
+
+// The layout and the symlink target that snapshots see. Only clones have those of a purged file.
+FileState get_snapshot_file_state(const Resolution& resolution);
+
+}  // namespace nsrebuild::merge

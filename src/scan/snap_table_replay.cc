@@ -1,0 +1,75 @@
+#include "scan/snap_table_replay.h"
+
+#include "scan/plausibility.h"
+
+namespace nsrebuild::scan {
+
+SnapTableReplay::SnapTableReplay(std::optional<cephfs::SnapTable> stored)
+    : is_readable_(stored.has_value()),
+      is_contiguous_(is_readable_),
+      table_(stored ? std::move(*stored)
+                    : cephfs::SnapTable{.version = 0, .last_snap = 0, .last_destroyed = 0}),
+      stored_last_snap_id_(table_.last_snap) {
+  for (const auto& [pool, ids] : table_.need_to_purge)
+    removed_ids_.insert(ids.begin(), ids.upper_bound(table_.last_snap));
+}
+
+void SnapTableReplay::apply_event(const cephfs::TableServerEvent& event) {
+  if (event.table != cephfs::kSnapTableId || event.table_version <= table_.version) return;
+  check_version(event.table_version);
+  is_contiguous_ &= event.table_version == table_.version + 1;
+  if (event.operation == cephfs::TableOperation::kPrepare) {
+    prepare_transaction(event.transaction_id, cephfs::decode_snap_mutation(event.mutation));
+  } else if (event.operation == cephfs::TableOperation::kCommit) {
+    commit_transaction(event.transaction_id);
+  } else if (event.operation == cephfs::TableOperation::kRollback) {
+    table_.pending_update.erase(event.transaction_id);
+    table_.pending_destroy.erase(event.transaction_id);
+  }
+  table_.version = event.table_version;
+}
+
+void SnapTableReplay::prepare_transaction(uint64_t transaction_id, const cephfs::SnapMutation& mutation) {
+  if (mutation.kind == cephfs::SnapMutation::kNone) return;
+  cephfs::SnapInfo snapshot = mutation.snapshot;
+  require_plausible(is_tree_inode(snapshot.inode) && snapshot.id < merge::kSnapIdLimit, "snapshot");
+  const cephfs::SnapId new_id =
+      is_contiguous_ && mutation.kind != cephfs::SnapMutation::kRename ? ++table_.last_snap : 0;
+  if (mutation.kind == cephfs::SnapMutation::kCreate) snapshot.id = new_id;
+  if (mutation.kind == cephfs::SnapMutation::kRemove) {
+    table_.pending_destroy[transaction_id] = {snapshot.id, new_id};
+  } else if (snapshot.id != 0) {
+    table_.pending_update[transaction_id] = std::move(snapshot);
+  }
+}
+
+void SnapTableReplay::commit_transaction(uint64_t transaction_id) {
+  if (const auto update = table_.pending_update.extract(transaction_id)) {
+    const cephfs::SnapInfo& snapshot = update.mapped();
+    if (snapshot.id <= table_.last_snap && is_tree_inode(snapshot.inode))
+      table_.snapshots.try_emplace(snapshot.id, snapshot).first->second.name = snapshot.name;
+  } else if (const auto removal = table_.pending_destroy.extract(transaction_id)) {
+    const auto [snap_id, removal_id] = removal.mapped();
+    if (std::max(snap_id, removal_id) >= merge::kSnapIdLimit) return;
+    table_.snapshots.erase(snap_id);
+    table_.last_destroyed = std::max(table_.last_destroyed, removal_id);
+    removed_ids_.insert(snap_id);
+    released_ids_.insert({snap_id, removal_id});
+  }
+}
+
+merge::SnapTableReport SnapTableReplay::make_report(bool is_journal_complete) const {
+  std::set<cephfs::SnapId> released_ids = released_ids_;
+  for (const auto& [transaction_id, ids] : table_.pending_destroy)
+    released_ids.insert({ids.first, ids.second});
+  return {.is_readable = is_readable_,
+          .last_snap_id = stored_last_snap_id_,
+          .is_complete = is_contiguous_ && is_journal_complete,
+          .replayed_last_snap_id = table_.last_snap,
+          .last_removal_id = table_.last_destroyed,
+          .removed_ids = {removed_ids_.begin(), removed_ids_.end()},
+          .released_ids = {released_ids.lower_bound(cephfs::kFirstSnapId),
+                           released_ids.lower_bound(merge::kSnapIdLimit)}};
+}
+
+}  // namespace nsrebuild::scan
