@@ -1,9 +1,9 @@
 #include "corpus.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <zstd.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <fstream>
 #include <iterator>
 
@@ -25,7 +25,7 @@ nlohmann::json read_compressed_json(const std::string& path) {
   return nlohmann::json::parse(text);
 }
 
-std::string decode_hex(const std::string& text) { return absl::HexStringToBytes(text); }
+std::string decode_hex(const std::string& text) { return boost::algorithm::unhex(text); }
 
 CorpusObject parse_object(const nlohmann::json& json) {
   CorpusObject object{json["pool"],

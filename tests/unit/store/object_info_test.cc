@@ -1,7 +1,8 @@
 #include "store/object_info.h"
 
-#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
+
+#include <boost/algorithm/hex.hpp>
 
 namespace nsrebuild::store {
 namespace {
@@ -14,7 +15,7 @@ constexpr const char* kRecordHex =
     "703e6bd004bb0c0202150000000000000000000000000000000000000000000000000000000000000000";
 
 TEST(ObjectInfoTest, DecodesARealRecordAndRejectsEveryPrefix) {
-  const std::string record = absl::HexStringToBytes(kRecordHex);
+  const std::string record = boost::algorithm::unhex(std::string(kRecordHex));
   const ObjectInfo info = decode_object_info(record).value_or(ObjectInfo{});
   EXPECT_EQ(info.size, 5);
   EXPECT_EQ(info.mtime_ns, 0x6b3e70f5 * uint64_t{1'000'000'000} + 0x0cbb04d0);
