@@ -25,7 +25,11 @@ struct Directory {
 
 std::string format_entry_name(InodeNumber inode, std::string_view last_known_name) {
   std::string name = fmt::format("{:x}", inode);
-  if (!last_known_name.empty()) name.append(".").append(last_known_name);
+  if (last_known_name == name || last_known_name.starts_with(name + ".")) {
+    name = last_known_name;  // An earlier job has put the inode in lost+found.
+  } else if (!last_known_name.empty()) {
+    name.append(".").append(last_known_name);
+  }
   std::replace_if(
       name.begin(), name.end(), [](char byte) { return byte == '/' || byte == '\0'; }, '_');
   return name.substr(0, cephfs::kMaxNameLength);

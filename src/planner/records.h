@@ -23,7 +23,9 @@ constexpr std::string_view kVerdictsDataset = "verdicts";
 constexpr std::string_view kRequiredParentsDataset = "required_parents";
 struct ParentRequirement {
   bool is_journal_only = false;  // The child is known only from a journal, whose entry may be obsolete.
-  NSREBUILD_FIELDS(is_journal_only)
+  // A hard link keeps a directory that a journal has created or moved, but does not bring back a deleted one.
+  bool is_hard_link = false;
+  NSREBUILD_FIELDS(is_journal_only, is_hard_link)
 };
 // Key: a directory's parent. The directory's DirectoryRow::depth.
 constexpr std::string_view kChildDepthsDataset = "child_depths";

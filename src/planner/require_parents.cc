@@ -35,8 +35,15 @@ void require_parents(engine::TaskContext& context) {
     ancestry.load_ancestors(keys);
     for (const uint64_t key : keys) {
       bool is_journal_only = true;
-      requirements.read_group(
-          key, [&](const ParentRequirement& requirement) { is_journal_only &= requirement.is_journal_only; });
+      bool has_only_hard_links = true;
+      requirements.read_group(key, [&](const ParentRequirement& requirement) {
+        is_journal_only &= requirement.is_journal_only;
+        has_only_hard_links &= requirement.is_hard_link;
+      });
+      if (const DirectoryRow* row = ancestry.find_row(get_key_inode(key));
+          has_only_hard_links && (row == nullptr || row->state != DirectoryRow::kJournalOnly)) {
+        continue;
+      }
       for (InodeNumber inode = get_key_inode(key); visited.emplace(inode, is_journal_only).second;) {
         const DirectoryRow* row = ancestry.find_row(inode);
         if (row == nullptr || !depends_on_descendants(*row)) break;

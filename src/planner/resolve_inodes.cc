@@ -3,6 +3,7 @@
 
 #include "merge/file_data.h"
 #include "merge/fragments.h"
+#include "merge/inherited_dentries.h"
 #include "merge/plain_file.h"
 #include "merge/resolve.h"
 #include "planner/emitter.h"
@@ -92,6 +93,7 @@ class InodeResolver {
         evidence_.add_record(std::move(record));
       });
     }
+    merge::adopt_inherited_dentries(evidence_);
     resolve_or_wait(evidence_);
   }
 
@@ -265,7 +267,12 @@ class InodeResolver {
       }
     }
     for (const merge::RemoteLink& link : resolution.remote_links) {
-      enter_claim(link.claim, true, merge::count_stored_links(resolution, link.claim, false) == 0);
+      const bool is_journal_only = merge::count_stored_links(resolution, link.claim, false) == 0;
+      enter_claim(link.claim, true, is_journal_only);
+      if (is_journal_only) {
+        emitter_.emit_record(kRequiredParentsDataset, link.claim.parent,
+                             ParentRequirement{.is_journal_only = true, .is_hard_link = true});
+      }
     }
     for (const merge::StoredLink& link : resolution.stored_links) {
       const merge::DentryAddress& address = link.address;

@@ -128,10 +128,13 @@ void SmallFilesystem::write_journal(const cephfs::MetaBlob& metablob) {
                       cephfs::encode_journal_event({cephfs::UpdateEvent{.metablob = metablob}})});
 }
 
+job::RecoveryJob SmallFilesystem::start_job(recovery::JobOptions options) {
+  options.restart = true;
+  return recovery::start_job({store_, cluster_}, {"cephfs"}, options);
+}
+
 RecoveryOutcome SmallFilesystem::recover(const recovery::JobOptions& options) {
-  recovery::JobOptions new_job_options = options;
-  new_job_options.restart = true;
-  const job::RecoveryJob job = recovery::start_job({store_, cluster_}, {"cephfs"}, new_job_options);
+  const job::RecoveryJob job = start_job(options);
   recovery::run_request(job, {recovery::RequestKind::kRepair}, options.worker);
   // Otherwise the next restart rolls the repair back.
   job.get_control_object().advance_phase(job::Phase::kRepaired, job::Phase::kFinished);

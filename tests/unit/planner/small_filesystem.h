@@ -57,6 +57,7 @@ class SmallFilesystem {
   store::ReadResult read_object(const store::ObjectId& object);
   lab::MemoryStore& get_store() { return store_; }
 
+  job::RecoveryJob start_job(recovery::JobOptions options = {});
   // Repairs the filesystem and leaves it stopped.
   RecoveryOutcome recover(const recovery::JobOptions& options = {});
   verify::Report verify_tree();
