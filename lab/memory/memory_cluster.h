@@ -53,9 +53,13 @@ class MemoryCluster : public store::Cluster {
   std::map<std::string, std::string> query_health_checks() override { return {}; }
   void probe_monitor_commands(const std::string& /*filesystem_name*/) override {}
   std::optional<bool> query_pool_access(const std::string& /*name*/) override { return true; }
-  std::vector<std::string> list_filesystem_clients(const store::FilesystemInfo& /*filesystem*/) override {
+  std::vector<store::MonitorSession> list_possible_clients(
+      const store::FilesystemInfo& /*filesystem*/) override {
     return {};
   }
+  uint64_t query_active_manager() override { return 0; }
+  void fail_manager(uint64_t /*global_id*/) override {}
+  std::set<std::string> list_blocklisted_addresses() override { return get_state().blocklist; }
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override;
   uint64_t wait_for_latest_osd_map() override;
   std::vector<std::string> get_client_addresses() override;

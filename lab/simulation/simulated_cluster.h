@@ -43,8 +43,15 @@ class SimulatedCluster : public store::Cluster {
   std::optional<bool> query_pool_access(const std::string& name) override {
     return call_monitor(&Cluster::query_pool_access, name);
   }
-  std::vector<std::string> list_filesystem_clients(const store::FilesystemInfo& filesystem) override {
-    return call_monitor(&Cluster::list_filesystem_clients, filesystem);
+  std::vector<store::MonitorSession> list_possible_clients(const store::FilesystemInfo& filesystem) override {
+    return call_monitor(&Cluster::list_possible_clients, filesystem);
+  }
+  uint64_t query_active_manager() override { return call_monitor(&Cluster::query_active_manager); }
+  void fail_manager(uint64_t global_id) override {
+    node_.run_operation(1, [&](size_t) { cluster_.fail_manager(global_id); });
+  }
+  std::set<std::string> list_blocklisted_addresses() override {
+    return call_monitor(&Cluster::list_blocklisted_addresses);
   }
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override {
     node_.run_operation(1, [&](size_t) { cluster_.blocklist_addresses(addresses, duration); });

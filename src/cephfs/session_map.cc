@@ -53,4 +53,8 @@ Session decode_session(std::string_view bytes) { return wire::decode_prefix<Sess
 
 std::string encode_session(const Session& session) { return wire::encode(session); }
 
+std::map<int64_t, EntityInstance> decode_client_map(std::string_view bytes) {
+  return wire::decode_prefix<std::map<int64_t, EntityInstance>>(bytes, "client map");
+}
+
 }  // namespace nsrebuild::cephfs

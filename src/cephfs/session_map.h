@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -65,5 +66,8 @@ struct Session {
 
 Session decode_session(std::string_view bytes);
 std::string encode_session(const Session& session);
+
+// The client_map of an EUpdate or EImportStart: the sessions that came with imported capabilities.
+std::map<int64_t, EntityInstance> decode_client_map(std::string_view bytes);
 
 }  // namespace nsrebuild::cephfs

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/client_list.h"
 #include "cli/summary.h"
 
 namespace nsrebuild::cli {
@@ -98,6 +99,7 @@ Json make_job_json(const job::RecoveryJob& job) {
       {"state", get_state_name(status.state)},
       {"outcome", status.outcome},
       {"writing_mount_host", control.mount ? Json(control.mount->host) : Json()},
+      {"clients", make_clients_json(job)},
       {"scan", scan_totals ? make_scan_json(deserialize<scan::ScanTotals>(*scan_totals)) : Json()},
       {"plan", summary ? make_summary_json(*summary) : Json()}};
   document.update(make_progress_json(status.progress));

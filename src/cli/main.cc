@@ -37,6 +37,7 @@ void register_commands(CLI::App& app, CommonOptions& options) {
 }
 
 int run_command_line(int argc, char** argv) {
+  store::label_own_sessions();
   spdlog::set_default_logger(spdlog::stderr_color_mt("nsrebuild"));
   // On a terminal, a message first erases the progress display.
   spdlog::set_pattern(std::string(is_terminal(stderr) ? kEraseDisplay : "") + "%H:%M:%S %^%l%$: %v");

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/client_list.h"
 #include "cli/commands.h"
 #include "cli/job_json.h"
 #include "cli/metrics.h"
@@ -141,6 +142,8 @@ void run_status(const CommonOptions& options, bool is_watching) {
     print_progress(status.progress, job.get_backend().runtime.get_wall_time());
   }
   if (control.mount) fmt::print("Writing mount: host '{}'\n", control.mount->host);
+  fmt::print("{}{}{}", format_pending_clients(job), format_blocklisted_clients(job),
+             format_ambiguous_clients(job));
   print_fenced_directories(fence.fenced);
   if (status.state != engine::RequestState::kRunning && !fence.stale_reason)
     fmt::print("{}", describe_next_step(job));

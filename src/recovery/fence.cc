@@ -2,90 +2,149 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cerrno>
-#include <set>
 
-#include "cephfs/session_map.h"
 #include "job/fence_check.h"
-#include "recovery/whole_object.h"
+#include "scan/client_survey.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
-using AddressSet = std::set<std::string>;
+constexpr char kClientFenceValue[] = "client_fence";
 
-// It must outlast a job that waits for review. An address includes the nonce of one client instance, so a
-// client that mounts again is not affected.
-constexpr std::chrono::seconds kClientBlocklistDuration = std::chrono::hours(24 * 30);
-
-AddressSet read_session_addresses(store::ObjectReader& reader, const merge::Settings& settings) {
-  AddressSet addresses;
-  for (const cephfs::Rank rank : settings.ranks) {
-    const store::ObjectId object{settings.metadata_pool, "", cephfs::format_session_map_object_name(rank)};
-    for (const auto& [key, value] : read_whole_object(reader, object).omap) {
-      try {
-        const cephfs::EntityInstance client = cephfs::decode_session(value).client;
-        if (client.name.type != cephfs::kClientEntity) continue;
-        if (const auto address = cephfs::format_entity_address(client.address)) addresses.insert(*address);
-      } catch (const cephfs::DecodeError&) {
-        // The address is lost. The MDS rejects this client later, because reopening deletes its session.
-      }
-    }
-  }
-  return addresses;
+ClientFence decode_client_fence(const std::optional<std::string>& value) {
+  return value ? deserialize<ClientFence>(*value) : ClientFence{};
 }
 
-// The session of a recent client is only in a journal, which may be destroyed.
-AddressSet query_connected_clients(store::Cluster& cluster, const store::FilesystemInfo& filesystem) {
+std::vector<store::MonitorSession> query_sessions(const job::RecoveryJob& job,
+                                                  spdlog::level::level_enum level) {
   try {
-    const std::vector<std::string> addresses = cluster.list_filesystem_clients(filesystem);
-    return {addresses.begin(), addresses.end()};
+    return job.get_backend().cluster.list_possible_clients(job::require_not_stale(job));
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != EPERM) throw;
-    spdlog::warn(
-        "clients that only a destroyed journal records are not blocklisted: that needs the capability "
-        "mon 'allow command sessions' ({})",
+    spdlog::log(
+        level,
+        "connected clients whose address no record has are neither blocklisted nor listed: that needs the "
+        "capability mon 'allow command sessions' ({})",
         error.what());
     return {};
   }
 }
 
+// Sets the pending and the ambiguous clients. `is_former_client` judges a session whose address `recorded`
+// lacks.
+void classify_clients(const scan::RecordedClients& recorded,
+                      const std::vector<store::MonitorSession>& sessions,
+                      const std::function<bool(const store::MonitorSession&)>& is_former_client,
+                      ClientFence& fence) {
+  std::map<std::string, store::ClientInstance> former;
+  std::map<std::string, store::ClientInstance> ambiguous;
+  for (const store::ClientInstance& client : fence.pending) former[client.address] = client;
+  for (const auto& [id, addresses] : recorded) {
+    for (const std::string& address : addresses)
+      former.try_emplace(address, store::ClientInstance{id, address});
+  }
+  for (const store::MonitorSession& session : sessions) {
+    const bool is_former = former.contains(session.client.address) || is_former_client(session);
+    (is_former ? former : ambiguous)[session.client.address] = session.client;
+  }
+  for (const store::ClientInstance& client : fence.blocklisted) {
+    former.erase(client.address);
+    ambiguous.erase(client.address);
+  }
+  fence.pending.clear();
+  fence.ambiguous.clear();
+  for (const auto& [address, client] : former) fence.pending.push_back(client);
+  for (const auto& [address, client] : ambiguous) fence.ambiguous.push_back(client);
+}
+
 // The check follows the caller's reads, so even a process that was frozen blocklists no client of a later
 // MDS.
-void blocklist_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                       const AddressSet& addresses) {
-  spdlog::debug("phase fence: blocklisting {} clients", addresses.size());
-  if (addresses.empty()) return;
-  job::require_not_stale(job);
-  coordinator.confirm_lease();
-  job.get_backend().cluster.blocklist_addresses(std::vector(addresses.begin(), addresses.end()),
-                                                kClientBlocklistDuration);
+void blocklist_pending_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                               ClientFence fence) {
+  spdlog::debug("phase fence: blocklisting {} clients", fence.pending.size());
+  std::vector<std::string> addresses;
+  for (store::ClientInstance& client : std::exchange(fence.pending, {}))
+    addresses.push_back(fence.blocklisted.emplace_back(std::move(client)).address);
+  std::ranges::sort(fence.blocklisted, {}, &store::ClientInstance::address);
+  if (!addresses.empty()) {
+    job::require_not_stale(job);
+    coordinator.confirm_lease();
+    job.get_backend().cluster.blocklist_addresses(addresses, kClientBlocklistDuration);
+    spdlog::info("former clients blocklisted: {}; `nsrebuild status` names them", addresses.size());
+  }
+  fence.is_enforced = true;
+  coordinator.set_value(kClientFenceValue, serialize(fence));
 }
 
 }  // namespace
 
+ClientFence read_client_fence(const job::RecoveryJob& job) {
+  return decode_client_fence(job.get_engine_job().get_value(kClientFenceValue));
+}
+
+std::vector<store::ClientInstance> list_ambiguous_clients(const job::RecoveryJob& job) {
+  std::vector<store::ClientInstance> clients = read_client_fence(job).ambiguous;
+  if (clients.empty()) return clients;
+  const std::set<std::string> blocklist = job.get_backend().cluster.list_blocklisted_addresses();
+  std::erase_if(clients, [&](const auto& client) { return blocklist.contains(client.address); });
+  return clients;
+}
+
+void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  ClientFence fence = decode_client_fence(coordinator.get_value(kClientFenceValue));
+  if (fence.is_enforced) return;
+  store::Cluster& cluster = job.get_backend().cluster;
+  const scan::RecordedClients recorded =
+      scan::survey_recorded_clients(coordinator, cluster, job.get_parameters().settings);
+  const auto is_former_client = [&](const store::MonitorSession& session) {
+    return session.is_confined || recorded.contains(session.client.global_id);
+  };
+  classify_clients(recorded, query_sessions(job, spdlog::level::warn), is_former_client, fence);
+  fence.manager_id = cluster.query_active_manager();
+  coordinator.set_value(kClientFenceValue, serialize(fence));
+}
+
 void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   job::enforce_fence(coordinator, job);
-  coordinator.memoize_value("blocklisted_sessions", [&] {
-    AddressSet addresses = read_session_addresses(coordinator.get_store(), job.get_parameters().settings);
-    addresses.merge(query_connected_clients(job.get_backend().cluster, job::require_not_stale(job)));
-    blocklist_clients(coordinator, job, addresses);
-    return serialize(addresses.size());
-  });
+  find_former_clients(coordinator, job);
+  const ClientFence fence = decode_client_fence(coordinator.get_value(kClientFenceValue));
+  if (!fence.is_enforced) blocklist_pending_clients(coordinator, job, fence);
 }
 
 void fence_journal_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
-  coordinator.memoize_value("blocklisted_journal_sessions", [&] {
-    const AddressSet fenced = read_session_addresses(coordinator.get_store(), job.get_parameters().settings);
-    AddressSet addresses;
-    for (auto cursor = coordinator.open_cursor(scan::kClientAddressesDataset, {}); cursor->is_valid();
-         cursor->advance()) {
-      std::string address(cursor->get_payload());
-      if (!fenced.contains(address)) addresses.insert(std::move(address));
-    }
-    blocklist_clients(coordinator, job, addresses);
-    return serialize(addresses.size());
-  });
+  ClientFence fence = decode_client_fence(coordinator.get_value(kClientFenceValue));
+  std::unique_ptr<engine::Table> writers;
+  // A confined key proves nothing now: its client may have started since, and be waiting for an MDS.
+  const auto is_writer = [&](const store::MonitorSession& session) {
+    if (!writers) writers = coordinator.open_table(scan::kWritersDataset);
+    bool is_found = false;
+    writers->lookup_keys({&session.client.global_id, 1},
+                         [&](uint64_t, std::string_view) { is_found = true; });
+    return is_found;
+  };
+  classify_clients({}, query_sessions(job, spdlog::level::debug), is_writer, fence);
+  blocklist_pending_clients(coordinator, job, fence);
+}
+
+std::optional<uint64_t> find_outdated_manager(const job::RecoveryJob& job) {
+  const ClientFence fence = read_client_fence(job);
+  if (!fence.is_enforced || fence.manager_id == 0) return std::nullopt;
+  if (job.get_backend().cluster.query_active_manager() != fence.manager_id) return std::nullopt;
+  return fence.manager_id;
+}
+
+void restart_outdated_manager(const job::RecoveryJob& job) {
+  const std::optional<uint64_t> manager_id = find_outdated_manager(job);
+  if (!manager_id) return;
+  try {
+    job.get_backend().cluster.fail_manager(*manager_id);
+    spdlog::info("failed the active manager over, so that its modules mount the filesystem again");
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != EPERM) throw;
+    spdlog::warn("run `ceph mgr fail`, or `ceph fs subvolume` may fail ({})", error.what());
+  }
 }
 
 }  // namespace nsrebuild::recovery

@@ -94,6 +94,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
       owner_.writer_.write_record(inode.number, record);
     }
     summary_.usage += merge::get_dentry_usage(dentry);
+    for (const auto& [id, range] : inode.client_ranges) owner_.totals_.writer_ids.insert(id);
     summary_.max_entry_version = std::max(summary_.max_entry_version, inode.version);
     ++owner_counts_[{inode.uid, inode.gid}];
   }

@@ -2,6 +2,7 @@
 // the object class.
 #pragma once
 
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -19,7 +20,8 @@ class EvidenceExtractor : public ObjectVisitor {
   struct Totals {
     ObjectCounts counts;
     std::vector<std::string> system_object_names;  // For kSystemObjectsDataset.
-    std::string manifest;  // Without whiteouts, which an OSD removes when it trims snapshots.
+    std::string manifest;          // Without whiteouts, which an OSD removes when it trims snapshots.
+    std::set<int64_t> writer_ids;  // For kWritersDataset.
   };
 
   EvidenceExtractor(int64_t pool, engine::Output& evidence, ChainWriter& chain_writer)

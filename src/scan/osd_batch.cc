@@ -37,6 +37,7 @@ class BatchBuilder : private engine::Output {
     });
     EvidenceExtractor::Totals totals = extractor_.take_totals();
     batch_.counts = std::move(totals.counts);
+    batch_.writer_ids = std::move(totals.writer_ids);
     batch_.manifest = std::move(totals.manifest);
     return std::move(batch_);
   }

@@ -2,6 +2,7 @@
 // its positions and the reply repeats them, so a call can be retried and a misplaced reply is detected.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,8 +42,10 @@ struct Batch {
   // The objects that the agent must read itself: all that are unusual, too large or unreadable.
   std::vector<store::ObjectId> deferred_objects;
   std::string records;
-  std::string manifest;  // See scan/manifest.h. Empty with BatchFormat::kRaw.
-  NSREBUILD_FIELDS(first_position, next_position, listed_count, counts, deferred_objects, records, manifest)
+  std::string manifest;          // See scan/manifest.h. Empty with BatchFormat::kRaw.
+  std::set<int64_t> writer_ids;  // For kWritersDataset.
+  NSREBUILD_FIELDS(first_position, next_position, listed_count, counts, deferred_objects, records, manifest,
+                   writer_ids)
 };
 
 struct BatchRecord {

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "scan/ancestor_cache.h"
+#include "scan/client_survey.h"
 #include "scan/evidence_extractor.h"
 #include "scan/manifest.h"
 #include "scan/osd_client.h"
@@ -26,6 +27,7 @@ void write_totals(engine::TaskContext& context, const EvidenceExtractor::Totals&
     if (count > 0) context.add_counter(kCategoryNames[index], count);
   }
   context.add_counter(kDentriesCounter, totals.counts.dentry_count);
+  for (const int64_t id : totals.writer_ids) context.get_output(kWritersDataset).append_payload(id, "");
   for (const std::string& name : totals.system_object_names) {
     const cephfs::InodeNumber inode = cephfs::parse_object_name(name).value_or(cephfs::ObjectId{}).inode;
     context.get_output(kSystemObjectsDataset).append_payload(merge::get_inode_key(inode), name);
@@ -39,7 +41,7 @@ void forward_batch(engine::TaskContext& context, const Batch& batch, EvidenceExt
     extractor.forward_record(record.inode, record.payload);
   }
   extractor.forward_manifest(batch.manifest);
-  write_totals(context, {batch.counts});
+  write_totals(context, {.counts = batch.counts, .writer_ids = batch.writer_ids});
 }
 
 void run_pool_task(engine::TaskContext& context) {
@@ -95,6 +97,7 @@ void register_tasks(engine::TaskRegistry& registry) {
   registry[kScanStageName] = run_pool_task;
   registry[kChainStageName] = run_chain_task;
   registry[kSystemStageName] = run_system_task;
+  register_client_survey_tasks(registry);
   register_comparison_tasks(registry);
 }
 

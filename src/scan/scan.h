@@ -17,6 +17,8 @@ constexpr char kScanStageName[] = "scan";
 constexpr char kSystemObjectsDataset[] = "system_objects";
 // The objects that the scan found: see scan/manifest.h.
 constexpr char kManifestDataset[] = "manifests";
+// Key: the global id of a client to which a stored inode grants a writable range. The payloads are empty.
+constexpr char kWritersDataset[] = "writers";
 // Key 0. The address of each client whose session a journal opens, as `osd blocklist add` takes it.
 constexpr char kClientAddressesDataset[] = "client_addresses";
 

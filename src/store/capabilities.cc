@@ -38,6 +38,34 @@ bool has_permission(const Grant& grant, char permission) {
   return includes_permission(starts_with_condition ? grant.back() : grant[1]);
 }
 
+bool may_cover_filesystem(const Grant& grant, std::string_view filesystem_name) {
+  const std::string name = find_value(grant, "fsname").value_or("*");
+  return name == "*" || name == filesystem_name;
+}
+
+// Whether `grant` covers some objects of `pool`.
+bool covers_pool(const Grant& grant, const PoolInfo& pool) {
+  if (find_value(grant, "pool").value_or(pool.name) != pool.name) return false;
+  const std::optional<std::string> application = find_value(grant, "tag");
+  if (!application) return true;
+  const auto tags = pool.applications.find(*application);
+  if (tags == pool.applications.end()) return false;
+  const auto matches_word = [&](ptrdiff_t distance, std::string_view text) {
+    const std::optional<std::string> word = find_value(grant, "tag", distance);
+    return word == "*" || word == "all" || word == text;
+  };
+  return (matches_word(2, "*") && matches_word(3, "*")) || absl::c_any_of(tags->second, [&](const auto& tag) {
+           return matches_word(2, tag.first) && matches_word(3, tag.second);
+         });
+}
+
+// RBD and RGW call object classes, and a CephFS client does not.
+bool allows_class_calls(const Grant& grant) {
+  return has_permission(grant, 'x') || absl::c_any_of(grant, [](const std::string& word) {
+           return word == "profile" || word == "class" || word == "class-read" || word == "class-write";
+         });
+}
+
 }  // namespace
 
 bool allows_pool_access(std::string_view osd_capabilities, std::string_view pool_name,
@@ -53,21 +81,41 @@ bool allows_pool_access(std::string_view osd_capabilities, std::string_view pool
   });
 }
 
-bool is_confined_to_pools(std::string_view osd_capabilities, std::string_view filesystem_name,
-                          const std::set<std::string>& pool_names) {
-  const std::vector<Grant> grants = parse_grants(osd_capabilities);
-  return !grants.empty() && absl::c_all_of(grants, [&](const Grant& grant) {
-    const bool has_filesystem_tag =
-        find_value(grant, "tag") == "cephfs" && find_value(grant, "tag", 3) == filesystem_name;
-    return has_filesystem_tag || pool_names.contains(find_value(grant, "pool").value_or(""));
-  });
+KeyScope classify_key(std::string_view mds_capabilities, std::string_view osd_capabilities,
+                      const FilesystemInfo& filesystem, std::span<const PoolInfo> pools) {
+  if (absl::c_none_of(parse_grants(mds_capabilities),
+                      [&](const Grant& grant) { return may_cover_filesystem(grant, filesystem.name); })) {
+    return KeyScope::kUnrelated;
+  }
+  bool covers_filesystem = false;
+  bool has_other_use = false;
+  for (const Grant& grant : parse_grants(osd_capabilities)) {
+    for (const PoolInfo& pool : pools) {
+      if (!covers_pool(grant, pool)) continue;
+      const bool is_shared = pool.applications.size() > pool.applications.count("cephfs");
+      covers_filesystem |= filesystem.uses_pool(pool.id);
+      has_other_use |= !filesystem.uses_pool(pool.id) || find_value(grant, "profile") ||
+                       (is_shared && allows_class_calls(grant));
+    }
+  }
+  if (!covers_filesystem) return KeyScope::kUnrelated;
+  return has_other_use ? KeyScope::kAmbiguous : KeyScope::kConfined;
 }
 
-bool is_confined_to_filesystem(std::string_view monitor_capabilities, std::string_view filesystem_name) {
+KeyScope classify_monitor_capabilities(std::string_view monitor_capabilities,
+                                       std::string_view filesystem_name) {
   const std::vector<Grant> grants = parse_grants(monitor_capabilities);
-  return !grants.empty() && absl::c_all_of(grants, [&](const Grant& grant) {
-    return find_value(grant, "fsname") == filesystem_name;
-  });
+  if (grants.empty()) return KeyScope::kAmbiguous;
+  // The profiles of RBD do not permit reading an MDS map.
+  if (absl::c_all_of(grants, [&](const Grant& grant) {
+        return !may_cover_filesystem(grant, filesystem_name) ||
+               find_value(grant, "profile").value_or("").starts_with("rbd");
+      })) {
+    return KeyScope::kUnrelated;
+  }
+  const bool is_confined = absl::c_all_of(
+      grants, [&](const Grant& grant) { return find_value(grant, "fsname") == filesystem_name; });
+  return is_confined ? KeyScope::kConfined : KeyScope::kAmbiguous;
 }
 
 }  // namespace nsrebuild::store

@@ -1,9 +1,11 @@
 // Reads the text of cephx capabilities, for the questions that no probe can answer.
 #pragma once
 
-#include <set>
+#include <span>
 #include <string>
 #include <string_view>
+
+#include "store/cluster.h"
 
 namespace nsrebuild::store {
 
@@ -12,12 +14,19 @@ namespace nsrebuild::store {
 bool allows_pool_access(std::string_view osd_capabilities, std::string_view pool_name,
                         std::string_view application);
 
-// Whether `osd_capabilities` have a grant, and each grant covers only the filesystem's pools.
-bool is_confined_to_pools(std::string_view osd_capabilities, std::string_view filesystem_name,
-                          const std::set<std::string>& pool_names);
+// What a client with a certain key can be, with respect to one filesystem.
+enum class KeyScope : uint8_t {
+  kUnrelated,  // It cannot have mounted the filesystem.
+  kAmbiguous,
+  kConfined,  // The key serves only to mount the filesystem.
+};
 
-// Whether `monitor_capabilities` have a grant, and each grant names the filesystem, as `ceph fs authorize`
-// writes it.
-bool is_confined_to_filesystem(std::string_view monitor_capabilities, std::string_view filesystem_name);
+// `pools` are all pools of the cluster.
+KeyScope classify_key(std::string_view mds_capabilities, std::string_view osd_capabilities,
+                      const FilesystemInfo& filesystem, std::span<const PoolInfo> pools);
+
+// For a key of which only the monitor capabilities are known. `ceph fs authorize` names the filesystem there.
+KeyScope classify_monitor_capabilities(std::string_view monitor_capabilities,
+                                       std::string_view filesystem_name);
 
 }  // namespace nsrebuild::store

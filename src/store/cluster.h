@@ -43,7 +43,8 @@ struct FilesystemInfo {
   std::set<Rank> failed_ranks;
   std::set<Rank> damaged_ranks;
   std::set<Rank> stopped_ranks;
-  int32_t standby_count = 0;  // Standby daemons in the whole cluster.
+  int32_t standby_count = 0;             // Standby daemons in the whole cluster.
+  bool refuses_client_sessions = false;  // The flag refuse_client_session of Ceph 18.
 
   // True if the filesystem has a rank and each rank in `in_ranks` is "up:active".
   bool are_all_ranks_active() const;
@@ -60,6 +61,7 @@ struct PoolInfo {
   uint64_t snap_seq = 0;
   uint32_t pg_count = 1;
   bool has_cache_tier = false;  // A listing of the pool then omits the objects that are only in the tier.
+  std::map<std::string, std::map<std::string, std::string>> applications;  // Each with its tags.
 };
 
 // Statistics that ceph-mgr reports to the monitors. They lag, so they are estimates.
@@ -79,6 +81,20 @@ struct PgPlacement {
   // Fewer than min_size of its OSDs are up. A PG that is inactive for another reason shows as a StoreError
   // with ETIMEDOUT when it is accessed.
   bool is_inactive = false;
+};
+
+struct ClientInstance {
+  uint64_t global_id = 0;
+  std::string address;  // "ip:port/nonce"
+  // These two are empty unless the client is connected to a monitor.
+  std::string entity_name;
+  std::string host;
+  NSREBUILD_FIELDS(global_id, address, entity_name, host)
+};
+
+struct MonitorSession {
+  ClientInstance client;
+  bool is_confined = false;  // Its cephx key serves only to mount the filesystem.
 };
 
 class Cluster {
@@ -122,9 +138,16 @@ class Cluster {
   // Whether this client could read and write the pool `name` after create_pool_like. nullopt if it may not
   // read its own capabilities.
   virtual std::optional<bool> query_pool_access(const std::string& name) = 0;
-  // The addresses of the clients that are connected to a monitor with a cephx key for only this filesystem.
-  virtual std::vector<std::string> list_filesystem_clients(const FilesystemInfo& filesystem) = 0;
+  // The clients that are connected to a monitor with a cephx key that may permit mounting this filesystem.
+  // Omits managers and the processes of nsrebuild.
+  virtual std::vector<MonitorSession> list_possible_clients(const FilesystemInfo& filesystem) = 0;
 
+  // Returns the global id of the active manager, or 0 if there is none.
+  virtual uint64_t query_active_manager() = 0;
+  // `ceph mgr fail`. Does nothing if no manager has `global_id` any more.
+  virtual void fail_manager(uint64_t global_id) = 0;
+
+  virtual std::set<std::string> list_blocklisted_addresses() = 0;
   // Blocklists each of `addresses` ("ip:port/nonce") for `duration`, then calls wait_for_latest_osd_map.
   virtual void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) = 0;
   // On return, an OSD executes this process's later operations only under an OSD map at least as new as the

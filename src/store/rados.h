@@ -41,6 +41,10 @@ struct RadosConnection {
   std::unique_ptr<Cluster> cluster;
 };
 
+// Marks the monitor sessions of this process, so that Cluster::list_possible_clients omits them. Call it
+// before the first connection or thread.
+void label_own_sessions();
+
 // Throws Error with ExitCode::kRefused if the configuration or keyring is unreadable, no monitor answers
 // within `options.monitor_timeout`, or authentication fails.
 RadosConnection connect_to_rados(const ConnectionOptions& options);

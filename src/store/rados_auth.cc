@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 #include <rados/librados.h>
 
+#include <boost/asio/ip/host_name.hpp>
 #include <cerrno>
+#include <cstdlib>
 #include <system_error>
 
 #include "store/capabilities.h"
@@ -15,14 +17,23 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr char kOwnHostPrefix[] = "nsrebuild@";
+
+struct KeyCapabilities {
+  std::string mds;
+  std::string osd;
+};
+
 // Returns std::nullopt if this client may not read them.
-std::optional<std::string> query_osd_capabilities(RadosClient& client, const std::string& entity_name) {
+std::optional<KeyCapabilities> query_capabilities(RadosClient& client, const std::string& entity_name) {
   try {
     const Json keys = parse_ceph_json(
         client.run_monitor_command({{"prefix", "auth get"}, {"entity", entity_name}, {"format", "json"}}));
-    return keys.at(0).at("caps").value("osd", "");
+    const Json& capabilities = keys.at(0).at("caps");
+    return KeyCapabilities{capabilities.value("mds", ""), capabilities.value("osd", "")};
   } catch (const StoreError& error) {
-    if (error.get_error_number() == ENOENT) return "allow *";  // A client without a key: cephx is off.
+    // A client without a key: cephx is off.
+    if (error.get_error_number() == ENOENT) return KeyCapabilities{"allow *", "allow *"};
     if (error.get_error_number() != EPERM) throw;
     return std::nullopt;
   }
@@ -76,35 +87,48 @@ void probe_monitor_commands(RadosClient& client, const std::string& filesystem_n
 }
 
 std::optional<bool> query_pool_access(RadosClient& client, const std::string& pool_name) {
-  const std::optional<std::string> capabilities = query_osd_capabilities(client, client.get_name());
+  const std::optional<KeyCapabilities> capabilities = query_capabilities(client, client.get_name());
   if (!capabilities) return std::nullopt;
-  return allows_pool_access(*capabilities, pool_name, kPoolApplication);
+  return allows_pool_access(capabilities->osd, pool_name, kPoolApplication);
 }
 
-std::vector<std::string> list_filesystem_clients(RadosClient& client, const std::string& filesystem_name,
-                                                 const std::set<std::string>& pool_names) {
-  std::map<std::string, bool> is_confined{{client.get_name(), false}};  // By entity name.
-  std::vector<std::string> addresses;
+std::vector<MonitorSession> list_possible_clients(RadosClient& client, const FilesystemInfo& filesystem,
+                                                  std::span<const PoolInfo> pools) {
+  std::map<std::string, KeyScope> key_scopes{{"", KeyScope::kAmbiguous}};  // By entity name.
+  std::vector<MonitorSession> possible_clients;
   for (const Json& sessions : query_monitor_sessions(client)) {
     for (const Json& session : sessions) {
       const std::string entity_name = session.at("entity_name");
-      if (!entity_name.starts_with("client.")) continue;
-      if (!is_confined.contains(entity_name)) {
-        const std::optional<std::string> capabilities = query_osd_capabilities(client, entity_name);
-        is_confined[entity_name] =
-            capabilities ? is_confined_to_pools(*capabilities, filesystem_name, pool_names)
-                         : is_confined_to_filesystem(session.at("caps").value("text", ""), filesystem_name);
+      const std::string host = session.value("remote_host", "");
+      if (session.at("con_type") != "client" || host.starts_with(kOwnHostPrefix)) continue;
+      if (!entity_name.empty() && !entity_name.starts_with("client.")) continue;
+      if (!key_scopes.contains(entity_name)) {
+        const std::optional<KeyCapabilities> capabilities = query_capabilities(client, entity_name);
+        key_scopes[entity_name] =
+            capabilities
+                ? classify_key(capabilities->mds, capabilities->osd, filesystem, pools)
+                : classify_monitor_capabilities(session.at("caps").value("text", ""), filesystem.name);
       }
-      if (!is_confined[entity_name]) continue;
+      if (key_scopes[entity_name] == KeyScope::kUnrelated) continue;
       for (const Json& address : session.at("addrs").at("addrvec")) {
         // With nonce 0, a blocklist entry would cover every client at that IP address.
         const auto nonce = address.at("nonce").get<uint32_t>();
-        if (nonce != 0)
-          addresses.push_back(fmt::format("{}/{}", address.at("addr").get<std::string>(), nonce));
+        if (nonce == 0) continue;
+        const std::string text = fmt::format("{}/{}", address.at("addr").get<std::string>(), nonce);
+        possible_clients.push_back({{session.at("global_id"), text, entity_name, host},
+                                    key_scopes[entity_name] == KeyScope::kConfined});
       }
     }
   }
-  return addresses;
+  return possible_clients;
+}
+
+void label_own_sessions() {
+  // Ceph's clients report this variable to the monitors as their host name, up to its first dot.
+  constexpr char kHostVariable[] = "NODE_NAME";
+  const char* const host = std::getenv(kHostVariable);
+  const std::string label = kOwnHostPrefix + (host != nullptr ? host : boost::asio::ip::host_name());
+  setenv(kHostVariable, label.c_str(), /*replace=*/1);
 }
 
 }  // namespace nsrebuild::store

@@ -7,7 +7,7 @@ namespace nsrebuild::store {
 
 void probe_monitor_commands(RadosClient& client, const std::string& filesystem_name);
 std::optional<bool> query_pool_access(RadosClient& client, const std::string& pool_name);
-std::vector<std::string> list_filesystem_clients(RadosClient& client, const std::string& filesystem_name,
-                                                 const std::set<std::string>& pool_names);
+std::vector<MonitorSession> list_possible_clients(RadosClient& client, const FilesystemInfo& filesystem,
+                                                  std::span<const PoolInfo> pools);
 
 }  // namespace nsrebuild::store

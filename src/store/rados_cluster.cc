@@ -6,6 +6,7 @@
 #include <bit>
 #include <cerrno>
 #include <future>
+#include <sstream>
 
 #include "store/ceph_json.h"
 #include "store/pg_mapping.h"
@@ -25,20 +26,23 @@ struct OsdInfo {
 
 FilesystemInfo parse_filesystem(const Json& filesystem) {
   constexpr int kNotJoinableFlag = 1;
+  constexpr int kRefuseClientSessionFlag = 1 << 6;
   const Json& map = filesystem.at("mdsmap");
-  FilesystemInfo info{.name = map.at("fs_name"),
-                      .id = filesystem.at("id"),
-                      .epoch = map.at("epoch"),
-                      .last_failure_id = map.at("last_failure_osd_epoch"),
-                      .metadata_pool = map.at("metadata_pool"),
-                      .data_pools = map.at("data_pools"),
-                      .max_mds = map.at("max_mds"),
-                      .max_file_size = map.at("max_file_size"),
-                      .joinable = (map.at("flags").get<int>() & kNotJoinableFlag) == 0,
-                      .in_ranks = map.at("in"),
-                      .failed_ranks = map.at("failed"),
-                      .damaged_ranks = map.at("damaged"),
-                      .stopped_ranks = map.at("stopped")};
+  FilesystemInfo info{
+      .name = map.at("fs_name"),
+      .id = filesystem.at("id"),
+      .epoch = map.at("epoch"),
+      .last_failure_id = map.at("last_failure_osd_epoch"),
+      .metadata_pool = map.at("metadata_pool"),
+      .data_pools = map.at("data_pools"),
+      .max_mds = map.at("max_mds"),
+      .max_file_size = map.at("max_file_size"),
+      .joinable = (map.at("flags").get<int>() & kNotJoinableFlag) == 0,
+      .in_ranks = map.at("in"),
+      .failed_ranks = map.at("failed"),
+      .damaged_ranks = map.at("damaged"),
+      .stopped_ranks = map.at("stopped"),
+      .refuses_client_sessions = (map.at("flags").get<int>() & kRefuseClientSessionFlag) != 0};
   // A standby-replay daemon caches the metadata of its rank, and outlives the holder unless `fs fail` is
   // used.
   for (const Json& daemon : map.at("info")) {
@@ -60,7 +64,8 @@ PoolInfo parse_pool(const Json& pool) {
           .erasure_coded = pool.at("type") == kErasureCodedType,
           .snap_seq = pool.at("snap_seq"),
           .pg_count = pool.at("pg_num"),
-          .has_cache_tier = pool.at("read_tier") >= 0};
+          .has_cache_tier = pool.at("read_tier") >= 0,
+          .applications = pool.at("application_metadata")};
 }
 
 bool has_lost_rank_holder(const FilesystemInfo& older, const FilesystemInfo& newer) {
@@ -206,12 +211,24 @@ class RadosCluster : public Cluster {
     return store::query_pool_access(clients_->get_first_client(), name);
   }
 
-  std::vector<std::string> list_filesystem_clients(const FilesystemInfo& filesystem) override {
-    std::set<std::string> pool_names;
-    for (const PoolInfo& pool : list_pools()) {
-      if (filesystem.uses_pool(pool.id)) pool_names.insert(pool.name);
-    }
-    return store::list_filesystem_clients(clients_->get_first_client(), filesystem.name, pool_names);
+  std::vector<MonitorSession> list_possible_clients(const FilesystemInfo& filesystem) override {
+    return store::list_possible_clients(clients_->get_first_client(), filesystem, list_pools());
+  }
+
+  uint64_t query_active_manager() override { return run_query({{"prefix", "mgr dump"}}).at("active_gid"); }
+
+  void fail_manager(uint64_t global_id) override {
+    run_command({{"prefix", "mgr fail"}, {"who", std::to_string(global_id)}});
+  }
+
+  std::set<std::string> list_blocklisted_addresses() override {
+    // A second JSON document, of address ranges, may follow the first.
+    std::istringstream output(run_command({{"prefix", "osd blocklist ls"}, {"format", "json"}}));
+    Json entries;
+    output >> entries;
+    std::set<std::string> addresses;
+    for (const Json& entry : entries) addresses.insert(entry.at("addr").get<std::string>());
+    return addresses;
   }
 
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override {

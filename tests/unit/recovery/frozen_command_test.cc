@@ -24,8 +24,9 @@ class FreezingCluster : public lab::MemoryCluster {
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override {
     cluster_.blocklist_addresses(addresses, duration);
   }
-  std::vector<std::string> list_filesystem_clients(const store::FilesystemInfo& filesystem) override {
-    return {begin_call().get_filesystem(filesystem.name).up_ranks.empty() ? "old client" : "new client"};
+  std::vector<store::MonitorSession> list_possible_clients(const store::FilesystemInfo& filesystem) override {
+    const bool is_stopped = begin_call().get_filesystem(filesystem.name).up_ranks.empty();
+    return {{.client = {.address = is_stopped ? "old client" : "new client"}, .is_confined = true}};
   }
 
  private:

@@ -19,20 +19,41 @@ TEST(CapabilitiesTest, FindsAccessToAWholePool) {
   }
 }
 
-TEST(CapabilitiesTest, KeyWithAnyOtherGrantIsNotConfined) {
-  for (const char* text :
-       {"allow rw tag cephfs data=fs", "allow r pool=data, allow rw pool=data namespace=a"}) {
-    EXPECT_TRUE(is_confined_to_pools(text, "fs", {"data"})) << text;
+TEST(CapabilitiesTest, KeyWithAnyOtherUseIsNotConfined) {
+  const FilesystemInfo filesystem{.name = "fs", .data_pools = {1, 2}};
+  const std::vector<PoolInfo> pools = {
+      {.id = 1, .name = "data", .applications = {{"cephfs", {{"data", "fs"}}}}},
+      {.id = 2, .name = "shared", .applications = {{"cephfs", {{"data", "fs"}}}, {"rbd", {}}}},
+      {.id = 3, .name = "images", .applications = {{"rbd", {}}}},
+      {.id = 4, .name = "data2", .applications = {{"cephfs", {{"data", "fs2"}}}}}};
+  const std::map<std::string, KeyScope> expected_scopes = {
+      {"allow rw tag cephfs data=fs", KeyScope::kConfined},
+      {"allow r pool=data, allow rwx pool=data namespace=a", KeyScope::kConfined},
+      {"allow *", KeyScope::kAmbiguous},
+      {"allow rw tag cephfs data=*", KeyScope::kAmbiguous},
+      {"allow rw pool=data, profile rbd pool=images", KeyScope::kAmbiguous},
+      {"profile rbd pool=data", KeyScope::kAmbiguous},
+      {"allow rwx pool=shared", KeyScope::kAmbiguous},
+      {"", KeyScope::kUnrelated},
+      {"allow rw tag cephfs", KeyScope::kUnrelated},
+      {"allow rw tag cephfs data=fs2", KeyScope::kUnrelated}};
+  for (const auto& [text, expected] : expected_scopes) {
+    EXPECT_EQ(classify_key("allow rw", text, filesystem, pools), expected) << text;
+    EXPECT_EQ(classify_key("", text, filesystem, pools), KeyScope::kUnrelated) << text;
+    EXPECT_EQ(classify_key("allow rw fsname=fs2", text, filesystem, pools), KeyScope::kUnrelated) << text;
   }
-  for (const char* text : {"", "allow *", "allow rw tag cephfs data=*", "allow rw tag cephfs data=fs2",
-                           "allow rw tag cephfs", "allow rw pool=data, profile rbd pool=images"}) {
-    EXPECT_FALSE(is_confined_to_pools(text, "fs", {"data"})) << text;
-  }
-  EXPECT_TRUE(is_confined_to_filesystem("allow r fsname=fs", "fs"));
+  EXPECT_EQ(classify_key("allow rw", "allow rw tag cephfs *=*", filesystem, std::span(pools).first(3)),
+            KeyScope::kConfined);
+}
+
+TEST(CapabilitiesTest, MonitorCapabilitiesConfineOnlyByTheFilesystemName) {
+  EXPECT_EQ(classify_monitor_capabilities("allow r fsname=fs", "fs"), KeyScope::kConfined);
   for (const char* text :
        {"", "allow r", "allow r fsname=fs, allow r fsname=fs2", "allow r fsname=fs, profile rbd"}) {
-    EXPECT_FALSE(is_confined_to_filesystem(text, "fs")) << text;
+    EXPECT_EQ(classify_monitor_capabilities(text, "fs"), KeyScope::kAmbiguous) << text;
   }
+  for (const char* text : {"profile rbd", "allow r fsname=fs2"})
+    EXPECT_EQ(classify_monitor_capabilities(text, "fs"), KeyScope::kUnrelated) << text;
 }
 
 }  // namespace

@@ -1,0 +1,91 @@
+#include "cli/client_list.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "recovery/fence.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+using Clients = std::vector<store::ClientInstance>;
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kMaxPrintedClientCount = 50;
+
+std::string format_clients(std::string_view heading, const Clients& clients) {
+  if (clients.empty()) return "";
+  std::string text = fmt::format("{} ({}):\n", heading, clients.size());
+  for (const store::ClientInstance& client :
+       std::span(clients).first(std::min(clients.size(), kMaxPrintedClientCount))) {
+    text += fmt::format("  client.{}  {}", client.global_id, client.address);
+    if (!client.entity_name.empty()) text += "  key " + escape_name(client.entity_name);
+    if (!client.host.empty()) text += "  host " + escape_name(client.host);
+    text += "\n";
+  }
+  if (clients.size() > kMaxPrintedClientCount)
+    text += "  and more; `nsrebuild status --format json` lists all\n";
+  return text;
+}
+
+std::string format_fence_command(const store::ClientInstance& client) {
+  // A shell expands the brackets of an IPv6 address.
+  const std::string address = client.address.starts_with('[') ? "'" + client.address + "'" : client.address;
+  return fmt::format("ceph osd blocklist add {} {}", address, recovery::kClientBlocklistDuration.count());
+}
+
+Json make_client_json(const store::ClientInstance& client) {
+  const auto make_name_json = [](const std::string& name) {
+    return name.empty() ? Json() : Json(escape_name(name));
+  };
+  return {{"id", client.global_id},
+          {"address", client.address},
+          {"key", make_name_json(client.entity_name)},
+          {"host", make_name_json(client.host)}};
+}
+
+}  // namespace
+
+std::string format_pending_clients(const job::RecoveryJob& job) {
+  return format_clients("Former clients to blocklist", recovery::read_client_fence(job).pending);
+}
+
+std::string format_blocklisted_clients(const job::RecoveryJob& job) {
+  return format_clients("Blocklisted former clients, which must mount again",
+                        recovery::read_client_fence(job).blocklisted);
+}
+
+std::string format_ambiguous_clients(const job::RecoveryJob& job) {
+  const Clients clients = recovery::list_ambiguous_clients(job);
+  if (clients.empty()) return "";
+  std::string text =
+      format_clients("Ambiguous sessions, which are NOT blocklisted", clients) +
+      "No record shows whether they had mounted this filesystem. One that had can overwrite new data "
+      "after\nreopening. Blocklist those, but no RBD or RGW client:\n";
+  if (clients.size() > kMaxPrintedClientCount)
+    return text + "  " + format_fence_command({.address = "ADDRESS"}) + "\n";
+  for (const store::ClientInstance& client : clients) text += "  " + format_fence_command(client) + "\n";
+  return text;
+}
+
+std::string format_manager_advice(const job::RecoveryJob& job) {
+  if (!recovery::find_outdated_manager(job)) return "";
+  return "If `ceph fs subvolume` fails once the ranks are active, run `ceph mgr fail`: the manager's session "
+         "has "
+         "ended.\n";
+}
+
+Json make_clients_json(const job::RecoveryJob& job) {
+  const recovery::ClientFence fence = recovery::read_client_fence(job);
+  Json document = {{"pending", Json::array()}, {"blocklisted", Json::array()}, {"ambiguous", Json::array()}};
+  for (const auto& client : fence.pending) document["pending"].push_back(make_client_json(client));
+  for (const auto& client : fence.blocklisted) document["blocklisted"].push_back(make_client_json(client));
+  for (const auto& client : recovery::list_ambiguous_clients(job))
+    document["ambiguous"].emplace_back(make_client_json(client))["fence_command"] =
+        format_fence_command(client);
+  return document;
+}
+
+}  // namespace nsrebuild::cli

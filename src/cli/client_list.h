@@ -1,0 +1,22 @@
+// The clients that a job blocklists, and those that only the operator can judge.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "job/recovery_job.h"
+
+namespace nsrebuild::cli {
+
+// Each returns whole lines, or nothing if there is no such client.
+std::string format_pending_clients(const job::RecoveryJob& job);  // Found, and not yet blocklisted.
+std::string format_blocklisted_clients(const job::RecoveryJob& job);
+std::string format_ambiguous_clients(const job::RecoveryJob& job);  // With the command that blocklists them.
+
+// Returns a line if the active manager may still hold a session that the job has ended, and otherwise
+// nothing.
+std::string format_manager_advice(const job::RecoveryJob& job);
+
+nlohmann::ordered_json make_clients_json(const job::RecoveryJob& job);
+
+}  // namespace nsrebuild::cli
