@@ -27,7 +27,7 @@ constexpr auto kFindings = std::to_array<FindingInfo>({
     {kVersionBehind, "version-behind", kRepaired, "A backtrace has a higher version than the inode.",
      "The inode's version is raised."},
     {kAttributesLost, "attributes-lost", kLost,
-     "No dentry or journal holds the owner, mode, times, xattrs or symlink target.",
+     "No dentry or journal holds the owner, mode, times, ACL, xattrs, quota, pins or symlink target.",
      "The inode belongs to root with owner-only permissions, unless --infer-owners is given."},
     {kNameCollision, "name-collision", kLostFound, "Another inode has a stronger claim to the same name.",
      "The inode goes to lost+found."},
@@ -129,6 +129,19 @@ constexpr auto kFindings = std::to_array<FindingInfo>({
      "The clones decide. Otherwise a lost rename or unlink counts as later than the snapshots."},
     {kSnapRealmStale, "snap-realm-stale", kRepaired, "The directory's metadata lists a removed snapshot.",
      "The snapshot is taken out of its snap realm."},
+    {kEntriesMissing, "entries-missing", kLost,
+     "A damaged directory's surviving counts exceed the entries that any evidence names.",
+     "The directory is rebuilt without them. Hard links, and inodes that have no object, leave no other "
+     "trace."},
+    {kLayoutInferred, "layout-inferred", kReview,
+     "The files below a directory whose attributes are lost share a layout that it would not inherit.",
+     "The directory gets that layout, so that new files do too."},
+    {kOwnerInferred, "owner-inferred", kReview,
+     "The attributes are lost, --infer-owners is given, and the evidence names only one user.",
+     "The inode belongs to that user, with owner-only permissions."},
+    {kEncryptionContextLost, "encryption-context-lost", kLost,
+     "A file in an encrypted directory has lost its attributes, which hold its fscrypt context.",
+     "It keeps its ciphertext, which cannot be decrypted without that context."},
 });
 
 constexpr bool is_indexed_by_finding() {

@@ -62,6 +62,10 @@ enum class Finding : uint8_t {
   kSnapshotEntriesLost,
   kSnapshotEntryInferred,
   kSnapRealmStale,
+  kEntriesMissing,
+  kLayoutInferred,
+  kOwnerInferred,
+  kEncryptionContextLost,
 };
 
 enum class Severity : uint8_t {

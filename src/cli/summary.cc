@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/loss_summary.h"
 #include "cli/units.h"
 
 namespace nsrebuild::cli {
@@ -61,11 +62,13 @@ std::string format_lost_journal_ranges(const merge::JournalReport& journal) {
 std::string format_option_notes(const FindingCounts& counts, const merge::Settings& settings) {
   std::string text;
   if (counts.contains(Finding::kAttributesLost)) {
-    text += settings.infer_owners
-                ? "Inodes with lost attributes get their likely owner and mode (--infer-owners).\n"
-                : "Inodes with lost attributes become accessible to root only. `nsrebuild report` shows "
-                  "their likely\n"
-                  "owners, and `--restart --infer-owners` applies them.\n";
+    text += settings.infer_owners ? "Inodes with lost attributes get an owner where the evidence names only "
+                                    "one user (--infer-owners).\n"
+                                    "The others become accessible to root only.\n"
+                                  : "Inodes with lost attributes become accessible to root only. `nsrebuild "
+                                    "report` shows their likely\n"
+                                    "owners. `--restart --infer-owners` applies those for which the evidence "
+                                    "names only one user.\n";
   }
   if (counts.contains(Finding::kDescendantOverride)) {
     text +=
@@ -92,7 +95,7 @@ std::string format_projects(const std::vector<planner::ProjectSummary>& projects
         sum_counts(project.finding_counts,
                    [](const auto& info) { return info.severity == Severity::kLostFound; }),
         count_finding(Finding::kAttributesLost),
-        count_finding(Finding::kLinkCount),
+        project.missing_entry_count,
         project.possible_symlink_count,
         count_finding(Finding::kDataMissing)};
     if (cells != std::vector<uint64_t>(cells.size()))
@@ -101,9 +104,9 @@ std::string format_projects(const std::vector<planner::ProjectSummary>& projects
   if (rows.empty()) return "";
   std::string text = "\nInodes by top-level directory:\n";
   text += fmt::format("{:35}{:-^43}\n", "", " lost for good ");
-  text += format_row(
-      std::array{"rebuilt", "moved", "lost+found", "owner,mode", "link names", "symlinks*", "data"},
-      "directory");
+  text +=
+      format_row(std::array{"rebuilt", "moved", "lost+found", "owner,mode", "entries", "symlinks*", "data"},
+                 "directory");
   text +=
       fmt::format("{}", fmt::join(std::span(rows).first(std::min(rows.size(), kMaxPrintedProjectCount)), ""));
   if (rows.size() > kMaxPrintedProjectCount) text += "  `nsrebuild report` lists more directories.\n";
@@ -135,6 +138,7 @@ std::string format_summary(const job::RecoveryJob& job) {
   text += format_findings(summary.finding_counts, Severity::kLost, "Lost for good");
   for (const merge::JournalReport& journal : summary.journals) text += format_lost_journal_ranges(journal);
   text += format_projects(summary.projects);
+  text += format_losses(summary);
   text += format_option_notes(summary.finding_counts, job.get_parameters().settings);
   return summary.finding_counts.empty() ? text : text + "\n";
 }
@@ -144,7 +148,8 @@ nlohmann::ordered_json make_summary_json(const planner::PlanSummary& summary) {
   for (const planner::ProjectSummary& project : summary.projects) {
     projects.push_back({{"name", escape_name(project.name)},
                         {"findings", make_findings_json(project.finding_counts)},
-                        {"possible_symlink_count", project.possible_symlink_count}});
+                        {"possible_symlink_count", project.possible_symlink_count},
+                        {"missing_entry_count", project.missing_entry_count}});
   }
   nlohmann::ordered_json journals = nlohmann::ordered_json::array();
   for (const merge::JournalReport& journal : summary.journals) {
@@ -159,6 +164,7 @@ nlohmann::ordered_json make_summary_json(const planner::PlanSummary& summary) {
           {"planned_directory_count", summary.planned_directory_count},
           {"object_change_count", summary.object_change_count},
           {"findings", make_findings_json(summary.finding_counts)},
+          {"losses", make_losses_json(summary)},
           {"projects", std::move(projects)},
           {"journals", std::move(journals)}};
 }

@@ -28,7 +28,7 @@ struct AuditRecord {
   Rule rule = Rule::kOnlyLocation;
   cephfs::InodeNumber other_inode = 0;        // The inode that kept the name in a collision, or 0.
   std::string detail;                         // Valid UTF-8, for example "size 10 -> 4096".
-  std::optional<Ownership> likely_ownership;  // For kAttributesLost.
+  std::optional<Ownership> likely_ownership;  // For kAttributesLost and kOwnerInferred.
   uint64_t lost_bytes = 0;                    // How much of the file's data is lost.
   static constexpr size_t kRequiredFieldCount = 12;
   NSREBUILD_FIELDS(finding, inode, file_type, size, path, previous_path, claims, winner, rule, other_inode,

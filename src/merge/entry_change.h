@@ -92,10 +92,12 @@ struct PutSnapshotDentry {
   NSREBUILD_FIELDS(name, last, encoded_dentry, copy)
 };
 
-struct SetOwnership {
+// Inferred attributes of an inode that has lost its own.
+struct SetAttributes {
   std::string name;
-  Ownership ownership;
-  NSREBUILD_FIELDS(name, ownership)
+  std::optional<Ownership> ownership;
+  std::optional<CompactLayout> layout;
+  NSREBUILD_FIELDS(name, ownership, layout)
 };
 
 // The repaired statistics and fragtree of the subdirectory `name`.

@@ -30,6 +30,7 @@ uint32_t get_inode_flags(const cephfs::Inode& inode) {
   if (inode.inline_version != cephfs::kNoInlineData) flags |= InodeSummary::kInlineData;
   if (!have_same_counts(inode.rstat, inode.accounted_rstat)) flags |= InodeSummary::kPendingStatistics;
   if (inode.is_directory() && cephfs::has_name_encoding(inode)) flags |= InodeSummary::kNameEncoding;
+  if (inode.is_directory() && !inode.fscrypt_auth.empty()) flags |= InodeSummary::kEncrypted;
   if (!inode.is_directory() && !have_same_counts(inode.rstat, make_file_rstat(inode.size))) {
     flags |= InodeSummary::kWrongStatistics;
   }
@@ -102,6 +103,10 @@ Usage get_summary_usage(const InodeSummary& summary) {
       summary.directory.has_value(),
       summary.accounted_rstat ? *summary.accounted_rstat : make_file_rstat(summary.size),
       summary.ctime_ceiling);
+}
+
+FragmentSummary::Fnode summarize_fnode(const cephfs::Fnode& fnode) {
+  return {fnode.version, fnode.fragstat, fnode.accounted_fragstat, fnode.rstat, fnode.accounted_rstat};
 }
 
 CompactLayout compact_layout(const cephfs::FileLayout& layout) {

@@ -106,6 +106,7 @@ struct InodeSummary {
     kNeededBySnapshots = 64,  // As a stray, the MDS keeps this inode for past snapshots.
     kNameEncoding = 128,      // A directory with cephfs::has_name_encoding().
     kOpenForWriting = 256,    // It has client_ranges.
+    kEncrypted = 512,         // A directory with an fscrypt context.
   };
   uint64_t version = 0;
   uint8_t file_type = 0;  // (mode & S_IFMT) >> 12, which equals d_type.
@@ -252,8 +253,18 @@ struct FragmentSummary {
   // The most common (uid, gid) of the primary head dentries, the lowest on a tie. Its permissions are 0.
   std::optional<Ownership> common_owner;
   bool has_alternate_names = false;
+  bool has_encrypted_files = false;
   NSREBUILD_FIELDS(frag, fnode, key_count, usage, max_entry_version, newest_snap_id, misplaced_hashes,
-                   common_owner, has_alternate_names)
+                   common_owner, has_alternate_names, has_encrypted_files)
+};
+
+FragmentSummary::Fnode summarize_fnode(const cephfs::Fnode& fnode);
+
+// Key: the directory. The fnode of a journal's dirlump. A scanner may omit all but the newest.
+struct JournalFnode {
+  cephfs::Frag frag;
+  FragmentSummary::Fnode fnode;
+  NSREBUILD_FIELDS(frag, fnode)
 };
 
 // Key: the directory. An omap key that is malformed or whose value is corrupt.
@@ -346,7 +357,7 @@ struct InheritedDentry {
 using Evidence = std::variant<StoredPrimary, JournalPrimary, StoredRemote, JournalRemote, OwnBacktrace,
                               AncestorClaim, ParentReference, DataObject, FragmentSummary, CorruptEntry,
                               JournalNull, JournalSnapshotDentry, SnapshotReference, Deletion, TableSnapshot,
-                              CloneBacktrace, Whiteout, InheritedDentry>;
+                              CloneBacktrace, Whiteout, JournalFnode, InheritedDentry>;
 
 // The index of `Record` in Evidence, which is also the first byte of its payload.
 template <class Record, size_t Index = 0>

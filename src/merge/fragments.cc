@@ -59,16 +59,6 @@ FragTree choose_frag_tree(const FragTree& recorded, const std::vector<FragmentSu
   return cephfs::make_frag_tree({leaves.begin(), leaves.end()});
 }
 
-Usage make_usage(const cephfs::FragStat& fragstat, const cephfs::NestStat& rstat) {
-  return {fragstat.file_count,
-          fragstat.subdirectory_count,
-          rstat.byte_count,
-          rstat.file_count,
-          rstat.subdirectory_count,
-          rstat.snapshot_count,
-          round_up_seconds(rstat.ctime)};
-}
-
 // The comparison of a scrub: equal counts, and a recorded time that is not older.
 bool covers_usage(Usage recorded, const Usage& computed) {
   if (recorded.ctime_ceiling < computed.ctime_ceiling) return false;
@@ -111,9 +101,20 @@ void add_count_finding(Resolution& resolution, Finding finding, size_t count) {
 
 }  // namespace
 
+Usage make_usage(const cephfs::FragStat& fragstat, const cephfs::NestStat& rstat) {
+  return {fragstat.file_count,
+          fragstat.subdirectory_count,
+          rstat.byte_count,
+          rstat.file_count,
+          rstat.subdirectory_count,
+          rstat.snapshot_count,
+          round_up_seconds(rstat.ctime)};
+}
+
 void resolve_fragments(const InodeEvidence& evidence, Resolution& resolution) {
   DirectoryState& directory = resolution.directory;
   const DirectorySummary* recorded = resolution.summary ? &*resolution.summary->directory : nullptr;
+  directory.journal_fnodes = evidence.journal_fnodes;
   directory.dir_hash = recorded != nullptr ? recorded->dir_hash : infer_dir_hash(directory.fragments);
   // An MDS that starts from a reset journal reads only the unsplit fragment of a base inode.
   if (!cephfs::is_base_inode(resolution.inode)) {

@@ -12,6 +12,8 @@ namespace nsrebuild::merge {
 // The MDS splits a fragment that has more entries.
 constexpr size_t kMaxEntriesPerFragment = 10000;
 
+Usage make_usage(const cephfs::FragStat& fragstat, const cephfs::NestStat& rstat);
+
 // Sets the dir_hash and frag_tree of resolution.directory, whose `fragments` are set, and adds the findings.
 void resolve_fragments(const InodeEvidence& evidence, Resolution& resolution);
 

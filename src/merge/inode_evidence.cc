@@ -88,6 +88,10 @@ struct RecordCollector {
     evidence.is_parent = true;
     evidence.fragments.push_back(std::move(record));
   }
+  void operator()(const JournalFnode& record) const {
+    FragmentSummary::Fnode& newest = evidence.journal_fnodes[record.frag];
+    if (record.fnode.version >= newest.version) newest = record.fnode;
+  }
   void operator()(const CorruptEntry&) const { ++evidence.corrupt_entry_count; }
   void operator()(const JournalNull& record) const { (*this)(ParentReference{record.version}); }
   void operator()(const JournalSnapshotDentry& record) const { (*this)(ParentReference{record.version}); }
@@ -126,6 +130,7 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   data_objects.clear();
   fragments.clear();
   table_snapshots.clear();
+  journal_fnodes.clear();
   snapshot_references.clear();
   clone_backtraces.clear();
   whiteouts.clear();

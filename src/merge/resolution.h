@@ -64,11 +64,12 @@ struct DirectoryState {
   cephfs::FragTree frag_tree;
   std::vector<FragmentSummary> fragments;  // In frag order.
   uint64_t journal_fnode_version = 0;
+  std::map<cephfs::Frag, FragmentSummary::Fnode> journal_fnodes;
   uint32_t backtrace_depth = 0;         // The length of its own backtrace, or 0.
   std::optional<CompactLayout> layout;  // Replaces the layout in the attributes.
   std::vector<cephfs::SnapInfo> restored_snapshots;
-  NSREBUILD_FIELDS(dir_hash, frag_tree, fragments, journal_fnode_version, backtrace_depth, layout,
-                   restored_snapshots)
+  NSREBUILD_FIELDS(dir_hash, frag_tree, fragments, journal_fnode_version, journal_fnodes, backtrace_depth,
+                   layout, restored_snapshots)
 };
 
 // The backtrace in the inode's own pool.

@@ -28,11 +28,18 @@ DirectoryRow make_directory_row(const merge::Resolution& resolution) {
   if (resolution.summary && resolution.summary->directory) {
     row.ownership = resolution.summary->directory->ownership;
     row.has_name_encoding = (resolution.summary->flags & merge::InodeSummary::kNameEncoding) != 0;
-    return row;
+    row.is_encrypted = (resolution.summary->flags & merge::InodeSummary::kEncrypted) != 0;
+    row.layout = resolution.summary->layout;
+  } else {
+    row.has_lost_attributes = true;
   }
+  if (resolution.directory.layout) row.layout = *resolution.directory.layout;
   for (const merge::FragmentSummary& fragment : resolution.directory.fragments) {
     if (!row.ownership) row.ownership = fragment.common_owner;
-    row.has_name_encoding |= fragment.has_alternate_names;
+    row.has_mixed_owners |= fragment.common_owner && fragment.common_owner->uid != row.ownership->uid;
+    if (!row.has_lost_attributes) continue;
+    row.has_name_encoding |= fragment.has_alternate_names || fragment.has_encrypted_files;
+    row.is_encrypted |= fragment.has_encrypted_files;
   }
   return row;
 }

@@ -24,7 +24,7 @@ using cephfs::InodeNumber;
 constexpr size_t kMaxDirectoryDepth = 10000;
 
 struct DirectoryRow {
-  enum Revision : uint8_t { kResolved, kRequired, kEvicted, kPlaced };
+  enum Revision : uint8_t { kResolved, kRequired, kEvicted, kPlaced, kOwnerInferred };
   enum State : uint8_t {
     kLive,
     kJournalOnly,
@@ -40,10 +40,19 @@ struct DirectoryRow {
   std::optional<merge::Ownership> ownership;
   bool is_deleted = false;         // Its hard links are stale.
   bool has_name_encoding = false;  // Its attributes or, if those are lost, its entries say so.
-  NSREBUILD_FIELDS(revision, state, link, depth, ownership, is_deleted, has_name_encoding)
+  bool is_encrypted = false;       // Likewise.
+  bool has_lost_attributes = false;
+  bool has_mixed_owners = false;  // Most entries of some fragment belong to another user than `ownership`.
+  merge::CompactLayout layout;
+  NSREBUILD_FIELDS(revision, state, link, depth, ownership, is_deleted, has_name_encoding, is_encrypted,
+                   has_lost_attributes, has_mixed_owners, layout)
 
   bool accepts_entries() const { return state <= kJournalOnly; }
   bool is_in_tree() const { return state <= kRetainedStray; }
+  // Whether the plan leaves it accessible to root only. kPlaced rows are in lost+found.
+  bool is_root_only() const {
+    return revision == kPlaced || (has_lost_attributes && revision != kOwnerInferred);
+  }
 };
 
 DirectoryRow make_directory_row(const merge::Resolution& resolution);

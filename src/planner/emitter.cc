@@ -39,11 +39,12 @@ void Emitter::emit_primary_link(InodeNumber inode, InodeNumber parent, const std
     emit_path_request(parent,
                       BacktraceRequest{inode, name, version, get_settings().data_pools.front(), file});
   }
+  const bool has_one_name = link.dentry && link.dentry->link_count == 1;
   if (link.dentry) {
     link.dentry->name = name;
     emit_inode_change(inode, parent, std::move(*link.dentry));
   }
-  emit_findings({std::move(link.findings), parent, name, child_owner});
+  emit_findings({std::move(link.findings), parent, name, child_owner, has_one_name});
 }
 
 void Emitter::emit_audit_record(const merge::AuditRecord& record) {

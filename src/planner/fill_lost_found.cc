@@ -125,7 +125,7 @@ class LostFoundBuilder {
                             .writes_backtrace = true};
     link.findings = {.record = {.inode = inode, .file_type = DT_DIR},
                      .notes = {{Finding::kLostFoundCreated}}};
-    link_inode(parent, name, {std::move(link), kRootOnly});
+    link_inode(parent, name, {std::move(link), {.ownership = kRootOnly}});
     return {inode, parent.path + "/" + name, true};
   }
 
@@ -133,15 +133,13 @@ class LostFoundBuilder {
     const InodeNumber inode = lost.link.dentry->inode;
     const uint64_t version = lost.link.dentry->version;
     if (lost.link.dentry->file_type == DT_DIR) {
-      emitter_.emit_record(kDirectoryRowsDataset, inode,
-                           DirectoryRow{.revision = DirectoryRow::kPlaced,
-                                        .state = DirectoryRow::kLive,
-                                        .link = {parent.inode, name, version},
-                                        .ownership = lost.ownership,
-                                        .has_name_encoding = lost.has_name_encoding});
+      lost.row.revision = DirectoryRow::kPlaced;
+      lost.row.state = DirectoryRow::kLive;
+      lost.row.link = {parent.inode, name, version};
+      emitter_.emit_record(kDirectoryRowsDataset, inode, lost.row);
     }
     lost.link.findings.record.path = parent.path + "/" + name;
-    emitter_.emit_primary_link(inode, parent.inode, name, version, std::move(lost.link), lost.ownership);
+    emitter_.emit_primary_link(inode, parent.inode, name, version, std::move(lost.link), lost.row.ownership);
     ++parent.added_count;
   }
 

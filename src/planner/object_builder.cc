@@ -91,8 +91,10 @@ class ObjectBuilder {
   void operator()(const merge::PutSnapshotDentry& edit) {
     planned_values_[format_dentry_key(edit.name, edit.last)] = edit.encoded_dentry;
   }
-  void operator()(const merge::SetOwnership& edit) {
-    merge::apply_ownership(edit.ownership, open_head(edit.name).store.inode);
+  void operator()(const merge::SetAttributes& edit) {
+    cephfs::Inode& inode = open_head(edit.name).store.inode;
+    if (edit.ownership) merge::apply_ownership(*edit.ownership, inode);
+    if (edit.layout) inode.layout = merge::expand_layout(*edit.layout);
   }
   void operator()(const merge::UpdateStatistics& edit) {
     merge::apply_statistics(edit, open_head(edit.name).store);

@@ -61,10 +61,14 @@ void emit_placement(const Resolution& resolution, Placement& placement, engine::
     emitter.emit_entry_change(inode, DirectoryMark{placement.repairs_objects, placement.is_relocated});
   }
   const DirectoryRow row = resolution.is_directory() ? make_directory_row(resolution) : DirectoryRow{};
+  if (row.has_lost_attributes && !cephfs::is_private_directory(inode) &&
+      emitter.get_parameters().infers_attributes()) {
+    context.get_output(kRebuiltDirectoriesDataset).append_payload(get_inode_key(inode), {});
+  }
   if (placement.lost_reason) {
     context.get_output(kLostInodesDataset)
         .append_record(get_lost_inode_key(*placement.lost_reason, inode),
-                       LostInode{std::move(placement.link), row.ownership, row.has_name_encoding});
+                       LostInode{std::move(placement.link), row});
     return;
   }
   const std::optional<merge::PutPrimary>& dentry = placement.link.dentry;

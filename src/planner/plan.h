@@ -82,7 +82,38 @@ struct ProjectSummary {
   std::map<audit::Finding, uint64_t> finding_counts;
   // Empty files whose attributes are lost. Before Ceph 17, a symlink leaves the same evidence.
   uint64_t possible_symlink_count = 0;
-  NSREBUILD_FIELDS(name, finding_counts, possible_symlink_count)
+  uint64_t missing_entry_count = 0;
+  NSREBUILD_FIELDS(name, finding_counts, possible_symlink_count, missing_entry_count)
+};
+
+enum class LossKind : uint8_t {
+  kLostData,      // Files, and their lost bytes.
+  kInaccessible,  // Undeleted non-directories that only root can reach, and their sizes.
+  kMissing,       // Entries that a directory counted and that no evidence names.
+  kUncounted,     // Damaged directories of which no entry count survives.
+};
+
+struct LossAmount {
+  uint64_t count = 0;
+  uint64_t bytes = 0;
+  NSREBUILD_FIELDS(count, bytes)
+
+  void operator+=(const LossAmount& other) {
+    count += other.count;
+    bytes += other.bytes;
+  }
+};
+
+struct DirectoryLoss {
+  std::string path;  // At most two components.
+  LossAmount amount;
+  NSREBUILD_FIELDS(path, amount)
+};
+
+struct LossSummary {
+  LossAmount total;
+  std::vector<DirectoryLoss> directories;  // Those with the highest counts, at most 100.
+  NSREBUILD_FIELDS(total, directories)
 };
 
 struct PlanSummary {
@@ -100,8 +131,10 @@ struct PlanSummary {
   std::map<uint32_t, std::vector<InodeRange>> free_inodes;
   InodeRange mount_inodes;          // Reserved for the mount.
   cephfs::SnapId last_snap_id = 1;  // No snapshot id above this one was ever used.
-  NSREBUILD_FIELDS(format_version, object_change_count, planned_directory_count, file_count, directory_count,
-                   finding_counts, projects, journals, free_inodes, mount_inodes, last_snap_id)
+  std::map<LossKind, LossSummary> losses;
+  NSREBUILD_FIELDS(format_version, losses, object_change_count, planned_directory_count, file_count,
+                   directory_count, finding_counts, projects, journals, free_inodes, mount_inodes,
+                   last_snap_id)
 };
 
 }  // namespace nsrebuild::planner

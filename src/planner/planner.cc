@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "planner/losses.h"
 #include "planner/stages.h"
 #include "planner/system_tables.h"
 
@@ -53,6 +54,13 @@ const Stage kFillLostFound{
     {},
     {kLostInodesDataset, kEntryChangesDataset, kResolutionsDataset, kDirectoryRowsDataset},
     2};
+const Stage kInferAttributes{
+    .name = "infer-attributes",
+    .phase = "connect",
+    .function = infer_attributes,
+    .inputs = {kRebuiltDirectoriesDataset},
+    .side_inputs = {kDirectoryRowsDataset, kResolutionsDataset, kEntryChangesDataset},
+    .record_cost_us = 2000};
 const Stage kTracePaths{"trace-paths",
                         "connect",
                         trace_paths,
@@ -145,7 +153,7 @@ class StageSequence {
 void register_tasks(engine::TaskRegistry& registry) {
   for (const Stage* stage :
        {&kResolveInodes, &kRequireParents, &kSettleNames, &kCutCycles, &kPlaceInodes, &kFillLostFound,
-        &kTracePaths, &kSumStatistics, &kRouteChanges, &kBuildObjects, &kCheckDentries}) {
+        &kInferAttributes, &kTracePaths, &kSumStatistics, &kRouteChanges, &kBuildObjects, &kCheckDentries}) {
     registry.emplace(stage->name, stage->function);
   }
 }
@@ -164,10 +172,12 @@ PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& setti
                                       stages.get_record_count(kVerdictsDataset) +
                                       stages.get_record_count(kEntryChangesDataset) >
                                   0;
+  parameters.has_custom_layouts = get_count(resolved.maxima, kCustomLayoutMaximum) > 0;
   stages.run_stage(kPlaceInodes);
   plan_system_tables(runner, resolved, summary, parameters);
   stages.run_stage(kFillLostFound);
   parameters.system_findings.clear();
+  if (stages.get_record_count(kRebuiltDirectoriesDataset) > 0) stages.run_stage(kInferAttributes);
   stages.run_stage(kTracePaths);
   stages.run_stage(kSumStatistics);
   stages.run_stage(kRouteChanges);
@@ -183,6 +193,7 @@ PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& setti
       summary.finding_counts[info.finding] = count;
   }
   summary.projects = summarize_projects(runner);
+  summary.losses = summarize_losses(runner);
   return summary;
 }
 

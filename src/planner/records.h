@@ -7,6 +7,7 @@
 
 #include "merge/placement.h"
 #include "merge/settings.h"
+#include "planner/ancestry.h"
 #include "planner/plan.h"
 
 namespace nsrebuild::planner {
@@ -64,7 +65,7 @@ struct DirectoryMark {
 // A PlannedDirectory sorts first, so its fragtree is known when the other changes are read.
 using EntryChange =
     std::variant<PlannedDirectory, DirectoryMark, merge::RemoveEntry, merge::PutPrimary, merge::PutRemote,
-                 merge::PutSnapshotDentry, merge::SetOwnership, merge::UpdateStatistics>;
+                 merge::PutSnapshotDentry, merge::SetAttributes, merge::UpdateStatistics>;
 
 // Key: a directory. PathRequest: output that needs the directory's path in the repaired tree.
 constexpr std::string_view kPathRequestsDataset = "path_requests";
@@ -73,7 +74,8 @@ struct AuditRequest {
   InodeNumber final_parent = 0;  // With final_name, where inferred ownership is applied.
   std::string final_name;
   std::optional<merge::Ownership> child_owner;
-  NSREBUILD_FIELDS(findings, final_parent, final_name, child_owner)
+  bool has_one_name = false;
+  NSREBUILD_FIELDS(findings, final_parent, final_name, child_owner, has_one_name)
 };
 struct BacktraceRequest {
   InodeNumber inode = 0;
@@ -89,14 +91,16 @@ using PathRequest = std::variant<AuditRequest, BacktraceRequest>;
 constexpr std::string_view kLostInodesDataset = "lost_inodes";
 struct LostInode {
   merge::PrimaryLink link;
-  std::optional<merge::Ownership> ownership;  // Of a directory: see DirectoryRow.
-  bool has_name_encoding = false;
-  NSREBUILD_FIELDS(link, ownership, has_name_encoding)
+  DirectoryRow row;  // Of a directory.
+  NSREBUILD_FIELDS(link, row)
 };
 constexpr unsigned kLostReasonShift = 56;
 constexpr uint64_t get_lost_inode_key(Finding reason, InodeNumber inode) {
   return uint64_t{static_cast<uint8_t>(reason)} << kLostReasonShift | inode;
 }
+
+// Key: a directory whose attributes are lost. The payload is empty.
+constexpr std::string_view kRebuiltDirectoriesDataset = "rebuilt_directories";
 
 // Key: the directory. TotalsRecord.
 constexpr std::string_view kTotalsDataset = "totals";
@@ -110,7 +114,13 @@ struct RepairedEntries {
   cephfs::FragTree frag_tree;
   NSREBUILD_FIELDS(usage, frag_tree)
 };
-using TotalsRecord = std::variant<SubtreeDelta, RepairedEntries>;
+// The files below the directory become inaccessible, unless an inferred owner can reach it.
+struct InaccessibleSubtree {
+  std::string path;
+  bool is_in_lost_found = false;
+  NSREBUILD_FIELDS(path, is_in_lost_found)
+};
+using TotalsRecord = std::variant<SubtreeDelta, RepairedEntries, InaccessibleSubtree>;
 
 // Key: a hash of the name. ProjectSummary with partial counts.
 constexpr std::string_view kProjectFindingsDataset = "project_findings";
@@ -144,7 +154,7 @@ struct EditTarget {
   bool operator==(const EditTarget&) const = default;
 };
 using Edit = std::variant<FragmentEdit, XattrEdit, merge::RemoveEntry, merge::PutPrimary, merge::PutRemote,
-                          merge::PutSnapshotDentry, merge::SetOwnership, merge::UpdateStatistics>;
+                          merge::PutSnapshotDentry, merge::SetAttributes, merge::UpdateStatistics>;
 struct ObjectEdit {
   EditTarget target;
   Edit edit;
@@ -163,10 +173,14 @@ struct DentryBalance {
 struct StageParameters {
   merge::Settings settings;
   bool settles_statistics = false;
+  bool has_custom_layouts = false;  // Some file's layout is not the filesystem's default.
   cephfs::SnapId last_snap_id = 1;
   InodeRange new_directory_inodes;
   std::vector<merge::FindingNote> system_findings;
-  NSREBUILD_FIELDS(settings, settles_statistics, last_snap_id, new_directory_inodes, system_findings)
+  NSREBUILD_FIELDS(settings, settles_statistics, has_custom_layouts, last_snap_id, new_directory_inodes,
+                   system_findings)
+
+  bool infers_attributes() const { return settings.infer_owners || has_custom_layouts; }
 };
 
 }  // namespace nsrebuild::planner

@@ -218,6 +218,10 @@ class InodeResolver {
     if (evidence.inode == cephfs::kGlobalSnapRealmInode) return;
     const Resolution resolution = merge::resolve_inode(evidence, settings_);
     record_numbers_in_use(evidence, resolution);
+    if (resolution.file_type == DT_REG &&
+        resolution.file.layout != merge::CompactLayout{settings_.data_pools.front()}) {
+      context_.raise_maximum(kCustomLayoutMaximum, 1);
+    }
     if (evidence.is_parent || resolution.is_directory()) emit_row(resolution);
     if (merge::is_intact_file(resolution)) {
       ++intact_file_count_;

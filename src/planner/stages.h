@@ -20,6 +20,8 @@ void cut_cycles(engine::TaskContext& context);
 void place_inodes(engine::TaskContext& context);
 // One task: builds lost+found.
 void fill_lost_found(engine::TaskContext& context);
+// By directory whose attributes are lost: infers its layout and owner from its subtree.
+void infer_attributes(engine::TaskContext& context);
 // By directory: computes what needs its path: statistics deltas, backtraces and audit records.
 void trace_paths(engine::TaskContext& context);
 // By directory: sums the deltas into the statistics of its inode.
@@ -34,6 +36,7 @@ void check_dentries(engine::TaskContext& context);
 constexpr std::string_view kFileCounter = "files";
 constexpr std::string_view kDirectoryCounter = "directories";
 constexpr std::string_view kChangedInodeCounter = "changed_inodes";
+constexpr std::string_view kCustomLayoutMaximum = "has_custom_layouts";
 constexpr std::string_view kUnlistedSnapshotCounter = "unlisted_snapshots";
 constexpr std::string_view kNewestSnapIdMaximum = "newest_snap_id";
 

@@ -4,6 +4,7 @@
 #include "engine/groups.h"
 #include "merge/fragments.h"
 #include "planner/emitter.h"
+#include "planner/losses.h"
 #include "planner/stages.h"
 
 namespace nsrebuild::planner {
@@ -14,9 +15,11 @@ void sum_statistics(engine::TaskContext& context) {
   engine::GroupReader<merge::Resolution> resolutions(context, kResolutionsDataset);
   engine::GroupReader<DirectoryRow> rows(context, kDirectoryRowsDataset);
   engine::for_each_key_batch(context, {kTotalsDataset}, [&](std::span<const uint64_t> keys) {
+    LossCounter losses;
     for (const uint64_t key : keys) {
       const merge::Resolution resolution = resolutions.read_last(key).value();
-      const merge::Claim link = rows.read_last(key).value().link;
+      const DirectoryRow row = rows.read_last(key).value();
+      const merge::Claim& link = row.link;
       merge::UpdateStatistics update{link.name};
       if (resolution.summary) update.usage = merge::get_summary_usage(*resolution.summary);
       update.usage.ctime_ceiling = 0;
@@ -24,6 +27,12 @@ void sum_statistics(engine::TaskContext& context) {
       totals.read_group(key, [&](TotalsRecord&& record) {
         if (const auto* delta = std::get_if<SubtreeDelta>(&record)) {
           update.usage += delta->usage;
+        } else if (const auto* subtree = std::get_if<InaccessibleSubtree>(&record)) {
+          // It sorts after the deltas.
+          if (!subtree->is_in_lost_found && !row.is_root_only()) return;
+          losses.add_loss(
+              LossKind::kInaccessible, subtree->path,
+              {static_cast<uint64_t>(update.usage.files), static_cast<uint64_t>(update.usage.bytes)});
         } else {
           entries = std::get<RepairedEntries>(std::move(record));
         }
@@ -39,6 +48,7 @@ void sum_statistics(engine::TaskContext& context) {
       }
       emitter.emit_inode_change(resolution.inode, link.parent, std::move(update));
     }
+    losses.flush_losses(context);
   });
 }
 

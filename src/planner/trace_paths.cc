@@ -1,11 +1,15 @@
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include "cephfs/backtrace.h"
 #include "engine/groups.h"
 #include "merge/fragments.h"
+#include "merge/missing_entries.h"
 #include "planner/emitter.h"
+#include "planner/losses.h"
+#include "planner/lost_attributes.h"
 #include "planner/plan_check.h"
 #include "planner/stages.h"
 
@@ -13,39 +17,8 @@ namespace nsrebuild::planner {
 namespace {
 
 using Chain = std::span<const Ancestor>;
-using merge::Ownership;
+
 using merge::Usage;
-
-// The owner comes from the inode's children or else its nearest ancestor, the permissions from the latter.
-std::optional<Ownership> infer_ownership(const AuditRequest& request, Chain chain) {
-  if (request.findings.record.inode == cephfs::kRootInode) return Ownership{0, 0, 0755};
-  std::optional<Ownership> likely = request.child_owner;
-  for (const Ancestor& ancestor : chain) {
-    // The root's owner says nothing about a project below it.
-    if (ancestor.row == nullptr || !ancestor.row->ownership || cephfs::is_base_inode(ancestor.inode))
-      continue;
-    if (!likely) likely = ancestor.row->ownership;
-    if (likely->permissions == 0) likely->permissions = ancestor.row->ownership->permissions;
-  }
-  if (!likely) return std::nullopt;
-  if (likely->permissions == 0) likely->permissions = S_IRWXU;
-  // A shared scratch directory does not make its contents writable by everyone.
-  likely->permissions &= request.findings.record.file_type == DT_DIR ? S_ISGID | 0775 : 0664;
-  return likely;
-}
-
-// A directory whose own dirfrags are lost too shows its name encoding only through an ancestor.
-void add_inherited_name_encoding_note(merge::FindingGroup& findings, Chain chain) {
-  const auto has_finding = [&](Finding finding) {
-    return absl::c_any_of(findings.notes, [&](const auto& note) { return note.finding == finding; });
-  };
-  if (findings.record.file_type == DT_DIR && has_finding(Finding::kAttributesLost) &&
-      !has_finding(Finding::kNameEncodingLost) && absl::c_any_of(chain, [](const Ancestor& ancestor) {
-        return ancestor.row != nullptr && ancestor.row->has_name_encoding;
-      })) {
-    findings.notes.push_back({Finding::kNameEncodingLost, "an ancestor has a name encoding"});
-  }
-}
 
 // Returns the first component of `path` if that is a directory, otherwise "/".
 std::string get_project_name(std::string_view path, bool is_directory) {
@@ -59,19 +32,22 @@ std::string get_project_name(std::string_view path, bool is_directory) {
 // The effect of a directory's entry changes.
 struct EntryTotals {
   Usage usage;
-  uint8_t dir_hash = 0;
+  const merge::DirectoryState* directory = nullptr;
+  std::map<cephfs::Frag, Usage> fragment_changes;
   std::vector<uint32_t> new_entry_hashes;
   DirectoryMark mark;
 
   void add_entry(std::string_view name, const Usage& entry_usage, bool is_repair) {
     usage += entry_usage;
-    new_entry_hashes.push_back(cephfs::hash_dentry_name(dir_hash, name));
+    fragment_changes[merge::find_name_leaf(*directory, name)] += entry_usage;
+    new_entry_hashes.push_back(cephfs::hash_dentry_name(directory->dir_hash, name));
     mark.is_repair |= is_repair;
   }
 
   void add_change(const EntryChange& change) {
     if (const auto* removal = std::get_if<merge::RemoveEntry>(&change)) {
       usage -= removal->usage;
+      fragment_changes[removal->frag] -= removal->usage;
       mark.is_repair |= removal->is_repair;
     } else if (const auto* primary = std::get_if<merge::PutPrimary>(&change)) {
       add_entry(primary->name, primary->usage, primary->is_repair);
@@ -101,6 +77,7 @@ class PathTracer {
         context_, {kEntryChangesDataset, kPathRequestsDataset}, [&](std::span<const uint64_t> keys) {
           ancestry_.load_ancestors(keys);
           for (const uint64_t key : keys) trace_directory(key);
+          losses_.flush_losses(context_);
           for (const auto& [inode, delta] : std::exchange(deltas_, {})) {
             emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{SubtreeDelta{delta}});
           }
@@ -132,12 +109,13 @@ class PathTracer {
     changes_.read_group(key, [&](EntryChange&& change) {
       if (!resolution) {
         resolution = resolutions_.read_last(key).value();
-        totals = {merge::sum_stored_usage(*resolution), resolution->directory.dir_hash};
+        totals = {merge::sum_stored_usage(*resolution), &resolution->directory};
       }
       totals.add_change(change);
     });
     if (!resolution) return;
 
+    report_missing_entries(merge::count_missing_entries(*resolution, totals.fragment_changes), chain);
     Usage delta = totals.usage;
     if (resolution->summary) delta -= merge::get_summary_usage(*resolution->summary);
     for (const Ancestor& ancestor : chain) deltas_[ancestor.inode] += delta;
@@ -148,6 +126,46 @@ class PathTracer {
     PlannedDirectory planned{inode, format_path(chain, ""), {}, totals.mark.is_relocated, frag_tree};
     for (const Ancestor& ancestor : chain.subspan(1)) planned.ancestors.push_back(ancestor.inode);
     emitter_.emit_entry_change(inode, std::move(planned));
+  }
+
+  void report_missing_entries(const merge::MissingEntries& missing, Chain chain) {
+    if (missing.entry_count == 0 && !missing.is_count_lost) return;
+    if (chain.back().inode != cephfs::kRootInode || chain.front().row->is_deleted) return;
+    const std::string path = format_path(chain, "");
+    // A new directory of lost+found has no counts either.
+    if (missing.is_count_lost && chain.front().row->has_lost_attributes)
+      losses_.add_loss(LossKind::kUncounted, path, {1});
+    if (missing.entry_count == 0) return;
+    losses_.add_loss(LossKind::kMissing, path, {missing.entry_count, missing.bytes});
+    emitter_.emit_audit_record(
+        {.finding = Finding::kEntriesMissing,
+         .inode = chain.front().inode,
+         .file_type = DT_DIR,
+         .path = path,
+         .detail = fmt::format("{} entries missing, {} of them directories", missing.entry_count,
+                               missing.entry_count - missing.file_count)});
+    ProjectSummary& project = projects_[get_project_name(path, true)];
+    ++project.finding_counts[Finding::kEntriesMissing];
+    project.missing_entry_count += missing.entry_count;
+  }
+
+  // `chain` leads to the inode's parent, or to its previous one if it goes to lost+found.
+  void count_losses(const merge::FindingGroup& findings, Chain chain) {
+    const merge::AuditRecord& record = findings.record;
+    const auto get_directory_path = [&] {
+      return chain.empty() ? record.path
+                           : format_path(chain, record.file_type == DT_DIR ? findings.name : "");
+    };
+    uint64_t lost_bytes = 0;
+    for (const merge::FindingNote& note : findings.notes) lost_bytes = std::max(lost_bytes, note.lost_bytes);
+    if (lost_bytes > 0) losses_.add_loss(LossKind::kLostData, get_directory_path(), {1, lost_bytes});
+    if (!starts_inaccessible_subtree(findings, chain)) return;
+    if (record.file_type == DT_DIR) {
+      emitter_.emit_record(kTotalsDataset, record.inode,
+                           TotalsRecord{InaccessibleSubtree{get_directory_path(), !record.path.empty()}});
+    } else {
+      losses_.add_loss(LossKind::kInaccessible, get_directory_path(), {1, record.size});
+    }
   }
 
   void serve_request(const BacktraceRequest& request, Chain chain) {
@@ -175,18 +193,17 @@ class PathTracer {
     const bool is_lost = !record.path.empty();
     const std::string project =
         get_project_name(path.empty() ? record.path : path, record.file_type == DT_DIR);
-    add_inherited_name_encoding_note(request.findings, chain);
+    add_lost_attribute_findings(request, chain, emitter_);
+    count_losses(request.findings, chain);
+    const std::optional<merge::Ownership> likely_ownership = record.likely_ownership;
     for (merge::FindingNote& note : request.findings.notes) {
       (is_lost || note.finding == Finding::kDentryRemoved ? record.previous_path : record.path) = path;
       record.finding = note.finding;
       record.detail = std::move(note.detail);
       record.lost_bytes = note.lost_bytes;
-      record.likely_ownership =
-          note.finding == Finding::kAttributesLost ? infer_ownership(request, chain) : std::nullopt;
-      if (record.likely_ownership && emitter_.get_settings().infer_owners) {
-        emitter_.emit_inode_change(record.inode, request.final_parent,
-                                   merge::SetOwnership{request.final_name, *record.likely_ownership});
-      }
+      const bool is_about_owner =
+          note.finding == Finding::kAttributesLost || note.finding == Finding::kOwnerInferred;
+      record.likely_ownership = is_about_owner ? likely_ownership : std::nullopt;
       emitter_.emit_audit_record(record);
       ProjectSummary& summary = projects_[project];
       ++summary.finding_counts[note.finding];
@@ -198,6 +215,7 @@ class PathTracer {
   engine::TaskContext& context_;
   Emitter emitter_;
   Ancestry ancestry_;
+  LossCounter losses_;
   engine::GroupReader<EntryChange> changes_;
   engine::GroupReader<PathRequest> requests_;
   engine::GroupReader<merge::Resolution> resolutions_;

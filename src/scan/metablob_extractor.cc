@@ -38,7 +38,11 @@ void check_metablob(const cephfs::MetaBlob& metablob) {
 
 void MetablobExtractor::extract_metablob(const cephfs::MetaBlob& metablob, uint64_t position) {
   for (const cephfs::FullBit& root : metablob.roots) defer_primary(0, root, position);
-  for (const auto& [dirfrag, lump] : metablob.lumps) extract_lump(dirfrag.inode, lump, position);
+  for (const auto& [dirfrag, lump] : metablob.lumps) {
+    extract_lump(dirfrag.inode, lump, position);
+    merge::FragmentSummary::Fnode& newest = fnodes_[dirfrag];
+    if (lump.fnode.version >= newest.version) newest = merge::summarize_fnode(lump.fnode);
+  }
   for (const cephfs::InodeNumber inode : metablob.destroyed_inodes) {
     writer_.write_record(inode, merge::Deletion{});
   }
@@ -105,6 +109,9 @@ void MetablobExtractor::flush_evidence() {
                                                deferred->position, cephfs::encode_dentry(dentry)});
   }
   for (const auto& [directory, parent] : parents_) writer_.write_record(directory, parent);
+  for (const auto& [dirfrag, fnode] : std::exchange(fnodes_, {})) {
+    writer_.write_record(dirfrag.inode, merge::JournalFnode{dirfrag.frag, fnode});
+  }
   primaries_.clear();
   parents_.clear();
 }

@@ -40,6 +40,7 @@ class MetablobExtractor {
   // Each event repeats its ancestors, so only the newest record of each is written.
   absl::flat_hash_map<PrimaryKey, std::unique_ptr<DeferredPrimary>> primaries_;
   absl::flat_hash_map<cephfs::InodeNumber, merge::ParentReference> parents_;
+  std::map<cephfs::DirfragId, merge::FragmentSummary::Fnode> fnodes_;
 };
 
 }  // namespace nsrebuild::scan

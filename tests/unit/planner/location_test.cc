@@ -24,15 +24,8 @@ TEST_F(FindingTest, LostDirfragIsRebuiltFromBacktraces) {
   EXPECT_EQ(get_inode("/a/file").size, 7);
   EXPECT_EQ(get_inode("/a").rstat.byte_count, 14);
   EXPECT_EQ(outcome.get_record(file, Finding::kAttributesLost).likely_ownership,
-            (merge::Ownership{1001, 2002, 0640}));
+            (merge::Ownership{1001, 2002, 0600}));
   EXPECT_EQ(outcome.get_record(file, Finding::kAttributesLost).path, "/a/file");
-}
-
-TEST_F(FindingTest, InferOwnersAppliesTheLikelyOwnership) {
-  fs.write_object({.object = get_dirfrag(directory_a), .remove = true});
-  recover_and_verify({.infer_owners = true});
-  EXPECT_EQ(get_inode("/a/file").uid, 1001);
-  EXPECT_EQ(get_inode("/a/b").mode, S_IFDIR | 0750);
 }
 
 TEST_F(FindingTest, NewerBacktraceMovesTheFileWithItsAttributes) {

@@ -1,0 +1,77 @@
+#include "cli/loss_summary.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "cli/units.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using planner::LossKind;
+
+constexpr size_t kMaxPrintedDirectoryCount = 5;
+
+struct LossDescription {
+  LossKind kind;
+  const char* json_key;
+  std::string_view singular;
+  std::string_view plural;
+};
+
+constexpr auto kDescriptions = std::to_array<LossDescription>({
+    {LossKind::kLostData, "lost_data", "file has lost data", "files have lost data"},
+    {LossKind::kInaccessible, "inaccessible", "file becomes inaccessible to its owner",
+     "files become inaccessible to their owners"},
+    {LossKind::kMissing, "missing", "entry is missing without a trace",
+     "entries are missing without a trace"},
+    {LossKind::kUncounted, "uncounted_directories",
+     "directory has lost its entry count too, so more may be missing",
+     "directories have lost their entry counts too, so more may be missing"},
+});
+
+std::string format_byte_suffix(const planner::LossAmount& amount) {
+  return amount.bytes == 0 ? "" : fmt::format(" ({})", format_bytes(amount.bytes));
+}
+
+}  // namespace
+
+std::string format_losses(const planner::PlanSummary& summary) {
+  std::string text;
+  for (const LossDescription& description : kDescriptions) {
+    if (!summary.losses.contains(description.kind)) continue;
+    const auto& [total, directories] = summary.losses.at(description.kind);
+    text +=
+        fmt::format("\n{} {}{}:\n", total.count, total.count == 1 ? description.singular : description.plural,
+                    format_byte_suffix(total));
+    uint64_t remaining_count = total.count;
+    for (const auto& [path, amount] :
+         std::span(directories).first(std::min(directories.size(), kMaxPrintedDirectoryCount))) {
+      text += fmt::format("  {:>10}  in {}{}\n", amount.count, escape_name(path), format_byte_suffix(amount));
+      remaining_count -= amount.count;
+    }
+    if (remaining_count > 0) text += fmt::format("  {:>10}  elsewhere\n", remaining_count);
+  }
+  return text;
+}
+
+Json make_losses_json(const planner::PlanSummary& summary) {
+  Json document;
+  if (summary.format_version == 1) return document;
+  for (const LossDescription& description : kDescriptions) {
+    const auto found = summary.losses.find(description.kind);
+    const planner::LossSummary loss = found != summary.losses.end() ? found->second : planner::LossSummary{};
+    Json directories = Json::array();
+    for (const auto& [path, amount] : loss.directories) {
+      directories.push_back({{"path", escape_name(path)}, {"count", amount.count}, {"bytes", amount.bytes}});
+    }
+    document[description.json_key] = {
+        {"count", loss.total.count}, {"bytes", loss.total.bytes}, {"directories", std::move(directories)}};
+  }
+  return document;
+}
+
+}  // namespace nsrebuild::cli

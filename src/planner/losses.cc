@@ -1,0 +1,55 @@
+#include "planner/losses.h"
+
+#include <absl/algorithm/container.h>
+
+namespace nsrebuild::planner {
+namespace {
+
+// Key: the LossKind. DirectoryLoss with partial sums, so the records of one path are adjacent.
+constexpr std::string_view kLossesDataset = "losses";
+constexpr size_t kMaxDirectoryCount = 100;
+
+// Two components name a project or a home, as in /projects/genomes.
+std::string truncate_path(std::string_view path) {
+  const size_t first_end = path.find('/', 1);
+  return std::string(first_end == std::string_view::npos ? path
+                                                         : path.substr(0, path.find('/', first_end + 1)));
+}
+
+void keep_largest_losses(std::vector<DirectoryLoss>& losses) {
+  absl::c_sort(losses, [](const DirectoryLoss& left, const DirectoryLoss& right) {
+    return std::tie(right.amount.count, left.path) < std::tie(left.amount.count, right.path);
+  });
+  losses.resize(std::min(losses.size(), kMaxDirectoryCount));
+}
+
+}  // namespace
+
+void LossCounter::add_loss(LossKind kind, std::string_view directory_path, LossAmount amount) {
+  if (amount.count > 0) amounts_[{kind, truncate_path(directory_path)}] += amount;
+}
+
+void LossCounter::flush_losses(engine::TaskContext& context) {
+  for (const auto& [key, amount] : std::exchange(amounts_, {})) {
+    context.get_output(kLossesDataset)
+        .append_record(static_cast<uint64_t>(key.first), DirectoryLoss{key.second, amount});
+  }
+}
+
+std::map<LossKind, LossSummary> summarize_losses(engine::DatasetReader& reader) {
+  std::map<LossKind, LossSummary> summaries;
+  for (auto cursor = reader.open_cursor(kLossesDataset, {}); cursor->is_valid(); cursor->advance()) {
+    const auto partial = deserialize<DirectoryLoss>(cursor->get_payload());
+    auto& [total, directories] = summaries[static_cast<LossKind>(cursor->get_key())];
+    if (directories.empty() || directories.back().path != partial.path) {
+      if (directories.size() == 2 * kMaxDirectoryCount) keep_largest_losses(directories);
+      directories.push_back({partial.path});
+    }
+    directories.back().amount += partial.amount;
+    total += partial.amount;
+  }
+  for (auto& [kind, summary] : summaries) keep_largest_losses(summary.directories);
+  return summaries;
+}
+
+}  // namespace nsrebuild::planner

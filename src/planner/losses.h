@@ -1,0 +1,23 @@
+// Sums the losses of a plan by directory, for the summary that the operator confirms.
+#pragma once
+
+#include "engine/task.h"
+#include "planner/plan.h"
+
+namespace nsrebuild::planner {
+
+class LossCounter {
+ public:
+  // `directory_path` is in the format of merge::AuditRecord.
+  void add_loss(LossKind kind, std::string_view directory_path, LossAmount amount);
+  // Appends the sums to the task's output. Call it before each checkpoint.
+  void flush_losses(engine::TaskContext& context);
+
+ private:
+  std::map<std::pair<LossKind, std::string>, LossAmount> amounts_;
+};
+
+// Combines the output of all counters, in bounded memory.
+std::map<LossKind, LossSummary> summarize_losses(engine::DatasetReader& reader);
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,66 @@
+#include "planner/lost_attributes.h"
+
+#include <absl/algorithm/container.h>
+
+#include <functional>
+
+#include "planner/owner_inference.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+bool has_finding(const merge::FindingGroup& findings, Finding finding) {
+  return absl::c_any_of(findings.notes,
+                        [&](const merge::FindingNote& note) { return note.finding == finding; });
+}
+
+template <class Predicate>
+bool has_ancestor(std::span<const Ancestor> chain, Predicate predicate) {
+  return absl::c_any_of(chain, [&](const Ancestor& ancestor) {
+    return ancestor.row != nullptr && std::invoke(predicate, *ancestor.row);
+  });
+}
+
+}  // namespace
+
+void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor> chain, Emitter& emitter) {
+  merge::FindingGroup& findings = request.findings;
+  merge::AuditRecord& record = findings.record;
+  if (!has_finding(findings, Finding::kAttributesLost)) return;
+  record.likely_ownership = record.inode == cephfs::kRootInode
+                                ? merge::Ownership{0, 0, 0755}
+                                : guess_likely_owner(record.file_type, request.child_owner, chain);
+  if (record.file_type == DT_DIR) {
+    if (!has_finding(findings, Finding::kNameEncodingLost) &&
+        has_ancestor(chain, &DirectoryRow::has_name_encoding)) {
+      findings.notes.push_back(
+          {Finding::kNameEncodingLost, "an ancestor or its entries have a name encoding"});
+    }
+    return;
+  }
+  if (has_ancestor(chain, &DirectoryRow::is_encrypted)) {
+    findings.notes.push_back({.finding = Finding::kEncryptionContextLost, .lost_bytes = record.size});
+  }
+  // A hard link in one user's directory may name another user's file.
+  if (!emitter.get_settings().infer_owners || !request.has_one_name ||
+      has_finding(findings, Finding::kLinkPromoted))
+    return;
+  if (const std::optional<merge::Ownership> owner = infer_file_owner(chain)) {
+    record.likely_ownership = owner;
+    findings.notes.push_back({Finding::kOwnerInferred});
+    emitter.emit_entry_change(request.final_parent, merge::SetAttributes{request.final_name, owner});
+  }
+}
+
+bool starts_inaccessible_subtree(const merge::FindingGroup& findings, std::span<const Ancestor> chain) {
+  if (!findings.record.path.empty()) {
+    return !has_finding(findings, Finding::kDeleted) && !has_finding(findings, Finding::kLostFoundCreated);
+  }
+  if (!has_finding(findings, Finding::kAttributesLost) || has_finding(findings, Finding::kOwnerInferred))
+    return false;
+  return findings.record.inode == cephfs::kRootInode ||
+         (!chain.empty() && chain.back().inode == cephfs::kRootInode &&
+          !has_ancestor(chain, &DirectoryRow::is_root_only));
+}
+
+}  // namespace nsrebuild::planner
