@@ -83,6 +83,22 @@ void MemoryCluster::set_joinable(const std::string& filesystem_name, bool joinab
   });
 }
 
+void MemoryCluster::set_max_mds(const std::string& filesystem_name, int32_t max_mds) {
+  update_filesystem(filesystem_name, [max_mds](store::FilesystemInfo& filesystem) {
+    filesystem.max_mds = max_mds;
+    if (!filesystem.joinable) return true;
+    for (store::Rank rank = 0; rank < max_mds; ++rank) {
+      filesystem.stopped_ranks.erase(rank);
+      if (filesystem.in_ranks.insert(rank).second) filesystem.failed_ranks.insert(rank);
+    }
+    for (store::Rank rank = max_mds; filesystem.up_ranks.erase(rank) > 0; ++rank) {
+      filesystem.in_ranks.erase(rank);
+      filesystem.stopped_ranks.insert(rank);
+    }
+    return true;
+  });
+}
+
 void MemoryCluster::mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) {
   update_filesystem(filesystem_name, [rank](store::FilesystemInfo& filesystem) {
     if (filesystem.damaged_ranks.erase(rank) == 0) return false;

@@ -41,6 +41,8 @@ class MemoryCluster : public store::Cluster {
 
   std::vector<store::FilesystemInfo> list_filesystems() override;
   void set_joinable(const std::string& filesystem_name, bool joinable) override;
+  // Starts and stops ranks at once if the filesystem is joinable. It writes no object.
+  void set_max_mds(const std::string& filesystem_name, int32_t max_mds) override;
   void mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) override;
   std::vector<store::PoolInfo> list_pools() override;
   std::optional<store::PoolUsage> get_pool_usage(store::PoolId pool) override;

@@ -16,6 +16,9 @@ class SimulatedCluster : public store::Cluster {
   void set_joinable(const std::string& filesystem_name, bool joinable) override {
     node_.run_operation(1, [&](size_t) { cluster_.set_joinable(filesystem_name, joinable); });
   }
+  void set_max_mds(const std::string& filesystem_name, int32_t max_mds) override {
+    node_.run_operation(1, [&](size_t) { cluster_.set_max_mds(filesystem_name, max_mds); });
+  }
   void mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) override {
     node_.run_operation(1, [&](size_t) { cluster_.mark_rank_repaired(filesystem_name, rank); });
   }

@@ -57,7 +57,7 @@ std::string encode_journal_entry(uint64_t position, std::string_view payload);
 
 // Returns, by object name, the data of every object of the journal or purge queue `inode` that holds exactly
 // `payloads` from `position` on, header included. The objects that follow these must not exist. An MDS
-// journal also needs its pointer, and {encode_journal_event({ResetJournalEvent{}})} as the first payload.
+// journal also needs its pointer, and make_initial_event() as the first payload.
 std::map<std::string, std::string> make_journal_objects(InodeNumber inode, int64_t metadata_pool,
                                                         const std::vector<std::string>& payloads,
                                                         uint64_t position = kJournalObjectSize);

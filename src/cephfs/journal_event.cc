@@ -255,6 +255,24 @@ const MetaBlob* JournalEvent::get_metablob() const {
 
 std::string_view JournalEvent::get_type_name() const { return kEventTypes[body.index()].format.name; }
 
+JournalEvent make_initial_event(Rank rank) {
+  SubtreeMapEvent event;
+  // The lump's fnode has version 0, so the MDS replaces it with the stored one when it fetches the dirfrag.
+  const auto add_subtree = [&](InodeNumber inode) {
+    event.metablob.add_lump({inode, {}}).fnode.version = 0;
+    event.subtrees.try_emplace({inode, {}});
+  };
+  if (rank == 0) add_subtree(kRootInode);
+  add_subtree(get_mdsdir_inode(rank));
+  return {std::move(event)};
+}
+
+bool is_initial_event(const JournalEvent& event) {
+  const auto* map = std::get_if<SubtreeMapEvent>(&event.body);
+  return map != nullptr ? map->event_sequence == 0 && map->stamp == Time{} && !map->subtrees.empty()
+                        : std::holds_alternative<ResetJournalEvent>(event.body);
+}
+
 JournalEvent decode_journal_event(std::string_view payload) {
   return wire::decode_exactly<JournalEvent>(payload, "journal event");
 }

@@ -199,6 +199,13 @@ struct JournalEvent {
   std::string_view get_type_name() const;
 };
 
+// Returns the first event of a new journal: a subtree map that gives `rank` its mdsdir, and rank 0 the root.
+// A ResetJournalEvent does the same, but its replay also raises the versions of the session map and the inode
+// table without storing them, after which a later replay can fail.
+JournalEvent make_initial_event(Rank rank);
+// Whether `event` is a ResetJournalEvent or a result of make_initial_event.
+bool is_initial_event(const JournalEvent& event);
+
 JournalEvent decode_journal_event(std::string_view payload);
 std::string encode_journal_event(const JournalEvent& event);
 

@@ -14,6 +14,11 @@ bool FilesystemInfo::are_all_ranks_active() const {
   });
 }
 
+Rank FilesystemInfo::count_registered_ranks() const {
+  return std::max(in_ranks.empty() ? 0 : *in_ranks.rbegin() + 1,
+                  stopped_ranks.empty() ? 0 : *stopped_ranks.rbegin() + 1);
+}
+
 bool FilesystemInfo::uses_pool(PoolId pool) const {
   return pool == metadata_pool || std::find(data_pools.begin(), data_pools.end(), pool) != data_pools.end();
 }

@@ -48,6 +48,8 @@ struct FilesystemInfo {
 
   // True if the filesystem has a rank and each rank in `in_ranks` is "up:active".
   bool are_all_ranks_active() const;
+  // 1 + the highest rank that is in or stopped. An MDS that is given a higher rank creates its objects anew.
+  Rank count_registered_ranks() const;
   bool uses_pool(PoolId pool) const;
 };
 
@@ -62,6 +64,8 @@ struct PoolInfo {
   uint32_t pg_count = 1;
   bool has_cache_tier = false;  // A listing of the pool then omits the objects that are only in the tier.
   std::map<std::string, std::map<std::string, std::string>> applications;  // Each with its tags.
+  bool may_hold_file_data = false;   // It has no application tag, or that of a CephFS data pool.
+  std::string data_filesystem_name;  // From the application tag, which outlives the MDS map.
 };
 
 // Statistics that ceph-mgr reports to the monitors. They lag, so they are estimates.
@@ -106,6 +110,7 @@ class Cluster {
   virtual FilesystemInfo get_filesystem(const std::string& name);
   // Making a filesystem joinable also reverts `fs set down true`, under which every rank would stop again.
   virtual void set_joinable(const std::string& filesystem_name, bool joinable) = 0;
+  virtual void set_max_mds(const std::string& filesystem_name, int32_t max_mds) = 0;
   // `ceph mds repaired`. Succeeds if the rank is not damaged.
   virtual void mark_rank_repaired(const std::string& filesystem_name, Rank rank) = 0;
 

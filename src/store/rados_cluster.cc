@@ -56,6 +56,8 @@ FilesystemInfo parse_filesystem(const Json& filesystem) {
 
 PoolInfo parse_pool(const Json& pool) {
   constexpr int kErasureCodedType = 3;
+  const Json& applications = pool.at("application_metadata");
+  const Json cephfs_tags = applications.value("cephfs", Json::object());
   return {.id = pool.at("pool_id"),
           .name = pool.at("pool_name"),
           .size = pool.at("size"),
@@ -65,7 +67,10 @@ PoolInfo parse_pool(const Json& pool) {
           .snap_seq = pool.at("snap_seq"),
           .pg_count = pool.at("pg_num"),
           .has_cache_tier = pool.at("read_tier") >= 0,
-          .applications = pool.at("application_metadata")};
+          .applications = pool.at("application_metadata"),
+          .may_hold_file_data =
+              applications.empty() || (applications.contains("cephfs") && !cephfs_tags.contains("metadata")),
+          .data_filesystem_name = cephfs_tags.value("data", "")};
 }
 
 bool has_lost_rank_holder(const FilesystemInfo& older, const FilesystemInfo& newer) {
@@ -129,6 +134,13 @@ class RadosCluster : public Cluster {
     };
     if (joinable && Cluster::get_filesystem(filesystem_name).max_mds == 0) set_flag("down", false);
     set_flag("joinable", joinable);
+  }
+
+  void set_max_mds(const std::string& filesystem_name, int32_t max_mds) override {
+    run_command({{"prefix", "fs set"},
+                 {"fs_name", filesystem_name},
+                 {"var", "max_mds"},
+                 {"val", std::to_string(max_mds)}});
   }
 
   void mark_rank_repaired(const std::string& filesystem_name, Rank rank) override {
