@@ -1,0 +1,36 @@
+# Inferring owners and layouts, and counting losses
+
+## Problem
+
+With the dirfrags of /home and /projects lost, the summary said "2 attributes-lost" while 501 files became unreachable
+for their owners. It recommended `--infer-owners`, which copied the parent's mode: 0700 and 2770 became 0755.
+
+## Owners
+
+| Rule | Why not |
+|---|---|
+| The most common owner of the entries, and the ancestor's mode | The mode exposes everything below |
+| That owner, with mode 0700 | One member gets a shared project, and can reach or remove the others' files |
+| All direct entries have one owner | Another user's file may be deeper, or be named by a hard link |
+| A file belongs to the owner of a directory that only this owner can write | A finished project is often made read-only, and still holds many users' files |
+
+The rule now is that a directory goes to the user who owns its whole repaired subtree, and a file only to the user who
+alone could search one of its ancestors. Modes admit only the owner. The price is that a home with one file of root's, and
+the files of a lost dirfrag in a 0750 home, stay root's. One case remains that no evidence reveals: a file that root put
+into a user's private directory for somebody else.
+
+## Reading the subtree
+
+Passing owners and layouts upward from every directory would be exact, but a site whose files are all in a second pool
+would walk the ancestors of every directory, damaged or not. Reading downward from each directory with lost attributes
+costs in proportion to the damage, and stops at the first counterexample. Owners need the whole subtree, up to a limit.
+A layout needs a sample, because a wrong one affects only new files and has a finding to review. The stage does not run
+unless `--infer-owners` is given or some file has a layout other than the default. Neither design was timed.
+
+## Counting
+
+Inaccessible files are the repaired recursive statistics of each topmost root-only directory, so nothing is listed. Missing
+entries are a fragment's newest surviving count minus its rebuilt entries. The inode's `dirstat` alone would give false
+losses without damage, since it lags behind a dirfrag on another rank, so the scan also keeps the journals' fnodes.
+A count is as old as its record: an entry that was removed later counts as missing, and one that was created later can
+hide a missing one.
