@@ -1,5 +1,7 @@
 #include "lab/simulation/network.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -37,6 +39,11 @@ void SimulatedNode::crash_node() {
   thaw_node();
 }
 
+void SimulatedNode::freeze_node() {
+  is_frozen_ = true;
+  process_.pause_process();
+}
+
 void SimulatedNode::thaw_node() {
   is_frozen_ = false;
   process_.resume_process();
@@ -58,6 +65,7 @@ void SimulatedNode::transmit_message() {
 
 void SimulatedNode::inject_fault(Fault fault) {
   Simulator& simulator = network_.simulator_;
+  spdlog::info("fault: {} in process {}", get_fault_name(fault), index_);
   if (fault == Fault::kTimeout || fault == Fault::kLateWrite) throw_timeout();
   if (fault == Fault::kCrash) crash_node();
   if (fault == Fault::kCrashAll) network_.crash_all_nodes();
@@ -65,9 +73,9 @@ void SimulatedNode::inject_fault(Fault fault) {
   if (fault == Fault::kStall) simulator.sleep_for(simulator.draw_duration({}, seconds(20)));
   if (fault == Fault::kPartition)
     partition_end_time_ = simulator.get_time() + simulator.draw_duration({}, seconds(20));
-  if (fault == Fault::kFreeze) is_frozen_ = true;
-  if (fault == Fault::kFreeze || fault == Fault::kPause) process_.pause_process();
+  if (fault == Fault::kFreeze) freeze_node();
   if (fault == Fault::kPause) {
+    process_.pause_process();
     simulator.start_fiber(nullptr, [this, &simulator] {
       simulator.sleep_for(simulator.draw_duration({}, seconds(40)));
       if (!is_frozen_) process_.resume_process();
@@ -104,7 +112,7 @@ void SimulatedNode::list_objects(store::PoolId pool, store::HashRange range,
   for (bool has_more = true; has_more;) {
     store::ListPage page;
     run_operation(1, [&](size_t) {
-      network_.store_.list_objects(pool, range, [&](store::ListPage& first_page) {
+      store_.list_objects(pool, range, [&](store::ListPage& first_page) {
         page = std::move(first_page);
         return false;
       });
@@ -118,7 +126,7 @@ void SimulatedNode::list_objects(store::PoolId pool, store::HashRange range,
 std::vector<store::ReadResult> SimulatedNode::read_batch(std::span<const store::ReadRequest> requests) {
   std::vector<store::ReadResult> results(requests.size());
   run_operation(requests.size(), [&](size_t index) {
-    results[index] = network_.store_.read_object(requests[index]);
+    results[index] = store_.read_object(requests[index]);
     if (requests[index].object.name.starts_with("run.") && network_.draw_corruption()) {
       for (char& byte : results[index].data) byte ^= 1;
     }
@@ -128,14 +136,32 @@ std::vector<store::ReadResult> SimulatedNode::read_batch(std::span<const store::
 
 std::vector<store::WriteResult> SimulatedNode::write_batch(std::span<const store::WriteRequest> requests) {
   std::vector<store::WriteResult> results(requests.size());
-  store::ObjectStore& store = network_.store_;
   const bool has_version_guard = std::any_of(requests.begin(), requests.end(),
                                              [](const auto& request) { return request.require_version; });
+  uint64_t fault_weight = has_version_guard ? kVersionGuardFaultWeight : kWriteFaultWeight;
+  if (const auto& is_target = network_.options_.is_fault_target)
+    fault_weight = std::any_of(requests.begin(), requests.end(), is_target) ? 1 : 0;
+  const auto apply_write = [&](size_t index) {
+    if (const auto found = write_counts_.find(requests[index].object); found != write_counts_.end())
+      ++found->second;
+    results[index] = store_.write_object(requests[index]);
+  };
   run_operation(
-      requests.size(), [&](size_t index) { results[index] = store.write_object(requests[index]); },
-      [&](size_t index) { return [&store, request = requests[index]] { store.write_object(request); }; },
-      has_version_guard ? kVersionGuardFaultWeight : kWriteFaultWeight);
+      requests.size(), apply_write, [&](size_t index) { return make_late_write(requests[index]); },
+      fault_weight);
   return results;
+}
+
+std::function<void()> SimulatedNode::make_late_write(const store::WriteRequest& request) {
+  const uint64_t write_count = network_.options_.orders_late_writes ? ++write_counts_[request.object] : 0;
+  return [this, request, write_count] {
+    if (write_count != 0 && write_count != write_counts_.at(request.object)) return;
+    try {
+      store_.write_object(request);
+    } catch (const store::StoreError& error) {
+      spdlog::debug("the late write to {} is rejected: {}", request.object.name, error.what());
+    }
+  };
 }
 
 std::unique_ptr<store::Watch> SimulatedNode::watch_object(const store::ObjectId& object,
@@ -152,13 +178,13 @@ std::unique_ptr<store::Watch> SimulatedNode::watch_object(const store::ObjectId&
       });
     } while (simulator.draw_below(100) < kNotificationDuplicationPercent);
   };
-  run_operation(1, [&](size_t) { watch->registration = network_.store_.watch_object(object, deliver); });
+  run_operation(1, [&](size_t) { watch->registration = store_.watch_object(object, deliver); });
   return watch;
 }
 
 // Like a real notification, it neither waits nor fails.
 void SimulatedNode::notify_watchers(const store::ObjectId& object, std::string_view payload) {
-  if (is_reachable()) network_.store_.notify_watchers(object, payload);
+  if (is_reachable()) store_.notify_watchers(object, payload);
 }
 
 void Network::crash_all_nodes() {
@@ -171,17 +197,29 @@ void Network::release_faults() {
   for (const auto& write : std::exchange(held_writes_, {})) write();
 }
 
+void Network::set_options(NetworkOptions options) {
+  options_ = std::move(options);
+  options_.max_fault_count += count_faults();
+  options_.fault_free_operation_count += operation_count_;
+}
+
+uint64_t Network::count_faults() const {
+  return std::accumulate(fault_counts_.begin(), fault_counts_.end(), uint64_t{0});
+}
+
 bool Network::is_fault_due() {
   return operation_count_ >= options_.fault_free_operation_count &&
-         std::accumulate(fault_counts_.begin(), fault_counts_.end(), uint64_t{0}) <
-             options_.max_fault_count &&
+         count_faults() < options_.max_fault_count &&
          simulator_.draw_below(options_.operations_per_fault) == 0;
 }
 
 std::optional<Fault> Network::draw_fault(bool is_write, uint64_t weight) {
+  if (options_.is_fault_target && !is_write) return std::nullopt;
   for (uint64_t draw_count = weight; draw_count > 0; --draw_count) {
     if (!is_fault_due()) continue;
-    auto fault = static_cast<Fault>(simulator_.draw_below(static_cast<uint64_t>(Fault::kCorruptRead)));
+    Fault fault = options_.fault_kinds.empty()
+                      ? static_cast<Fault>(simulator_.draw_below(static_cast<uint64_t>(Fault::kCorruptRead)))
+                      : simulator_.draw_element(options_.fault_kinds);
     if (fault == Fault::kLateWrite && !is_write) fault = Fault::kTimeout;
     ++fault_counts_[static_cast<size_t>(fault)];
     return fault;

@@ -37,6 +37,11 @@ struct NetworkOptions {
   uint64_t fault_free_operation_count = 0;  // Delays the faults, so that they also reach the last stages.
   // Whether the job can still recompute a run. If empty, it never can.
   std::function<bool()> can_corrupt_runs;
+  std::vector<Fault> fault_kinds;  // Empty for all.
+  // If set, faults strike only the batches that have such a write, and operations_per_fault counts those.
+  std::function<bool(const store::WriteRequest&)> is_fault_target;
+  // As in RADOS, a late write is not applied after a later write of its process to the same object.
+  bool orders_late_writes = false;
 };
 
 class Network;
@@ -44,7 +49,8 @@ class Network;
 // One process, and its connection to the store.
 class SimulatedNode : public store::ObjectStore {
  public:
-  SimulatedNode(Network& network, SimulatedProcess& process) : network_(network), process_(process) {}
+  SimulatedNode(Network& network, SimulatedProcess& process, store::ObjectStore& store, size_t index)
+      : network_(network), process_(process), store_(store), index_(index) {}
 
   SimulatedProcess& get_process() { return process_; }
   bool should_stop() const { return is_crashed_ || is_signalled_; }
@@ -53,6 +59,7 @@ class SimulatedNode : public store::ObjectStore {
   // A crashed process unwinds its threads, but all its operations fail without effect.
   void crash_node();
   void signal_node() { is_signalled_ = true; }
+  void freeze_node();
   void thaw_node();
 
   // Calls `apply_step` for each index below `step_count`, unless a fault ends the operation with ETIMEDOUT.
@@ -73,10 +80,14 @@ class SimulatedNode : public store::ObjectStore {
   bool is_reachable() const;
   void transmit_message();
   void inject_fault(Fault fault);
+  std::function<void()> make_late_write(const store::WriteRequest& request);
   [[noreturn]] void throw_timeout();
 
   Network& network_;
   SimulatedProcess& process_;
+  store::ObjectStore& store_;
+  const size_t index_;
+  std::map<store::ObjectId, uint64_t> write_counts_;  // Of the objects that have had an ordered late write.
   bool is_crashed_ = false;
   bool is_signalled_ = false;
   bool is_frozen_ = false;
@@ -88,7 +99,13 @@ class Network {
   Network(Simulator& simulator, store::ObjectStore& store, NetworkOptions options)
       : simulator_(simulator), store_(store), options_(std::move(options)) {}
 
-  SimulatedNode& add_node() { return nodes_.emplace_back(*this, simulator_.create_process()); }
+  SimulatedNode& add_node() { return add_node(store_); }
+  // The node's requests arrive at `store`.
+  SimulatedNode& add_node(store::ObjectStore& store) {
+    return nodes_.emplace_back(*this, simulator_.create_process(), store, nodes_.size());
+  }
+  // The fault and operation counts of `options` start now.
+  void set_options(NetworkOptions options);
   void crash_all_nodes();
   // Ends fault injection, thaws the frozen processes, and applies the writes that were held until now.
   void release_faults();
@@ -99,6 +116,7 @@ class Network {
  private:
   friend class SimulatedNode;
 
+  uint64_t count_faults() const;
   bool is_fault_due();
   std::optional<Fault> draw_fault(bool is_write, uint64_t weight);
   bool draw_corruption();

@@ -40,32 +40,28 @@ class Scenario {
     Duration start_time{};
   };
 
-  template <class Value>
-  Value draw_one_of(std::initializer_list<Value> values) {
-    return std::data(values)[simulator_.draw_below(values.size())];
-  }
-
   NetworkOptions draw_network_options() {
     if (is_fault_free_) return {};
-    return {.max_latency = milliseconds(draw_one_of({1, 1, 10, 100, 300})),
-            .notification_loss_percent = draw_one_of<uint64_t>({0, 0, 0, 0, 0, 10, 10, 100}),
-            .operations_per_fault = draw_one_of<uint64_t>({15, 40, 120, 400}),
+    return {.max_latency = milliseconds(simulator_.draw_one_of({1, 1, 10, 100, 300})),
+            .notification_loss_percent = simulator_.draw_one_of<uint64_t>({0, 0, 0, 0, 0, 10, 10, 100}),
+            .operations_per_fault = simulator_.draw_one_of<uint64_t>({15, 40, 120, 400}),
             .max_fault_count = 1 + simulator_.draw_below(24),
-            .fault_free_operation_count = simulator_.draw_below(draw_one_of({1, 400, 800})),
+            .fault_free_operation_count = simulator_.draw_below(simulator_.draw_one_of({1, 400, 800})),
             .can_corrupt_runs = [this] { return !workload_.is_sealed(); }};
   }
 
   void draw_roles() {
     if (is_fault_free_) return roles_.push_back({});
-    const uint64_t command_count = draw_one_of({1, 1, 2});
+    const uint64_t command_count = simulator_.draw_one_of({1, 1, 2});
     const uint64_t agent_count = simulator_.draw_below(5);
     for (uint64_t index = 0; index < command_count + agent_count; ++index) {
-      roles_.push_back(
-          {.is_agent = index >= command_count,
-           .options = {.host = fmt::format("host{}", index % 4),
-                       .thread_count = draw_one_of<uint32_t>({1, 2, 3}),
-                       .memory_limit_bytes = draw_one_of<uint64_t>({96 << 10, 1 << 20, 1 << 30, 1 << 30})},
-           .start_time = simulator_.draw_duration({}, draw_one_of<Duration>({milliseconds(5), seconds(5)}))});
+      roles_.push_back({.is_agent = index >= command_count,
+                        .options = {.host = fmt::format("host{}", index % 4),
+                                    .thread_count = simulator_.draw_one_of<uint32_t>({1, 2, 3}),
+                                    .memory_limit_bytes = simulator_.draw_one_of<uint64_t>(
+                                        {96 << 10, 1 << 20, 1 << 30, 1 << 30})},
+                        .start_time = simulator_.draw_duration(
+                            {}, simulator_.draw_one_of<Duration>({milliseconds(5), seconds(5)}))});
     }
   }
 

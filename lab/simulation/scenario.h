@@ -1,6 +1,7 @@
 // One seeded run of a job: draws the processes and the faults, and restarts what crashes until the job ends.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,7 @@ struct ScenarioResult {
   FaultCounts fault_counts{};
   uint64_t operation_count = 0;
   uint64_t schedule_digest = 0;
+  std::map<std::string, uint64_t> event_counts;  // What the seed covered, by name.
 };
 
 // Seed 0 has one process, ample memory and no faults.

@@ -37,6 +37,15 @@ class Simulator {
   uint64_t get_schedule_digest() const { return schedule_digest_; }
   uint64_t draw_number() { return random_(); }
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
+  bool draw_chance(uint64_t percent) { return draw_below(100) < percent; }
+  template <class Value>
+  Value draw_one_of(std::initializer_list<Value> values) {
+    return std::data(values)[draw_below(values.size())];
+  }
+  template <class Value>
+  Value draw_element(const std::vector<Value>& values) {
+    return values[draw_below(values.size())];
+  }
   Duration draw_duration(Duration low, Duration high) {
     return low + Duration(draw_below((high - low).count() + 1));
   }

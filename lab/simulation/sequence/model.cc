@@ -1,0 +1,90 @@
+#include "lab/simulation/sequence/model.h"
+
+#include <absl/algorithm/container.h>
+
+#include <set>
+#include <utility>
+
+#include "lab/simulation/sequence/violation.h"
+
+namespace nsrebuild::lab {
+
+void Model::apply_operation(const Operation& operation) {
+  update_trees([&](ModelTree& tree) {
+    if (!tree.apply_operation(operation))
+      throw Violation("'{}' is impossible", describe_operation(operation));
+  });
+}
+
+void Model::update_trees(const std::function<void(ModelTree&)>& update) {
+  for (State& state : states_) update(state.tree);
+}
+
+uint64_t Model::begin_operation(Operation operation) {
+  const uint64_t id = next_id_++;
+  if (operation.kind == OperationKind::kCreate) operation.inode = id;
+  open_operations_[id] = std::move(operation);
+  // The loop also visits the states that it appends, which gives every order of concurrent operations.
+  size_t visited_count = 0;
+  while (visited_count < states_.size()) {
+    const State state = states_[visited_count++];
+    for (const auto& [open_id, open_operation] : open_operations_) {
+      if (!state.effects.contains(open_id)) add_successors(state, open_id, open_operation);
+    }
+  }
+  return id;
+}
+
+void Model::add_successors(const State& state, uint64_t id, const Operation& operation) {
+  State successor = state;
+  if (!successor.tree.apply_operation(operation)) return;
+  successor.effects[id] = Effect::kComplete;
+  add_state(successor);
+  if (operation.kind != OperationKind::kWrite) return;
+  // As on any filesystem, an interrupted fsync may store the size without the data.
+  successor.tree.inodes.at(operation.inode).words = state.tree.inodes.at(operation.inode).words;
+  successor.effects[id] = Effect::kPartial;
+  add_state(std::move(successor));
+}
+
+void Model::add_state(State state) {
+  if (!absl::c_linear_search(states_, state)) states_.push_back(std::move(state));
+}
+
+void Model::end_operation(uint64_t id, Reply reply, InodeNumber created_inode) {
+  open_operations_.erase(id);
+  const auto is_contradicted = [&](const State& state) {
+    const auto effect = state.effects.find(id);
+    if (reply != Reply::kAcknowledged) return reply == Reply::kRefused && effect != state.effects.end();
+    const auto& inodes = state.tree.inodes;
+    const bool reuses_number = inodes.contains(id) && inodes.contains(created_inode);
+    return effect == state.effects.end() || effect->second != Effect::kComplete || reuses_number;
+  };
+  if (absl::c_all_of(states_, is_contradicted)) {
+    throw Violation("no possible tree explains that the mount {} an operation",
+                    reply == Reply::kRefused ? "refused" : "acknowledged");
+  }
+  for (State& state : std::exchange(states_, {})) {
+    if (is_contradicted(state)) continue;
+    state.effects.erase(id);
+    if (created_inode != 0) state.tree.renumber_inode(id, created_inode);
+    add_state(std::move(state));
+  }
+}
+
+void Model::check_tree(const ModelTree& actual) {
+  std::set<std::string> differences;
+  std::vector<State> matches;
+  for (const State& state : states_) {
+    if (const auto difference = find_difference(state.tree, actual)) {
+      differences.insert(*difference);
+    } else {
+      matches.push_back({actual, state.effects});
+    }
+  }
+  if (matches.empty()) throw Violation("{}", fmt::join(differences, " | or: "));
+  states_ = std::move(matches);
+  open_operations_.clear();
+}
+
+}  // namespace nsrebuild::lab

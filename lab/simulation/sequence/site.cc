@@ -1,0 +1,185 @@
+#include "lab/simulation/sequence/site.h"
+
+#include <spdlog/spdlog.h>
+
+#include "lab/simulation/sequence/stored_metadata.h"
+#include "lab/simulation/simulated_cluster.h"
+#include "store/omap_paging.h"
+
+namespace nsrebuild::lab {
+namespace {
+
+constexpr uint32_t kPgCount = 2;
+constexpr uint64_t kHostCount = 2;
+// Small pages give the scan checkpoints, and make omap reads paged.
+constexpr MemoryStoreOptions kStoreOptions{.list_page_size = 12, .max_omap_entries = 8};
+
+MemoryClusterState make_cluster_state(int32_t rank_count) {
+  MemoryClusterState state = make_failed_filesystem_state(rank_count);
+  state.osd_hosts = {"host0", "host1"};
+  for (store::PoolInfo& pool : state.pools) pool.pg_count = kPgCount;
+  return state;
+}
+
+bool is_filesystem_write(const store::WriteRequest& request) {
+  return request.object.pool <= kSequenceDataPool && request.object.rados_namespace.empty();
+}
+
+bool is_file_data_write(const store::WriteRequest& request) {
+  return is_filesystem_write(request) && request.object.pool == kSequenceDataPool &&
+         (request.remove || request.truncate_size || !request.write_data.empty());
+}
+
+bool is_removal(const store::WriteRequest& request) { return request.remove; }
+bool is_any_write(const store::WriteRequest& /*request*/) { return true; }
+
+// An absent object equals an empty one: a late exclusive create may leave one, which is never linked.
+auto read_contents(MemoryStore& store, const store::ObjectId& object) {
+  std::vector<store::ReadRequest> requests{{.object = object,
+                                            .data = store::ByteRange{},
+                                            .xattrs = true,
+                                            .omap_header = true,
+                                            .omap_range = store::OmapRange{}}};
+  const store::ReadResult result = store::read_all_pages(store, requests).front();
+  return std::tuple(result.data, result.xattrs, result.omap_header, result.omap);
+}
+
+class ClusterClient : public SimulatedCluster {
+ public:
+  ClusterClient(SimulatedNode& node, store::Cluster& cluster, std::string address)
+      : SimulatedCluster(node, cluster), address_(std::move(address)) {}
+
+  std::vector<std::string> get_client_addresses() override { return {address_}; }
+
+ private:
+  const std::string address_;
+};
+
+}  // namespace
+
+// The store as the OSDs serve it to one client address. Late writes pass through it too.
+class Site::OsdSession : public store::ObjectStore {
+ public:
+  OsdSession(Site& site, const SiteProcess& process, std::string address)
+      : site_(site), process_(process), address_(std::move(address)) {}
+
+  void list_objects(store::PoolId pool, store::HashRange range,
+                    const std::function<bool(store::ListPage&)>& consume) override {
+    access_store().list_objects(pool, range, consume);
+  }
+  std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override {
+    return access_store().read_batch(requests);
+  }
+  std::vector<store::WriteResult> write_batch(std::span<const store::WriteRequest> requests) override {
+    std::vector<store::WriteResult> results;
+    for (const store::WriteRequest& request : requests) results.push_back(apply_write(request));
+    return results;
+  }
+  std::unique_ptr<store::Watch> watch_object(const store::ObjectId& object,
+                                             std::function<void(std::string_view)> on_notify) override {
+    return access_store().watch_object(object, std::move(on_notify));
+  }
+  void notify_watchers(const store::ObjectId& object, std::string_view payload) override {
+    if (!site_.cluster_.is_blocklisted(address_)) site_.store_.notify_watchers(object, payload);
+  }
+
+ private:
+  MemoryStore& access_store() {
+    if (site_.cluster_.is_blocklisted(address_))
+      throw store::StoreError("this client is blocklisted", ESHUTDOWN);
+    return site_.store_;
+  }
+
+  store::WriteResult apply_write(const store::WriteRequest& request) {
+    MemoryStore& store = access_store();
+    if (!is_filesystem_write(request)) return store.write_object(request);
+    const auto prior_contents =
+        site_.is_read_only_ ? std::optional(read_contents(store, request.object)) : std::nullopt;
+    const store::WriteResult result = store.write_object(request);
+    if (result.applied)
+      spdlog::debug("{} {} {}", process_.name, request.remove ? "removes" : "writes", request.object.name);
+    if (prior_contents && prior_contents != read_contents(store, request.object)) {
+      site_.report_violation(
+          fmt::format("{} changed object {} while the MDS was serving", process_.name, request.object.name));
+    }
+    return result;
+  }
+
+  Site& site_;
+  const SiteProcess& process_;
+  const std::string address_;
+};
+
+Site::Site(uint64_t seed)
+    : simulator_(seed),
+      store_(kStoreOptions),
+      cluster_(make_cluster_state(simulator_.draw_one_of({1, 1, 1, 2})), &store_),
+      base_options_{
+          .max_latency = std::chrono::milliseconds(simulator_.draw_one_of({1, 1, 1, 10, 10, 100, 300})),
+          .notification_loss_percent = simulator_.draw_one_of<uint64_t>({0, 0, 0, 0, 0, 10, 10, 100}),
+          .orders_late_writes = true},
+      network_(simulator_, store_, base_options_) {}
+
+SiteProcess& Site::start_process(const std::string& name, ProcessBody body) {
+  const size_t index = processes_.size();
+  const std::string address = fmt::format("127.0.0.1:0/{}", index);
+  SiteProcess& process = processes_.emplace_back(SiteProcess{fmt::format("process {} ({})", index, name)});
+  process.osd_session = std::make_unique<OsdSession>(*this, process, address);
+  SimulatedNode& node = network_.add_node(*process.osd_session);
+  process.node = &node;
+  const engine::WorkerOptions options{
+      .host = fmt::format("host{}", index % kHostCount),
+      .thread_count = simulator_.draw_one_of<uint32_t>({1, 2, 3}),
+      .memory_limit_bytes = simulator_.draw_one_of<uint64_t>({96 << 10, 1 << 20, 1 << 30, 1 << 30}),
+      .should_stop = [&node] { return node.should_stop(); }};
+  spdlog::info("{} starts", process.name);
+  simulator_.start_fiber(
+      &node.get_process(), [this, &process, &node, address, options, body = std::move(body)] {
+        try {
+          ClusterClient cluster(node, cluster_, address);
+          body({node, cluster, node.get_process()}, options);
+        } catch (const Error& error) {
+          process.error = error;
+        } catch (const std::exception& exception) {
+          report_violation(fmt::format("{}: {}", process.name, exception.what()));
+        }
+        spdlog::info("{} ends: {}", process.name, process.error ? process.error->what() : "success");
+        node.crash_node();
+        process.has_ended = true;
+      });
+  return process;
+}
+
+// Uniform faults rarely strike between two particular writes, so most draws select a class of writes.
+void Site::draw_faults(std::function<bool()> can_corrupt_runs) {
+  NetworkOptions options = base_options_;
+  if (simulator_.draw_chance(35)) {
+    options.operations_per_fault = simulator_.draw_one_of<uint64_t>({15, 40, 120, 400});
+    options.max_fault_count = simulator_.draw_below(7);
+    options.fault_free_operation_count = simulator_.draw_below(simulator_.draw_one_of({1, 100, 400}));
+    options.can_corrupt_runs = std::move(can_corrupt_runs);
+  } else {
+    options.is_fault_target = simulator_.draw_one_of(
+        {&is_filesystem_write, &is_filesystem_write, &is_file_data_write, &is_removal, &is_any_write});
+    options.operations_per_fault = simulator_.draw_one_of<uint64_t>({1, 2, 4, 10});
+    options.max_fault_count = simulator_.draw_below(3);
+  }
+  if (simulator_.draw_chance(50))
+    options.fault_kinds = {Fault::kCrash, Fault::kCrashAll, Fault::kFreeze, Fault::kLateWrite};
+  network_.set_options(std::move(options));
+}
+
+void Site::report_violation(std::string violation) {
+  spdlog::error("violation: {}", violation);
+  result_.violations.push_back(std::move(violation));
+}
+
+ScenarioResult Site::get_result() const {
+  ScenarioResult result = result_;
+  result.fault_counts = network_.get_fault_counts();
+  result.operation_count = network_.get_operation_count();
+  result.schedule_digest = simulator_.get_schedule_digest();
+  return result;
+}
+
+}  // namespace nsrebuild::lab

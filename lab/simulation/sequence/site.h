@@ -1,0 +1,61 @@
+// The cluster of one simulated sequence, and the nsrebuild processes that are connected to it.
+#pragma once
+
+#include <deque>
+
+#include "job/recovery_job.h"
+#include "lab/memory/memory_cluster.h"
+#include "lab/memory/memory_store.h"
+#include "lab/simulation/scenario.h"
+
+namespace nsrebuild::lab {
+
+constexpr char kFilesystemName[] = "cephfs";
+
+struct SiteProcess {
+  std::string name;
+  std::unique_ptr<store::ObjectStore> osd_session;
+  SimulatedNode* node = nullptr;
+  bool has_ended = false;
+  std::optional<Error> error;
+};
+
+class Site {
+ public:
+  using ProcessBody = std::function<void(const job::Backend&, const engine::WorkerOptions&)>;
+
+  explicit Site(uint64_t seed);
+
+  Simulator& get_simulator() { return simulator_; }
+  MemoryStore& get_store() { return store_; }
+  MemoryCluster& get_cluster() { return cluster_; }
+  Network& get_network() { return network_; }
+  std::deque<SiteProcess>& get_processes() { return processes_; }
+
+  // The process has a client address of its own. Any exception of `body` other than Error is a violation.
+  SiteProcess& start_process(const std::string& name, ProcessBody body);
+  // Replaces the faults that are still to come with a new draw, or with none.
+  void draw_faults(std::function<bool()> can_corrupt_runs);
+  void disable_faults() { network_.set_options(base_options_); }
+  // While it is set, a process that changes an object of the filesystem is a violation.
+  void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
+
+  void report_violation(std::string violation);
+  bool has_violation() const { return !result_.violations.empty(); }
+  void count_event(const std::string& name) { ++result_.event_counts[name]; }
+  ScenarioResult get_result() const;
+
+ private:
+  class OsdSession;
+
+  Simulator simulator_;
+  MemoryStore store_;
+  MemoryCluster cluster_;
+  const NetworkOptions base_options_;
+  Network network_;
+  std::deque<SiteProcess> processes_;
+  bool is_read_only_ = false;
+  ScenarioResult result_;
+};
+
+}  // namespace nsrebuild::lab
