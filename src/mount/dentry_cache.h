@@ -15,12 +15,14 @@ class DentryCache {
   struct Stamp {
     ViewKind kind = ViewKind::kCurrent;
     uint64_t write_count = 0;
-    Clock::time_point read_at;
+    engine::Duration read_at{};
   };
   using ListingPtr = std::shared_ptr<const std::string>;  // Consecutive serialized ListedEntry records.
 
+  explicit DentryCache(engine::Runtime& runtime) : runtime_(runtime) {}
+
   Stamp make_stamp(ViewKind kind, InodeNumber directory) {
-    return {kind, get_write_count(directory), Clock::now()};
+    return {kind, get_write_count(directory), runtime_.get_monotonic_time()};
   }
   // Call after writing to `directory`.
   void invalidate_directory(InodeNumber directory) { ++get_write_count(directory); }
@@ -54,9 +56,10 @@ class DentryCache {
   // An old view never changes, so only kCurrent expires.
   bool is_valid(const Stamp& stamp, ViewKind kind, InodeNumber directory) {
     return stamp.kind == kind && stamp.write_count == get_write_count(directory) &&
-           (kind != ViewKind::kCurrent || Clock::now() - stamp.read_at < kCacheTimeout);
+           (kind != ViewKind::kCurrent || runtime_.get_monotonic_time() - stamp.read_at < kCacheTimeout);
   }
 
+  engine::Runtime& runtime_;
   std::array<std::atomic<uint64_t>, 1021> write_counts_{};
   BoundedCache<std::pair<InodeNumber, std::string>, std::pair<Stamp, std::string>> dentries_{192 << 20};
   BoundedCache<InodeNumber, std::pair<Stamp, ListingPtr>> listings_{16 << 20};

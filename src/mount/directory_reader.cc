@@ -219,7 +219,7 @@ void DirectoryReader::prefetch_listings(const View& view) {
   std::vector<InodeNumber> directories{view.directory};
   {
     const std::lock_guard lock(prefetch_mutex_);
-    if (Clock::now() - listed_at_ > kTraversalInterval) return;
+    if (views_.get_runtime().get_monotonic_time() - listed_at_ > kTraversalInterval) return;
     for (; !prefetch_queue_.empty() && directories.size() < kPrefetchBatchSize; prefetch_queue_.pop_front()) {
       if (prefetch_queue_.front() != view.directory) directories.push_back(prefetch_queue_.front());
     }
@@ -256,7 +256,7 @@ void DirectoryReader::prefetch_listings(const View& view) {
 
 void DirectoryReader::queue_for_prefetch(const std::vector<InodeNumber>& directories) {
   const std::lock_guard lock(prefetch_mutex_);
-  listed_at_ = Clock::now();
+  listed_at_ = views_.get_runtime().get_monotonic_time();
   prefetch_queue_.insert(prefetch_queue_.begin(), directories.begin(), directories.end());
   prefetch_queue_.resize(std::min(prefetch_queue_.size(), kPrefetchQueueSize));
 }

@@ -44,13 +44,13 @@ class DirectoryReader {
   store::ObjectReader& store_;
   ViewResolver& views_;
   store::PoolId metadata_pool_;
-  DentryCache cache_;
+  DentryCache cache_{views_.get_runtime()};
 
   // The key of each dirfrag that the latest uncached lookup found.
   BoundedCache<std::string, std::string> last_read_keys_{1 << 20};
   std::mutex prefetch_mutex_;
   std::deque<InodeNumber> prefetch_queue_;  // Subdirectories not yet listed, in depth-first order.
-  Clock::time_point listed_at_;
+  engine::Duration listed_at_{};
 };
 
 }  // namespace nsrebuild::mount

@@ -27,7 +27,8 @@ JobMonitor::JobMonitor(const job::Backend& backend, job::JobSelector selector,
 
 std::shared_ptr<Plan> JobMonitor::get_plan() {
   std::unique_lock lock(mutex_);
-  const bool is_expired = close_reason_.empty() && Clock::now() - polled_at_ > kCacheTimeout;
+  const bool is_expired =
+      close_reason_.empty() && backend_.runtime.get_monotonic_time() - polled_at_ > kCacheTimeout;
   lock.unlock();
   if (is_expired) poll_job();
   return get_cached_plan();
@@ -39,7 +40,7 @@ std::shared_ptr<Plan> JobMonitor::read_plan() {
 }
 
 void JobMonitor::poll_job() {
-  const Clock::time_point started_at = Clock::now();
+  const engine::Duration started_at = backend_.runtime.get_monotonic_time();
   update_plan();
   const store::FilesystemInfo filesystem = backend_.cluster.get_filesystem(filesystem_.name);
   if (!filesystem.up_ranks.empty() || filesystem.last_failure_id != filesystem_.last_failure_id) {

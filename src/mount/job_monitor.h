@@ -25,6 +25,8 @@ class JobMonitor {
   // Reads the job and the MDS map, and closes the mount if the job has ended or an MDS has started.
   void poll_job();
 
+  engine::Runtime& get_runtime() const { return backend_.runtime; }
+
   // Permanently ends reads and writes. `reason` is a clause for the user.
   void close_mount(const std::string& reason);
   bool is_closed() const;
@@ -47,7 +49,7 @@ class JobMonitor {
   std::optional<job::RecoveryJob> job_;
   std::optional<job::RecoveryJob> undoable_job_;  // It had written every repair when the mount started.
   std::shared_ptr<Plan> plan_;
-  Clock::time_point polled_at_;
+  engine::Duration polled_at_{};
   std::string close_reason_;
 };
 

@@ -18,9 +18,6 @@ constexpr uint64_t kMinSequentialBytes = 256 << 10;
 
 }  // namespace
 
-ReadAheadPool::ReadAheadPool(store::ObjectReader& object_reader)
-    : store(object_reader), threads(kThreadCount) {}
-
 FileSlice ReadAhead::read_range(const InodeSnapshot& inode, uint64_t offset, uint64_t length) {
   if (offset >= inode->size || length == 0) return {};
   length = std::min(length, inode->size - offset);
@@ -82,7 +79,8 @@ ReadAhead::Chunk ReadAhead::start_chunk(uint64_t index) {
   });
   auto promise = std::make_shared<std::promise<std::shared_ptr<const std::string>>>();
   Chunk chunk = promise->get_future().share();
-  boost::asio::post(pool_.threads, [store = &pool_.store, inode = inode_, index, buffer, promise] {
+  std::call_once(pool_.threads_started, [this] { pool_.threads.emplace(kThreadCount); });
+  boost::asio::post(*pool_.threads, [store = &pool_.store, inode = inode_, index, buffer, promise] {
     const uint64_t offset = index * kChunkBytes;
     try {
       *buffer = read_file_range(*store, *inode, offset, std::min(kChunkBytes, inode->size - offset));

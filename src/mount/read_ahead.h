@@ -24,11 +24,12 @@ struct FileSlice {
 
 // The threads and the memory budget that all ReadAhead objects share. It must outlive them.
 struct ReadAheadPool {
-  explicit ReadAheadPool(store::ObjectReader& object_reader);
+  explicit ReadAheadPool(store::ObjectReader& object_reader) : store(object_reader) {}
 
   store::ObjectReader& store;
   std::atomic<size_t> chunk_count = 0;
-  boost::asio::thread_pool threads;
+  std::once_flag threads_started;
+  std::optional<boost::asio::thread_pool> threads;  // Started for the first chunk.
 };
 
 // The read state of one file handle. Thread-safe.

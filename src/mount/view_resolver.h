@@ -52,6 +52,9 @@ class ViewResolver {
   std::shared_ptr<const PriorValues> find_prior_values(ViewKind kind, const store::ObjectId& object,
                                                        InodeNumber inode, uint64_t index);
   store::ObjectId get_object(InodeNumber directory, cephfs::Frag frag);
+  engine::Runtime& get_runtime() const {
+    return monitor_ != nullptr ? monitor_->get_runtime() : engine::get_system_runtime();
+  }
   bool has_plan() { return monitor_ != nullptr && monitor_->get_plan() != nullptr; }
 
  private:
