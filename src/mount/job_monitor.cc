@@ -120,7 +120,7 @@ void JobMonitor::update_plan() {
     std::unique_lock lock(mutex_);
     const bool has_plan = plan_ != nullptr;
     lock.unlock();
-    if (has_plan || phase != job::Phase::kAbandoned || job->read_plan_summary()) {
+    if (has_plan || phase < job::Phase::kAbandoned || job->read_plan_summary()) {
       return close_mount("the recovery job is reopening the filesystem, or was undone or replaced");
     }
     // A job that was abandoned before its plan has changed nothing.

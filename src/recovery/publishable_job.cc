@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "job/fence_check.h"
+#include "recovery/outside_writes.h"
 #include "report/path_lookup.h"
 
 namespace nsrebuild::recovery {
@@ -32,7 +33,7 @@ job::RecoveryJob open_job_for_publication(const job::Backend& backend, const job
                 ExitCode::kRefused);
   }
   if (phase < job::Phase::kActivating) job::require_not_stale(job);
-  job::require_no_outside_write(job, job::VersionPoint::kScanStart);
+  if (const auto reason = read_outside_write(job)) job::throw_stale_job(job, *reason);
   if (request.kind == RequestKind::kPublishSubtree) require_repaired_path(job, request.subtree_path);
   return job;
 }

@@ -13,7 +13,7 @@ using Kind = OperationKind;
 // The last index makes a truncation span more than one batch of objects.
 uint64_t draw_offset(Simulator& simulator) {
   const uint64_t object_index = simulator.draw_chance(2) ? 1100 : simulator.draw_one_of({0, 0, 0, 1, 2, 30});
-  return object_index * kFileObjectSize + simulator.draw_below(4) * kWordSize;
+  return object_index * kSequenceObjectSize + simulator.draw_below(4) * kWordSize;
 }
 
 // Returns null if no path has an inode of `type`. Type 0 selects every path except the root.

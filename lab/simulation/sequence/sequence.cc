@@ -92,10 +92,12 @@ class Sequence {
     const std::pair<Step, size_t> weights[] = {
         {&Sequence::run_plan, needs_job ? 20 : 2},
         {&Sequence::run_recover, needs_job ? 8 : 3},
-        {&Sequence::run_publish, is_open ? 8 : 2},
+        {&Sequence::run_publish, is_open ? 12 : 2},
         {&Sequence::run_undo, 2},
         {&Sequence::run_cleanup, 3},
-        {&Sequence::run_mount, is_open ? 9 : 1},
+        {&Sequence::run_mount, !is_open                        ? 1
+                               : job.phase == Phase::kPlanning ? 5
+                                                               : 20},
         {&Sequence::thaw_processes, 1},
         {&Sequence::write_from_outside, 2},
         {service_ ? &Sequence::crash_mds : &Sequence::start_mds, service_ ? 10 : 2}};

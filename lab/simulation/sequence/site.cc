@@ -4,6 +4,7 @@
 
 #include "lab/simulation/sequence/stored_metadata.h"
 #include "lab/simulation/simulated_cluster.h"
+#include "mount/errno_error.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::lab {
@@ -80,13 +81,19 @@ class Site::OsdSession : public store::ObjectStore {
     return access_store().watch_object(object, std::move(on_notify));
   }
   void notify_watchers(const store::ObjectId& object, std::string_view payload) override {
-    if (!site_.cluster_.is_blocklisted(address_)) site_.store_.notify_watchers(object, payload);
+    if (!is_blocklisted()) site_.store_.notify_watchers(object, payload);
   }
 
  private:
+  bool is_blocklisted() {
+    bool is_listed = false;
+    site_.cluster_.update_state(
+        [&](const MemoryClusterState& state) { is_listed = state.blocklist.contains(address_); });
+    return is_listed;
+  }
+
   MemoryStore& access_store() {
-    if (site_.cluster_.is_blocklisted(address_))
-      throw store::StoreError("this client is blocklisted", ESHUTDOWN);
+    if (is_blocklisted()) throw store::StoreError("this client is blocklisted", ESHUTDOWN);
     return site_.store_;
   }
 
@@ -140,6 +147,8 @@ SiteProcess& Site::start_process(const std::string& name, ProcessBody body) {
           body({node, cluster, node.get_process()}, options);
         } catch (const Error& error) {
           process.error = error;
+        } catch (const mount::ErrnoError& error) {
+          process.error = Error(error.what());
         } catch (const std::exception& exception) {
           report_violation(fmt::format("{}: {}", process.name, exception.what()));
         }

@@ -10,10 +10,10 @@ namespace nsrebuild::lab {
 constexpr store::PoolId kSequenceMetadataPool = 1;
 constexpr store::PoolId kSequenceDataPool = 2;
 // Of every file. It is Ceph's minimum, which keeps sparse files cheap.
-constexpr uint32_t kFileObjectSize = 64 << 10;
+constexpr uint32_t kSequenceObjectSize = 64 << 10;
 
 inline cephfs::FileLayout make_file_layout() {
-  return {kFileObjectSize, 1, kFileObjectSize, kSequenceDataPool};
+  return {kSequenceObjectSize, 1, kSequenceObjectSize, kSequenceDataPool};
 }
 inline store::ObjectId get_metadata_object(std::string name) {
   return {kSequenceMetadataPool, "", std::move(name)};
