@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "job/format_1.h"
+#include "job/writer_registry.h"
 
 namespace nsrebuild::job {
 namespace {
@@ -34,14 +35,14 @@ std::string JobSelector::get_state_pool_name() const {
   return state_pool_name.empty() ? "nsrebuild." + filesystem_name : state_pool_name;
 }
 
-JobCounter::JobCounter(store::ObjectStore& store, store::PoolId state_pool, int64_t filesystem_id)
-    : store_(&store), object_{state_pool, "", fmt::format("fs{}", filesystem_id)} {}
+JobCounter::JobCounter(const Backend& backend, store::PoolId state_pool, int64_t filesystem_id)
+    : store_(&backend.open_state_store(state_pool)), object_{state_pool, "", fmt::format("fs{}", filesystem_id)} {}
 
 std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSelector& selector) {
   const int64_t filesystem_id = backend.cluster.get_filesystem(selector.filesystem_name).id;
   const std::optional<store::PoolInfo> pool = backend.cluster.find_pool(selector.get_state_pool_name());
   if (!pool) return std::nullopt;
-  return JobCounter(backend.store, pool->id, filesystem_id);
+  return JobCounter(backend, pool->id, filesystem_id);
 }
 
 uint64_t JobCounter::read_number() const {
@@ -97,7 +98,7 @@ std::optional<RecoveryJob> RecoveryJob::find_by_number(const Backend& backend, c
                                                        uint64_t number) {
   const engine::JobLocation location = counter.get_job_location(number);
   std::optional<engine::Job> engine_job =
-      engine::Job::open_existing(backend.store, location, backend.runtime);
+      engine::Job::open_existing(counter.get_store(), location, backend.runtime);
   if (!engine_job) return std::nullopt;
   return RecoveryJob(backend, number, location, std::move(*engine_job));
 }
@@ -122,7 +123,7 @@ RecoveryJob RecoveryJob::open(const Backend& backend, const JobSelector& selecto
 
 RecoveryJob RecoveryJob::create_or_join(const Backend& backend, store::PoolId state_pool,
                                         const JobParameters& parameters, uint64_t previous_number) {
-  const JobCounter counter(backend.store, state_pool, parameters.filesystem_id);
+  const JobCounter counter(backend, state_pool, parameters.filesystem_id);
   const uint64_t newest_number = counter.read_number();
   if (newest_number > previous_number) {
     if (std::optional<RecoveryJob> job = find_by_number(backend, counter, newest_number)) return *job;
@@ -132,7 +133,7 @@ RecoveryJob RecoveryJob::create_or_join(const Backend& backend, store::PoolId st
   const engine::JobLocation location = counter.get_job_location(number);
   RecoveryJob job(
       backend, number, location,
-      engine::Job::create_or_join(backend.store, location, serialize(parameters), backend.runtime));
+      engine::Job::create_or_join(counter.get_store(), location, serialize(parameters), backend.runtime));
   job.get_control_object().create_if_absent();
   counter.raise_number(number);
   return job;
@@ -181,7 +182,15 @@ std::optional<std::string> RecoveryJob::query_stale_reason() const {
   return find_stale_reason(backend_.cluster.get_filesystem(parameters_.filesystem_name));
 }
 
-void RecoveryJob::delete_state() const { engine_job_.delete_job(); }
+bool RecoveryJob::is_newest() const {
+  return JobCounter(backend_, location_.pool, parameters_.filesystem_id).read_number() <= number_ &&
+         get_store().read_object({get_control_object().get_object_id()}).exists;
+}
+
+void RecoveryJob::delete_state() const {
+  engine_job_.delete_job();
+  fence_registered_writers(*this, number_);
+}
 
 planner::PlanSummary decode_plan_summary(std::string_view bytes) {
   if (read_format_version(bytes, planner::kPlanFormatVersion, "plan") == 1) {

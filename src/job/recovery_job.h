@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/job.h"
+#include "job/backend.h"
 #include "job/control.h"
 #include "merge/settings.h"
 #include "planner/plan.h"
@@ -23,13 +24,6 @@ constexpr uint32_t kJobFormatVersion = 2;
 constexpr std::string_view kPlanValue = "plan";
 // The engine value that holds the scan::ScanTotals. It is set before kPlanValue.
 constexpr std::string_view kScanTotalsValue = "scan_totals";
-
-// The external services of one process. They must outlive every object that is given this struct.
-struct Backend {
-  store::ObjectStore& store;
-  store::Cluster& cluster;
-  engine::Runtime& runtime = engine::get_system_runtime();
-};
 
 struct JobSelector {
   std::string filesystem_name;
@@ -54,7 +48,7 @@ struct JobParameters {
 // The object in the state pool that holds the number of a filesystem's newest job.
 class JobCounter {
  public:
-  JobCounter(store::ObjectStore& store, store::PoolId state_pool, int64_t filesystem_id);
+  JobCounter(const Backend& backend, store::PoolId state_pool, int64_t filesystem_id);
   // Returns nullopt if the state pool does not exist. Throws Error(kRefused) if the filesystem does not.
   static std::optional<JobCounter> find(const Backend& backend, const JobSelector& selector);
 
@@ -66,6 +60,7 @@ class JobCounter {
                                              const std::function<void()>& on_change) const;
   engine::JobLocation get_job_location(uint64_t number) const;
   engine::JobLocation get_verification_location() const;
+  store::ObjectStore& get_store() const { return *store_; }  // Writes only to the state pool.
   bool operator==(const JobCounter&) const = default;
 
  private:
@@ -93,11 +88,15 @@ class RecoveryJob {
 
   uint64_t get_number() const { return number_; }
   const Backend& get_backend() const { return backend_; }
+  // Reads every pool, and writes only to the state pool.
+  store::ObjectStore& get_store() const { return backend_.open_state_store(location_.pool); }
   const engine::JobLocation& get_location() const { return location_; }
   const JobParameters& get_parameters() const { return parameters_; }
   // Its open_datasets() reads planner::kPlanDatasets, if it is called after the plan is committed.
   const engine::Job& get_engine_job() const { return engine_job_; }
-  ControlObject get_control_object() const { return {backend_.store, location_}; }
+  ControlObject get_control_object() const { return {get_store(), location_}; }
+  // Whether the job still exists, and no later job has been created.
+  bool is_newest() const;
 
   // Returns nullopt until the plan is committed.
   std::optional<planner::PlanSummary> read_plan_summary() const;

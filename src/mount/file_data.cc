@@ -49,24 +49,34 @@ uint64_t get_first_set_index(const cephfs::FileLayout& layout, uint64_t file_off
   return file_offset / (uint64_t{layout.object_size} * layout.stripe_count) * layout.stripe_count;
 }
 
+// The (offset, bytes) to write to one object.
+using ObjectExtents = std::vector<std::pair<uint64_t, std::string>>;
+
 // An OSD silently drops the part of a write that lies beyond the end of an object whose truncate_seq exceeds
 // the write's, and librados sends 0. Extending the object first avoids that.
-void extend_objects(store::ObjectStore& store, const std::vector<store::WriteRequest>& writes) {
-  std::vector<store::ReadRequest> reads;
-  reads.reserve(writes.size());
-  for (const store::WriteRequest& write : writes) reads.push_back({write.object});
-  const std::vector<store::ReadResult> results = store.read_batch(reads);
-  std::vector<store::WriteRequest> extensions;
-  for (size_t index = 0; index < writes.size(); ++index) {
-    uint64_t end_offset = 0;
-    for (const auto& [offset, bytes] : writes[index].write_data) {
-      end_offset = std::max(end_offset, offset + bytes.size());
+std::optional<store::WriteRequest> make_extension(const store::ReadResult& object, const ObjectExtents& extents) {
+  uint64_t end_offset = 0;
+  for (const auto& [offset, bytes] : extents) end_offset = std::max(end_offset, offset + bytes.size());
+  if (!object.exists || object.size >= end_offset) return std::nullopt;
+  return store::WriteRequest{.truncate_size = end_offset};
+}
+
+// Updates the objects of the object sets that hold the file's bytes in [range.new_size, range.old_size).
+// `make_change` gets each object's index in the file, and the fields that `read` requests.
+void update_file_objects(const job::FilesystemWriter& writer, const Truncation& range, store::ReadRequest read,
+                         const job::FilesystemWriter::ChangeFunction& make_change) {
+  const uint64_t object_count = cephfs::get_object_count(range.layout, range.old_size);
+  for (uint64_t first = get_first_set_index(range.layout, range.new_size); first < object_count;
+       first += kTruncationBatchSize) {
+    std::vector<store::ReadRequest> reads;
+    for (uint64_t index = first; index < std::min(object_count, first + kTruncationBatchSize); ++index) {
+      read.object = get_data_object(range.inode, range.layout, index);
+      reads.push_back(read);
     }
-    if (results[index].exists && results[index].size < end_offset) {
-      extensions.push_back({.object = writes[index].object, .truncate_size = end_offset});
-    }
+    writer.update_objects(reads, [&](size_t index, const store::ReadResult& object) {
+      return make_change(first + index, object);
+    });
   }
-  store.write_batch(extensions);
 }
 
 }  // namespace
@@ -116,66 +126,58 @@ std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& ino
   return bytes;
 }
 
-void write_file_extents(store::ObjectStore& store, const cephfs::Inode& inode,
+void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
                         const std::vector<FileExtent>& extents) {
   std::map<uint64_t, size_t> request_indexes;
-  std::vector<store::WriteRequest> requests;
+  std::vector<store::ReadRequest> reads;
+  std::vector<ObjectExtents> object_extents;
   for (const FileExtent& extent : extents) {
     split_file_range(
         inode.layout, extent.offset, extent.bytes.size(),
         [&](cephfs::ObjectPosition position, uint64_t range_offset, uint64_t size) {
-          const auto [found, is_new] = request_indexes.emplace(position.index, requests.size());
-          if (is_new) requests.push_back({get_data_object(inode.number, inode.layout, position.index)});
-          auto& parts = requests[found->second].write_data;
+          const auto [found, is_new] = request_indexes.emplace(position.index, reads.size());
+          if (is_new) {
+            reads.push_back({get_data_object(inode.number, inode.layout, position.index)});
+            object_extents.emplace_back();
+          }
+          ObjectExtents& parts = object_extents[found->second];
           if (parts.empty() || parts.back().first + parts.back().second.size() != position.offset) {
             parts.emplace_back(position.offset, "");
           }
           parts.back().second.append(extent.bytes, range_offset, size);
         });
   }
-  if (inode.truncate_size != UINT64_MAX) extend_objects(store, requests);
-  store.write_batch(requests);
+  if (inode.truncate_size != UINT64_MAX) {
+    writer.update_objects(reads, [&](size_t index, const store::ReadResult& object) {
+      return make_extension(object, object_extents[index]);
+    });
+  }
+  writer.update_objects(reads, [&](size_t index, const store::ReadResult& /*object*/) {
+    return store::WriteRequest{.write_data = object_extents[index]};
+  });
 }
 
-void discard_hidden_data(store::ObjectStore& store, const cephfs::Inode& inode, uint64_t end_offset) {
+void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inode& inode, uint64_t end_offset) {
   end_offset = std::min(end_offset, inode.max_size_ever);
   if (end_offset <= inode.truncate_size) return;
-  const uint64_t object_count = cephfs::get_object_count(inode.layout, end_offset);
-  for (uint64_t first = get_first_set_index(inode.layout, inode.truncate_size); first < object_count;
-       first += kTruncationBatchSize) {
-    std::vector<store::ReadRequest> reads;
-    for (uint64_t index = first; index < std::min(object_count, first + kTruncationBatchSize); ++index) {
-      reads.push_back(
-          {.object = get_data_object(inode.number, inode.layout, index), .truncate_sequence = true});
-    }
-    const std::vector<store::ReadResult> results = store.read_batch(reads);
-    std::vector<store::WriteRequest> writes;
-    for (size_t index = 0; index < results.size(); ++index) {
-      const uint64_t length = get_readable_length(inode, first + index, results[index]);
-      if (length < results[index].size)
-        writes.push_back({.object = reads[index].object, .truncate_size = length});
-    }
-    store.write_batch(writes);
-  }
+  update_file_objects(writer, {inode.number, inode.layout, end_offset, inode.truncate_size},
+                      {.truncate_sequence = true},
+                      [&](uint64_t index, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
+                        const uint64_t length = get_readable_length(inode, index, object);
+                        if (length >= object.size) return std::nullopt;
+                        return store::WriteRequest{.truncate_size = length};
+                      });
 }
 
-void truncate_file_objects(store::ObjectStore& store, const Truncation& truncation) {
-  const cephfs::FileLayout& layout = truncation.layout;
-  const uint64_t object_count = cephfs::get_object_count(layout, truncation.old_size);
-  std::vector<store::WriteRequest> requests;
-  for (uint64_t index = get_first_set_index(layout, truncation.new_size); index < object_count; ++index) {
-    const uint64_t length = get_object_length(layout, index, truncation.new_size);
-    store::WriteRequest request{.object = get_data_object(truncation.inode, layout, index)};
-    if (length == 0 && index != 0) {
-      request.remove = true;
-    } else {
-      request.require_exists = true;
-      request.truncate_size = length;
-    }
-    requests.push_back(std::move(request));
-    if (requests.size() == kTruncationBatchSize) store.write_batch(std::exchange(requests, {}));
-  }
-  store.write_batch(requests);
+void truncate_file_objects(const job::FilesystemWriter& writer, const Truncation& truncation) {
+  update_file_objects(writer, truncation, {},
+                      [&](uint64_t index, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
+                        if (!object.exists) return std::nullopt;
+                        const uint64_t length = get_object_length(truncation.layout, index, truncation.new_size);
+                        if (length == 0 && index != 0) return store::WriteRequest{.remove = true};
+                        // A shorter object gets a new version too, so a write that timed out cannot extend it.
+                        return store::WriteRequest{.truncate_size = std::min(length, object.size)};
+                      });
 }
 
 }  // namespace nsrebuild::mount

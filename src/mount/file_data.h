@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cephfs/inode.h"
-#include "store/object_store.h"
+#include "job/filesystem_writer.h"
 
 namespace nsrebuild::mount {
 
@@ -20,11 +20,11 @@ std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& ino
                             uint64_t length);
 
 // Later extents overwrite earlier ones. The layout must be valid.
-void write_file_extents(store::ObjectStore& store, const cephfs::Inode& inode,
+void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
                         const std::vector<FileExtent>& extents);
 
 // Removes the bytes below `end_offset` that only inode.truncate_size hides. Reads return the same afterwards.
-void discard_hidden_data(store::ObjectStore& store, const cephfs::Inode& inode, uint64_t end_offset);
+void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inode& inode, uint64_t end_offset);
 
 struct Truncation {
   cephfs::InodeNumber inode = 0;
@@ -35,6 +35,6 @@ struct Truncation {
 };
 
 // Discards the data in [new_size, old_size). Object 0 is kept for its backtrace. Idempotent.
-void truncate_file_objects(store::ObjectStore& store, const Truncation& truncation);
+void truncate_file_objects(const job::FilesystemWriter& writer, const Truncation& truncation);
 
 }  // namespace nsrebuild::mount

@@ -114,7 +114,7 @@ std::unique_ptr<FileHandle> Filesystem::open_file(InodeNumber inode, bool is_for
 
 std::unique_ptr<FileHandle> Filesystem::make_file_handle(const Entry& entry) {
   std::shared_ptr<OpenFile> file = nodes_.share_open_file(entry.node->inode, [&] {
-    return std::make_shared<OpenFile>(store_, tree_, writer_, total_dirty_bytes_, entry);
+    return std::make_shared<OpenFile>(tree_, writer_, total_dirty_bytes_, entry);
   });
   return std::make_unique<FileHandle>(std::move(file), read_ahead_pool_);
 }
@@ -151,7 +151,7 @@ Entry Filesystem::set_attributes(InodeNumber inode, const AttributeChange& chang
     if (change.size) {
       if (!attributes.is_regular_file()) throw ErrnoError(EINVAL);
       writer_.require_permitted_size(attributes, *change.size);
-      resize_file(store_, attributes, *change.size, transaction);
+      resize_file(writer_.get_filesystem_writer(), attributes, *change.size, transaction);
       attributes.mtime = attributes.ctime;
     }
     if (change.atime) attributes.atime = *change.atime;

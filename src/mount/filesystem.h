@@ -70,7 +70,7 @@ class Filesystem {
   NodePtr get_directory(InodeNumber inode) const;
   void require_write_access() const;
 
-  store::ObjectStore& store_;
+  store::ObjectReader& store_;
   store::Cluster& cluster_;
   store::PoolId default_data_pool_;
   bool is_writable_;

@@ -11,10 +11,10 @@ constexpr size_t kMaxDirtyExtentCount = 256;
 
 }  // namespace
 
-void resize_file(store::ObjectStore& store, cephfs::Inode& inode, uint64_t size, Transaction& transaction) {
+void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint64_t size, Transaction& transaction) {
   if (!cephfs::is_valid_layout(inode.layout)) throw ErrnoError(EIO);
   if (inode.inline_version != cephfs::kNoInlineData) {
-    write_file_extents(store, inode, {{0, inode.inline_data.substr(0, inode.size)}});
+    write_file_extents(writer, inode, {{0, inode.inline_data.substr(0, inode.size)}});
     inode.inline_version = cephfs::kNoInlineData;
     inode.inline_data.clear();
   }
@@ -23,7 +23,7 @@ void resize_file(store::ObjectStore& store, cephfs::Inode& inode, uint64_t size,
   if (const uint64_t kept_size = std::min(size, inode.size); kept_size < stored_size) {
     transaction.set_truncation({inode.number, inode.layout, stored_size, kept_size});
   }
-  discard_hidden_data(store, inode, size);
+  discard_hidden_data(writer, inode, size);
   inode.truncate_pending = 0;
   inode.truncate_from = 0;
   inode.size = size;
@@ -32,9 +32,9 @@ void resize_file(store::ObjectStore& store, cephfs::Inode& inode, uint64_t size,
   if (inode.truncate_size != UINT64_MAX) inode.truncate_size = size;
 }
 
-OpenFile::OpenFile(store::ObjectStore& store, Tree& tree, TreeWriter& writer,
+OpenFile::OpenFile(Tree& tree, TreeWriter& writer,
                    std::atomic<size_t>& total_dirty_bytes, Entry entry)
-    : store_(store), tree_(tree), writer_(writer), total_dirty_bytes_(total_dirty_bytes) {
+    : tree_(tree), writer_(writer), total_dirty_bytes_(total_dirty_bytes) {
   set_entry(std::move(entry), true);
 }
 
@@ -89,24 +89,25 @@ Entry OpenFile::update_inode(const TreeWriter::InodeUpdate& update) {
   return entry_;
 }
 
-// The size is committed before the data, so a crash never leaves data beyond the size. The commit also
-// confirms the lease.
+// The size is committed before the data, so a crash never leaves data beyond the size.
 void OpenFile::flush_locked() {
   if (dirty_extents_.empty()) return;
   if (entry_.store.inode.truncate_from != 0) {
     // A separate transaction, because a replay of the truncation must not discard the new data.
     writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& transaction) {
-      resize_file(store_, store.inode, store.inode.size, transaction);
+      resize_file(writer_.get_filesystem_writer(), store.inode, store.inode.size, transaction);
     });
   }
   Entry entry = writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& transaction) {
-    resize_file(store_, store.inode, std::max(store.inode.size, dirty_end_offset_), transaction);
+    resize_file(writer_.get_filesystem_writer(), store.inode, std::max(store.inode.size, dirty_end_offset_), transaction);
     store.inode.mtime = store.inode.ctime = written_at_;
   });
   try {
-    write_file_extents(store_, entry.store.inode, dirty_extents_);
+    write_file_extents(writer_.get_filesystem_writer(), entry.store.inode, dirty_extents_);
   } catch (const store::StoreError& error) {
     throw InterruptedWriteError(error);
+  } catch (const Error& error) {
+    throw InterruptedWriteError(LeaseLostError(error.what()));
   }
   set_entry(std::move(entry), true);
   dirty_extents_.clear();

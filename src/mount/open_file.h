@@ -8,12 +8,12 @@
 namespace nsrebuild::mount {
 
 // Sets the size of a regular file, and discards the data beyond it once `transaction` commits.
-void resize_file(store::ObjectStore& store, cephfs::Inode& inode, uint64_t size, Transaction& transaction);
+void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint64_t size, Transaction& transaction);
 
 class OpenFile {
  public:
   // `total_dirty_bytes` counts the buffered bytes of all files.
-  OpenFile(store::ObjectStore& store, Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes,
+  OpenFile(Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes,
            Entry entry);
   ~OpenFile() { total_dirty_bytes_ -= dirty_bytes_; }
 
@@ -32,7 +32,6 @@ class OpenFile {
   void flush_locked();
   void set_entry(Entry entry, bool has_data_changed);
 
-  store::ObjectStore& store_;
   Tree& tree_;
   TreeWriter& writer_;
   std::atomic<size_t>& total_dirty_bytes_;

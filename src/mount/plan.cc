@@ -7,7 +7,7 @@ namespace nsrebuild::mount {
 Plan::Plan(job::RecoveryJob job, planner::PlanSummary summary)
     : job_(std::move(job)),
       summary_(std::move(summary)),
-      commits_(job_.get_backend().store, job_.get_location()),
+      commits_(job_.get_store(), job_.get_location()),
       datasets_(job_.get_engine_job().open_datasets()),
       directories_(datasets_->open_table(planner::kPlannedDirectoriesDataset)),
       changes_(datasets_->open_table(planner::kObjectChangesDataset)) {

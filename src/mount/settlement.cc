@@ -39,13 +39,12 @@ void gather_statistics(const std::vector<cephfs::Fnode>& fnodes, cephfs::Inode& 
 
 class Settlement {
  public:
-  Settlement(store::ObjectStore& store, const store::FilesystemInfo& filesystem,
-             const std::function<void()>& confirm_lease)
-      : store_(store),
+  Settlement(const job::FilesystemWriter& writer, const store::FilesystemInfo& filesystem)
+      : writer_(writer),
+        store_(writer.get_job().get_store()),
         filesystem_(filesystem),
-        confirm_lease_(confirm_lease),
         views_(nullptr, filesystem.metadata_pool),
-        tree_(store, views_, filesystem) {}
+        tree_(store_, views_, filesystem) {}
 
   // The orphan directory stays unchanged, so a repeated call skips the inodes that it has moved.
   void move_orphans(const store::ObjectId& orphan_directory) {
@@ -84,9 +83,8 @@ class Settlement {
   }
 
   void commit_record(const TransactionRecord& record) {
-    confirm_lease_();
-    // A transient error: a write whose reply was lost also fails its guard when it is retried.
-    if (!apply_transaction(store_, record)) {
+    // A transient error: the delayed write of an earlier coordinator can change an object.
+    if (!apply_transaction(writer_, record)) {
       throw store::StoreError("an object changed while the mount's writes were being settled", ETIMEDOUT);
     }
     for (const InodeNumber directory : record.modified_directories)
@@ -143,9 +141,9 @@ class Settlement {
     if (!record.steps.empty()) commit_record(record);
   }
 
-  store::ObjectStore& store_;
+  const job::FilesystemWriter& writer_;
+  store::ObjectReader& store_;
   const store::FilesystemInfo& filesystem_;
-  const std::function<void()>& confirm_lease_;
   ViewResolver views_;
   Tree tree_;
   std::map<std::pair<size_t, InodeNumber>, NodePtr> queue_;  // By depth.
@@ -153,18 +151,18 @@ class Settlement {
 
 }  // namespace
 
-void settle_mount_writes(store::ObjectStore& store, const engine::JobLocation& location,
-                         const store::FilesystemInfo& filesystem,
-                         const std::function<void()>& confirm_lease) {
+void settle_mount_writes(const job::FilesystemWriter& writer, const store::FilesystemInfo& filesystem) {
+  store::ObjectStore& store = writer.get_job().get_store();
+  const engine::JobLocation& location = writer.get_job().get_location();
   const store::ObjectId control_object = job::ControlObject(store, location).get_object_id();
   bool has_orphans = false;
   const std::vector<InodeNumber> directories = read_modified_directories(store, control_object, has_orphans);
   if (directories.empty() && !has_orphans) return;
   store.write_object({.object = control_object,
                       .require_exists = true,
-                      .remove_omap_keys = replay_write_log(store, control_object, confirm_lease)});
+                      .remove_omap_keys = replay_write_log(writer)});
 
-  Settlement settlement(store, filesystem, confirm_lease);
+  Settlement settlement(writer, filesystem);
   for (uint32_t index = 0; has_orphans && index < kOrphanDirectoryCount; ++index) {
     settlement.move_orphans(get_orphan_directory_object(location, kFirstOrphanDirectory + index));
   }

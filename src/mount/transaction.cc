@@ -18,6 +18,44 @@ void account_inode(cephfs::Inode& inode) {
   inode.accounted_rstat = inode.rstat;
 }
 
+store::ReadRequest make_read_request(const WriteStep& step) {
+  store::ReadRequest request{.object = step.object,
+                             .xattrs = true,
+                             .omap_header = step.omap_header.has_value(),
+                             .omap_keys = step.remove_omap_keys};
+  if (step.replace_data) request.data.emplace();
+  for (const auto& [key, value] : step.set_omap) request.omap_keys.push_back(key);
+  return request;
+}
+
+// `object` is the result of make_read_request.
+bool is_step_applied(const WriteStep& step, const store::ReadResult& object) {
+  return object.data == step.replace_data.value_or("") && object.omap_header == step.omap_header.value_or("") &&
+         std::map(object.omap.begin(), object.omap.end()) == step.set_omap &&
+         std::includes(object.xattrs.begin(), object.xattrs.end(), step.set_xattrs.begin(), step.set_xattrs.end());
+}
+
+// Returns whether the object has the step's contents afterwards.
+bool apply_step(const job::FilesystemWriter& writer, const WriteStep& step) {
+  const store::WriteRequest change{.object = step.object,
+                                   .replace_data = step.replace_data,
+                                   .set_xattrs = step.set_xattrs,
+                                   .omap_header = step.omap_header,
+                                   .remove_omap_keys = step.remove_omap_keys,
+                                   .set_omap = step.set_omap,
+                                   .ignores_full_flag = true};
+  const bool has_guard = step.require_absent || step.require_version;
+  if (step.require_version && writer.write_object({step.require_version, change})) return true;
+  bool is_applied = false;
+  writer.update_objects({make_read_request(step)}, [&](size_t /*index*/, const store::ReadResult& object) {
+    const bool is_written =
+        step.require_absent ? !object.exists || job::is_placeholder(object) : !has_guard && object.exists;
+    is_applied = is_written || !has_guard || is_step_applied(step, object);
+    return is_written ? std::optional(change) : std::nullopt;
+  });
+  return is_applied;
+}
+
 }  // namespace
 
 void add_statistics(cephfs::NestStat& total, const cephfs::NestStat& delta, int64_t sign) {
@@ -28,22 +66,12 @@ void add_statistics(cephfs::NestStat& total, const cephfs::NestStat& delta, int6
   total.ctime = std::max(total.ctime, delta.ctime);
 }
 
-bool apply_transaction(store::ObjectStore& store, const TransactionRecord& record) {
-  bool are_guards_satisfied = true;
+bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record) {
   for (const WriteStep& step : record.steps) {
-    const store::WriteResult result = store.write_object({.object = step.object,
-                                                          .require_absent = step.require_absent,
-                                                          .require_exists = !step.require_absent,
-                                                          .require_version = step.require_version,
-                                                          .replace_data = step.replace_data,
-                                                          .set_xattrs = step.set_xattrs,
-                                                          .omap_header = step.omap_header,
-                                                          .remove_omap_keys = step.remove_omap_keys,
-                                                          .set_omap = step.set_omap});
-    if (!result.applied && step.require_version) are_guards_satisfied = false;
+    if (!apply_step(writer, step)) return false;
   }
-  if (record.truncation) truncate_file_objects(store, *record.truncation);
-  return are_guards_satisfied;
+  if (record.truncation) truncate_file_objects(writer, *record.truncation);
+  return true;
 }
 
 Transaction::Transaction(store::ObjectReader& store, ViewResolver& views,

@@ -9,8 +9,8 @@
 
 namespace nsrebuild::mount {
 
-// A WriteRequest that can be stored. Repeating a step with a version guard, or an exclusive creation, has no
-// effect.
+// A write that can be stored. Repeating a step with a version guard, or an exclusive creation, has no effect.
+// Any other step is guarded by the version that its object has when the step is applied.
 struct WriteStep {
   store::ObjectId object;
   bool require_absent = false;  // Otherwise the object must exist.
@@ -31,8 +31,9 @@ struct TransactionRecord {
   NSREBUILD_FIELDS(steps, truncation, modified_directories)
 };
 
-// Applies the steps in order. Returns false if a version guard failed.
-bool apply_transaction(store::ObjectStore& store, const TransactionRecord& record);
+// Applies the steps in order, except those that are already applied. Stops and returns false at a step whose
+// object has been changed otherwise, because a later step may remove the only other copy of an inode.
+bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record);
 
 class Transaction {
  public:

@@ -65,13 +65,14 @@ cephfs::Time get_current_time() {
   return {static_cast<uint32_t>(now.tv_sec), static_cast<uint32_t>(now.tv_nsec)};
 }
 
-TreeWriter::TreeWriter(store::ObjectStore& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
+TreeWriter::TreeWriter(store::ObjectReader& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
                        store::FilesystemInfo filesystem)
     : store_(store), monitor_(monitor), views_(views), tree_(tree), filesystem_(std::move(filesystem)) {}
 
 TreeWriter::~TreeWriter() {
   try {
-    if (lease_) lease_->release();
+    // A write of an interrupted transaction may be in flight, so the next holder must blocklist this one.
+    if (log_ && !log_->has_pending_transactions()) lease_->release();
   } catch (const Error& error) {
     spdlog::debug("cannot release the write lease: {}", error.what());
   }
@@ -91,7 +92,7 @@ void TreeWriter::acquire_lease() {
     }
     held_lease_ = lease_.get();
   }
-  log_ = std::make_unique<WriteLog>(store_, plan, *lease_);
+  log_ = std::make_unique<WriteLog>(plan, *lease_);
   tree_.get_reader().invalidate_all_directories();
   spdlog::info("This mount holds the write lease.");
 }
@@ -226,6 +227,11 @@ bool TreeWriter::run_transaction(const std::vector<InodeNumber>& directories,
   const absl::Cleanup cleanup = [&] { invalidate_cache(record); };
   log.commit_transaction(DirectoryLocks::get_stripe(directories.front()), record);
   return true;
+}
+
+const job::FilesystemWriter& TreeWriter::get_filesystem_writer() {
+  acquire_lease();
+  return lease_->get_writer();
 }
 
 WriteLog& TreeWriter::get_log() {

@@ -18,7 +18,7 @@ class TreeWriter {
  public:
   using InodeUpdate = std::function<void(cephfs::InodeStore&, Transaction&)>;
 
-  TreeWriter(store::ObjectStore& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
+  TreeWriter(store::ObjectReader& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
              store::FilesystemInfo filesystem);
   ~TreeWriter();
 
@@ -31,6 +31,8 @@ class TreeWriter {
   void require_writable(const Entry& entry);
   // Throws EFBIG if `size` grows the file beyond the filesystem's max_file_size.
   void require_permitted_size(const cephfs::Inode& inode, uint64_t size) const;
+  // For the data objects of files. Acquires the lease.
+  const job::FilesystemWriter& get_filesystem_writer();
 
   // `mode` is that of a regular file or a directory.
   Entry create_inode(const Entry& directory, const std::string& name, uint32_t mode, const Caller& caller);
@@ -57,7 +59,7 @@ class TreeWriter {
   bool drop_link(Transaction& transaction, const cephfs::Dentry& dentry, const Entry& target,
                  cephfs::Time now);
 
-  store::ObjectStore& store_;
+  store::ObjectReader& store_;
   JobMonitor& monitor_;
   ViewResolver& views_;
   Tree& tree_;

@@ -15,19 +15,20 @@ constexpr std::string_view kModifiedPrefix = "modified/";
 constexpr char kReservedInodeCountKey[] = "reserved_inode_count";
 constexpr uint64_t kInodeReservationSize = 1024;
 
+std::string format_slot_key(size_t slot) { return fmt::format("{}{}", kSlotPrefix, slot); }
+
 }  // namespace
 
-std::vector<std::string> replay_write_log(store::ObjectStore& store, const store::ObjectId& control_object,
-                                          const std::function<void()>& confirm_lease) {
+std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer) {
+  const job::RecoveryJob& job = writer.get_job();
   std::vector<std::string> keys;
   store::for_each_omap_entry(
-      store, control_object, kSlotPrefix, [&](const std::string& key, std::string_view value) {
+      job.get_store(), job.get_control_object().get_object_id(), kSlotPrefix, [&](const std::string& key, std::string_view value) {
         if (const uint64_t version = consume_varint(value); version != kLogFormatVersion) {
           throw Error(
               fmt::format("the mount's log has format version {}; expected {}", version, kLogFormatVersion));
         }
-        confirm_lease();
-        apply_transaction(store, deserialize<TransactionRecord>(value));
+        apply_transaction(writer, deserialize<TransactionRecord>(value));
         keys.push_back(key);
       });
   return keys;
@@ -44,10 +45,10 @@ std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
   return directories;
 }
 
-WriteLog::WriteLog(store::ObjectStore& store, std::shared_ptr<Plan> plan, publish::MountLease& lease)
-    : store_(store), plan_(std::move(plan)), lease_(lease) {
+WriteLog::WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease)
+    : store_(lease.get_job().get_store()), plan_(std::move(plan)), lease_(lease) {
   const store::ObjectId control_object = lease_.make_guarded_write().object;
-  write_control_keys({}, replay_write_log(store_, control_object, [&] { write_control_keys({}); }));
+  write_control_keys({}, replay_write_log(lease_.get_writer()));
   const store::ReadResult result =
       store_.read_object({.object = control_object, .omap_keys = {kReservedInodeCountKey}});
   if (!result.omap.empty()) allocated_count_ = reserved_count_ = deserialize<uint64_t>(result.omap[0].second);
@@ -57,9 +58,14 @@ void WriteLog::complete_pending(const std::function<void(const TransactionRecord
   const std::lock_guard lock(pending_mutex_);
   for (auto pending = pending_.begin(); pending != pending_.end(); pending = pending_.erase(pending)) {
     log_transaction(pending->first, pending->second);
-    apply_transaction(store_, pending->second);
+    finish_transaction(pending->first, pending->second);
     on_applied(pending->second);
   }
+}
+
+bool WriteLog::has_pending_transactions() {
+  const std::lock_guard lock(pending_mutex_);
+  return !pending_.empty();
 }
 
 void WriteLog::claim_objects(InodeNumber inode, uint64_t index) {
@@ -91,7 +97,7 @@ void WriteLog::commit_transaction(size_t slot, const TransactionRecord& record) 
   record_client_writes();
   try {
     log_transaction(slot, record);
-    if (apply_transaction(store_, record)) return;
+    if (finish_transaction(slot, record)) return;
   } catch (const store::StoreError& error) {
     const std::lock_guard lock(pending_mutex_);
     pending_.emplace(slot, record);
@@ -99,6 +105,21 @@ void WriteLog::commit_transaction(size_t slot, const TransactionRecord& record) 
   }
   throw InterruptedWriteError(
       LeaseLostError("another process wrote to a directory that this mount was changing"));
+}
+
+bool WriteLog::finish_transaction(size_t slot, const TransactionRecord& record) {
+  bool is_applied = false;
+  try {
+    is_applied = apply_transaction(lease_.get_writer(), record);
+  } catch (const Error& error) {
+    if (error.get_exit_code() != ExitCode::kRefused) throw;
+    throw InterruptedWriteError(LeaseLostError(error.what()));
+  }
+  // If the lease is lost by now, the next holder finds the transaction applied.
+  store::WriteRequest request = lease_.make_guarded_write();
+  request.remove_omap_keys = {format_slot_key(slot)};
+  store_.write_object(request);
+  return is_applied;
 }
 
 void WriteLog::record_client_writes() {
@@ -118,7 +139,7 @@ void WriteLog::write_control_keys(std::map<std::string, std::string> values,
 
 void WriteLog::log_transaction(size_t slot, const TransactionRecord& record) {
   std::map<std::string, std::string> values{
-      {fmt::format("{}{}", kSlotPrefix, slot), serialize(kLogFormatVersion) + serialize(record)}};
+      {format_slot_key(slot), serialize(kLogFormatVersion) + serialize(record)}};
   for (const InodeNumber directory : record.modified_directories) {
     values.emplace(fmt::format("{}{:x}", kModifiedPrefix, directory), serialize(directory));
   }

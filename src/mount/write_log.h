@@ -2,7 +2,7 @@
 //
 // A transaction is logged by a write that applies only while the lease is held, and is applied afterwards.
 // The next lease holder, or reopening, applies the logged transactions again. Each directory lock has one log
-// slot, which holds the latest transaction in its directories.
+// slot, which is cleared before its transaction is acknowledged.
 #pragma once
 
 #include "mount/plan.h"
@@ -16,10 +16,9 @@ class LeaseLostError : public Error {
   using Error::Error;
 };
 
-// Applies the logged transactions. Calls `confirm_lease` between reading and applying them. Returns the keys
-// of their slots, which the caller must remove before any other write to the filesystem.
-std::vector<std::string> replay_write_log(store::ObjectStore& store, const store::ObjectId& control_object,
-                                          const std::function<void()>& confirm_lease);
+// Applies the logged transactions. Returns the keys of their slots, which the caller must remove before any
+// other write to the filesystem.
+std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer);
 
 // Returns every directory that a mount has modified, except orphan directories. `has_orphans` receives
 // whether one of those was modified.
@@ -29,11 +28,12 @@ std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
 class WriteLog {
  public:
   // Completes the transactions of the previous holder.
-  WriteLog(store::ObjectStore& store, std::shared_ptr<Plan> plan, publish::MountLease& lease);
+  WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease);
 
   // Completes the transactions that an error interrupted. Call it after taking the directory locks and before
   // reading. `on_applied` is called for each.
   void complete_pending(const std::function<void(const TransactionRecord&)>& on_applied);
+  bool has_pending_transactions();
   // Takes an object `<inode>.<index>` over from the publisher.
   void claim_objects(InodeNumber inode, uint64_t index);
   // Never returns a number twice, across mounts. Throws ENOSPC when the plan's range is exhausted.
@@ -46,6 +46,8 @@ class WriteLog {
   void write_control_keys(std::map<std::string, std::string> values,
                           std::vector<std::string> removed_keys = {});
   void log_transaction(size_t slot, const TransactionRecord& record);
+  // Applies the transaction in `slot`, and clears the slot. Returns the result of apply_transaction.
+  bool finish_transaction(size_t slot, const TransactionRecord& record);
 
   store::ObjectStore& store_;
   std::shared_ptr<Plan> plan_;

@@ -15,7 +15,7 @@ constexpr size_t kBatchSize = 1024;
 
 // Stops once it has found more than `limit`.
 std::vector<PlannedDirectory> find_unpublished_directories(const job::RecoveryJob& job, size_t limit) {
-  const CommitTable table(job.get_backend().store, job.get_location());
+  const CommitTable table(job.get_store(), job.get_location());
   const auto datasets = job.get_engine_job().open_datasets();
   const auto cursor = datasets->open_cursor(planner::kPlannedDirectoriesDataset, {});
   std::vector<PlannedDirectory> unpublished;

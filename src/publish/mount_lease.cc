@@ -3,18 +3,17 @@
 #include <fmt/format.h>
 
 #include "job/fence_check.h"
+#include "job/writer_registry.h"
 
 namespace nsrebuild::publish {
 namespace {
 
-// An address includes the nonce of one client instance, so the entry never affects another client.
-constexpr std::chrono::seconds kMountBlocklistDuration = std::chrono::hours(24 * 365 * 10);
 constexpr std::chrono::milliseconds kHolderPollInterval{200};
 
 // Blocklists `holder`, and then frees the lease if `holder` still has it.
 void evict_holder(const job::ControlObject& control_object, store::Cluster& cluster,
                   const job::MountHolder& holder) {
-  cluster.blocklist_addresses(holder.client_addresses, kMountBlocklistDuration);
+  job::blocklist_writers(cluster, holder.client_addresses);
   control_object.update_control([&](job::Control& control) {
     if (control.mount && control.mount->lease_id == holder.lease_id) control.mount.reset();
   });
@@ -43,7 +42,8 @@ void require_holder(const job::Control& control, uint64_t lease_id) {
 }  // namespace
 
 MountLease::MountLease(job::RecoveryJob job, const std::string& host)
-    : job_(std::move(job)), lease_id_(job_.get_backend().runtime.generate_random() | 1) {
+    : job_(std::move(job)), lease_id_(job_.get_backend().runtime.generate_random() | 1),
+ writer_(job_, lease_id_, [job = job_](const job::Control&) { job::require_not_stale(job); }) {
   job::require_not_stale(job_);
   store::Cluster& cluster = job_.get_backend().cluster;
   const job::MountHolder self{lease_id_, host, cluster.get_client_addresses()};
@@ -72,8 +72,6 @@ void MountLease::record_client_writes() {
     control.has_client_writes = true;
   });
 }
-
-void MountLease::confirm_held() const { require_holder(job_.get_control_object().read_control(), lease_id_); }
 
 void MountLease::release() {
   job_.get_control_object().update_control([&](job::Control& control) {

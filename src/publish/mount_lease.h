@@ -6,7 +6,7 @@
 #include <chrono>
 #include <string>
 
-#include "job/recovery_job.h"
+#include "job/filesystem_writer.h"
 
 namespace nsrebuild::publish {
 
@@ -27,18 +27,19 @@ class MountLease {
   // Must return before the first write to the filesystem. It disables `undo`, and makes reopening account for
   // the mount's writes. Throws Error(kRefused) if the lease is lost.
   void record_client_writes();
-  // Throws Error(kRefused) if the lease is lost.
-  void confirm_held() const;
   // Call it when no write is in flight. Without it, the next holder waits for the timeout.
   void release();
 
   const job::RecoveryJob& get_job() const { return job_; }
+  // Its precondition is that the lease is held and the job is not stale.
+  const job::FilesystemWriter& get_writer() const { return writer_; }
   // Returns a write to the control object, with no changes yet, that applies only while the lease is held.
   store::WriteRequest make_guarded_write() const;
 
  private:
   job::RecoveryJob job_;
   uint64_t lease_id_;
+  job::FilesystemWriter writer_;
 };
 
 // Blocklists the holder, if there is one, and frees the lease.

@@ -24,10 +24,9 @@ std::pair<store::ObjectId, std::string> locate_claim(const engine::JobLocation& 
 
 void claim_object(const MountLease& lease, std::span<const planner::ObjectChange> parts) {
   if (parts.empty()) return;
-  store::ObjectStore& store = lease.get_job().get_backend().store;
+  store::ObjectStore& store = lease.get_job().get_store();
   const engine::JobLocation& location = lease.get_job().get_location();
-  write_changes(store, parts, WriteMode::kApply, [&](std::span<const planner::ObjectChange* const> changes) {
-    lease.confirm_held();
+  write_changes(lease.get_writer(), parts, WriteMode::kApply, [&](std::span<const planner::ObjectChange* const> changes) {
     return read_object_claims(store, location, changes);
   });
   const auto [shard, key] = locate_claim(location, parts.front().object);

@@ -25,7 +25,8 @@ class ObjectTask {
       : context_(context),
         fence_(fence),
         job_(fence.get_job()),
-        stage_(deserialize<ObjectStage>(context.get_stage_parameters())) {}
+        stage_(deserialize<ObjectStage>(context.get_stage_parameters())),
+ writer_(job_, [this](const job::Control& control) { check_precondition(control); }) {}
 
   void write_range() {
     const uint64_t max_batch_bytes = std::min(kMaxBatchBytes, context_.get_memory_budget() / kBatchCopyCount);
@@ -40,10 +41,8 @@ class ObjectTask {
         batch.push_back(deserialize<ObjectChange>(cursor->get_payload()));
       }
       if (stage_.scope != ObjectScope::kAll) remove_out_of_scope(batch);
-      // Only the gate uses the attempt's store, because a cancelled attempt must still remove its
-      // placeholders.
-      write_changes(job_.get_backend().store, batch, stage_.mode,
-                    [this](std::span<const ObjectChange* const> changes) { return pass_gate(changes); });
+      write_changes(writer_, batch, stage_.mode,
+                    [this](std::span<const ObjectChange* const> changes) { return read_claims(changes); });
       context_.add_counter("objects", std::count_if(batch.begin(), batch.end(), [](const auto& change) {
                              return change.part_index == 0;
                            }));
@@ -73,11 +72,14 @@ class ObjectTask {
     });
   }
 
-  std::vector<bool> pass_gate(std::span<const ObjectChange* const> changes) {
+  void check_precondition(const job::Control& control) {
     if (stage_.mode != WriteMode::kInvalidate) fence_.confirm_fence(kMaxFenceAge);
-    const job::Control control = job::ControlObject(context_.get_store(), job_.get_location())
-                                     .require_phase(stage_.required_phase, stage_.required_phase);
-    if (!control.has_client_writes || stage_.mode != WriteMode::kApply)
+    context_.get_store().read_batch({});  // Throws engine::Interrupted if the attempt is cancelled.
+    job::require_phase(control, stage_.required_phase, stage_.required_phase);
+  }
+
+  std::vector<bool> read_claims(std::span<const ObjectChange* const> changes) {
+    if (stage_.mode != WriteMode::kApply || !job_.get_control_object().read_control().has_client_writes)
       return std::vector<bool>(changes.size());
     return read_object_claims(context_.get_store(), job_.get_location(), changes);
   }
@@ -86,6 +88,7 @@ class ObjectTask {
   job::FenceCheck& fence_;
   const job::RecoveryJob& job_;
   ObjectStage stage_;
+  job::FilesystemWriter writer_;
   std::unique_ptr<engine::Table> planned_directories_;
 };
 

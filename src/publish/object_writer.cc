@@ -1,7 +1,6 @@
 #include "publish/object_writer.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -27,7 +26,6 @@ enum class Action : uint8_t { kNone, kCreate, kWrite, kRemove, kTouch, kConflict
 struct PendingChange {
   const ObjectChange* change = nullptr;
   std::optional<Observation> observation;  // Unset until the object is read.
-  bool owns_placeholder = false;           // This call created the observed, empty object.
   Action action = Action::kNone;
 };
 
@@ -117,15 +115,11 @@ void add_entries(const std::map<std::string, ValueChange>& changes, Side side,
 
 store::WriteRequest make_write_request(const PendingChange& pending, WriteMode mode) {
   const ObjectChange& change = *pending.change;
-  store::WriteRequest request{.object = change.object, .mtime_ns = 0};
-  if (pending.action == Action::kCreate) {
-    request.require_absent = true;
-    request.mtime_ns = change.prior_mtime_ns;
-    return request;
-  }
-  request.require_version = pending.observation->version;
-  request.remove = pending.action == Action::kRemove;
-  if (pending.action != Action::kWrite) return request;
+  store::WriteRequest request{.object = change.object,
+                              .remove = pending.action == Action::kRemove,
+                              .mtime_ns = pending.action == Action::kCreate ? change.prior_mtime_ns : 0,
+                              .ignores_full_flag = true};
+  if (pending.action != Action::kCreate && pending.action != Action::kWrite) return request;
 
   const Side side = mode == WriteMode::kApply ? &ValueChange::planned : &ValueChange::prior;
   if (change.data) request.replace_data = ((*change.data).*side).value_or("");
@@ -135,11 +129,11 @@ store::WriteRequest make_write_request(const PendingChange& pending, WriteMode m
   return request;
 }
 
-// Writes changes to distinct objects, in rounds of reading, passing the gate and writing.
+// Writes changes to distinct objects, in rounds of reading and writing.
 class BatchWriter {
  public:
-  BatchWriter(store::ObjectStore& store, WriteMode mode, const WriteGate& gate)
-      : store_(store), mode_(mode), gate_(gate) {}
+  BatchWriter(const job::FilesystemWriter& writer, WriteMode mode, const ChangeFilter& filter)
+      : writer_(writer), mode_(mode), filter_(filter) {}
 
   void add_change(const ObjectChange& change) {
     PendingChange& pending = pending_.emplace_back(PendingChange{.change = &change});
@@ -157,8 +151,6 @@ class BatchWriter {
         pending.action = choose_action(*pending.change, *pending.observation, mode_);
       }
       std::erase_if(pending_, [](const PendingChange& pending) { return pending.action == Action::kNone; });
-      if (pending_.empty()) return;
-      pass_gate();
       write_objects();
     }
   }
@@ -170,87 +162,65 @@ class BatchWriter {
       if (!pending.observation) requests.push_back(make_read_request(*pending.change));
     }
     if (requests.empty()) return;
-    const std::vector<store::ReadResult> results = store_.read_batch(requests);
+    const std::vector<store::ReadResult> results = writer_.get_job().get_store().read_batch(requests);
     auto result = results.begin();
     for (PendingChange& pending : pending_) {
       if (!pending.observation) pending.observation = observe_object(*pending.change, *result++);
     }
+    if (filter_) remove_skipped_changes();
   }
 
-  void pass_gate() {
+  void remove_skipped_changes() {
     std::vector<const ObjectChange*> changes;
     changes.reserve(pending_.size());
     for (const PendingChange& pending : pending_) changes.push_back(pending.change);
-    std::vector<bool> is_skipped;
-    try {
-      is_skipped = gate_(changes);
-    } catch (...) {
-      skip_changes(std::vector<bool>(pending_.size(), true));
-      throw;
-    }
-    skip_changes(is_skipped);
+    remove_changes(filter_(changes));
   }
 
-  // Drops the marked changes, and removes the placeholders that this call created for them.
-  void skip_changes(const std::vector<bool>& is_skipped) {
+  void remove_changes(const std::vector<bool>& is_removed) {
     std::vector<PendingChange> remaining;
-    std::vector<store::WriteRequest> removals;
     for (size_t index = 0; index < pending_.size(); ++index) {
-      PendingChange& pending = pending_[index];
-      if (!is_skipped[index]) {
-        remaining.push_back(pending);
-      } else if (pending.owns_placeholder) {
-        pending.action = Action::kRemove;
-        removals.push_back(make_write_request(pending, mode_));
-      }
+      if (!is_removed[index]) remaining.push_back(pending_[index]);
     }
     pending_ = std::move(remaining);
-    if (!removals.empty()) store_.write_batch(removals);
   }
 
   void write_objects() {
-    std::vector<store::WriteRequest> requests;
-    for (const PendingChange& pending : pending_) {
-      if (pending.action == Action::kConflict) {
-        const store::ObjectId& object = pending.change->object;
-        throw Error(
-            fmt::format("object '{}' in pool {} was modified by another program after the plan was "
-                        "made; `nsrebuild recover --restart` makes a new plan",
-                        escape_name(object.name), object.pool));
-      }
-      requests.push_back(make_write_request(pending, mode_));
+    std::vector<job::GuardedWrite> writes;
+    for (PendingChange& pending : pending_) {
+      if (pending.action == Action::kConflict) throw_conflict(pending.change->object);
+      const Observation object = *std::exchange(pending.observation, std::nullopt);
+      writes.emplace_back(object.exists ? std::optional(object.version) : std::nullopt,
+                          make_write_request(pending, mode_));
     }
-    spdlog::debug("writing {} objects of the filesystem", requests.size());
-    const std::vector<store::WriteResult> results = store_.write_batch(requests);
-    std::vector<PendingChange> remaining;
-    for (size_t index = 0; index < results.size(); ++index) {
-      const ObjectChange* change = pending_[index].change;
-      if (!results[index].applied) {
-        remaining.push_back({.change = change});
-      } else if (pending_[index].action == Action::kCreate) {
-        const bool is_apply = mode_ == WriteMode::kApply;
-        remaining.push_back({change, Observation{true, results[index].version, is_apply, !is_apply}, true});
-      }
-    }
-    pending_ = std::move(remaining);
+    remove_changes(writer_.write_objects(std::move(writes)));
   }
 
-  store::ObjectStore& store_;
+  [[noreturn]] void throw_conflict(const store::ObjectId& object) const {
+    // Once the precondition has ended, others may change the object.
+    writer_.check_precondition();
+    throw Error(
+        fmt::format("object '{}' in pool {} was modified by another program after the plan was "
+                    "made; `nsrebuild recover --restart` makes a new plan",
+                    escape_name(object.name), object.pool));
+  }
+
+  const job::FilesystemWriter& writer_;
   WriteMode mode_;
-  const WriteGate& gate_;
+  const ChangeFilter& filter_;
   std::vector<PendingChange> pending_;
 };
 
 }  // namespace
 
-void write_changes(store::ObjectStore& store, std::span<const ObjectChange> changes, WriteMode mode,
-                   const WriteGate& gate) {
-  BatchWriter writer(store, mode, gate);
+void write_changes(const job::FilesystemWriter& writer, std::span<const ObjectChange> changes, WriteMode mode,
+                   const ChangeFilter& filter) {
+  BatchWriter batch(writer, mode, filter);
   for (const ObjectChange& change : changes) {
-    if (change.part_index > 0) writer.flush_changes();
-    writer.add_change(change);
+    if (change.part_index > 0) batch.flush_changes();
+    batch.add_change(change);
   }
-  writer.flush_changes();
+  batch.flush_changes();
 }
 
 }  // namespace nsrebuild::publish

@@ -1,14 +1,12 @@
-// Applies and reverts ObjectChanges so that a delayed process cannot change an object.
-//
-// Every write is guarded by an object version, and follows three steps: learn the version, pass the gate,
-// write. Whoever closes the gate makes sure that each object with a pending write gets a new version. An
-// absent object has no version, so it is first created empty.
+// Applies and reverts ObjectChanges. Each mode that ends a publication gives a new version to every object for
+// which a delayed publisher may still have a write pending.
 #pragma once
 
 #include <functional>
 #include <span>
 #include <vector>
 
+#include "job/filesystem_writer.h"
 #include "planner/plan.h"
 
 namespace nsrebuild::publish {
@@ -21,13 +19,14 @@ enum class WriteMode : uint8_t {
   kInvalidate,   // Keep the contents, and invalidate the guards of pending writes.
 };
 
-// Throws if the caller may no longer write. Otherwise returns, for each change, whether to skip it.
-using WriteGate = std::function<std::vector<bool>(std::span<const planner::ObjectChange* const> changes)>;
+// Returns, for each change, whether to skip it. It is called only for objects that had to be read, so it must
+// not skip an object that is still as the plan saw it.
+using ChangeFilter = std::function<std::vector<bool>(std::span<const planner::ObjectChange* const> changes)>;
 
 // Writes `changes` concurrently, except that the parts of one object, which must be in order, are sequential.
 // Idempotent, and safe against concurrent callers. Objects keep their mtime. Throws Error if an object has
 // neither its prior nor its planned state.
-void write_changes(store::ObjectStore& store, std::span<const planner::ObjectChange> changes, WriteMode mode,
-                   const WriteGate& gate);
+void write_changes(const job::FilesystemWriter& writer, std::span<const planner::ObjectChange> changes, WriteMode mode,
+                   const ChangeFilter& filter = {});
 
 }  // namespace nsrebuild::publish

@@ -32,17 +32,17 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   }
   require_usable_state_pool(backend, filesystem, selector.get_state_pool_name());
   const job::JobCounter counter(
-      backend.store, create_state_pool(backend, filesystem, selector.get_state_pool_name()), filesystem.id);
+      backend, create_state_pool(backend, filesystem, selector.get_state_pool_name()), filesystem.id);
   const engine::JobLocation location = counter.get_verification_location();
   // An interrupted verification is never resumed: the filesystem may have changed since.
-  if (const auto previous = engine::Job::open_existing(backend.store, location, backend.runtime)) {
+  if (const auto previous = engine::Job::open_existing(counter.get_store(), location, backend.runtime)) {
     previous->delete_job();
   }
   const merge::Settings settings{filesystem.metadata_pool,
                                  filesystem.data_pools,
                                  {filesystem.in_ranks.begin(), filesystem.in_ranks.end()}};
   const engine::Job job = engine::Job::create_or_join(
-      backend.store, location, serialize(std::pair(settings, scan_options)), backend.runtime);
+      counter.get_store(), location, serialize(std::pair(settings, scan_options)), backend.runtime);
   counter.notify_agents();
   std::string outcome;
   try {
@@ -66,7 +66,7 @@ void serve_verification(const job::Backend& backend, const job::JobCounter& coun
                         const engine::WorkerOptions& options) {
   try {
     if (const auto job =
-            engine::Job::open_existing(backend.store, counter.get_verification_location(), backend.runtime)) {
+            engine::Job::open_existing(counter.get_store(), counter.get_verification_location(), backend.runtime)) {
       job->run_agent(make_verification_program(backend.cluster, *job), options);
     }
   } catch (const std::exception& error) {

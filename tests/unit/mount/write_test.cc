@@ -5,6 +5,7 @@
 #include "mount/settlement.h"
 #include "planner/dirfrag_reader.h"
 #include "tests/unit/mount/fixture.h"
+#include "tests/unit/publish/empty_job.h"
 
 namespace nsrebuild::mount::test {
 namespace {
@@ -16,7 +17,8 @@ using testing::IsEmpty;
 class WriteTest : public MountTest {
  protected:
   void settle_writes(store::ObjectStore& store, const job::RecoveryJob& job) {
-    settle_mount_writes(store, job.get_location(), cluster_.get_filesystem("cephfs"), [] {});
+    const job::FilesystemWriter writer(job::RecoveryJob::open({store, cluster_}, {"cephfs", "", job.get_number()}), [](const job::Control&) {});
+    settle_mount_writes(writer, cluster_.get_filesystem("cephfs"));
   }
 
   // Returns a directory with several fragments, and its entries. Looks up every inode.
@@ -313,6 +315,11 @@ TEST_F(WriteTest, ConcurrentWritersLeaveAConsistentTree) {
   EXPECT_THAT(scrub_store(store_), IsEmpty());
 }
 
+job::FilesystemWriter make_writer(store::ObjectStore& store) {
+  static lab::MemoryCluster cluster;
+  return {job::create_empty_job(store, cluster), [](const job::Control&) {}};
+}
+
 TEST(FileDataTest, MatchesAByteArrayInEveryLayout) {
   constexpr uint32_t kUnit = 65536;
   for (const auto& [stripe_count, object_size] : {std::pair{1U, kUnit}, {1U, 3 * kUnit}, {3U, 2 * kUnit}}) {
@@ -325,11 +332,11 @@ TEST(FileDataTest, MatchesAByteArrayInEveryLayout) {
       const uint64_t offset = random() % 20 * kUnit + random() % 3 * (random() % kUnit) / 2;
       if (random() % 4 == 0) {
         if (offset < expected.size())
-          truncate_file_objects(store, {inode.number, inode.layout, expected.size(), offset});
+          truncate_file_objects(make_writer(store), {inode.number, inode.layout, expected.size(), offset});
         expected.resize(offset);
       } else {
         const std::string bytes(1 + random() % (8 * kUnit), static_cast<char>(step));
-        write_file_extents(store, inode, {{offset, std::string(bytes.size(), '?')}, {offset, bytes}});
+        write_file_extents(make_writer(store), inode, {{offset, std::string(bytes.size(), '?')}, {offset, bytes}});
         expected.resize(std::max(expected.size(), offset + bytes.size()));
         expected.replace(offset, bytes.size(), bytes);
       }
@@ -345,7 +352,7 @@ TEST(FileDataTest, HidesAndDiscardsTheBytesOfObjectsThatMissedATruncation) {
   lab::MemoryStore store;
   cephfs::Inode inode = cephfs::make_inode(0x10000000000, S_IFREG, {}, {kUnit, 1, kUnit, 2, ""});
   inode.size = inode.max_size_ever = 3 * kUnit;
-  write_file_extents(store, inode, {{0, std::string(inode.size, 'x')}});
+  write_file_extents(make_writer(store), inode, {{0, std::string(inode.size, 'x')}});
   // The file was truncated to 10 bytes, and then its last object was written again.
   inode.truncate_seq = 2;
   inode.truncate_size = 10;
@@ -354,7 +361,7 @@ TEST(FileDataTest, HidesAndDiscardsTheBytesOfObjectsThatMissedATruncation) {
       std::string(10, 'x') + std::string(2 * kUnit - 10, '\0') + std::string(kUnit, 'x');
   EXPECT_TRUE(read_file_range(store, inode, 0, inode.size) == expected);
   EXPECT_TRUE(read_file_range(store, inode, 20, 5) == expected.substr(20, 5));
-  discard_hidden_data(store, inode, inode.size);
+  discard_hidden_data(make_writer(store), inode, inode.size);
   inode.truncate_size = inode.size;
   EXPECT_TRUE(read_file_range(store, inode, 0, inode.size) == expected);
 }
@@ -367,7 +374,7 @@ TEST(ReadAheadTest, ReturnsTheRightBytesAndSurvivesFailedPrefetches) {
   expected.resize(21'000'001);
   std::generate(expected.begin(), expected.end(), std::minstd_rand());
   inode->size = expected.size();
-  write_file_extents(memory, *inode, {{0, expected}});
+  write_file_extents(make_writer(memory), *inode, {{0, expected}});
   HookedStore store(memory);
   std::atomic<int> background_read_count = 0;
   store.before_read = [&, reader = std::this_thread::get_id()] {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "empty_job.h"
 #include "hooked_store.h"
 
 namespace nsrebuild::publish {
@@ -14,7 +15,7 @@ using testing::PoolContents;
 
 constexpr store::PoolId kPool = 1;
 constexpr uint64_t kPriorMtime = 12345;
-// More steps than any shape needs: reads, gates, and both sides of writes.
+// More steps than any shape needs: reads, precondition checks, and both sides of writes.
 constexpr int kMaxStepCount = 24;
 
 enum class Operation : uint8_t { kModify, kCreate, kRemove };
@@ -76,21 +77,24 @@ class ObjectWriterTest : public ::testing::TestWithParam<std::tuple<Operation, u
     return store_.write_object(request).version;
   }
 
-  // Runs a writer whose gate is open while open_mode_ is `mode`. Calls `interrupt` before step `step`.
+  // Runs a writer whose precondition holds while open_mode_ is `mode`. Calls `interrupt` before step `step`.
   void run_writer(WriteMode mode, int step = -1, const std::function<void()>& interrupt = {}) {
     int step_index = 0;
-    const auto count_step = [&](const auto&...) {
+    const auto count_step = [&] {
       if (step_index++ == step) interrupt();
     };
     testing::HookedStore hooked(store_);
-    hooked.before_read = count_step;
-    hooked.before_write = count_step;
-    hooked.after_write = count_step;
-    write_changes(hooked, changes_, mode, [&](std::span<const ObjectChange* const> changes) {
+    const auto count_request = [&](const auto& request) {
+      if (request.object.pool == kPool) count_step();
+    };
+    hooked.before_read = count_request;
+    hooked.before_write = count_request;
+    hooked.after_write = count_request;
+    const job::FilesystemWriter writer(job::create_empty_job(hooked, cluster_), [&](const job::Control&) {
       count_step();
-      if (open_mode_ != mode) throw Error("the gate is closed", ExitCode::kRefused);
-      return std::vector<bool>(changes.size());
+      if (open_mode_ != mode) throw Error("the precondition has ended", ExitCode::kRefused);
     });
+    write_changes(writer, changes_, mode);
     ASSERT_LT(step_index, kMaxStepCount);
   }
 
@@ -135,6 +139,7 @@ class ObjectWriterTest : public ::testing::TestWithParam<std::tuple<Operation, u
   PoolContents dump_contents() const { return testing::dump_contents(store_, {kPool}); }
 
   lab::MemoryStore store_;
+  lab::MemoryCluster cluster_;
   const store::ObjectId object_{kPool, "", "10000000001.00000000"};
   std::vector<ObjectChange> changes_;
   PoolContents prior_;

@@ -1,0 +1,81 @@
+#include "job/backend.h"
+
+#include <fmt/format.h>
+
+#include <mutex>
+
+#include "base/text.h"
+
+namespace nsrebuild::job {
+namespace {
+
+class StateStore : public store::ObjectStore {
+ public:
+  StateStore(store::ObjectStore& store, store::PoolId state_pool) : store_(store), state_pool_(state_pool) {}
+
+  void list_objects(store::PoolId pool, store::HashRange range,
+                    const std::function<bool(store::ListPage&)>& consume) override {
+    store_.list_objects(pool, range, consume);
+  }
+  std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override {
+    return store_.read_batch(requests);
+  }
+  std::vector<store::WriteResult> write_batch(std::span<const store::WriteRequest> requests) override {
+    for (const store::WriteRequest& request : requests) require_state_pool(request.object);
+    return store_.write_batch(requests);
+  }
+  std::unique_ptr<store::Watch> watch_object(const store::ObjectId& object,
+                                             std::function<void(std::string_view)> on_notify) override {
+    require_state_pool(object);
+    return store_.watch_object(object, std::move(on_notify));
+  }
+  void notify_watchers(const store::ObjectId& object, std::string_view payload) override {
+    store_.notify_watchers(object, payload);
+  }
+
+ private:
+  void require_state_pool(const store::ObjectId& object) const {
+    if (object.pool == state_pool_) return;
+    throw Error(fmt::format("internal error: unguarded write to object '{}' in pool {}; the state pool is {}",
+                            escape_name(object.name), object.pool, state_pool_));
+  }
+
+  store::ObjectStore& store_;
+  store::PoolId state_pool_;
+};
+
+}  // namespace
+
+struct Backend::StateStores {
+  std::mutex mutex;
+  std::map<store::PoolId, StateStore> by_pool;
+};
+
+Backend::Backend(store::ObjectStore& store, store::Cluster& cluster, engine::Runtime& runtime)
+    : store(store),
+      cluster(cluster),
+      runtime(runtime),
+      unrestricted_store_(store),
+      state_stores_(std::make_shared<StateStores>()) {}
+
+store::ObjectStore& Backend::open_state_store(store::PoolId state_pool) const {
+  std::unique_lock lock(state_stores_->mutex);
+  if (!state_stores_->by_pool.contains(state_pool)) {
+    lock.unlock();
+    for (const store::FilesystemInfo& filesystem : cluster.list_filesystems()) {
+      if (!filesystem.uses_pool(state_pool)) continue;
+      throw Error(fmt::format("state pool '{}' belongs to filesystem '{}'", cluster.get_pool(state_pool).name,
+                              filesystem.name),
+                  ExitCode::kRefused);
+    }
+    lock.lock();
+  }
+  return state_stores_->by_pool.try_emplace(state_pool, unrestricted_store_, state_pool).first->second;
+}
+
+void Backend::probe_write_access(const store::ObjectId& object) const {
+  // No object has version 0.
+  unrestricted_store_.write_object({.object = object, .require_version = 0, .remove = true});
+}
+
+}  // namespace nsrebuild::job

@@ -1,0 +1,37 @@
+// The external services of one process. It exposes no store that can write to a filesystem's pools: only
+// FilesystemWriter can.
+#pragma once
+
+#include <memory>
+
+#include "engine/runtime.h"
+#include "store/cluster.h"
+
+namespace nsrebuild::job {
+
+// A copyable handle. The services must outlive every copy. Every method is thread-safe.
+class Backend {
+ public:
+  Backend(store::ObjectStore& store, store::Cluster& cluster,
+          engine::Runtime& runtime = engine::get_system_runtime());
+
+  // Returns a store that reads every pool, and throws Error on a write outside `state_pool`. It is valid as
+  // long as a copy of this Backend exists. Throws Error(kRefused) if a filesystem uses `state_pool`.
+  store::ObjectStore& open_state_store(store::PoolId state_pool) const;
+
+  // Sends a write whose guard always fails, so it only throws the StoreError of a missing capability.
+  void probe_write_access(const store::ObjectId& object) const;
+
+  store::ObjectReader& store;
+  store::Cluster& cluster;
+  engine::Runtime& runtime;
+
+ private:
+  friend class FilesystemWriter;
+  struct StateStores;
+
+  store::ObjectStore& unrestricted_store_;
+  std::shared_ptr<StateStores> state_stores_;
+};
+
+}  // namespace nsrebuild::job

@@ -1,0 +1,131 @@
+#include "job/filesystem_writer.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "job/writer_registry.h"
+
+namespace nsrebuild::job {
+
+GuardedWrite::GuardedWrite(std::optional<uint64_t> observed_version, store::WriteRequest change)
+    : request_(std::move(change)) {
+  request_.require_absent = !observed_version;
+  request_.require_exists = false;
+  request_.require_version = observed_version;
+  request_.require_omap.clear();
+}
+
+bool is_placeholder(const store::ReadResult& object) {
+  return object.exists && object.size == 0 && object.xattrs.empty() && object.omap_header.empty();
+}
+
+FilesystemWriter::FilesystemWriter(RecoveryJob job, Precondition precondition)
+    : job_(std::move(job)), precondition_(std::move(precondition)) {}
+
+FilesystemWriter::FilesystemWriter(RecoveryJob job, uint64_t lease_id, Precondition precondition)
+    : job_(std::move(job)), lease_id_(lease_id), precondition_(std::move(precondition)) {}
+
+void FilesystemWriter::check_precondition() const {
+  const Control control = job_.get_control_object().read_control();
+  if (lease_id_ && !control.is_lease_holder(*lease_id_)) {
+    throw Error("the mount has lost its write lease", ExitCode::kRefused);
+  }
+  precondition_(control);
+  // A job is in a final phase before it is deleted or gets a successor.
+  if (is_final_phase(control.phase) && !job_.is_newest()) {
+    throw Error(fmt::format("job {} was deleted or replaced by a later job", job_.get_number()),
+                ExitCode::kRefused);
+  }
+}
+
+std::vector<bool> FilesystemWriter::write_objects(std::vector<GuardedWrite> writes) const {
+  std::vector<store::WriteRequest> requests;
+  std::map<size_t, store::WriteRequest> changes_to_absent_objects;  // By index in `writes`.
+  for (GuardedWrite& write : writes) {
+    if (write.request_.require_absent) {
+      const store::WriteRequest& change = changes_to_absent_objects[requests.size()] = std::move(write.request_);
+      requests.push_back({.object = change.object,
+                          .require_absent = true,
+                          .mtime_ns = change.mtime_ns,
+                          .ignores_full_flag = change.ignores_full_flag});
+    } else {
+      requests.push_back(std::move(write.request_));
+    }
+  }
+  const std::vector<store::WriteResult> results = check_and_write(requests, {});
+  std::vector<bool> is_applied;
+  is_applied.reserve(results.size());
+  for (const store::WriteResult& result : results) is_applied.push_back(result.applied);
+
+  std::erase_if(changes_to_absent_objects, [&](const auto& entry) { return !is_applied[entry.first]; });
+  requests.clear();
+  std::vector<store::WriteRequest> removals;
+  for (auto& [index, change] : changes_to_absent_objects) {
+    removals.push_back({.object = change.object, .require_version = results[index].version, .remove = true});
+    requests.push_back(GuardedWrite(results[index].version, std::move(change)).request_);
+  }
+  auto entry = changes_to_absent_objects.begin();
+  for (const store::WriteResult& result : check_and_write(requests, removals)) {
+    is_applied[entry++->first] = result.applied;
+  }
+  return is_applied;
+}
+
+bool FilesystemWriter::write_object(GuardedWrite write) const {
+  return write_objects({std::move(write)}).front();
+}
+
+void FilesystemWriter::update_objects(const std::vector<store::ReadRequest>& reads,
+                                      const ChangeFunction& make_change) const {
+  std::vector<size_t> pending_indexes(reads.size());
+  std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
+  while (!pending_indexes.empty()) {
+    std::vector<store::ReadRequest> pending_reads;
+    pending_reads.reserve(pending_indexes.size());
+    for (const size_t index : pending_indexes) pending_reads.push_back(reads[index]);
+    const std::vector<store::ReadResult> objects = job_.get_store().read_batch(pending_reads);
+
+    std::vector<GuardedWrite> writes;
+    std::vector<size_t> written_indexes;
+    for (size_t position = 0; position < objects.size(); ++position) {
+      const store::ReadResult& object = objects[position];
+      const size_t index = pending_indexes[position];
+      std::optional<store::WriteRequest> change = make_change(index, object);
+      if (!change) continue;
+      change->object = reads[index].object;
+      writes.emplace_back(object.exists ? std::optional(object.version) : std::nullopt, std::move(*change));
+      written_indexes.push_back(index);
+    }
+    const std::vector<bool> is_applied = write_objects(std::move(writes));
+    pending_indexes.clear();
+    for (size_t position = 0; position < is_applied.size(); ++position) {
+      if (!is_applied[position]) pending_indexes.push_back(written_indexes[position]);
+    }
+  }
+}
+
+// `placeholder_removals` are written instead of `requests` if the precondition fails.
+std::vector<store::WriteResult> FilesystemWriter::check_and_write(
+    std::span<const store::WriteRequest> requests,
+    std::span<const store::WriteRequest> placeholder_removals) const {
+  if (requests.empty()) return {};
+  store::ObjectStore& store = job_.get_backend().unrestricted_store_;
+  std::optional<WriterRegistration> registration;
+  try {
+    if (!lease_id_) registration.emplace(job_);
+    check_precondition();
+  } catch (...) {
+    if (!placeholder_removals.empty()) store.write_batch(placeholder_removals);
+    if (registration) registration->remove_entry();
+    throw;
+  }
+  spdlog::debug("writing {} objects of the filesystem, starting with {}", requests.size(),
+                requests.front().object.name);
+  std::vector<store::WriteResult> results = store.write_batch(requests);
+  if (registration) registration->remove_entry();
+  return results;
+}
+
+}  // namespace nsrebuild::job

@@ -1,0 +1,71 @@
+#include "job/writer_registry.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "store/omap_paging.h"
+
+namespace nsrebuild::job {
+namespace {
+
+constexpr uint64_t kShardCount = 64;
+// An address includes the nonce of one client instance, so the entry never affects another client.
+constexpr std::chrono::seconds kBlocklistDuration = std::chrono::hours(24 * 365 * 10);
+
+struct WriterEntry {
+  uint64_t job_number = 0;
+  std::vector<std::string> client_addresses;
+  NSREBUILD_FIELDS(job_number, client_addresses)
+};
+
+store::ObjectId get_shard_object(const RecoveryJob& job, uint64_t index) {
+  return {job.get_location().pool, "",
+          fmt::format("fs{}.writers{}", job.get_parameters().filesystem_id, index)};
+}
+
+}  // namespace
+
+WriterRegistration::WriterRegistration(const RecoveryJob& job) : store_(job.get_store()) {
+  const uint64_t id = job.get_backend().runtime.generate_random();
+  shard_ = get_shard_object(job, id % kShardCount);
+  key_ = fmt::format("{:016x}", id);
+  const WriterEntry entry{job.get_number(), job.get_backend().cluster.get_client_addresses()};
+  store_.write_object({.object = shard_, .set_omap = {{key_, serialize(entry)}}});
+}
+
+void WriterRegistration::remove_entry() const {
+  store_.write_object({.object = shard_, .remove_omap_keys = {key_}});
+}
+
+void fence_registered_writers(const RecoveryJob& job, uint64_t last_job_number) {
+  std::vector<store::ReadRequest> reads;
+  for (uint64_t index = 0; index < kShardCount; ++index) {
+    reads.push_back({.object = get_shard_object(job, index), .omap_range = store::OmapRange{}});
+  }
+  const std::vector<store::ReadResult> shards = store::read_all_pages(job.get_store(), reads);
+
+  std::set<std::string> addresses;
+  std::vector<store::WriteRequest> removals;
+  for (size_t index = 0; index < shards.size(); ++index) {
+    for (const auto& [key, value] : shards[index].omap) {
+      const auto entry = deserialize<WriterEntry>(value);
+      if (entry.job_number > last_job_number) continue;
+      addresses.insert(entry.client_addresses.begin(), entry.client_addresses.end());
+      removals.push_back({.object = reads[index].object, .remove_omap_keys = {key}});
+    }
+  }
+  store::Cluster& cluster = job.get_backend().cluster;
+  for (const std::string& address : cluster.get_client_addresses()) addresses.erase(address);
+  if (!addresses.empty()) {
+    spdlog::info("blocklisting the nsrebuild processes that were interrupted during a write: {}",
+                 fmt::join(addresses, ", "));
+    blocklist_writers(cluster, std::vector(addresses.begin(), addresses.end()));
+  }
+  if (!removals.empty()) job.get_store().write_batch(removals);
+}
+
+void blocklist_writers(store::Cluster& cluster, std::span<const std::string> addresses) {
+  cluster.blocklist_addresses(addresses, kBlocklistDuration);
+}
+
+}  // namespace nsrebuild::job

@@ -1,0 +1,33 @@
+// The Ceph clients that may have a write to the filesystem in flight.
+//
+// A version guard stops a delayed write only if the object has been written since. Nothing guarantees that
+// for a job whose plan is corrupt, that an MDS interrupted, or that was deleted. Its writers are blocklisted
+// instead. The registry is outside the jobs' namespaces, so it outlives them.
+#pragma once
+
+#include "job/recovery_job.h"
+
+namespace nsrebuild::job {
+
+// Lists this process as a writer of `job`, from its construction until remove_entry.
+class WriterRegistration {
+ public:
+  explicit WriterRegistration(const RecoveryJob& job);
+
+  // Call it only if every write has returned a result: one that timed out may still be applied.
+  void remove_entry() const;
+
+ private:
+  store::ObjectStore& store_;
+  store::ObjectId shard_;
+  std::string key_;
+};
+
+// Blocklists the other processes that are registered for the filesystem's jobs up to `last_job_number`. Those
+// jobs must be deleted or have a successor, so that no writer of theirs passes its precondition any more.
+void fence_registered_writers(const RecoveryJob& job, uint64_t last_job_number);
+
+// Blocklists nsrebuild processes for longer than any process lives.
+void blocklist_writers(store::Cluster& cluster, std::span<const std::string> addresses);
+
+}  // namespace nsrebuild::job
