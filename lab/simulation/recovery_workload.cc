@@ -152,7 +152,7 @@ class RecoveryWorkload : public Workload {
   }
 
   std::optional<engine::Job> find_first_job() {
-    const auto job = job::RecoveryJob::find({store_, cluster_}, {kSelector.filesystem_name, "", 1});
+    const auto job = job::RecoveryJob::find(observer_backend_, {kSelector.filesystem_name, "", 1});
     return job ? std::optional(job->get_engine_job()) : std::nullopt;
   }
 
@@ -208,6 +208,7 @@ class RecoveryWorkload : public Workload {
   RecoveryResult result_;
   MemoryStore repaired_store_;
   Objects served_objects_;
+  const job::Backend observer_backend_{store_, cluster_};
 };
 
 std::shared_ptr<const Fixture> create_fixture(uint64_t seed) {

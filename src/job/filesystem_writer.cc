@@ -45,7 +45,8 @@ std::vector<bool> FilesystemWriter::write_objects(std::vector<GuardedWrite> writ
   std::map<size_t, store::WriteRequest> changes_to_absent_objects;  // By index in `writes`.
   for (GuardedWrite& write : writes) {
     if (write.request_.require_absent) {
-      const store::WriteRequest& change = changes_to_absent_objects[requests.size()] = std::move(write.request_);
+      const store::WriteRequest& change = changes_to_absent_objects[requests.size()] =
+          std::move(write.request_);
       requests.push_back({.object = change.object,
                           .require_absent = true,
                           .mtime_ns = change.mtime_ns,

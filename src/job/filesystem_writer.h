@@ -53,8 +53,9 @@ class FilesystemWriter {
   const RecoveryJob& get_job() const { return job_; }
 
  private:
-  std::vector<store::WriteResult> check_and_write(std::span<const store::WriteRequest> requests,
-                                                  std::span<const store::WriteRequest> placeholder_removals) const;
+  std::vector<store::WriteResult> check_and_write(
+      std::span<const store::WriteRequest> requests,
+      std::span<const store::WriteRequest> placeholder_removals) const;
 
   RecoveryJob job_;
   std::optional<uint64_t> lease_id_;

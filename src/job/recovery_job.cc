@@ -36,7 +36,8 @@ std::string JobSelector::get_state_pool_name() const {
 }
 
 JobCounter::JobCounter(const Backend& backend, store::PoolId state_pool, int64_t filesystem_id)
-    : store_(&backend.open_state_store(state_pool)), object_{state_pool, "", fmt::format("fs{}", filesystem_id)} {}
+    : store_(&backend.open_state_store(state_pool)),
+      object_{state_pool, "", fmt::format("fs{}", filesystem_id)} {}
 
 std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSelector& selector) {
   const int64_t filesystem_id = backend.cluster.get_filesystem(selector.filesystem_name).id;

@@ -34,7 +34,7 @@ WriterRegistration::WriterRegistration(const RecoveryJob& job) : store_(job.get_
 }
 
 void WriterRegistration::remove_entry() const {
-  store_.write_object({.object = shard_, .remove_omap_keys = {key_}});
+  store_.write_object({.object = shard_, .require_exists = true, .remove_omap_keys = {key_}});
 }
 
 void fence_registered_writers(const RecoveryJob& job, uint64_t last_job_number) {
@@ -47,12 +47,17 @@ void fence_registered_writers(const RecoveryJob& job, uint64_t last_job_number) 
   std::set<std::string> addresses;
   std::vector<store::WriteRequest> removals;
   for (size_t index = 0; index < shards.size(); ++index) {
+    store::WriteRequest removal{.object = reads[index].object, .require_exists = true};
     for (const auto& [key, value] : shards[index].omap) {
       const auto entry = deserialize<WriterEntry>(value);
       if (entry.job_number > last_job_number) continue;
       addresses.insert(entry.client_addresses.begin(), entry.client_addresses.end());
-      removals.push_back({.object = reads[index].object, .remove_omap_keys = {key}});
+      removal.remove_omap_keys.push_back(key);
     }
+    if (removal.remove_omap_keys.size() == shards[index].omap.size()) {
+      removal = {.object = reads[index].object, .require_version = shards[index].version, .remove = true};
+    }
+    if (shards[index].exists) removals.push_back(std::move(removal));
   }
   store::Cluster& cluster = job.get_backend().cluster;
   for (const std::string& address : cluster.get_client_addresses()) addresses.erase(address);

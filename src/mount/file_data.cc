@@ -54,7 +54,8 @@ using ObjectExtents = std::vector<std::pair<uint64_t, std::string>>;
 
 // An OSD silently drops the part of a write that lies beyond the end of an object whose truncate_seq exceeds
 // the write's, and librados sends 0. Extending the object first avoids that.
-std::optional<store::WriteRequest> make_extension(const store::ReadResult& object, const ObjectExtents& extents) {
+std::optional<store::WriteRequest> make_extension(const store::ReadResult& object,
+                                                  const ObjectExtents& extents) {
   uint64_t end_offset = 0;
   for (const auto& [offset, bytes] : extents) end_offset = std::max(end_offset, offset + bytes.size());
   if (!object.exists || object.size >= end_offset) return std::nullopt;
@@ -63,8 +64,8 @@ std::optional<store::WriteRequest> make_extension(const store::ReadResult& objec
 
 // Updates the objects of the object sets that hold the file's bytes in [range.new_size, range.old_size).
 // `make_change` gets each object's index in the file, and the fields that `read` requests.
-void update_file_objects(const job::FilesystemWriter& writer, const Truncation& range, store::ReadRequest read,
-                         const job::FilesystemWriter::ChangeFunction& make_change) {
+void update_file_objects(const job::FilesystemWriter& writer, const Truncation& range,
+                         store::ReadRequest read, const job::FilesystemWriter::ChangeFunction& make_change) {
   const uint64_t object_count = cephfs::get_object_count(range.layout, range.old_size);
   for (uint64_t first = get_first_set_index(range.layout, range.new_size); first < object_count;
        first += kTruncationBatchSize) {
@@ -157,27 +158,29 @@ void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode
   });
 }
 
-void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inode& inode, uint64_t end_offset) {
+void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
+                         uint64_t end_offset) {
   end_offset = std::min(end_offset, inode.max_size_ever);
   if (end_offset <= inode.truncate_size) return;
-  update_file_objects(writer, {inode.number, inode.layout, end_offset, inode.truncate_size},
-                      {.truncate_sequence = true},
-                      [&](uint64_t index, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
-                        const uint64_t length = get_readable_length(inode, index, object);
-                        if (length >= object.size) return std::nullopt;
-                        return store::WriteRequest{.truncate_size = length};
-                      });
+  update_file_objects(
+      writer, {inode.number, inode.layout, end_offset, inode.truncate_size}, {.truncate_sequence = true},
+      [&](uint64_t index, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
+        const uint64_t length = get_readable_length(inode, index, object);
+        if (length >= object.size) return std::nullopt;
+        return store::WriteRequest{.truncate_size = length};
+      });
 }
 
 void truncate_file_objects(const job::FilesystemWriter& writer, const Truncation& truncation) {
-  update_file_objects(writer, truncation, {},
-                      [&](uint64_t index, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
-                        if (!object.exists) return std::nullopt;
-                        const uint64_t length = get_object_length(truncation.layout, index, truncation.new_size);
-                        if (length == 0 && index != 0) return store::WriteRequest{.remove = true};
-                        // A shorter object gets a new version too, so a write that timed out cannot extend it.
-                        return store::WriteRequest{.truncate_size = std::min(length, object.size)};
-                      });
+  update_file_objects(
+      writer, truncation, {},
+      [&](uint64_t index, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
+        if (!object.exists) return std::nullopt;
+        const uint64_t length = get_object_length(truncation.layout, index, truncation.new_size);
+        if (length == 0 && index != 0) return store::WriteRequest{.remove = true};
+        // A shorter object gets a new version too, so a write that timed out cannot extend it.
+        return store::WriteRequest{.truncate_size = std::min(length, object.size)};
+      });
 }
 
 }  // namespace nsrebuild::mount

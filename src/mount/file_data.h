@@ -24,7 +24,8 @@ void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode
                         const std::vector<FileExtent>& extents);
 
 // Removes the bytes below `end_offset` that only inode.truncate_size hides. Reads return the same afterwards.
-void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inode& inode, uint64_t end_offset);
+void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
+                         uint64_t end_offset);
 
 struct Truncation {
   cephfs::InodeNumber inode = 0;

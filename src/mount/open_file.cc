@@ -11,7 +11,8 @@ constexpr size_t kMaxDirtyExtentCount = 256;
 
 }  // namespace
 
-void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint64_t size, Transaction& transaction) {
+void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint64_t size,
+                 Transaction& transaction) {
   if (!cephfs::is_valid_layout(inode.layout)) throw ErrnoError(EIO);
   if (inode.inline_version != cephfs::kNoInlineData) {
     write_file_extents(writer, inode, {{0, inode.inline_data.substr(0, inode.size)}});
@@ -32,8 +33,7 @@ void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint
   if (inode.truncate_size != UINT64_MAX) inode.truncate_size = size;
 }
 
-OpenFile::OpenFile(Tree& tree, TreeWriter& writer,
-                   std::atomic<size_t>& total_dirty_bytes, Entry entry)
+OpenFile::OpenFile(Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry)
     : tree_(tree), writer_(writer), total_dirty_bytes_(total_dirty_bytes) {
   set_entry(std::move(entry), true);
 }
@@ -99,7 +99,8 @@ void OpenFile::flush_locked() {
     });
   }
   Entry entry = writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& transaction) {
-    resize_file(writer_.get_filesystem_writer(), store.inode, std::max(store.inode.size, dirty_end_offset_), transaction);
+    resize_file(writer_.get_filesystem_writer(), store.inode, std::max(store.inode.size, dirty_end_offset_),
+                transaction);
     store.inode.mtime = store.inode.ctime = written_at_;
   });
   try {

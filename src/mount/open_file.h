@@ -8,13 +8,13 @@
 namespace nsrebuild::mount {
 
 // Sets the size of a regular file, and discards the data beyond it once `transaction` commits.
-void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint64_t size, Transaction& transaction);
+void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint64_t size,
+                 Transaction& transaction);
 
 class OpenFile {
  public:
   // `total_dirty_bytes` counts the buffered bytes of all files.
-  OpenFile(Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes,
-           Entry entry);
+  OpenFile(Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry);
   ~OpenFile() { total_dirty_bytes_ -= dirty_bytes_; }
 
   // Rereads the inode and applies the buffered writes to its size and times. If the dentry is gone, it keeps

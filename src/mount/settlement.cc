@@ -158,9 +158,8 @@ void settle_mount_writes(const job::FilesystemWriter& writer, const store::Files
   bool has_orphans = false;
   const std::vector<InodeNumber> directories = read_modified_directories(store, control_object, has_orphans);
   if (directories.empty() && !has_orphans) return;
-  store.write_object({.object = control_object,
-                      .require_exists = true,
-                      .remove_omap_keys = replay_write_log(writer)});
+  store.write_object(
+      {.object = control_object, .require_exists = true, .remove_omap_keys = replay_write_log(writer)});
 
   Settlement settlement(writer, filesystem);
   for (uint32_t index = 0; has_orphans && index < kOrphanDirectoryCount; ++index) {

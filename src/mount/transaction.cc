@@ -30,9 +30,11 @@ store::ReadRequest make_read_request(const WriteStep& step) {
 
 // `object` is the result of make_read_request.
 bool is_step_applied(const WriteStep& step, const store::ReadResult& object) {
-  return object.data == step.replace_data.value_or("") && object.omap_header == step.omap_header.value_or("") &&
+  return object.data == step.replace_data.value_or("") &&
+         object.omap_header == step.omap_header.value_or("") &&
          std::map(object.omap.begin(), object.omap.end()) == step.set_omap &&
-         std::includes(object.xattrs.begin(), object.xattrs.end(), step.set_xattrs.begin(), step.set_xattrs.end());
+         std::includes(object.xattrs.begin(), object.xattrs.end(), step.set_xattrs.begin(),
+                       step.set_xattrs.end());
 }
 
 // Returns whether the object has the step's contents afterwards.

@@ -6,12 +6,19 @@
 #include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
-namespace {
 
-// Stale backtraces can form cycles. This exceeds the depth of any path shorter than PATH_MAX.
-constexpr int kMaxLocateStepCount = 2500;
+// The search for one inode. Its candidate paths are `hint` and then its own backtraces.
+struct Tree::Search {
+  InodeNumber inode = 0;
+  bool is_directory = false;
+  Ancestors hint;  // The path according to a descendant's backtrace. Empty once it has been tried.
+  std::optional<std::vector<std::vector<cephfs::Backpointer>>> own_paths;  // Unset until they are read.
 
-}  // namespace
+  void discard_candidate_path() {
+    if (hint.empty()) own_paths->pop_back();
+    hint = {};
+  }
+};
 
 DirectoryLocks::Guard DirectoryLocks::lock_directories(const std::vector<InodeNumber>& directories) {
   std::set<size_t> stripes;
@@ -49,37 +56,60 @@ std::optional<Entry> Tree::reload_entry(const NodePtr& node) {
   return locate_inode(node->inode, node->directory != nullptr);
 }
 
-std::optional<Entry> Tree::locate_inode(InodeNumber inode, bool is_directory) {
-  int step_count = kMaxLocateStepCount;
-  return locate_inode(inode, is_directory, {}, step_count);
+// A depth-first search with its own stack, because the depth of a directory has no limit.
+std::optional<Entry> Tree::locate_inode(InodeNumber inode, bool is_directory,
+                                        const std::optional<cephfs::Backpointer>& known_link) {
+  if (std::optional<Entry> entry = find_known_inode(inode)) return entry;
+  std::deque<Search> stack{{inode, is_directory, known_link ? Ancestors(&*known_link, 1) : Ancestors()}};
+  std::map<InodeNumber, NodePtr> located;
+  // The (inode, parent) links that were followed since an inode was last located. Stale links form cycles.
+  std::set<std::pair<InodeNumber, InodeNumber>> followed_links;
+  while (!stack.empty()) {
+    Search& search = stack.back();
+    const Ancestors path = get_candidate_path(search);
+    std::optional<Entry> entry;
+    if (path.empty()) {
+      if (views_.has_plan()) {
+        entry = find_primary(make_orphan_directory_node(search.inode),
+                             cephfs::format_stray_dentry_name(search.inode), search.inode);
+      }
+    } else if (const auto parent = located.find(path[0].parent); parent != located.end()) {
+      if (parent->second->directory) entry = find_primary(parent->second, path[0].name, search.inode);
+    } else if (followed_links.emplace(search.inode, path[0].parent).second) {
+      if (const std::optional<Entry> known = find_known_inode(path[0].parent)) {
+        located[path[0].parent] = known->node;
+      } else {
+        stack.push_back({path[0].parent, true, path.subspan(1)});
+      }
+      continue;
+    }
+
+    if (entry) located_nodes_.insert_value(search.inode, entry->node, 2 * sizeof(cephfs::InodeStore));
+    if (entry && search.inode == inode) return entry;
+    if (entry && located.emplace(search.inode, entry->node).second) followed_links.clear();
+    if (entry || path.empty()) {
+      stack.pop_back();
+    } else {
+      search.discard_candidate_path();
+    }
+  }
+  return std::nullopt;
 }
 
-std::optional<Entry> Tree::locate_inode(InodeNumber inode, bool is_directory, Ancestors hint,
-                                        int& step_count) {
-  if (--step_count < 0) return std::nullopt;
+std::optional<Entry> Tree::find_known_inode(InodeNumber inode) {
   if (cephfs::is_base_inode(inode)) {
     ViewKind view_kind{};
     cephfs::InodeStore store = reader_.read_base_inode(inode, &view_kind);
     return Entry{make_node(nullptr, "", store), std::move(store), view_kind == ViewKind::kCurrent};
   }
-  if (const auto node = located_nodes_.find_value(inode)) {
-    if (auto entry = find_primary((*node)->parent, (*node)->name, inode)) return entry;
-  }
-  const std::vector<cephfs::Backpointer> own_ancestors = read_ancestors(inode, is_directory);
-  const bool is_same_link = !hint.empty() && !own_ancestors.empty() &&
-                            hint[0].parent == own_ancestors[0].parent &&
-                            hint[0].name == own_ancestors[0].name;
-  for (const Ancestors ancestors : {Ancestors(own_ancestors), is_same_link ? Ancestors() : hint}) {
-    if (ancestors.empty()) continue;
-    const auto parent = locate_inode(ancestors[0].parent, true, ancestors.subspan(1), step_count);
-    if (!parent || !parent->node->directory) continue;
-    if (auto entry = find_primary(parent->node, ancestors[0].name, inode)) {
-      located_nodes_.insert_value(inode, entry->node, 2 * sizeof(cephfs::InodeStore));
-      return entry;
-    }
-  }
-  if (!views_.has_plan()) return std::nullopt;
-  return find_primary(make_orphan_directory_node(inode), cephfs::format_stray_dentry_name(inode), inode);
+  const std::optional<NodePtr> node = located_nodes_.find_value(inode);
+  return node ? find_primary((*node)->parent, (*node)->name, inode) : std::nullopt;
+}
+
+Tree::Ancestors Tree::get_candidate_path(Search& search) {
+  if (!search.hint.empty()) return search.hint;
+  if (!search.own_paths) search.own_paths = read_backtrace_paths(search.inode, search.is_directory);
+  return search.own_paths->empty() ? Ancestors() : search.own_paths->back();
 }
 
 std::optional<Entry> Tree::find_primary(const NodePtr& directory, std::string_view name, InodeNumber inode) {
@@ -105,24 +135,23 @@ std::optional<cephfs::Backtrace> Tree::read_backtrace(store::PoolId pool, InodeN
   }
 }
 
-std::vector<cephfs::Backpointer> Tree::read_ancestors(InodeNumber inode, bool is_directory) {
+// The newest path is last. Any of a file's copies may be stale: a rename rewrites only that in its own pool.
+std::vector<std::vector<cephfs::Backpointer>> Tree::read_backtrace_paths(InodeNumber inode,
+                                                                         bool is_directory) {
+  std::vector<std::vector<cephfs::Backpointer>> paths;
   if (cephfs::is_stray_directory(inode)) {
-    return {{cephfs::get_mdsdir_inode(cephfs::get_inode_rank(inode)),
-             cephfs::format_stray_directory_name(inode)}};
+    paths.emplace_back().push_back({cephfs::get_mdsdir_inode(cephfs::get_inode_rank(inode)),
+                                    cephfs::format_stray_directory_name(inode)});
+    return paths;
   }
-  const std::vector<store::PoolId> pools =
-      is_directory ? std::vector{filesystem_.metadata_pool} : filesystem_.data_pools;
-  // A rename rewrites only the copy in the file's own pool, so the first pool's copy may be stale.
-  std::vector<cephfs::Backpointer> ancestors;
-  for (const store::PoolId pool : pools) {
+  for (const store::PoolId pool :
+       is_directory ? std::vector{filesystem_.metadata_pool} : filesystem_.data_pools) {
     std::optional<cephfs::Backtrace> backtrace = read_backtrace(pool, inode);
-    if (!backtrace || backtrace->ancestors.empty()) continue;
-    if (ancestors.empty() || backtrace->ancestors[0].version > ancestors[0].version) {
-      ancestors = std::move(backtrace->ancestors);
-    }
-    if (backtrace->pool == pool) break;
+    if (backtrace && !backtrace->ancestors.empty()) paths.push_back(std::move(backtrace->ancestors));
   }
-  return ancestors;
+  std::stable_sort(paths.begin(), paths.end(),
+                   [](const auto& left, const auto& right) { return left[0].version < right[0].version; });
+  return paths;
 }
 
 }  // namespace nsrebuild::mount

@@ -37,8 +37,9 @@ class Tree {
   std::optional<Entry> find_entry(const NodePtr& directory, std::string_view name);
   // Reads the inode of `node`, also after its primary dentry moved. The caller holds no directory lock.
   std::optional<Entry> reload_entry(const NodePtr& node);
-  // Finds an inode through its backtrace.
-  std::optional<Entry> locate_inode(InodeNumber inode, bool is_directory);
+  // Finds an inode at any depth, through `known_link` and the backtraces of the inode and its ancestors.
+  std::optional<Entry> locate_inode(InodeNumber inode, bool is_directory,
+                                    const std::optional<cephfs::Backpointer>& known_link = std::nullopt);
 
   DirectoryReader& get_reader() { return reader_; }
   DirectoryLocks& get_locks() { return locks_; }
@@ -46,11 +47,15 @@ class Tree {
  private:
   using Ancestors = std::span<const cephfs::Backpointer>;
 
-  // `hint` is the inode's path according to a descendant's backtrace. Each call consumes one of `step_count`.
-  std::optional<Entry> locate_inode(InodeNumber inode, bool is_directory, Ancestors hint, int& step_count);
+  struct Search;
+
+  // Finds a base inode, or an inode that is still where it was last located.
+  std::optional<Entry> find_known_inode(InodeNumber inode);
+  // Returns the next candidate path of the inode of `search`, or an empty one at the end.
+  Ancestors get_candidate_path(Search& search);
   std::optional<Entry> find_primary(const NodePtr& directory, std::string_view name, InodeNumber inode);
   std::optional<cephfs::Backtrace> read_backtrace(store::PoolId pool, InodeNumber inode);
-  std::vector<cephfs::Backpointer> read_ancestors(InodeNumber inode, bool is_directory);
+  std::vector<std::vector<cephfs::Backpointer>> read_backtrace_paths(InodeNumber inode, bool is_directory);
 
   store::ObjectReader& store_;
   ViewResolver& views_;

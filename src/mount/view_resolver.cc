@@ -70,17 +70,23 @@ store::ObjectId ViewResolver::get_object(InodeNumber directory, cephfs::Frag fra
   return get_orphan_directory_object(monitor_->get_plan()->get_job().get_location(), directory);
 }
 
-// The repaired fragtree is part of the parent's statistics, which a write to a healthy parent applies early.
+// The repaired fragtree is in the parent's dirfrag, which is written early if the mount writes to a healthy
+// parent, or if the parent is published for the sake of another subtree.
 cephfs::FragTree ViewResolver::get_prior_frag_tree(const Node& directory) {
   const Node* parent = directory.parent.get();
-  if (parent == nullptr || monitor_->get_plan()->find_directory(parent->inode))
-    return directory.directory->frag_tree;
+  if (parent == nullptr) return directory.directory->frag_tree;
   const cephfs::Frag frag = get_view(*parent).find_frag(directory.name);
   if (const auto values =
           find_prior_values(ViewKind::kPrior, get_object(parent->inode, frag), parent->inode, frag.value)) {
     const auto found = values->omap.find(cephfs::format_dentry_key(directory.name));
-    if (found != values->omap.end() && found->second)
-      return cephfs::decode_dentry(*found->second).store.frag_tree;
+    if (found != values->omap.end() && found->second) {
+      try {
+        const cephfs::Dentry prior = cephfs::decode_dentry(*found->second);
+        if (prior.is_primary() && prior.store.inode.number == directory.inode) return prior.store.frag_tree;
+      } catch (const cephfs::DecodeError&) {
+        // Only the repaired dentry leads to the directory.
+      }
+    }
   }
   return directory.directory->frag_tree;
 }

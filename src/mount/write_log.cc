@@ -23,7 +23,8 @@ std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer) {
   const job::RecoveryJob& job = writer.get_job();
   std::vector<std::string> keys;
   store::for_each_omap_entry(
-      job.get_store(), job.get_control_object().get_object_id(), kSlotPrefix, [&](const std::string& key, std::string_view value) {
+      job.get_store(), job.get_control_object().get_object_id(), kSlotPrefix,
+      [&](const std::string& key, std::string_view value) {
         if (const uint64_t version = consume_varint(value); version != kLogFormatVersion) {
           throw Error(
               fmt::format("the mount's log has format version {}; expected {}", version, kLogFormatVersion));

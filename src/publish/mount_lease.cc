@@ -42,8 +42,9 @@ void require_holder(const job::Control& control, uint64_t lease_id) {
 }  // namespace
 
 MountLease::MountLease(job::RecoveryJob job, const std::string& host)
-    : job_(std::move(job)), lease_id_(job_.get_backend().runtime.generate_random() | 1),
- writer_(job_, lease_id_, [job = job_](const job::Control&) { job::require_not_stale(job); }) {
+    : job_(std::move(job)),
+      lease_id_(job_.get_backend().runtime.generate_random() | 1),
+      writer_(job_, lease_id_, [job = job_](const job::Control&) { job::require_not_stale(job); }) {
   job::require_not_stale(job_);
   store::Cluster& cluster = job_.get_backend().cluster;
   const job::MountHolder self{lease_id_, host, cluster.get_client_addresses()};

@@ -26,9 +26,10 @@ void claim_object(const MountLease& lease, std::span<const planner::ObjectChange
   if (parts.empty()) return;
   store::ObjectStore& store = lease.get_job().get_store();
   const engine::JobLocation& location = lease.get_job().get_location();
-  write_changes(lease.get_writer(), parts, WriteMode::kApply, [&](std::span<const planner::ObjectChange* const> changes) {
-    return read_object_claims(store, location, changes);
-  });
+  write_changes(lease.get_writer(), parts, WriteMode::kApply,
+                [&](std::span<const planner::ObjectChange* const> changes) {
+                  return read_object_claims(store, location, changes);
+                });
   const auto [shard, key] = locate_claim(location, parts.front().object);
   store.write_object({.object = shard, .set_omap = {{key, ""}}});
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "publish/object_claim.h"
-#include "publish/selection.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -26,7 +25,7 @@ class ObjectTask {
         fence_(fence),
         job_(fence.get_job()),
         stage_(deserialize<ObjectStage>(context.get_stage_parameters())),
- writer_(job_, [this](const job::Control& control) { check_precondition(control); }) {}
+        writer_(job_, [this](const job::Control& control) { check_precondition(control); }) {}
 
   void write_range() {
     const uint64_t max_batch_bytes = std::min(kMaxBatchBytes, context_.get_memory_budget() / kBatchCopyCount);
@@ -65,7 +64,7 @@ class ObjectTask {
     for (const ObjectChange& change : batch) {
       if (needs_lookup(change)) directories.push_back(change.directory);
     }
-    const auto selected = select_planned_directories(*planned_directories_, directories, stage_.subtree_path);
+    const auto selected = select_planned_directories(*planned_directories_, directories, stage_.subtree);
     std::erase_if(batch, [&](const ObjectChange& change) {
       const bool is_selected = !needs_lookup(change) || selected.contains(change.directory);
       return is_selected == (stage_.scope == ObjectScope::kStatistics);

@@ -7,6 +7,7 @@
 #include "engine/stage.h"
 #include "job/fence_check.h"
 #include "publish/object_writer.h"
+#include "publish/selection.h"
 
 namespace nsrebuild::publish {
 
@@ -17,7 +18,7 @@ enum class ObjectScope : uint8_t {
   kAll,
   kDirectories,  // The objects of planned directories, and all objects in data pools.
   kStatistics,   // The objects that kDirectories omits.
-  kSubtree,      // The objects of the planned directories within `subtree_path`.
+  kSubtree,      // The objects of the planned directories in `subtree`.
 };
 
 struct ObjectStage {
@@ -25,8 +26,8 @@ struct ObjectStage {
   WriteMode mode = WriteMode::kApply;
   job::Phase required_phase = job::Phase::kPublishing;  // The gate is closed in every other phase.
   ObjectScope scope = ObjectScope::kAll;
-  std::optional<std::string> subtree_path;
-  NSREBUILD_FIELDS(dataset, mode, required_phase, scope, subtree_path)
+  std::optional<Subtree> subtree;
+  NSREBUILD_FIELDS(dataset, mode, required_phase, scope, subtree)
 };
 
 void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence);

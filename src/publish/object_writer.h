@@ -1,5 +1,5 @@
-// Applies and reverts ObjectChanges. Each mode that ends a publication gives a new version to every object for
-// which a delayed publisher may still have a write pending.
+// Applies and reverts ObjectChanges. Each mode that ends a publication gives a new version to every object
+// for which a delayed publisher may still have a write pending.
 #pragma once
 
 #include <functional>
@@ -26,7 +26,7 @@ using ChangeFilter = std::function<std::vector<bool>(std::span<const planner::Ob
 // Writes `changes` concurrently, except that the parts of one object, which must be in order, are sequential.
 // Idempotent, and safe against concurrent callers. Objects keep their mtime. Throws Error if an object has
 // neither its prior nor its planned state.
-void write_changes(const job::FilesystemWriter& writer, std::span<const planner::ObjectChange> changes, WriteMode mode,
-                   const ChangeFilter& filter = {});
+void write_changes(const job::FilesystemWriter& writer, std::span<const planner::ObjectChange> changes,
+                   WriteMode mode, const ChangeFilter& filter = {});
 
 }  // namespace nsrebuild::publish

@@ -15,13 +15,14 @@ using planner::PlannedDirectory;
 
 constexpr char kPhase[] = "publish";
 constexpr char kCheckPlanFunction[] = "publish.check_plan";
-constexpr char kWidenSubtreeFunction[] = "publish.widen_subtree";
+constexpr char kFindTopAncestorFunction[] = "publish.find_top_ancestor";
 constexpr char kCommitFunction[] = "publish.commit";
 constexpr std::string_view kAttemptCountValue = "publication_attempt_count";
 // The inode of each planned directory, under get_commit_key.
 constexpr std::string_view kCommitOrderDataset = "commit_order";
 constexpr std::string_view kDepthCounterPrefix = "directories_at_depth_";
 constexpr char kDirectoriesCounter[] = "directories";
+constexpr char kAncestorsCounter[] = "ancestors";
 constexpr char kExcessLengthMaximum[] = "excess_length";
 constexpr uint32_t kShardsPerTask = 4;
 
@@ -68,7 +69,7 @@ std::vector<job::CommitBand> check_plan(engine::Coordinator& coordinator) {
 }
 
 // Finds how many trailing bytes of the path lie below the parent of its topmost rebuilt or moved ancestor.
-void widen_subtree_range(engine::TaskContext& context) {
+void find_top_ancestor_in_range(engine::TaskContext& context) {
   const std::string_view path = context.get_stage_parameters();
   for (auto cursor = context.open_cursor(planner::kPlannedDirectoriesDataset, context.get_range());
        cursor->is_valid(); cursor->advance()) {
@@ -80,11 +81,11 @@ void widen_subtree_range(engine::TaskContext& context) {
 }
 
 // A rebuilt or moved ancestor fences `path`, and it is visible only once its parent is published.
-std::string widen_subtree(engine::StageRunner& runner, const std::string& stage_suffix,
-                          const std::string& path) {
+std::string find_top_ancestor(engine::StageRunner& runner, const std::string& stage_suffix,
+                              const std::string& path) {
   engine::StageResult result =
-      runner.run_stage({.name = "widen_subtree" + stage_suffix,
-                        .function = kWidenSubtreeFunction,
+      runner.run_stage({.name = "find_top_ancestor" + stage_suffix,
+                        .function = kFindTopAncestorFunction,
                         .phase = kPhase,
                         .parameters = path,
                         .inputs = {std::string(planner::kPlannedDirectoriesDataset)}});
@@ -93,8 +94,8 @@ std::string widen_subtree(engine::StageRunner& runner, const std::string& stage_
 
 struct CommitStage {
   job::CommitBand band;
-  std::optional<std::string> subtree_path;
-  NSREBUILD_FIELDS(band, subtree_path)
+  std::optional<Subtree> subtree;
+  NSREBUILD_FIELDS(band, subtree)
 };
 
 // Never checkpoints, because a shard's directories must be committed by one write.
@@ -110,18 +111,23 @@ void commit_range(engine::TaskContext& context, const engine::JobLocation& locat
       .require_phase(job::Phase::kPublishing, job::Phase::kPublishing);
   const CommitTable table(context.get_store(), location);
   for (auto& [shard, inodes] : shards) {
-    if (stage.subtree_path) {
-      const auto selected = select_planned_directories(
-          *context.open_table(planner::kPlannedDirectoriesDataset), inodes, stage.subtree_path);
+    size_t ancestor_count = 0;
+    if (stage.subtree) {
+      const auto directories = context.open_table(planner::kPlannedDirectoriesDataset);
+      const auto selected = select_planned_directories(*directories, inodes, stage.subtree);
       inodes.assign(selected.begin(), selected.end());
+      const Subtree without_ancestors{stage.subtree->path, stage.subtree->path};
+      ancestor_count =
+          inodes.size() - select_planned_directories(*directories, inodes, without_ancestors).size();
     }
     table.commit_directories(stage.band, shard, inodes);
     context.add_counter(kDirectoriesCounter, inodes.size());
+    if (ancestor_count > 0) context.add_counter(kAncestorsCounter, ancestor_count);
   }
 }
 
-// Returns the number of directories.
-uint64_t commit_band(engine::StageRunner& runner, const std::string& stage_suffix, const CommitStage& stage) {
+engine::StageResult commit_band(engine::StageRunner& runner, const std::string& stage_suffix,
+                                const CommitStage& stage) {
   engine::StageSpec spec{
       .name = fmt::format("commit_depth_{}{}", stage.band.max_depth, stage_suffix),
       .function = kCommitFunction,
@@ -133,7 +139,7 @@ uint64_t commit_band(engine::StageRunner& runner, const std::string& stage_suffi
     spec.tasks.push_back({.range = get_commit_key_range(stage.band, shard, end_shard),
                           .description = fmt::format("commit shard {}", shard)});
   }
-  return runner.run_stage(spec).counters[kDirectoriesCounter];
+  return runner.run_stage(spec);
 }
 
 }  // namespace
@@ -147,7 +153,7 @@ std::vector<std::string> list_sealed_datasets() {
 void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence) {
   register_object_task(registry, fence);
   registry[kCheckPlanFunction] = check_plan_range;
-  registry[kWidenSubtreeFunction] = widen_subtree_range;
+  registry[kFindTopAncestorFunction] = find_top_ancestor_in_range;
   registry[kCommitFunction] = [location = fence->get_job().get_location()](engine::TaskContext& context) {
     commit_range(context, location);
   };
@@ -156,11 +162,11 @@ void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::F
 Publication publish_directories(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                 const std::optional<std::string>& subtree_path) {
   const std::vector<job::CommitBand> bands = check_plan(coordinator);
-  Publication publication;
+  std::optional<Subtree> subtree;
   std::string stage_suffix;
   if (subtree_path) {
     stage_suffix = fmt::format(".{:016x}", XXH3_64bits(subtree_path->data(), subtree_path->size()));
-    publication.subtree_path = widen_subtree(coordinator, stage_suffix, *subtree_path);
+    subtree = {*subtree_path, find_top_ancestor(coordinator, stage_suffix, *subtree_path)};
   }
 
   job::enforce_fence(coordinator, job);
@@ -173,11 +179,14 @@ Publication publish_directories(engine::Coordinator& coordinator, const job::Rec
   run_object_stage(coordinator, "write_objects" + stage_suffix, kPhase,
                    {.dataset = std::string(planner::kObjectChangesDataset),
                     .scope = subtree_path ? ObjectScope::kSubtree : ObjectScope::kDirectories,
-                    .subtree_path = publication.subtree_path});
+                    .subtree = subtree});
 
   job::enforce_fence(coordinator, job);
+  Publication publication;
   for (const job::CommitBand& band : bands) {
-    publication.directory_count += commit_band(coordinator, stage_suffix, {band, publication.subtree_path});
+    engine::StageResult result = commit_band(coordinator, stage_suffix, {band, subtree});
+    publication.ancestor_count += result.counters[kAncestorsCounter];
+    publication.directory_count += result.counters[kDirectoriesCounter] - result.counters[kAncestorsCounter];
   }
   return publication;
 }

@@ -18,8 +18,8 @@ void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::F
 std::vector<std::string> list_sealed_datasets();
 
 struct Publication {
-  std::optional<std::string> subtree_path;  // What was published: the requested path or an ancestor of it.
-  uint64_t directory_count = 0;
+  uint64_t directory_count = 0;  // At or below the requested path.
+  uint64_t ancestor_count = 0;   // Above it.
 };
 
 // Publishes all planned directories, or those that must be published to lift the fence on `subtree_path`.

@@ -7,9 +7,14 @@
 
 namespace nsrebuild::publish {
 
+bool Subtree::contains_directory(std::string_view directory_path) const {
+  return is_within_subtree(directory_path, path) ||
+         (is_within_subtree(directory_path, top_ancestor_path) && is_within_subtree(path, directory_path));
+}
+
 absl::flat_hash_set<cephfs::InodeNumber> select_planned_directories(
     engine::Table& planned_directories, std::span<const cephfs::InodeNumber> inodes,
-    const std::optional<std::string>& subtree_path) {
+    const std::optional<Subtree>& subtree) {
   std::vector<uint64_t> keys(inodes.size());
   std::transform(inodes.begin(), inodes.end(), keys.begin(), merge::get_inode_key);
   std::sort(keys.begin(), keys.end());
@@ -17,8 +22,7 @@ absl::flat_hash_set<cephfs::InodeNumber> select_planned_directories(
 
   absl::flat_hash_set<cephfs::InodeNumber> selected;
   planned_directories.lookup_keys(keys, [&](uint64_t key, std::string_view payload) {
-    if (!subtree_path ||
-        is_within_subtree(deserialize<planner::PlannedDirectory>(payload).path, *subtree_path)) {
+    if (!subtree || subtree->contains_directory(deserialize<planner::PlannedDirectory>(payload).path)) {
       selected.insert(merge::get_key_inode(key));
     }
   });

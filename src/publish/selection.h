@@ -12,10 +12,19 @@
 
 namespace nsrebuild::publish {
 
-// Returns those of `inodes` that have a PlannedDirectory in `planned_directories`, and lie within
-// `subtree_path` if that is set.
+// The directories at or below `path`, and the ancestors of `path` from `top_ancestor_path` down.
+struct Subtree {
+  std::string path;
+  std::string top_ancestor_path;  // Equals `path` if no ancestor is included.
+  NSREBUILD_FIELDS(path, top_ancestor_path)
+
+  bool contains_directory(std::string_view directory_path) const;
+};
+
+// Returns those of `inodes` that have a PlannedDirectory in `planned_directories`, and are in `subtree` if
+// that is set.
 absl::flat_hash_set<cephfs::InodeNumber> select_planned_directories(
     engine::Table& planned_directories, std::span<const cephfs::InodeNumber> inodes,
-    const std::optional<std::string>& subtree_path);
+    const std::optional<Subtree>& subtree);
 
 }  // namespace nsrebuild::publish

@@ -58,7 +58,6 @@ void require_no_cache_tier(const store::PoolInfo& pool) {
   }
 }
 
-// The probe changes nothing: it is a write that requires an absent object to exist.
 void require_usable_pool(const job::Backend& backend, const store::PoolInfo& pool,
                          std::span<const store::PgPlacement> placements) {
   require_no_cache_tier(pool);
@@ -68,7 +67,7 @@ void require_usable_pool(const job::Backend& backend, const store::PoolInfo& poo
     const store::ObjectId object{pool.id, "nsrebuild", "capability_probe"};
     backend.store.read_object({.object = object});
     try {
-      backend.store.write_object({.object = object, .require_exists = true, .remove = true});
+      backend.probe_write_access(object);
     } catch (const store::StoreError& error) {
       if (error.get_error_number() != ENOSPC && error.get_error_number() != EDQUOT) throw;
     }
@@ -79,11 +78,7 @@ void require_usable_state_pool(const job::Backend& backend, const store::Filesys
                                const std::string& state_pool_name) {
   const std::optional<store::PoolInfo> pool = backend.cluster.find_pool(state_pool_name);
   if (!pool) return require_access_to_new_pool(backend.cluster, state_pool_name);
-  for (const store::FilesystemInfo& other : backend.cluster.list_filesystems()) {
-    if (other.uses_pool(pool->id)) {
-      refuse(fmt::format("state pool '{}' belongs to filesystem '{}'", pool->name, other.name));
-    }
-  }
+  backend.open_state_store(pool->id);  // Refuses a pool of any filesystem.
   const store::PoolInfo metadata_pool = backend.cluster.get_pool(filesystem.metadata_pool);
   if (pool->erasure_coded || pool->size < metadata_pool.size) {
     refuse(fmt::format("state pool '{}' must be a replicated pool with size {} or more, like pool '{}'",

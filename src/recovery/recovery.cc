@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/text.h"
+#include "job/writer_registry.h"
 #include "planner/planner.h"
 #include "publish/publish.h"
 #include "recovery/fence.h"
@@ -44,6 +45,7 @@ Request parse_request(std::string_view text) {
 void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::JobParameters& parameters = job.get_parameters();
   fence_filesystem(coordinator, job);
+  if (job.get_number() > 1) job::fence_registered_writers(job, job.get_number() - 1);
   planner::PlanSummary summary;
   read_without_outside_writes(coordinator, job, [&] {
     const scan::ScanTotals totals =
@@ -60,11 +62,16 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
 std::string publish_subtree(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                             const std::string& path) {
   const publish::Publication publication = publish::publish_directories(coordinator, job, path);
-  if (publication.directory_count == 0) {
+  if (publication.directory_count + publication.ancestor_count == 0) {
     return fmt::format("The plan changes no directory at or below {}.", escape_name(path));
   }
-  return fmt::format("Published {} directories at or below {}.", publication.directory_count,
-                     escape_name(*publication.subtree_path));
+  std::string outcome =
+      fmt::format("Published {} directories at or below {}.", publication.directory_count, escape_name(path));
+  if (publication.ancestor_count > 0) {
+    outcome += fmt::format(" Also published {} of its ancestors, without their other subtrees.",
+                           publication.ancestor_count);
+  }
+  return outcome;
 }
 
 // Runs from its start after every takeover or resume, and skips what `phase` shows to be complete.

@@ -73,10 +73,13 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
   publish::run_object_stage(
       coordinator, "write_system_objects", kPhase,
       {.dataset = std::string(publish::kSystemChangesDataset), .required_phase = Phase::kReopening});
-  mount::settle_mount_writes(coordinator.get_store(), job.get_location(),
-                             job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name),
-                             [&] { coordinator.confirm_lease(); });
-  update_root_journal(coordinator, job);
+  const job::FilesystemWriter writer(job, [&](const job::Control& current) {
+    coordinator.confirm_lease();
+    job::require_phase(current, Phase::kReopening, Phase::kReopening);
+    job::require_not_stale(job);
+  });
+  mount::settle_mount_writes(writer, job::require_not_stale(job));
+  update_root_journal(coordinator, writer);
   if (stays_offline) record_repaired_pools(coordinator, job);
   job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kReopening, Phase::kRepaired);

@@ -156,7 +156,8 @@ void plan_system_objects(engine::Coordinator& coordinator, const job::RecoveryJo
   coordinator.run_stage(stage);
 }
 
-void update_root_journal(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+void update_root_journal(engine::Coordinator& coordinator, const job::FilesystemWriter& writer) {
+  const job::RecoveryJob& job = writer.get_job();
   store::ObjectStore& store = coordinator.get_store();
   const job::ControlObject control(store, job.get_location());
   if (!control.read_control().has_client_writes) return;
@@ -166,12 +167,8 @@ void update_root_journal(engine::Coordinator& coordinator, const job::RecoveryJo
   const auto filesystem = job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
   const auto replace_object = [&](const store::ObjectId& object,
                                   const std::optional<ObjectContents>& contents) {
-    publish::write_changes(store, make_replacement(object, read_whole_object(store, object), contents),
-                           publish::WriteMode::kApply, [&](auto changes) {
-                             job::enforce_fence(coordinator, job);
-                             coordinator.confirm_lease();
-                             return std::vector<bool>(changes.size());
-                           });
+    publish::write_changes(writer, make_replacement(object, read_whole_object(store, object), contents),
+                           publish::WriteMode::kApply);
   };
   const auto get_object = [&](uint64_t index) {
     return store::ObjectId{filesystem.metadata_pool, "",

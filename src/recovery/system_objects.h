@@ -9,7 +9,7 @@
 
 #include "cephfs/snapshot.h"
 #include "engine/job.h"
-#include "job/recovery_job.h"
+#include "job/filesystem_writer.h"
 
 namespace nsrebuild::recovery {
 
@@ -22,7 +22,7 @@ void plan_system_objects(engine::Coordinator& coordinator, const job::RecoveryJo
 // If a mount has written, replaces rank 0's planned journal, whose truncation event may hold outdated
 // dentries. Such a job cannot be undone, so no undo image is needed. Runs after mount::settle_mount_writes.
 // Idempotent.
-void update_root_journal(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+void update_root_journal(engine::Coordinator& coordinator, const job::FilesystemWriter& writer);
 
 // Returns `table` with exactly `snapshots`, no pending transaction, and no id up to `last_snap_id` free.
 cephfs::SnapTable repair_snap_table(const cephfs::SnapTable& table,

@@ -10,7 +10,7 @@
 namespace nsrebuild::recovery {
 namespace {
 
-constexpr char kListFunction[] = "list_truncations";
+constexpr char kListFunction[] = "list_truncated_files";
 
 // The stage's parameters are the name of its output dataset.
 void filter_audit_log(engine::TaskContext& context) {
@@ -18,7 +18,8 @@ void filter_audit_log(engine::TaskContext& context) {
        cursor->advance()) {
     const auto record = deserialize<merge::AuditRecord>(cursor->get_payload());
     if (record.finding == audit::Finding::kTruncateInterrupted) {
-      context.get_output(context.get_stage_parameters()).append_record(cursor->get_key(), record.inode);
+      context.get_output(context.get_stage_parameters())
+          .append_record(cursor->get_key(), TruncatedFile{record.inode, record.winner});
     }
   }
 }
@@ -32,10 +33,13 @@ class TruncationEventBuilder {
         views_(nullptr, filesystem.metadata_pool),
         tree_(reader, views_, filesystem) {}
 
-  void add_truncation(cephfs::InodeNumber number) {
-    const std::optional<mount::Entry> entry = tree_.locate_inode(number, false);
+  void add_truncation(const TruncatedFile& file) {
+    const cephfs::InodeNumber number = file.inode;
+    std::optional<cephfs::Backpointer> known_link;
+    if (file.link) known_link = {file.link->parent, file.link->name};
+    const std::optional<mount::Entry> entry = tree_.locate_inode(number, false, known_link);
     if (!entry) {
-      spdlog::warn("cannot find inode {:#x} through its backtrace, so its truncation is not resumed", number);
+      spdlog::warn("inode {:#x} is not in the repaired tree, so its truncation is not resumed", number);
       return;
     }
     std::vector<const mount::Node*> path;  // From the file up to, but excluding, its base inode.
@@ -92,9 +96,9 @@ class TruncationEventBuilder {
 
 void register_truncation_task(engine::TaskRegistry& registry) { registry[kListFunction] = filter_audit_log; }
 
-std::vector<cephfs::InodeNumber> list_truncated_inodes(engine::StageRunner& runner,
-                                                       const planner::PlanSummary& summary,
-                                                       const std::string& progress_phase) {
+std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
+                                                 const planner::PlanSummary& summary,
+                                                 const std::string& progress_phase) {
   if (!summary.finding_counts.contains(audit::Finding::kTruncateInterrupted)) return {};
   const std::string name = fmt::format("{}.{}", kListFunction, progress_phase);
   runner.run_stage({.name = name,
@@ -102,18 +106,18 @@ std::vector<cephfs::InodeNumber> list_truncated_inodes(engine::StageRunner& runn
                     .phase = progress_phase,
                     .parameters = name,
                     .inputs = {std::string(merge::kAuditDataset)}});
-  std::vector<cephfs::InodeNumber> inodes;
+  std::vector<TruncatedFile> files;
   for (auto cursor = runner.open_cursor(name, {}); cursor->is_valid(); cursor->advance()) {
-    inodes.push_back(deserialize<cephfs::InodeNumber>(cursor->get_payload()));
+    files.push_back(deserialize<TruncatedFile>(cursor->get_payload()));
   }
-  return inodes;
+  return files;
 }
 
 std::map<std::string, std::string> make_root_journal(store::ObjectReader& reader,
                                                      const store::FilesystemInfo& filesystem,
-                                                     const std::vector<cephfs::InodeNumber>& inodes) {
+                                                     const std::vector<TruncatedFile>& files) {
   TruncationEventBuilder builder(reader, filesystem);
-  for (const cephfs::InodeNumber inode : inodes) builder.add_truncation(inode);
+  for (const TruncatedFile& file : files) builder.add_truncation(file);
   std::vector payloads{cephfs::encode_journal_event({cephfs::ResetJournalEvent{}})};
   if (!builder.get_event().metablob.truncate_start.empty()) {
     payloads.push_back(cephfs::encode_journal_event({builder.get_event()}));

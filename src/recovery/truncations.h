@@ -11,17 +11,23 @@
 
 namespace nsrebuild::recovery {
 
+struct TruncatedFile {
+  cephfs::InodeNumber inode = 0;
+  std::optional<merge::Claim> link;  // The primary dentry that won. It locates a file that has no backtrace.
+  NSREBUILD_FIELDS(inode, link)
+};
+
 void register_truncation_task(engine::TaskRegistry& registry);
 
 // Returns the inodes with Finding::kTruncateInterrupted, in key order. Call it once per `progress_phase`.
-std::vector<cephfs::InodeNumber> list_truncated_inodes(engine::StageRunner& runner,
-                                                       const planner::PlanSummary& summary,
-                                                       const std::string& progress_phase);
+std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
+                                                 const planner::PlanSummary& summary,
+                                                 const std::string& progress_phase);
 
 // Returns the objects of a fresh journal of rank 0, which has the whole tree after a reset. It resumes those
-// truncations of `inodes` that are unfinished in the repaired tree that `reader` shows.
+// truncations of `files` that are unfinished in the repaired tree that `reader` shows.
 std::map<std::string, std::string> make_root_journal(store::ObjectReader& reader,
                                                      const store::FilesystemInfo& filesystem,
-                                                     const std::vector<cephfs::InodeNumber>& inodes);
+                                                     const std::vector<TruncatedFile>& files);
 
 }  // namespace nsrebuild::recovery

@@ -65,8 +65,8 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
 void serve_verification(const job::Backend& backend, const job::JobCounter& counter,
                         const engine::WorkerOptions& options) {
   try {
-    if (const auto job =
-            engine::Job::open_existing(counter.get_store(), counter.get_verification_location(), backend.runtime)) {
+    if (const auto job = engine::Job::open_existing(counter.get_store(), counter.get_verification_location(),
+                                                    backend.runtime)) {
       job->run_agent(make_verification_program(backend.cluster, *job), options);
     }
   } catch (const std::exception& error) {

@@ -124,6 +124,9 @@ struct WriteRequest {
   std::map<std::string, std::string> set_omap;
 
   std::optional<uint64_t> mtime_ns;  // Default: the current time. 0 leaves the object's mtime unchanged.
+  // Like a write of the MDS, it succeeds in a pool that is full or at its quota, up to
+  // osd_failsafe_full_ratio.
+  bool ignores_full_flag = false;
 };
 
 struct WriteResult {

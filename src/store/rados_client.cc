@@ -162,16 +162,18 @@ void RadosClient::add_notification_count(int amount) {
   notification_ended_.notify_all();
 }
 
-librados::IoCtx& RadosClient::get_io_context(PoolId pool, const std::string& rados_namespace) {
+librados::IoCtx& RadosClient::get_io_context(PoolId pool, const std::string& rados_namespace,
+                                             bool ignores_full_flag) {
   const std::lock_guard lock(mutex_);
-  librados::IoCtx& io_context = io_contexts_[{pool, rados_namespace}];
+  librados::IoCtx& io_context = io_contexts_[{pool, rados_namespace, ignores_full_flag}];
   if (!io_context.is_valid()) {
     if (const int result = rados_.ioctx_create2(pool, io_context); result < 0) {
       throw StoreError(fmt::format("cannot open pool {}: {}", pool, describe_errno(-result)), -result);
     }
     io_context.set_namespace(rados_namespace);
     // Otherwise librados holds every write to a full pool back until the timeout, watches included.
-    io_context.set_pool_full_try();
+    // A forced write must not have FULL_TRY too, which would exempt it from osd_failsafe_full_ratio.
+    if (!ignores_full_flag) io_context.set_pool_full_try();
   }
   return io_context;
 }

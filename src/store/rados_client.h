@@ -25,7 +25,8 @@ class RadosClient {
   const std::string& get_name() const { return client_name_; }  // For example "client.admin".
 
   // The result is valid as long as this client, and must not be reconfigured.
-  librados::IoCtx& get_io_context(PoolId pool, const std::string& rados_namespace);
+  librados::IoCtx& get_io_context(PoolId pool, const std::string& rados_namespace,
+                                  bool ignores_full_flag = false);
 
   // Does not wait for the watchers.
   void send_notification(const ObjectId& object, std::string_view payload);
@@ -48,7 +49,7 @@ class RadosClient {
   std::chrono::seconds operation_timeout_;
   librados::Rados rados_;
   std::mutex mutex_;
-  std::map<std::pair<PoolId, std::string>, librados::IoCtx> io_contexts_;
+  std::map<std::tuple<PoolId, std::string, bool>, librados::IoCtx> io_contexts_;
   std::mutex notification_mutex_;
   std::condition_variable notification_ended_;
   int64_t notification_count_ = 0;  // Sent and not yet complete.

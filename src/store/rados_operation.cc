@@ -141,7 +141,9 @@ WriteOperation::WriteOperation(librados::IoCtx& io_context, const WriteRequest& 
     operation.mtime2(&mtime);
   }
   completion_.start_operation(io_context, [&](librados::AioCompletion* completion) {
-    return io_context.aio_operate(request.object.name, completion, &operation);
+    return io_context.aio_operate(
+        request.object.name, completion, &operation,
+        request.ignores_full_flag ? librados::OPERATION_FULL_FORCE : librados::OPERATION_NOFLAG);
   });
 }
 

@@ -55,10 +55,12 @@ class BatchRunner {
     Operation operation;
   };
 
-  librados::IoCtx& get_io_context(const ObjectId& object) {
+  librados::IoCtx& get_io_context(const Request& request) {
+    const ObjectId& object = request.object;
     // A write that timed out may still be on its way. Only its own connection orders later writes after it.
     if constexpr (std::is_same_v<Operation, WriteOperation>) {
-      return clients_.get_object_client(object).get_io_context(object.pool, object.rados_namespace);
+      return clients_.get_object_client(object).get_io_context(object.pool, object.rados_namespace,
+                                                               request.ignores_full_flag);
     }
     if (last_object_ == nullptr || last_object_->pool != object.pool ||
         last_object_->rados_namespace != object.rados_namespace) {
@@ -73,7 +75,7 @@ class BatchRunner {
     for (const Request& request : requests_.subspan(results_.size() + pending_.size())) {
       if (pending_.size() >= window_size || data_bytes_in_flight_ >= kMaxDataBytesInFlight) break;
       if (rate_limiter_.is_enabled()) std::this_thread::sleep_until(rate_limiter_.reserve_slot(Clock::now()));
-      data_bytes_in_flight_ += pending_.emplace_back(get_io_context(request.object), request).data_size;
+      data_bytes_in_flight_ += pending_.emplace_back(get_io_context(request), request).data_size;
     }
     last_submit_time_ = Clock::now();
   }

@@ -147,7 +147,7 @@ def check_publication_order(record):
     """P5: a directory is published once for all mounts, after those below it, and only on request.
 
     A write that is accepted counts as seeing the repaired view of its directory, and of each rebuilt or
-    moved directory above it.
+    moved directory above it. A rebuilt or moved subtree is published with its parent, ahead of its siblings.
     """
     views = Views(record)
     for round_index in list_rounds(record):
@@ -160,10 +160,19 @@ def check_publication_order(record):
                 publications.setdefault(observation.directory, observation.event)
                 if observation.event["end"] < publish_time:
                     yield f"repaired before `publish`: {observation.event}"
+        early_parents = {
+            views.repaired.list_ancestors(inode)[1]
+            for command in record.select_events("command_start", round=round_index)
+            if "--subtree" in command["arguments"]
+            and (inode := views.repaired.directory_paths[command["arguments"][-1]])
+            and views.is_rebuilt_or_moved(inode)
+        }
         for observation in observations:
             if observation.view != "old" or observation.event["end"] > undo_time:
                 continue
             for ancestor in views.repaired.list_ancestors(observation.directory):
+                if ancestor in early_parents and ancestor != observation.directory:
+                    continue
                 if ancestor in publications and publications[ancestor]["end"] < observation.event["start"]:
                     yield f"the old view {observation.event} follows {publications[ancestor]}"
                     break

@@ -17,7 +17,9 @@ using testing::IsEmpty;
 class WriteTest : public MountTest {
  protected:
   void settle_writes(store::ObjectStore& store, const job::RecoveryJob& job) {
-    const job::FilesystemWriter writer(job::RecoveryJob::open({store, cluster_}, {"cephfs", "", job.get_number()}), [](const job::Control&) {});
+    const job::FilesystemWriter writer(
+        job::RecoveryJob::open({store, cluster_}, {"cephfs", "", job.get_number()}),
+        [](const job::Control&) {});
     settle_mount_writes(writer, cluster_.get_filesystem("cephfs"));
   }
 
@@ -336,7 +338,8 @@ TEST(FileDataTest, MatchesAByteArrayInEveryLayout) {
         expected.resize(offset);
       } else {
         const std::string bytes(1 + random() % (8 * kUnit), static_cast<char>(step));
-        write_file_extents(make_writer(store), inode, {{offset, std::string(bytes.size(), '?')}, {offset, bytes}});
+        write_file_extents(make_writer(store), inode,
+                           {{offset, std::string(bytes.size(), '?')}, {offset, bytes}});
         expected.resize(std::max(expected.size(), offset + bytes.size()));
         expected.replace(offset, bytes.size(), bytes);
       }

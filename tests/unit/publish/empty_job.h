@@ -8,7 +8,8 @@ namespace nsrebuild::job {
 
 constexpr store::PoolId kTestStatePool = 100;
 
-inline RecoveryJob create_empty_job(store::ObjectStore& store, store::Cluster& cluster, uint64_t previous_number = 0) {
+inline RecoveryJob create_empty_job(store::ObjectStore& store, store::Cluster& cluster,
+                                    uint64_t previous_number = 0) {
   return RecoveryJob::create_or_join({store, cluster}, kTestStatePool, {"cephfs"}, previous_number);
 }
 

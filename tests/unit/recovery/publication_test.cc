@@ -43,14 +43,20 @@ class PublicationTest : public JobFixture {
     return published;
   }
 
-  // A published directory has all of its objects, and no unpublished directory below it.
-  void expect_consistent_publication() {
+  // A published directory has all of its objects, and no unpublished directory below it within
+  // `subtree_path`. Outside that path, only its ancestors may be published.
+  void expect_consistent_publication(const std::string& subtree_path = "") {
     const std::set<cephfs::InodeNumber> published = list_published();
     for (const ObjectChange& change : changes_) {
       EXPECT_TRUE(!published.contains(change.directory) || has_planned_contents(change))
           << change.object.name;
     }
     for (const PlannedDirectory& directory : directories_) {
+      if (!subtree_path.empty() && !is_within_subtree(directory.path, subtree_path) &&
+          !is_within_subtree(subtree_path, directory.path)) {
+        EXPECT_FALSE(published.contains(directory.inode)) << directory.path << " for " << subtree_path;
+        continue;
+      }
       for (const cephfs::InodeNumber ancestor : directory.ancestors) {
         EXPECT_TRUE(published.contains(directory.inode) || !published.contains(ancestor)) << directory.path;
       }
@@ -100,7 +106,7 @@ TEST_F(PublicationTest, SubtreeLiftsItsFenceAndLeavesOthers) {
     EXPECT_TRUE(is_fenced(directory.path));
     run_request(job_, RequestKind::kPublishSubtree, directory.path);
     EXPECT_FALSE(is_fenced(directory.path)) << directory.path;
-    expect_consistent_publication();
+    expect_consistent_publication(directory.path);
     EXPECT_FALSE(has_planned_contents(find_statistics_change()));
     partial_count += list_published().size() < directories_.size() / 2;
   }
