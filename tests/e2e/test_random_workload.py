@@ -1,64 +1,25 @@
 """Random workloads through a multi-rank MDS that crashes in mid-operation. `--seeds` selects the seeds.
 
-The reference is the tree that the MDS's own journal replay makes of the same crashed cluster. A seed fixes
-the operations and the damage, but not the instant of the crash: use --keep-failed to preserve a failure.
+The reference is what the MDS's own journal replay makes of the same crashed cluster. A seed fixes the
+operations and the damage, but not the instant of the crash: use --keep-failed to preserve a failure.
 """
 
 import random
-import time
+import re
+import traceback
 
 import pytest
 
-from harness import damage, objects
-from harness.checks import assert_usable
-from harness.evidence import Evidence, assert_tree_follows_evidence, read_content_digests
-from harness.tree import assert_no_problems, assert_trees_equal, exclude_subtree
-from harness.workload import FRAGMENTING_CONF, create_pinned_roots, run_workload
+from harness import random_damage
+from harness.checks import assert_no_mds_damage, assert_usable
+from harness.evidence import Evidence, list_placement_problems
+from harness.losses import LossChecker, read_findings, read_removed_snap_ids
+from harness.scenario import MdsCrashError, Scenario, replay_journals, wait_until_ranks_match_max_mds
+from harness.stock_defects import correct_probed_sizes, mask_file_data
+from harness.tree import assert_no_problems
+from harness.views import list_view_differences, read_views
 
-
-def run_until_crash(cluster, generator):
-    client = cluster.mount_client()
-    create_pinned_roots(cluster, client)
-    for _ in range(generator.randint(2, 5)):
-        ranks = range(cluster.rank_count)
-        cluster.flush_journals([rank for rank in ranks if generator.random() < 0.7])
-        client.call_function(run_workload, len(ranks), generator.random(), generator.randint(50, 250))
-    client.start_function(run_workload, cluster.rank_count, generator.random(), 10**6)
-    time.sleep(generator.uniform(0.05, 0.7))
-    cluster.crash_mds_daemons()
-    cluster.fail_filesystem()
-
-
-def damage_journal(cluster, generator, rank, evidence):
-    """Adds what remains of the journal to `evidence`."""
-    fault = generator.choice(["none", "none", "header", "tail", "entries", "overwritten", "deleted"])
-    print(f"journal of rank {rank}: {fault}")
-    header, *entry_objects = damage.list_journal_objects(cluster, rank)
-    pool = cluster.open_pool(cluster.metadata_pool)
-    if fault == "tail":
-        name = [name for name in entry_objects if pool.stat(name)[0] > 0][-1]
-        pool.trunc(name, int(pool.stat(name)[0] * generator.uniform(0.7, 1)))
-    elif fault == "header":
-        damage.overwrite_object(cluster, header)
-    elif fault in ("entries", "overwritten"):
-        damage.overwrite_journal(cluster, rank, include_header=fault == "overwritten")
-    elif fault == "deleted":
-        damage.delete_journal(cluster, rank)
-    if fault in ("none", "header", "tail"):
-        evidence.add_journal(cluster, rank)
-
-
-def damage_dirfrags(cluster, generator):
-    probability = generator.choice([0.05, 0.2, 0.5, 1])
-    print(f"each dirfrag is damaged with probability {probability}")
-    for name in objects.list_dirfrags(cluster):
-        if generator.random() >= probability:
-            continue
-        keys = sorted(objects.read_omap(cluster.open_pool(cluster.metadata_pool), name))
-        if keys and generator.random() < 0.3:
-            damage.set_omap_value(cluster, name, generator.choice(keys), generator.choice([None, b"corrupt"]))
-        else:
-            damage.delete_objects(cluster, [name])
+MAX_DESCRIBED_INODES = 4
 
 
 def replay_without_dentry_check(cluster):
@@ -68,48 +29,109 @@ def replay_without_dentry_check(cluster):
     """
     for option in ("mds_abort_on_newly_corrupt_dentry", "mds_go_bad_corrupt_dentry"):
         cluster.run_monitor_command("config set", who="mds", name=option, value="false")
-    cluster.replay_journals()
+    replay_journals(cluster)
 
 
-def read_tree_and_digests(cluster):
-    with cluster.mount_client() as client:
-        return client.snapshot_tree(), client.call_function(read_content_digests)
+class CrashedCluster:
+    """Each check_* method starts from the checkpoint of the crash."""
+
+    def __init__(self, scenario):
+        self.scenario = scenario
+        self.cluster = scenario.cluster
+        self.findings = []
+        self.evidence = {}  # By title.
+        scenario.log_event("replay")
+        replay_without_dentry_check(self.cluster)
+        self.replayed_views = read_views(self.cluster)
+        self.later_views = scenario.run_later_use(self.replayed_views)
+        self.cluster.restore_checkpoint()
+        self.is_at_checkpoint = True
+        evidence = self.read_evidence("at the crash", self.cluster.get_mds_map()["in"])
+        self.corrected_inodes = correct_probed_sizes(self.replayed_views, evidence)
+
+    def run_check(self, check):
+        """Returns a description of the failure, or None."""
+        self.scenario.log_event(check.__name__)
+        if not self.is_at_checkpoint:
+            self.cluster.restore_checkpoint()
+        self.is_at_checkpoint = False
+        self.cluster.fail_filesystem()
+        try:
+            return check()
+        except (AssertionError, MdsCrashError, OSError) as error:
+            message = str(error).partition("\nassert ")[0]
+            functions = " > ".join(frame.name for frame in traceback.extract_tb(error.__traceback__)[1:])
+            inodes = list(dict.fromkeys(re.findall(r"(?:\b|0x)([1-9]000[0-9a-f]{7})\b", message)))
+            descriptions = map(self.describe_inode, inodes[:MAX_DESCRIBED_INODES])
+            return "\n".join([f"{functions}: {type(error).__name__}: {message}", *descriptions])
+
+    def describe_inode(self, hex_inode):
+        history = self.scenario.options.history_path.read_text().split("\n")
+        lines = [f"inode {hex_inode}:", *(line for line in history if hex_inode in line)]
+        for finding in self.findings:
+            if finding["inode"] == f"0x{hex_inode}":
+                lines.append(" ".join(finding.get(key, "") for key in ("severity", "code", "path", "detail")))
+        for title, evidence in self.evidence.items():
+            lines += [f"{title}:", *(f"  {line}" for line in evidence.describe_inode(int(hex_inode, 16)))]
+        return "\n    ".join(lines)
+
+    def read_evidence(self, title, journal_ranks):
+        snap_ids = [view.snap_id for view in self.replayed_views.values()]
+        self.evidence[title] = Evidence(self.cluster, journal_ranks, snap_ids)
+        return self.evidence[title]
+
+    def recover_filesystem(self):
+        self.scenario.log_event("recover")
+        self.cluster.recover_filesystem()
+        wait_until_ranks_match_max_mds(self.cluster)
+        self.findings = read_findings(self.cluster)
+        self.scenario.log_event("all ranks are active")
+
+    def check_without_damage(self):
+        self.recover_filesystem()
+        differences = list_view_differences(read_views(self.cluster), self.replayed_views)
+        assert_no_problems(differences, "differences from replay")
+        assert_usable(self.cluster)
+
+    def check_later_use(self):
+        self.recover_filesystem()
+        views = self.scenario.run_later_use(self.replayed_views)
+        differences = list_view_differences(
+            mask_file_data(views, self.corrected_inodes),
+            mask_file_data(self.later_views, self.corrected_inodes),
+        )
+        assert_no_problems(differences, "differences from replay after later use")
+        assert_no_mds_damage(self.cluster)
+
+    def check_with_damage(self):
+        cluster, generator = self.cluster, self.scenario.generator
+        ranks = cluster.get_mds_map()["in"]
+        journal_ranks = [rank for rank in ranks if random_damage.damage_journal(cluster, generator, rank)]
+        random_damage.damage_dirfrags(cluster, generator)
+        random_damage.delete_data_objects(cluster, generator)
+        evidence = self.read_evidence("after the damage", journal_ranks)
+        removed_snap_ids = read_removed_snap_ids(cluster)
+        self.recover_filesystem()
+        views = read_views(cluster)
+        checker = LossChecker(views, self.replayed_views, *self.evidence.values(), removed_snap_ids)
+        classes = checker.classify_differences(self.findings)
+        print("differences:", {name: len(differences) for name, differences in classes.items()})
+        has_snapshots = self.scenario.options.has_snapshots
+        assert_no_problems(
+            list_placement_problems(evidence, views, self.replayed_views, has_snapshots)
+            + [f"wrong {difference}" for difference in checker.list_wrong_contents()]
+            + [f"unreported {difference}" for difference in classes[None]],
+            "problems after damage",
+        )
+        assert_usable(cluster)
 
 
 @pytest.mark.timeout(900)
 def test_recovery_after_random_crash(start_cluster, workload_seed):
-    generator = random.Random(workload_seed)
-    cluster = start_cluster(ranks=generator.randint(2, 4), conf=FRAGMENTING_CONF)
-    run_until_crash(cluster, generator)
-    cluster.save_checkpoint()
-    replay_without_dentry_check(cluster)
-    replayed_tree, replayed_digests = read_tree_and_digests(cluster)
-
-    print("recovering without damage")
-    cluster.restore_checkpoint()
-    cluster.fail_filesystem()
-    cluster.recover_filesystem()
-    assert_trees_equal(exclude_subtree(cluster.snapshot_tree()), replayed_tree)
-    assert_usable(cluster)
-
-    print("recovering with damage")
-    cluster.restore_checkpoint()
-    cluster.fail_filesystem()
-    evidence = Evidence()
-    for rank in range(cluster.rank_count):
-        damage_journal(cluster, generator, rank, evidence)
-    damage_dirfrags(cluster, generator)
-    evidence.add_objects(cluster)
-    cluster.recover_filesystem()
-    tree, digests = read_tree_and_digests(cluster)
-    assert_tree_follows_evidence(evidence, tree, {entry.inode for entry in replayed_tree.values()})
-    # The objects differ from the replayed content if the crash interrupted a truncation.
-    assert_no_problems(
-        [
-            f"{inode:x}"
-            for inode in digests.keys() & replayed_digests.keys()
-            if digests[inode] not in (replayed_digests[inode], evidence.content_digests.get(inode))
-        ],
-        "files with wrong content",
-    )
-    assert_usable(cluster)
+    scenario = Scenario(start_cluster, random.Random(workload_seed))
+    scenario.run_until_crash()
+    scenario.cluster.save_checkpoint()
+    crashed = CrashedCluster(scenario)
+    checks = (crashed.check_without_damage, crashed.check_later_use, crashed.check_with_damage)
+    if failures := list(filter(None, map(crashed.run_check, checks))):
+        pytest.fail("\n\n".join(failures), pytrace=False)

@@ -70,11 +70,9 @@ def decode_dentry(object_key, omap_key, value):
         return None
     body = Decoder(value[9:]).read_envelope()
     body.read_string()
-    encoded_inode = body.read_envelope().read_envelope()
-    (uid,) = struct.unpack_from("<I", encoded_inode.data, 24)
-    inode, mode, version = decoding.decode_inode(encoded_inode)[:3]
+    copy = decoding.decode_inode(body.read_envelope().read_envelope())
     location = get_object_inode(object_key), omap_key.removesuffix("_head")
-    return Dentry(object_key, location, inode, mode, uid, version)
+    return Dentry(object_key, location, copy.inode, copy.file_type | copy.mode, copy.uid, copy.version)
 
 
 def decode_backtrace(data):
@@ -98,10 +96,9 @@ def decode_journal(data):
         if has_string:
             event.read_string()
         event.read_bytes(skipped_length)
-        for parent, (full_bits, _, _) in decoding.decode_lumps(event.read_envelope()):
-            for name, bit in full_bits:
-                inode, version = decoding.decode_full_bit(bit)[:2]
-                yield inode, (parent, name), version
+        for dentry in decoding.decode_metablob(event.read_envelope(), "journal"):
+            if dentry.copies and dentry.location[0]:
+                yield dentry.inode, dentry.location, dentry.copies[0].version
 
 
 class Snapshot:

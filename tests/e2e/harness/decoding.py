@@ -1,13 +1,15 @@
-"""Decodes the few fields of Ceph 16's inodes and journals that the oracle needs.
+"""Decodes the fields of inodes, dentries and journals that the oracles need.
 
 cephfs-journal-tool cannot serve instead: its JSON omits the dentries of imports and of fragment operations.
 """
 
+import dataclasses
 import stat
 import struct
 
 from harness import objects
 from harness.damage import list_journal_objects
+from harness.views import HEAD_SNAP_ID, Layout
 
 JOURNAL_OBJECT_SIZE = 4 << 20
 ENTRY_SENTINEL = struct.pack("<Q", 0x3141592653589793)
@@ -32,53 +34,183 @@ class Decoder:
     def read_string(self):
         return self.read_bytes(self.read_integer(4)).decode(errors="surrogateescape")
 
+    def read_time(self):
+        return self.read_integer(4) * 10**9 + self.read_integer(4)
+
     def read_envelope(self):
         return Decoder(self.read_bytes(struct.unpack("<2xI", self.read_bytes(6))[0]))
 
 
-def decode_inode(inode):
-    """Returns (number, mode, version) of an inode_t."""
-    number, mode = struct.unpack("<Q12xI21x", inode.read_bytes(45))
-    inode.read_envelope()  # layout
-    inode.read_bytes(52)  # size to time_warp_seq
-    for _ in range(inode.read_integer(4)):  # client_ranges
+@dataclasses.dataclass(frozen=True)
+class InodeCopy:
+    """One version of an inode's attributes. It applies to the snapshot ids up to `last`."""
+
+    inode: int
+    last: int
+    version: int
+    file_type: int
+    mode: int
+    uid: int
+    gid: int
+    nlink: int
+    ctime: int
+    mtime: int
+    size: int
+    layout: Layout  # With the pool's id.
+    entry_count: int
+    export_pin: int
+    writer_count: int  # The clients that have a writable range.
+    xattrs: tuple = ()
+
+
+@dataclasses.dataclass(frozen=True)
+class Dentry:
+    source: str  # A dirfrag object's name, or "journal <rank>".
+    location: tuple  # The parent's inode number and the name.
+    first: int
+    last: int
+    version: int  # 0 for a stored remote dentry.
+    inode: int  # None for a null dentry.
+    copies: tuple = ()  # Of a primary dentry: its inode, then the old inodes.
+    is_dirty: bool = True
+    has_dirty_backtrace: bool = False
+
+
+def format_snap_id(snap_id):
+    return "head" if snap_id == HEAD_SNAP_ID else str(snap_id)
+
+
+def format_dentry(dentry):
+    text = f"{dentry.source}: {dentry.location[0]:x}/{dentry.location[1]}"
+    text += f" [{dentry.first},{format_snap_id(dentry.last)}] v{dentry.version}"
+    if not dentry.copies:
+        return f"{text} remote {dentry.inode:x}" if dentry.inode else f"{text} null"
+    return f"{text} {'dirty' if dentry.is_dirty else 'clean'} {dentry.inode:x}" + "".join(
+        f" ({format_snap_id(copy.last)}: v{copy.version} mode={copy.mode:o} nlink={copy.nlink}"
+        f" size={copy.size} writers={copy.writer_count} entries={copy.entry_count}"
+        f" mtime={copy.mtime} ctime={copy.ctime})"
+        for copy in dentry.copies
+    )
+
+
+def decode_layout(layout):
+    return Layout(*struct.unpack("<3Iq", layout.read_bytes(20)), layout.read_string())
+
+
+def decode_inode(inode, last=HEAD_SNAP_ID):
+    number, _, ctime = inode.read_integer(8), inode.read_bytes(4), inode.read_time()
+    mode, uid, gid, nlink = struct.unpack("<4I9x", inode.read_bytes(25))
+    layout = decode_layout(inode.read_envelope())
+    size, _, mtime, _ = inode.read_integer(8), inode.read_bytes(24), inode.read_time(), inode.read_bytes(12)
+    for _ in range(writer_count := inode.read_integer(4)):  # client_ranges
         inode.read_bytes(8)
         inode.read_envelope()
-    for _ in ("dirstat", "rstat", "accounted_rstat"):
+    entry_count = sum(struct.unpack_from("<16x2q", inode.read_envelope().data))
+    for _ in ("rstat", "accounted_rstat"):
         inode.read_envelope()
-    return number, mode, inode.read_integer(8)
+    (version,) = struct.unpack("<Q24x", inode.read_bytes(32))
+    inode.read_bytes(8 * inode.read_integer(4) + 16)  # old_pools, max_size_ever, inline version
+    inode.read_string(), inode.read_envelope(), inode.read_string()  # inline data, quota, stray_prior_path
+    (export_pin,) = struct.unpack("<32xi", inode.read_bytes(36))
+    ownership = (stat.S_IFMT(mode), stat.S_IMODE(mode), uid, gid)
+    return InodeCopy(
+        number,
+        last,
+        version,
+        *ownership,
+        nlink,
+        ctime,
+        mtime,
+        size,
+        layout,
+        entry_count,
+        export_pin,
+        writer_count,
+    )
 
 
-def decode_full_bit(bit):
-    """Returns (inode number, inode version, whether it is dirty)."""
-    number, mode, version = decode_inode(bit.read_envelope())
-    for _ in range(2 * bit.read_integer(4)):  # xattrs
-        bit.read_string()
-    if stat.S_ISDIR(mode):
+def add_xattrs(copy, decoder):
+    xattrs = [
+        (decoder.read_string(), decoder.read_bytes(decoder.read_integer(4)))
+        for _ in range(decoder.read_integer(4))
+    ]
+    return dataclasses.replace(copy, xattrs=tuple(xattrs))
+
+
+def decode_old_inodes(decoder):
+    for _ in range(decoder.read_integer(4)):
+        last, old_inode = decoder.read_integer(8), decoder.read_envelope()
+        old_inode.read_bytes(8)  # first
+        yield add_xattrs(decode_inode(old_inode.read_envelope(), last), old_inode)
+
+
+def decode_inode_store(store, last):
+    copy = decode_inode(store.read_envelope(), last)
+    if stat.S_ISLNK(copy.file_type):
+        store.read_string()
+    store.read_bytes(8 * store.read_integer(4))  # fragtree
+    copy = add_xattrs(copy, store)
+    store.read_string()  # snap realm
+    return copy, *decode_old_inodes(store)
+
+
+def decode_stored_dentry(object_name, key, value):
+    """Returns None if `value` is corrupt."""
+    name, suffix = key.rsplit("_", 1)
+    last = HEAD_SNAP_ID if suffix == "head" else int(suffix, 16)
+    dentry = Decoder(value)
+    fields = (object_name, (objects.parse_inode(object_name), name), dentry.read_integer(8), last)
+    marker = dentry.read_bytes(1)
+    if marker == b"l":
+        return Dentry(*fields, 0, dentry.read_envelope().read_integer(8))
+    if marker != b"i":
+        return None
+    body = dentry.read_envelope()
+    body.read_string()  # alternate_name
+    copies = decode_inode_store(body.read_envelope(), last)
+    return Dentry(*fields, copies[0].version, copies[0].inode, copies)
+
+
+# Each of these returns the fields of a Dentry from `inode` on.
+
+
+def decode_full_bit(bit, last):
+    copy = add_xattrs(decode_inode(bit.read_envelope(), last), bit)
+    if stat.S_ISDIR(copy.file_type):
         bit.read_bytes(8 * bit.read_integer(4))  # fragtree
-    if stat.S_ISDIR(mode) or stat.S_ISLNK(mode):
+    if stat.S_ISDIR(copy.file_type) or stat.S_ISLNK(copy.file_type):
         bit.read_string()  # snap realm or target
-    return number, version, bool(bit.read_integer(1) & 1)
+    state = bit.read_integer(1)
+    old_copies = decode_old_inodes(bit) if bit.read_integer(1) else ()
+    return copy.inode, (copy, *old_copies), bool(state & 1), bool(state & 2)
 
 
-def decode_bits(lump):
-    bits = []
-    for _ in range(lump.read_integer(4)):
-        bit = lump.read_envelope()
-        bits.append((bit.read_string(), bit))
-        bit.read_bytes(24)  # first, last, dentry version
-    return bits
+def decode_remote_bit(bit, last):
+    return (bit.read_integer(8),)
 
 
-def decode_lumps(metablob):
-    """Yields (directory inode, [full bits, remote bits, null bits]). A bit is (name, Decoder of the rest)."""
+def decode_null_bit(bit, last):
+    return (None,)
+
+
+def decode_bits(decoder, source, directory, decode_bit):
+    for _ in range(decoder.read_integer(4)):
+        bit = decoder.read_envelope()
+        name, (first, last, version) = bit.read_string(), struct.unpack("<3Q", bit.read_bytes(24))
+        yield Dentry(source, (directory, name), first, last, version, *decode_bit(bit, last))
+
+
+def decode_metablob(metablob, source):
+    """Yields each Dentry. A base inode has one whose parent is 0."""
     metablob.read_bytes(12 * metablob.read_integer(4))  # order
     for _ in range(metablob.read_integer(4)):
         (directory,) = struct.unpack("<Q4x", metablob.read_bytes(12))
         lump = metablob.read_envelope()
         lump.read_envelope()  # fnode
         lump.read_bytes(20)  # state, three counts, length
-        yield directory, [decode_bits(lump) for _ in range(3)]
+        for decode_bit in (decode_full_bit, decode_remote_bit, decode_null_bit):
+            yield from decode_bits(lump, source, directory, decode_bit)
+    yield from decode_bits(metablob, source, 0, decode_full_bit)
 
 
 def decode_events(stream):

@@ -29,8 +29,8 @@ class Workload:
         self.rank_count = rank_count
         self.random = random.Random(seed)
 
-    def run_operation(self):
-        weights = {
+    def get_weights(self):
+        return {
             self.write_file: 36,
             self.make_directory: 10,
             self.rename_file: 16,
@@ -43,6 +43,9 @@ class Workload:
             self.change_attributes: 6,
             self.pin_directory: 1,
         }
+
+    def run_operation(self):
+        weights = self.get_weights()
         try:
             self.random.choices(list(weights), weights.values())[0]()
         except OSError as error:

@@ -1,0 +1,202 @@
+"""The random workload with snapshots, layouts and open files, and a record of its calls.
+
+Snapshots are named snap-<number>, and no two have the same name.
+"""
+
+import dataclasses
+import errno
+import os
+import posixpath
+import stat
+import time
+
+from harness import times
+from harness.workload import Workload
+
+MAX_SNAPSHOT_COUNT = 6
+MAX_OPEN_FILE_COUNT = 8
+# Stripe unit, stripe count and object size.
+STRIPINGS = [(4 << 20, 1, 4 << 20), (1 << 16, 1, 1 << 16), (1 << 16, 3, 1 << 17), (8 << 20, 1, 8 << 20)]
+RADOS_NAMESPACES = ["", "", "first", "second"]
+RECORDED_CALLS = {
+    *("write_file", "truncate", "mkdir", "rmdir", "rename", "link", "unlink", "symlink"),
+    *("chown", "chmod", "setxattr", "set_times", "sync_fs", "open_handle", "write_handle", "close_handle"),
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class WorkloadOptions:
+    root_count: int
+    history_path: str  # Each call that changes the filesystem is appended to this file.
+    data_pools: tuple
+    has_snapshots: bool
+    has_layouts: bool
+    has_open_files: bool
+    # Syncs before each snapshot and closes all files at the end, so that timing does not affect the result.
+    is_repeatable: bool = False
+
+
+def append_history(history_path, text):
+    with open(history_path, "a") as history_file:
+        print(f"{time.time():.3f} {text}", file=history_file)
+
+
+class RecordingFilesystem:
+    """Wraps a Filesystem. `calls` has (method name, arguments, errno or 0) for each of RECORDED_CALLS."""
+
+    def __init__(self, filesystem, history_path):
+        self.filesystem = filesystem
+        self.history_path = history_path
+        self.calls = []
+        self.descriptors = {}  # By handle, a number that the caller chooses.
+
+    def __getattr__(self, name):
+        if name not in RECORDED_CALLS:
+            return getattr(self.filesystem, name)
+        return lambda *arguments: self._record_call(name, arguments)
+
+    def remove_tree(self, root):
+        for path, status in reversed(self.walk_tree(root)):
+            (self.rmdir if stat.S_ISDIR(status.st_mode) else self.unlink)(path)
+
+    def _record_call(self, name, arguments):
+        inodes, error_number = self._list_inodes(name, arguments), 0
+        try:
+            self._run_call(name, arguments)
+            inodes = inodes or self._list_inodes(name, arguments)
+        except OSError as error:
+            error_number = error.errno
+            raise
+        finally:
+            self.calls.append((name, arguments, error_number))
+            values = [f"<{len(value)} bytes>" if isinstance(value, bytes) else value for value in arguments]
+            values = arguments if name == "setxattr" else values
+            result = errno.errorcode.get(error_number, "ok")
+            append_history(self.history_path, " ".join(map(str, [name, *values, result, *inodes])))
+
+    def _run_call(self, name, arguments):
+        if name == "open_handle":
+            self.descriptors[arguments[0]] = self.filesystem.open(*arguments[1:])
+        elif name == "write_handle":
+            self.filesystem.write(self.descriptors[arguments[0]], *arguments[1:])
+        elif name == "close_handle":
+            self.filesystem.close(self.descriptors.pop(arguments[0]))
+        elif name == "set_times":
+            times.set_times(self.filesystem, *arguments)
+        else:
+            getattr(self.filesystem, name)(*arguments)
+
+    def _list_inodes(self, name, arguments):
+        if name.endswith("_handle") and arguments[0] in self.descriptors:
+            return [f"{self.fstat(self.descriptors[arguments[0]]).st_ino:x}"]
+        paths = [value for value in arguments if isinstance(value, str) and value.startswith("/")]
+        return [f"{self.get_inode(path):x}" for path in paths if self.path_exists(path)]
+
+
+class FeatureWorkload(Workload):
+    def __init__(self, filesystem, options, seed):
+        super().__init__(RecordingFilesystem(filesystem, options.history_path), options.root_count, seed)
+        self.options = options
+
+    def get_weights(self):
+        weights = {**super().get_weights(), self.overwrite_file: 8, self.set_times: 2, self.link_file: 7}
+        if self.options.has_snapshots:
+            weights |= {self.create_snapshot: 2, self.remove_snapshot: 0.6}
+        if self.options.has_layouts:
+            weights |= {self.set_directory_layout: 1.5, self.create_file_with_layout: 3}
+        if self.options.has_open_files:
+            weights |= {self.open_file: 3, self.write_open_file: 8}
+        return weights
+
+    def overwrite_file(self):
+        path = self.choose_regular_file()
+        if self.filesystem.path_exists(path):
+            self.filesystem.write_file(path, *self.choose_extent())
+
+    def set_times(self):
+        seconds = self.random.randrange(10**9, 15 * 10**8)
+        self.filesystem.set_times(self.choose_regular_file(), seconds)
+
+    def create_snapshot(self):
+        if len(self.list_snapshots()) >= MAX_SNAPSHOT_COUNT:
+            self.remove_snapshot()
+        directory = "" if self.random.random() < 0.1 else self.choose_directory()
+        if self.options.is_repeatable or self.random.random() < 0.5:
+            self.filesystem.sync_fs()
+        self.filesystem.mkdir(f"{directory}/.snap/snap-{self.random.randrange(10**9):09}", 0o755)
+
+    def remove_snapshot(self):
+        if paths := self.list_snapshots():
+            self.filesystem.rmdir(self.random.choice(paths))
+
+    def set_directory_layout(self):
+        self.filesystem.setxattr(self.choose_directory(), "ceph.dir.layout", self.choose_layout(), 0)
+
+    def create_file_with_layout(self):
+        path = self.choose_new_path("f")
+        if not self.filesystem.path_exists(path):
+            self.filesystem.write_file(path)
+            self.filesystem.setxattr(path, "ceph.file.layout", self.choose_layout(), 0)
+            for _ in range(self.random.randrange(4)):
+                self.filesystem.write_file(path, *self.choose_extent())
+
+    def open_file(self):
+        """With O_DIRECT, data reaches the OSDs while the MDS has the old size and mtime."""
+        if len(self.filesystem.descriptors) >= MAX_OPEN_FILE_COUNT:
+            self.filesystem.close_handle(self.random.choice(list(self.filesystem.descriptors)))
+        path = self.choose_new_path("f") if self.random.random() < 0.5 else self.choose_existing_path("f")
+        if not self.is_symlink(path) and not path.endswith("absent"):
+            flags = os.O_CREAT | os.O_WRONLY | self.random.choice([0, os.O_DIRECT, os.O_DIRECT])
+            self.filesystem.open_handle(len(self.filesystem.calls), path, flags, 0o644)
+
+    def write_open_file(self):
+        if handles := list(self.filesystem.descriptors):
+            self.filesystem.write_handle(self.random.choice(handles), *self.choose_extent())
+
+    def close_files(self):
+        for handle in list(self.filesystem.descriptors):
+            self.filesystem.close_handle(handle)
+
+    def list_snapshots(self):
+        directories, paths = ["/"], []
+        for directory in directories:
+            directories += [
+                posixpath.join(directory, name) for name in self.list_names(directory, ("r", "d"))
+            ]
+            snapshot_directory = posixpath.join(directory, ".snap")
+            paths += [f"{snapshot_directory}/{name}" for name in self.list_names(snapshot_directory, "snap-")]
+        return paths
+
+    def choose_extent(self):
+        """Returns data and its offset."""
+        offset = self.random.choices([0, 30, 600, 65_500, 200_000, 5 << 20], [8, 8, 8, 4, 4, 1])[0]
+        return self.random.randbytes(self.random.choice([40, 700])), offset
+
+    def choose_layout(self):
+        layout = "stripe_unit={} stripe_count={} object_size={}".format(*self.random.choice(STRIPINGS))
+        layout += f" pool={self.random.choice(self.options.data_pools)}"
+        if namespace := self.random.choice(RADOS_NAMESPACES):
+            layout += f" pool_namespace={namespace}"
+        return layout.encode()
+
+
+def run_feature_workload(filesystem, options, seed, operation_count):
+    """Returns the calls, for repeat_calls."""
+    workload = FeatureWorkload(filesystem, options, seed)
+    for _ in range(operation_count):
+        workload.run_operation()
+    if options.is_repeatable:
+        workload.close_files()
+    return workload.filesystem.calls
+
+
+def repeat_calls(filesystem, history_path, calls):
+    """Raises AssertionError at the first call whose errno differs from the recorded one."""
+    recorder = RecordingFilesystem(filesystem, history_path)
+    for name, arguments, expected_errno in calls:
+        try:
+            getattr(recorder, name)(*arguments)
+            actual_errno = 0
+        except OSError as error:
+            actual_errno = error.errno
+        assert actual_errno == expected_errno, f"{name}{arguments!r:.200}: {actual_errno=}, {expected_errno=}"

@@ -1,0 +1,320 @@
+"""Checks that each difference from the tree before the crash has a finding, or left no trace (P8).
+
+docs/findings.md lists the kinds that leave no trace. Views are compared by dentry and by inode, so a
+directory that moved is one difference.
+"""
+
+import collections
+import dataclasses
+import posixpath
+import re
+
+from harness.evidence import Evidence
+from harness.process import NSREBUILD
+from harness.tree import LOST_AND_FOUND, find_paths, is_within
+from harness.views import HEAD, HEAD_SNAP_ID, INODE_FIELDS, compute_content_digest
+
+MISSING_NAME = "missing name"
+UNEXPECTED_NAME = "unexpected name"
+LOST_FOUND_NAME = "name in lost+found"
+MISSING_SNAPSHOT = "missing snapshot"
+UNEXPECTED_SNAPSHOT = "unexpected snapshot"
+DATA_KINDS = {"size", "content"}
+NAME_KINDS = {MISSING_NAME, UNEXPECTED_NAME, "nlink"}
+ENTRY_KINDS = {*NAME_KINDS, *INODE_FIELDS}
+LOST_FOUND_DEPTH = 4
+DEFAULT_STRIPING = (4 << 20, 1, 4 << 20)
+
+# The kinds of difference that a finding code explains for its own inode or path. No other code explains any,
+# and no code does if its severity is `repaired`.
+KINDS_AT_PATH = {
+    "attributes-lost": set(INODE_FIELDS) - DATA_KINDS | {UNEXPECTED_NAME},
+    "data-missing": DATA_KINDS | {"mtime"},
+    "data-unreferenced": DATA_KINDS | {"layout"},
+    "dentry-corrupt": {MISSING_NAME},
+    "descendant-override": NAME_KINDS,
+    "layout-inferred": {"layout"},
+    "link-count": NAME_KINDS,
+    "link-removed": NAME_KINDS,
+    "snapshot-lost": {MISSING_SNAPSHOT},
+    "snapshot-restored": {UNEXPECTED_SNAPSHOT},
+    "snapshot-uncertain": {UNEXPECTED_SNAPSHOT},
+}
+# The same for every code with the severity `lost-found`.
+LOST_FOUND_KINDS = {LOST_FOUND_NAME, MISSING_NAME, "nlink"}
+# The codes that explain a missing name at its directory.
+DIRECTORY_CODES = {"entries-missing"}
+# The codes that explain any difference inside a snapshot, at or above its path.
+SNAPSHOT_CODES = {"snapshot-restored", "snapshot-incomplete", "snapshot-uncertain"}
+
+
+@dataclasses.dataclass(frozen=True)
+class Difference:
+    kind: str  # One of the constants above, or of INODE_FIELDS.
+    view: object  # The View that has `path`: the actual one, unless something is missing.
+    path: str
+    expected: object = None  # For INODE_FIELDS, the ViewEntry before the crash.
+
+    @property
+    def entry(self):
+        return self.view.tree[self.path]
+
+    @property
+    def location(self):
+        return get_location(self.view, self.path)
+
+    def __str__(self):
+        text = f"{self.kind}: {self.path!r} ({self.entry.inode:x})"
+        if self.view.snap_id != HEAD_SNAP_ID:
+            text += f" at snapshot id {self.view.snap_id}"
+        if not self.expected:
+            return f"{text} in directory {self.location[0]:x}"
+        actual_value, expected_value = getattr(self.entry, self.kind), getattr(self.expected, self.kind)
+        return f"{text}: {actual_value!r:.120}, expected {expected_value!r:.120}"
+
+
+def get_location(view, path):
+    """The root of a view has the parent 0."""
+    directory, name = posixpath.split(path)
+    return 0 if path == view.root else view.tree[directory].inode, name
+
+
+def list_unmatched_paths(view, other_view):
+    """Returns the paths whose dentry `other_view` lacks, although it has their directory."""
+    dentries = {(get_location(other_view, path), entry.inode) for path, entry in other_view.tree.items()}
+    inodes = {inode for _, inode in dentries}
+    return [
+        path
+        for path, entry in view.tree.items()
+        if (get_location(view, path), entry.inode) not in dentries and get_location(view, path)[0] in inodes
+    ]
+
+
+def compare_view(actual, expected):
+    for path in list_unmatched_paths(expected, actual):
+        yield Difference(MISSING_NAME, expected, path)
+    for path in list_unmatched_paths(actual, expected):
+        if path != LOST_AND_FOUND:
+            yield Difference(UNEXPECTED_NAME, actual, path)
+    expected_entries = {entry.inode: entry for entry in expected.tree.values()}
+    for path, entry in actual.tree.items():
+        if is_within(path, LOST_AND_FOUND) and path.count("/") == LOST_FOUND_DEPTH:
+            yield Difference(LOST_FOUND_NAME, actual, path)
+        if expected_entry := expected_entries.get(entry.inode):
+            for field in INODE_FIELDS:
+                if getattr(entry, field) != getattr(expected_entry, field):
+                    yield Difference(field, actual, path, expected_entry)
+                    if field == "file_type":
+                        break
+
+
+def compare_views(actual, expected):
+    for name, view in (expected | actual).items():
+        if name in actual and name in expected:
+            yield from compare_view(actual[name], expected[name])
+        else:
+            yield Difference(UNEXPECTED_SNAPSHOT if name in actual else MISSING_SNAPSHOT, view, view.root)
+
+
+def count_entries(view, directory):
+    return sum(get_location(view, path)[0] == directory for path in view.tree)
+
+
+def read_findings(cluster):
+    """Returns the audit records, each with its `severity`."""
+    table = cluster.run_tool(NSREBUILD, "findings").stdout
+    severities = dict(re.findall(r"^\| `(\S+)` \| (\S+) \|", table, re.MULTILINE))
+    return [{**record, "severity": severities[record["code"]]} for record in cluster.read_audit_log()]
+
+
+def read_removed_snap_ids(cluster):
+    """Without ceph-mgr, the OSD map keeps every removed snapshot in its queue."""
+    return {
+        snap_id
+        for pool in cluster.run_monitor_command("osd dump")["removed_snaps_queue"]
+        for interval in pool["snaps"]
+        for snap_id in range(interval["begin"], interval["begin"] + interval["length"])
+    }
+
+
+@dataclasses.dataclass
+class LossChecker:
+    actual_views: dict
+    expected_views: dict
+    original: Evidence  # Before the damage.
+    surviving: Evidence
+    removed_snap_ids: set
+
+    def classify_differences(self, findings):
+        """Returns the differences by finding code or kind without a trace. None has the unexplained ones."""
+        findings = [finding for finding in findings if finding["severity"] != "repaired"]
+        classes = collections.defaultdict(list)
+        for difference in compare_views(self.actual_views, self.expected_views):
+            codes = (finding["code"] for finding in findings if self.is_explained_by(difference, finding))
+            classes[next(codes, None) or self.find_traceless_kind(difference)].append(difference)
+        return classes
+
+    def is_explained_by(self, difference, finding):
+        code, inode, path = finding["code"], int(finding["inode"], 16), finding.get("path")
+        if path is None and inode == 0:
+            return False
+        if code in SNAPSHOT_CODES and difference.kind in ENTRY_KINDS:
+            # The finding must name the snapshot.
+            name = posixpath.basename(difference.view.root)
+            return bool(name) and name in f"{path} {finding.get('detail')}"
+        if code in DIRECTORY_CODES:
+            is_in_head = difference.view.snap_id == HEAD_SNAP_ID
+            return is_in_head and difference.kind == MISSING_NAME and inode == difference.location[0]
+        kinds = LOST_FOUND_KINDS if finding["severity"] == "lost-found" else KINDS_AT_PATH.get(code, ())
+        return difference.kind in kinds and (
+            inode == difference.entry.inode or path in (difference.path, self.get_current_path(difference))
+        )
+
+    def get_current_path(self, difference):
+        """Returns the path that the dentry would have in the actual head, or its own path."""
+        directory, name = difference.location
+        paths = find_paths(self.actual_views[HEAD].tree, directory)
+        return posixpath.join(paths[0], name) if paths else difference.path
+
+    def find_traceless_kind(self, difference):
+        """Returns the kind's name in docs/findings.md, or None if the evidence reveals the difference."""
+        if difference.view.snap_id != HEAD_SNAP_ID and self.is_visibly_damaged(difference.location[0]):
+            return None
+        if difference.kind in DATA_KINDS:
+            checks = {"lost size": self.is_lost_size, "lost object": self.is_lost_object}
+        elif difference.kind in INODE_FIELDS:
+            checks = {"lost update": self.is_lost_update}
+        else:
+            checks = {
+                MISSING_NAME: {"lost name": self.is_lost_name},
+                UNEXPECTED_NAME: {"lost removal": self.is_lost_removal},
+                MISSING_SNAPSHOT: {"lost snapshot": self.is_lost_snapshot},
+                UNEXPECTED_SNAPSHOT: {"lost snapshot removal": self.is_lost_snapshot_removal},
+            }.get(difference.kind, {})
+        return next((kind for kind, applies in checks.items() if applies(difference)), None)
+
+    def is_visibly_damaged(self, directory):
+        is_object_lost = self.original.dirfrags[directory] != self.surviving.dirfrags[directory]
+        return is_object_lost or directory in self.surviving.corrupt_directories
+
+    def is_newest_copy_lost(self, difference):
+        key = (difference.entry.inode, difference.view.snap_id)
+        return self.original.get_copy(*key) != self.surviving.get_copy(*key)
+
+    def list_lost_objects(self, difference):
+        key = (difference.entry.inode, difference.view.snap_id)
+        return self.original.data_objects[key].keys() - self.surviving.data_objects[key].keys()
+
+    def is_linked(self, difference):
+        """Returns whether the newest surviving records link the inode at the difference's location."""
+        inode, location, snap_id = difference.entry.inode, difference.location, difference.view.snap_id
+        dentry = self.surviving.get_dentry(location, snap_id)
+        if snap_id != HEAD_SNAP_ID or (dentry and dentry.inode == inode and not dentry.copies):
+            return bool(dentry) and dentry.inode == inode
+        if location not in self.surviving.get_newest_locations(inode):
+            return False
+        return (
+            not dentry or dentry.inode == inode or dentry.version < self.surviving.versions[inode][location]
+        )
+
+    def is_lost_name(self, difference):
+        directory, location = difference.location[0], difference.location
+        if (
+            self.is_linked(difference)
+            or self.original.dentries[location] <= self.surviving.dentries[location]
+        ):
+            return False
+        if difference.view.snap_id != HEAD_SNAP_ID:
+            return True
+        copy = self.surviving.get_copy(directory, HEAD_SNAP_ID)
+        actual_count = count_entries(self.actual_views[HEAD], directory)
+        return not (copy and actual_count < copy.entry_count == count_entries(difference.view, directory))
+
+    def is_lost_removal(self, difference):
+        inode, location = difference.entry.inode, difference.location
+        is_record_lost = (
+            self.original.dentries[location] - self.surviving.dentries[location]
+            or self.original.versions[inode] != self.surviving.versions[inode]
+            or self.is_visibly_damaged(location[0])
+        )
+        return is_record_lost and self.is_linked(difference)
+
+    def is_lost_update(self, difference):
+        inode, field = difference.entry.inode, difference.kind
+        copy = self.surviving.get_copy(inode, difference.view.snap_id)
+        if copy is None or not hasattr(copy, field):
+            return False
+        actual_value, surviving_value = getattr(difference.entry, field), getattr(copy, field)
+        if field in ("mtime", "ctime"):
+            # A directory's times also follow its fnodes, and an open file's mtime follows its objects.
+            is_source_lost = self.list_lost_objects(difference) or self.has_lost_fnode(inode)
+            return (
+                is_source_lost or self.is_newest_copy_lost(difference)
+            ) and actual_value >= surviving_value
+        if field == "xattrs":
+            surviving_value = dict(surviving_value)
+        elif field == "layout":
+            pool_name = self.surviving.pool_names.get(surviving_value.pool)
+            surviving_value = pool_name and surviving_value._replace(pool=pool_name)
+        return self.is_newest_copy_lost(difference) and actual_value == surviving_value
+
+    def has_lost_fnode(self, directory):
+        return self.is_visibly_damaged(directory) or any(
+            location[0] == directory and dentries - self.surviving.dentries[location]
+            for location, dentries in self.original.dentries.items()
+        )
+
+    def has_content_of_objects(self, difference):
+        entry, expected = difference.entry, difference.expected
+        content = self.surviving.assemble_content(entry.inode, difference.view.snap_id, expected.layout)
+        # The objects are longer than the file if the crash interrupted a truncation.
+        return entry.digest in map(compute_content_digest, (content, content[: expected.size]))
+
+    def is_lost_size(self, difference):
+        if not difference.expected.layout or not self.is_newest_copy_lost(difference):
+            return False
+        return difference.entry.digest == difference.expected.digest or (
+            not self.list_lost_objects(difference) and self.has_content_of_objects(difference)
+        )
+
+    def is_lost_object(self, difference):
+        if not self.list_lost_objects(difference) or not self.has_content_of_objects(difference):
+            return False
+        inode, pool = difference.entry.inode, difference.expected.layout.pool
+        copy = self.surviving.get_copy(inode, difference.view.snap_id)
+        if copy is None or copy.size == 0:
+            return True
+        if not self.surviving.data_objects[inode, difference.view.snap_id]:
+            return False
+        is_backtrace_lost = pool in self.original.backtrace_layouts[inode].keys() - set(
+            self.surviving.backtrace_layouts[inode]
+        )
+        return not is_backtrace_lost or any(
+            dentry.inode == inode and dentry.has_dirty_backtrace
+            for location in self.surviving.versions[inode]
+            for dentry in self.surviving.dentries[location]
+        )
+
+    def is_lost_snapshot(self, difference):
+        return posixpath.basename(difference.path) not in self.surviving.snapshot_names
+
+    def is_lost_snapshot_removal(self, difference):
+        key = (difference.entry.inode, HEAD_SNAP_ID)
+        is_realm_stale = self.original.get_copy(*key) != self.surviving.get_copy(*key)
+        return is_realm_stale and difference.view.snap_id not in self.removed_snap_ids
+
+    def list_wrong_contents(self):
+        """No finding excuses a file in the head whose bytes are neither its old ones nor its objects'."""
+        return [
+            difference
+            for difference in compare_view(self.actual_views[HEAD], self.expected_views[HEAD])
+            if difference.kind == "content"
+            and difference.entry.digest != difference.expected.digest
+            and not self.has_content_of_objects(difference)
+            and self.is_striping_known(difference.expected)
+        ]
+
+    def is_striping_known(self, entry):
+        layouts = [copy.layout for copy in self.surviving.copies[entry.inode]]
+        layouts += filter(None, self.surviving.backtrace_layouts[entry.inode].values())
+        return entry.layout[:3] in [layout[:3] for layout in layouts or [DEFAULT_STRIPING]]
