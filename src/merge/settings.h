@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "base/serialize.h"
@@ -20,13 +22,17 @@ struct PoolSnapshots {
 struct Settings {
   int64_t metadata_pool = -1;
   std::vector<int64_t> data_pools;  // The filesystem's first data pool is first.
-  std::vector<uint32_t> ranks;      // The ranks that are "in", ascending.
+  std::vector<uint32_t> ranks;      // Every rank that has existed, ascending.
   uint64_t pool_snap_sequence = 0;  // The highest snap_seq of any of the pools.
   bool prefer_dentries = false;
   bool infer_owners = false;
   PoolSnapshots pool_snapshots;
+  std::string filesystem_name;
+  std::vector<uint32_t> inactive_ranks;  // Those of `ranks` that are not "in", ascending.
+  // By id, the names of the pools that could be data pools but are not in the MDS map.
+  std::map<int64_t, std::string> detached_pools;
   NSREBUILD_FIELDS(metadata_pool, data_pools, ranks, pool_snap_sequence, prefer_dentries, infer_owners,
-                   pool_snapshots)
+                   pool_snapshots, filesystem_name, inactive_ranks, detached_pools)
 };
 
 }  // namespace nsrebuild::merge
