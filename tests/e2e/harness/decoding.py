@@ -93,14 +93,15 @@ def format_dentry(dentry):
     )
 
 
-def decode_layout(layout):
+def decode_layout(decoder):
+    layout = decoder.read_envelope()
     return Layout(*struct.unpack("<3Iq", layout.read_bytes(20)), layout.read_string())
 
 
 def decode_inode(inode, last=HEAD_SNAP_ID):
     number, _, ctime = inode.read_integer(8), inode.read_bytes(4), inode.read_time()
     mode, uid, gid, nlink = struct.unpack("<4I9x", inode.read_bytes(25))
-    layout = decode_layout(inode.read_envelope())
+    layout = decode_layout(inode)
     size, _, mtime, _ = inode.read_integer(8), inode.read_bytes(24), inode.read_time(), inode.read_bytes(12)
     for _ in range(writer_count := inode.read_integer(4)):  # client_ranges
         inode.read_bytes(8)
