@@ -42,7 +42,7 @@ class Runtime {
   virtual std::unique_ptr<Mutex> create_mutex() = 0;
   // For timeouts. Values of different processes are not comparable.
   virtual Duration get_monotonic_time() = 0;
-  // Time since the Unix epoch, for display only.
+  // Time since the Unix epoch, for display and timestamps only.
   virtual Duration get_wall_time() = 0;
   virtual uint64_t generate_random() = 0;
   virtual uint64_t get_peak_memory_bytes() = 0;

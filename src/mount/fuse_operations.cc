@@ -122,8 +122,8 @@ void handle_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* values, i
     if ((mask & FUSE_SET_ATTR_SIZE) != 0) change.size = values->st_size;
     if ((mask & FUSE_SET_ATTR_ATIME) != 0) change.atime = to_ceph_time(values->st_atim);
     if ((mask & FUSE_SET_ATTR_MTIME) != 0) change.mtime = to_ceph_time(values->st_mtim);
-    if ((mask & FUSE_SET_ATTR_ATIME_NOW) != 0) change.atime = get_current_time();
-    if ((mask & FUSE_SET_ATTR_MTIME_NOW) != 0) change.mtime = get_current_time();
+    if ((mask & FUSE_SET_ATTR_ATIME_NOW) != 0) change.atime = get_current_time(engine::get_system_runtime());
+    if ((mask & FUSE_SET_ATTR_MTIME_NOW) != 0) change.mtime = get_current_time(engine::get_system_runtime());
     reply_attributes(request, filesystem.set_attributes(inode, change));
   });
 }

@@ -8,8 +8,6 @@
 
 namespace nsrebuild::mount {
 
-using Clock = std::chrono::steady_clock;
-
 // How long cached state is used without a new read, where another process can change it.
 constexpr std::chrono::seconds kCacheTimeout{1};
 

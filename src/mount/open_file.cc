@@ -74,7 +74,7 @@ void OpenFile::write_range(uint64_t offset, std::string_view bytes) {
   dirty_bytes_ += bytes.size();
   total_dirty_bytes_ += bytes.size();
   dirty_end_offset_ = std::max(dirty_end_offset_, offset + bytes.size());
-  written_at_ = get_current_time();
+  written_at_ = get_current_time(writer_.get_runtime());
 }
 
 void OpenFile::flush_writes() {

@@ -38,10 +38,10 @@ cephfs::FileLayout inherit_layout(const Node& directory, store::PoolId default_p
 }
 
 cephfs::InodeStore make_child(const Entry& directory, InodeNumber number, uint32_t mode, const Caller& caller,
-                              store::PoolId default_pool) {
+                              store::PoolId default_pool, cephfs::Time now) {
   const cephfs::FileLayout layout =
       S_ISDIR(mode) ? cephfs::FileLayout{} : inherit_layout(*directory.node, default_pool);
-  cephfs::InodeStore child{.inode = cephfs::make_inode(number, mode, get_current_time(), layout)};
+  cephfs::InodeStore child{.inode = cephfs::make_inode(number, mode, now, layout)};
   child.inode.uid = caller.uid;
   child.inode.gid = caller.gid;
   if ((directory.store.inode.mode & S_ISGID) != 0) {
@@ -59,10 +59,10 @@ void require_replaceable(const Entry& target, bool is_directory) {
 
 }  // namespace
 
-cephfs::Time get_current_time() {
-  timespec now{};
-  clock_gettime(CLOCK_REALTIME, &now);
-  return {static_cast<uint32_t>(now.tv_sec), static_cast<uint32_t>(now.tv_nsec)};
+cephfs::Time get_current_time(engine::Runtime& runtime) {
+  const std::chrono::nanoseconds now = runtime.get_wall_time();
+  return {static_cast<uint32_t>(now.count() / std::nano::den),
+          static_cast<uint32_t>(now.count() % std::nano::den)};
 }
 
 TreeWriter::TreeWriter(store::ObjectReader& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
@@ -83,11 +83,12 @@ void TreeWriter::acquire_lease() {
   if (log_) return;
   const std::shared_ptr<Plan> plan = monitor_.get_plan();
   if (!lease_) {
-    if (refused_at_ && Clock::now() - *refused_at_ < kLeaseRetryInterval) throw ErrnoError(EROFS);
+    if (refused_at_ && get_runtime().get_monotonic_time() - *refused_at_ < kLeaseRetryInterval)
+      throw ErrnoError(EROFS);
     try {
       lease_ = std::make_unique<publish::MountLease>(plan->get_job(), boost::asio::ip::host_name());
     } catch (const Error& error) {
-      if (error.get_exit_code() == ExitCode::kRefused) refused_at_ = Clock::now();
+      if (error.get_exit_code() == ExitCode::kRefused) refused_at_ = get_runtime().get_monotonic_time();
       throw;
     }
     held_lease_ = lease_.get();
@@ -115,8 +116,8 @@ void TreeWriter::require_permitted_size(const cephfs::Inode& inode, uint64_t siz
 Entry TreeWriter::create_inode(const Entry& directory, const std::string& name, uint32_t mode,
                                const Caller& caller) {
   require_writable_directory(monitor_, *directory.node);
-  cephfs::InodeStore child =
-      make_child(directory, get_log().allocate_inode(), mode, caller, filesystem_.data_pools.front());
+  cephfs::InodeStore child = make_child(directory, get_log().allocate_inode(), mode, caller,
+                                        filesystem_.data_pools.front(), get_current_time(get_runtime()));
   const cephfs::SnapId first = monitor_.get_plan()->get_summary().last_snap_id + 1;
   run_transaction({directory.node->inode}, [&](Transaction& transaction) {
     if (transaction.find_dentry(*directory.node, name)) throw ErrnoError(EEXIST);
@@ -130,7 +131,7 @@ Entry TreeWriter::create_inode(const Entry& directory, const std::string& name, 
 
 void TreeWriter::remove_entry(const NodePtr& directory, const std::string& name, bool is_directory) {
   require_writable_directory(monitor_, *directory);
-  const cephfs::Time now = get_current_time();
+  const cephfs::Time now = get_current_time(get_runtime());
   retry_until_committed([&] {
     std::vector<InodeNumber> directories{directory->inode};
     const std::optional<Entry> target = prepare_unlink(directory, name, directories);
@@ -149,7 +150,7 @@ void TreeWriter::remove_entry(const NodePtr& directory, const std::string& name,
 void TreeWriter::rename_entry(const NodePtr& directory, const std::string& name, const std::string& new_name,
                               bool may_replace) {
   require_writable_directory(monitor_, *directory);
-  const cephfs::Time now = get_current_time();
+  const cephfs::Time now = get_current_time(get_runtime());
   retry_until_committed([&] {
     const std::optional<Entry> source = tree_.find_entry(directory, name);
     if (!source) throw ErrnoError(ENOENT);
@@ -194,7 +195,7 @@ Entry TreeWriter::update_inode(const NodePtr& node, const InodeUpdate& update) {
                                    if (!store.inode.is_directory())
                                      get_log().claim_objects(store.inode.number, 0);
                                    apply_directory_mtime(store.inode);
-                                   mark_changed(store.inode, get_current_time());
+                                   mark_changed(store.inode, get_current_time(get_runtime()));
                                    update(store, transaction);
                                  });
                              if (updated) entry->store = std::move(*updated);

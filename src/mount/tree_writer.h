@@ -12,7 +12,7 @@ struct Caller {
   uint32_t umask = 0;
 };
 
-cephfs::Time get_current_time();
+cephfs::Time get_current_time(engine::Runtime& runtime);
 
 class TreeWriter {
  public:
@@ -21,6 +21,8 @@ class TreeWriter {
   TreeWriter(store::ObjectReader& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
              store::FilesystemInfo filesystem);
   ~TreeWriter();
+
+  engine::Runtime& get_runtime() const { return monitor_.get_runtime(); }
 
   // Does nothing if the lease is held. Requires a plan. Throws Error(kRefused) if another mount holds the
   // lease.
@@ -70,7 +72,7 @@ class TreeWriter {
   std::unique_ptr<publish::MountLease> lease_;
   std::atomic<publish::MountLease*> held_lease_ = nullptr;
   std::unique_ptr<WriteLog> log_;
-  std::optional<Clock::time_point> refused_at_;
+  std::optional<engine::Duration> refused_at_;
 };
 
 }  // namespace nsrebuild::mount
