@@ -1,5 +1,6 @@
 // Runs the histogram job in the simulator with one scripted fault at a time. All times are virtual, so the
 // assertions on durations are deterministic.
+#include <absl/algorithm/container.h>
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -7,6 +8,7 @@
 #include "lab/memory/memory_store.h"
 #include "lab/simulation/histogram_job.h"
 #include "lab/simulation/network.h"
+#include "store/placement.h"
 
 namespace nsrebuild::engine {
 namespace {
@@ -33,6 +35,57 @@ class FailingStore : public lab::MemoryStore {
   bool is_full = false;
 };
 
+constexpr store::PoolId kStatePool = 9;
+constexpr uint32_t kStatePgCount = 1024;
+constexpr uint32_t kOsdHostCount = 1000;
+
+// Counts one process's operations on the state pool, also by the host of each object's primary OSD.
+class CountingStore : public store::ObjectStore {
+ public:
+  CountingStore(store::ObjectStore& store, std::vector<uint64_t>& host_counts)
+      : store_(store), host_counts_(host_counts) {}
+
+  uint64_t get_operation_count() const { return operation_count_; }
+
+  void list_objects(store::PoolId pool, store::HashRange range,
+                    const std::function<bool(store::ListPage&)>& consume) override {
+    for (uint32_t pg_index = 0; pg_index < kStatePgCount; ++pg_index) count_pg_operation(pg_index);
+    store_.list_objects(pool, range, consume);
+  }
+  std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override {
+    for (const store::ReadRequest& request : requests) count_operation(request.object);
+    return store_.read_batch(requests);
+  }
+  std::vector<store::WriteResult> write_batch(std::span<const store::WriteRequest> requests) override {
+    for (const store::WriteRequest& request : requests) count_operation(request.object);
+    return store_.write_batch(requests);
+  }
+  std::unique_ptr<store::Watch> watch_object(const store::ObjectId& object,
+                                             std::function<void(std::string_view)> on_notify) override {
+    count_operation(object);
+    return store_.watch_object(object, std::move(on_notify));
+  }
+  void notify_watchers(const store::ObjectId& object, std::string_view payload) override {
+    count_operation(object);
+    store_.notify_watchers(object, payload);
+  }
+
+ private:
+  void count_operation(const store::ObjectId& object) {
+    if (object.pool != kStatePool) return;
+    count_pg_operation(
+        store::compute_pg_index(store::compute_position(object.rados_namespace, object.name), kStatePgCount));
+  }
+  void count_pg_operation(uint32_t pg_index) {
+    ++operation_count_;
+    ++host_counts_[pg_index % kOsdHostCount];
+  }
+
+  store::ObjectStore& store_;
+  std::vector<uint64_t>& host_counts_;
+  uint64_t operation_count_ = 0;
+};
+
 class JobFaultTest : public testing::Test {
  protected:
   struct Command {
@@ -50,7 +103,8 @@ class JobFaultTest : public testing::Test {
 
   lab::SimulatedNode& start_process(std::function<void(const Job&, const WorkerOptions&)> body,
                                     std::string host) {
-    lab::SimulatedNode& node = network_.add_node();
+    lab::SimulatedNode& node =
+        network_.add_node(process_stores_.emplace_back(store_, host_operation_counts_));
     simulator_.start_fiber(&node.get_process(),
                            [this, &node, body = std::move(body), host = std::move(host)] {
                              body(*Job::open_existing(node, location_, node.get_process()),
@@ -127,9 +181,11 @@ class JobFaultTest : public testing::Test {
   static constexpr Duration kTotalWork = seconds(240);
   lab::HistogramParameters parameters_{.item_count = 24'000, .task_count = 4, .items_per_read = 1};
   FailingStore store_;
+  std::vector<uint64_t> host_operation_counts_ = std::vector<uint64_t>(kOsdHostCount);
+  std::deque<CountingStore> process_stores_;  // In start order.
   lab::Simulator simulator_{1};
   lab::Network network_{simulator_, store_, {.max_latency = milliseconds(10)}};
-  const JobLocation location_{9, "job"};
+  const JobLocation location_{kStatePool, "job"};
   const Job job_ = Job::create_or_join(store_, location_, "", simulator_.create_process());
   Program program_ = lab::make_histogram_program();
   std::deque<Command> commands_;
@@ -164,14 +220,28 @@ TEST_F(JobFaultTest, ThousandLateAgentsKeepLocalityAndBoundedLoad) {
                  .host_count = 1000,
                  .items_per_read = 1};
   run_script([&] {
-    start_command();
+    const Command& command = start_command();
     start_agents(1000);
     wait_for_success();
+    EXPECT_EQ(wait_for_command(command).outcome, lab::compute_histogram_outcome(parameters_));
   });
   const Progress progress = job_.get_status().progress;
+  EXPECT_EQ(progress.stages.front().counters.at("items"), parameters_.item_count);
   EXPECT_EQ(progress.agent_count, 1000);
   EXPECT_LT(remote_piece_count_, parameters_.task_count / 4);
   EXPECT_LT(progress.coordinator_store_operations, 30 * progress.agent_count);
+  std::vector<uint64_t> agent_counts;
+  for (size_t index = 1; index < process_stores_.size(); ++index)
+    agent_counts.push_back(process_stores_[index].get_operation_count());
+  absl::c_sort(agent_counts);
+  absl::c_sort(host_operation_counts_);
+  // An exchange between all pairs would take 1,000 operations per agent, and as many per OSD host.
+  EXPECT_GT(agent_counts.front(), 0);
+  EXPECT_LE(agent_counts[agent_counts.size() / 2], 25);
+  EXPECT_LE(agent_counts.back(), 300);
+  // Only the hosts of the job object and the 8 inboxes serve a share of all agents.
+  EXPECT_LE(host_operation_counts_[kOsdHostCount - 10], 250);
+  EXPECT_LE(host_operation_counts_.back(), 6 * progress.agent_count);
 }
 
 TEST_F(JobFaultTest, FewAttemptsAreCopiedWhenAllAreSlow) {

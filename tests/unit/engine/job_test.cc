@@ -1,6 +1,7 @@
 // Runs whole jobs on real threads. Tests with faults and timeouts are in job_fault_test.cc.
 #include <gmock/gmock.h>
 
+#include <array>
 #include <atomic>
 #include <thread>
 
@@ -37,16 +38,37 @@ TEST_F(JobTest, CommandRunsTheJobWithoutAgents) {
 }
 
 TEST_F(JobTest, AgentsRunTheJob) {
-  std::atomic<bool> is_done = false;
+  constexpr size_t kAgentCount = 3;
+  parameters_.host_count = kAgentCount;
+  std::array<std::atomic<uint64_t>, kAgentCount> agent_task_counts{};
+  std::atomic<uint64_t> command_task_count = 0;
+  const auto count_tasks = [&](std::atomic<uint64_t>& task_count) {
+    Program program = program_;
+    program.functions["generate"] = [&](TaskContext& context) {
+      ++task_count;
+      program_.functions.at("generate")(context);
+    };
+    return program;
+  };
   std::vector<std::jthread> agents;
-  for (const char* host : {"host0", "host1", "host2"}) {
-    agents.emplace_back([&, host] {
-      job_.run_agent(program_,
-                     {.host = host, .thread_count = 2, .should_stop = [&] { return is_done.load(); }});
+  for (size_t index = 0; index < kAgentCount; ++index) {
+    agents.emplace_back([&, index](const std::stop_token& stop_token) {
+      job_.run_agent(count_tasks(agent_task_counts[index]),
+                     {.host = "host" + std::to_string(index), .thread_count = 2, .should_stop = [&] {
+                        return stop_token.stop_requested();
+                      }});
     });
   }
-  EXPECT_EQ(run_histogram({}), lab::compute_histogram_outcome(parameters_));
-  is_done = true;
+  Program command = count_tasks(command_task_count);
+  command.driver = [&](Coordinator& coordinator, std::string_view request) {
+    while (job_.get_status().progress.agent_count < kAgentCount)
+      coordinator.wait_with_reason("the agents", std::chrono::milliseconds(10));
+    return program_.driver(coordinator, request);
+  };
+  EXPECT_EQ(job_.run_request(command, serialize(parameters_), {}),
+            lab::compute_histogram_outcome(parameters_));
+  EXPECT_EQ(command_task_count, 0);
+  for (const auto& task_count : agent_task_counts) EXPECT_GT(task_count, 0);
 }
 
 TEST_F(JobTest, LowMemoryLimitCausesSpillAndMergeStages) {
