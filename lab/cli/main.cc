@@ -1,3 +1,4 @@
+#include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -11,6 +12,7 @@ namespace {
 
 ExitCode run_command_line(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("lab"));
+  spdlog::cfg::load_env_levels();
   CLI::App app("Starts throwaway Ceph clusters, and generates, damages and checks namespaces on them.",
                "nsrebuild-lab");
   app.footer("Exit codes: 0 success, 1 failure, 2 invalid command line, 3 refused, 4 a check failed.");

@@ -90,7 +90,7 @@ class SimulatedProcess : public engine::Runtime {
   std::unique_ptr<engine::Event> create_event() override;
   std::unique_ptr<engine::Mutex> create_mutex() override;
   Duration get_monotonic_time() override;
-  Duration get_wall_time() override { return get_monotonic_time(); }
+  Duration get_wall_time() override { return std::chrono::years(57) + get_monotonic_time(); }
   uint64_t generate_random() override { return simulator_.draw_number(); }
   uint64_t get_peak_memory_bytes() override { return 0; }
 

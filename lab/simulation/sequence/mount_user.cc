@@ -16,6 +16,8 @@ using std::chrono::milliseconds;
 
 // Each operation with an unknown outcome multiplies the number of possible trees.
 constexpr size_t kMaxTreeCount = 32;
+// Most of the tree may be fenced.
+constexpr int kMaxDrawCount = 4;
 
 // The inode on which the kernel calls the operation.
 InodeNumber get_target_inode(const Operation& operation) {
@@ -38,14 +40,15 @@ class MountUser {
     }
   }
 
-  void run_random_operation() {
+  // Returns false if the operation had no effect.
+  bool run_random_operation() {
     Simulator& simulator = site_.get_simulator();
     const ModelTree& tree = model_.get_tree(simulator.draw_below(model_.count_trees()));
     const Operation operation = draw_operation(simulator, tree, Client::kMount);
     const std::vector<ModelPath> paths = tree.list_paths();
     const auto target = absl::c_find_if(
         paths, [&](const ModelPath& path) { return path.inode == get_target_inode(operation); });
-    if (call_filesystem(false, [&] { look_up_path(*target); }) != 0) return;
+    if (call_filesystem(false, [&] { look_up_path(*target); }) != 0) return false;
 
     spdlog::info("mount: begins {}", describe_operation(operation));
     const uint64_t id = model_.begin_operation(operation);
@@ -55,10 +58,12 @@ class MountUser {
                  std::generic_category().message(error_number));
     if (error_number == 0) {
       site_.count_event(fmt::format("mount {} acknowledged", get_operation_name(operation.kind)));
-      return model_.end_operation(id, Reply::kAcknowledged, created_inode);
+      model_.end_operation(id, Reply::kAcknowledged, created_inode);
+      return true;
     }
     site_.count_event(error_number == EIO ? "mount operation interrupted" : "mount operation refused");
     model_.end_operation(id, error_number == EIO ? Reply::kUnknown : Reply::kRefused);
+    return error_number == EIO;
   }
 
  private:
@@ -128,7 +133,9 @@ void run_mount_user(Site& site, Model& model, const job::Backend& backend,
   const milliseconds max_interval(simulator.draw_one_of({10, 10, 300, 3000}));
   for (uint64_t count = 1 + simulator.draw_below(simulator.draw_one_of({6, 30})); count > 0; --count) {
     if (should_stop() || filesystem.is_closed() || model.count_trees() > kMaxTreeCount) break;
-    user.run_random_operation();
+    for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
+      if (user.run_random_operation()) break;
+    }
     backend.runtime.sleep_for(simulator.draw_duration({}, max_interval));
   }
 }

@@ -96,9 +96,9 @@ cephfs::InodeStore StoredMetadata::sum_fnodes(InodeNumber directory) const {
   inode.rstat.subdirectory_count = 1;
   for (const cephfs::Frag frag : store.frag_tree.get_leaves()) {
     const cephfs::Fnode& fnode = dirfrags.at({directory, frag}).fnode;
-    inode.dirstat.file_count += fnode.fragstat.file_count;
-    inode.dirstat.subdirectory_count += fnode.fragstat.subdirectory_count;
-    add_counts(fnode.rstat, inode.rstat);
+    inode.dirstat.file_count += fnode.accounted_fragstat.file_count;
+    inode.dirstat.subdirectory_count += fnode.accounted_fragstat.subdirectory_count;
+    add_counts(fnode.accounted_rstat, inode.rstat);
   }
   inode.accounted_rstat = inode.rstat;
   return store;

@@ -49,6 +49,7 @@ struct StoredMetadata {
   // Returns null if the name does not exist.
   const cephfs::Dentry* find_dentry(const EntryName& entry) const;
   // These return the fnode or the directory's inode with the counts that its dentries or fnodes add up to.
+  // As in the MDS, only their accounted statistics count.
   cephfs::Fnode count_dentries(cephfs::DirfragId dirfrag) const;
   cephfs::InodeStore sum_fnodes(InodeNumber directory) const;
 };

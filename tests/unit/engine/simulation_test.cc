@@ -5,6 +5,7 @@
 
 #include "lab/simulation/histogram_workload.h"
 #include "lab/simulation/recovery_workload.h"
+#include "lab/simulation/sequence/sequence.h"
 
 namespace nsrebuild::lab {
 namespace {
@@ -42,6 +43,11 @@ TEST(SimulationTest, SeedDeterminesTheSchedule) {
   const auto get_digest = [&](uint64_t seed) { return run_scenario(*factory(seed), seed).schedule_digest; };
   for (uint64_t seed = 1; seed <= 10; ++seed) EXPECT_EQ(get_digest(seed), get_digest(seed));
   EXPECT_NE(get_digest(1), get_digest(2));
+}
+
+TEST(SimulationTest, SeedDeterminesTheSequence) {
+  for (uint64_t seed = 1; seed <= 40; ++seed)
+    EXPECT_EQ(run_sequence(seed).schedule_digest, run_sequence(seed).schedule_digest) << seed;
 }
 
 TEST(SimulationTest, CatchesUnguardedPublication) {
