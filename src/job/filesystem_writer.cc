@@ -124,7 +124,9 @@ std::vector<store::WriteResult> FilesystemWriter::check_and_write(
   }
   spdlog::debug("writing {} objects of the filesystem, starting with {}", requests.size(),
                 requests.front().object.name);
+  ++unconfirmed_batch_count_;
   std::vector<store::WriteResult> results = store.write_batch(requests);
+  --unconfirmed_batch_count_;
   if (registration) registration->remove_entry();
   return results;
 }

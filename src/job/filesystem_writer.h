@@ -5,6 +5,7 @@
 // An absent object has no version. It is first created as an empty placeholder, and the steps then repeat.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -50,6 +51,8 @@ class FilesystemWriter {
   // Reads distinct objects and writes their changes, and repeats that for those that changed in between.
   void update_objects(const std::vector<store::ReadRequest>& reads, const ChangeFunction& make_change) const;
 
+  // Whether a write was sent and has returned no result, so that it may still be applied.
+  bool has_unconfirmed_writes() const { return unconfirmed_batch_count_ > 0; }
   const RecoveryJob& get_job() const { return job_; }
 
  private:
@@ -60,6 +63,7 @@ class FilesystemWriter {
   RecoveryJob job_;
   std::optional<uint64_t> lease_id_;
   Precondition precondition_;
+  mutable std::atomic<uint64_t> unconfirmed_batch_count_ = 0;
 };
 
 }  // namespace nsrebuild::job

@@ -75,6 +75,7 @@ void MountLease::record_client_writes() {
 }
 
 void MountLease::release() {
+  if (writer_.has_unconfirmed_writes()) return;
   job_.get_control_object().update_control([&](job::Control& control) {
     if (control.is_lease_holder(lease_id_)) control.mount.reset();
   });

@@ -27,7 +27,8 @@ class MountLease {
   // Must return before the first write to the filesystem. It disables `undo`, and makes reopening account for
   // the mount's writes. Throws Error(kRefused) if the lease is lost.
   void record_client_writes();
-  // Call it when no write is in flight. Without it, the next holder waits for the timeout.
+  // Does nothing if a write may still be in flight. The next holder then waits for the timeout, and
+  // blocklists this one.
   void release();
 
   const job::RecoveryJob& get_job() const { return job_; }

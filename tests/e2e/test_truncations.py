@@ -95,3 +95,22 @@ def test_truncations_follow_the_writes_of_a_mount(truncating_cluster):
     }
     assert set(cluster.snapshot_tree()) == {"/", "/top", "/top/moved", *expected_contents}
     assert_files_truncated(cluster, expected_contents)
+
+
+def test_truncation_of_a_file_with_a_stale_backtrace_in_the_first_pool(cluster):
+    add_data_pool(cluster, "stalled")
+    client = cluster.mount_client()
+    client.write_file("/old-name")
+    flush_changes(cluster, client)
+    first_pool = cluster.open_pool(cluster.data_pool)
+    object_name = objects.format_object_name(client.get_inode("/old-name"))
+    stale_backtrace = objects.read_backtrace_bytes(first_pool, object_name)
+    client.setxattr("/old-name", "ceph.file.layout.pool", b"stalled", 0)
+    client.write_file("/old-name", b"0123456789" * (MIB // 2))
+    client.rename("/old-name", "/new-name")
+    interrupt_truncations(cluster, client, ["/new-name"], 4)
+    first_pool.set_xattr(object_name, "parent", stale_backtrace)
+
+    cluster.recover_filesystem()
+
+    assert_files_truncated(cluster, {"/new-name": b"0123"})

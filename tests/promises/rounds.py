@@ -261,7 +261,6 @@ class Workload:
         self._operator.complete_command(command, self._choose_fault(["write", "publish", "publish"]))
 
     def _choose_path(self):
-        """Publishing lost+found, which is new, would publish the whole tree."""
         paths = {target["path"] for target in self._targets} & self._repaired.directory_paths.keys() - {"/"}
         return self._random.choice([path for path in sorted(paths) if not is_within(path, LOST_AND_FOUND)])
 
