@@ -74,6 +74,7 @@ scan::PoolComparison make_comparison(engine::Coordinator& coordinator, const job
 std::optional<std::string> describe_change(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                            const BaselinePoint& point) {
   const std::optional<scan::PoolBaseline> recorded = read_baseline(job, point);
+  if (!recorded && &point == &kRepairEnd) return std::nullopt;  // The repair was not meant to stay offline.
   if (!recorded) return "its record of the PG versions has been lost";
   const scan::PoolBaseline current = query_baseline(job, recorded->manifest_dataset);
   const std::vector<std::string> pg_ids = scan::list_changed_pgs(recorded->versions, current.versions);
