@@ -18,7 +18,7 @@ using job::Phase;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr uint64_t kMaxStepCount = 16;
+constexpr uint64_t kMaxStepCount = 24;
 constexpr Duration kCommandTimeout = std::chrono::hours(2);
 constexpr Duration kSupervisionInterval = milliseconds(250);
 // From taking a rank to serving clients. It exceeds the age of any process's MDS map.
@@ -106,21 +106,24 @@ class Sequence {
     return simulator_.draw_element(steps);
   }
 
-  void run_plan() { run_step_command({.name = "plan", .restarts = simulator_.draw_chance(60)}); }
+  void run_plan() {
+    run_step_command({.name = "plan", .restarts = simulator_.draw_chance(restart_percent_)});
+  }
   void run_undo() { run_step_command({.name = "undo"}); }
 
   void run_recover() {
     run_step_command({.name = "recover",
-                      .restarts = simulator_.draw_chance(50),
+                      .restarts = simulator_.draw_chance(restart_percent_),
                       .keeps_offline = simulator_.draw_chance(40)});
   }
 
   void run_publish() {
-    if (simulator_.draw_chance(45))
+    if (simulator_.draw_chance(read_job_state().phase == Phase::kPlanning ? 30 : 70))
       return run_step_command({.name = "publish", .keeps_offline = simulator_.draw_chance(40)});
     const std::string path = simulator_.draw_element(model_.get_tree().list_paths()).path;
     const std::string parent_path = path.substr(0, path.rfind('/'));
-    run_step_command({.name = "publish", .subtree_path = parent_path.empty() ? "/" : parent_path});
+    run_step_command({.name = "publish",
+                      .subtree_path = parent_path.empty() || simulator_.draw_chance(40) ? "/" : parent_path});
   }
 
   void run_cleanup() {
@@ -285,6 +288,8 @@ class Sequence {
 
   Site site_;
   Simulator& simulator_ = site_.get_simulator();
+  // A sequence without --restart takes one job further.
+  const uint64_t restart_percent_ = simulator_.draw_one_of<uint64_t>({0, 50, 80});
   Model model_{create_empty_tree(site_)};
   OutsideWriter outside_writer_{simulator_, site_.get_store(), model_};
   std::optional<Service> service_;  // Set while the MDS serves.

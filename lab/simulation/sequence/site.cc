@@ -168,8 +168,9 @@ void Site::draw_faults(std::function<bool()> can_corrupt_runs) {
     options.fault_free_operation_count = simulator_.draw_below(simulator_.draw_one_of({1, 100, 400}));
     options.can_corrupt_runs = std::move(can_corrupt_runs);
   } else {
-    options.is_fault_target = simulator_.draw_one_of(
-        {&is_filesystem_write, &is_filesystem_write, &is_file_data_write, &is_removal, &is_any_write});
+    options.is_fault_target =
+        simulator_.draw_one_of({&is_filesystem_write, &is_filesystem_write, &is_file_data_write,
+                                &is_file_data_write, &is_removal, &is_any_write});
     options.operations_per_fault = simulator_.draw_one_of<uint64_t>({1, 2, 4, 10});
     options.max_fault_count = simulator_.draw_below(3);
   }
