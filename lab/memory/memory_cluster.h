@@ -46,6 +46,10 @@ class MemoryCluster : public store::Cluster {
   void mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) override;
   std::vector<store::PoolInfo> list_pools() override;
   std::optional<store::PoolUsage> get_pool_usage(store::PoolId pool) override;
+  // It keeps no old OSD maps.
+  store::PoolSnapshotInfo query_pool_snapshots(store::PoolId pool) override {
+    return {.forgotten_removal_id = get_pool(pool).snap_seq};
+  }
   store::PoolInfo create_pool_like(const std::string& name, const store::PoolInfo& model,
                                    uint32_t pg_count) override;
   std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override;

@@ -26,6 +26,9 @@ class SimulatedCluster : public store::Cluster {
   std::optional<store::PoolUsage> get_pool_usage(store::PoolId pool) override {
     return call_monitor(&Cluster::get_pool_usage, pool);
   }
+  store::PoolSnapshotInfo query_pool_snapshots(store::PoolId pool) override {
+    return call_monitor(&Cluster::query_pool_snapshots, pool);
+  }
   store::PoolInfo create_pool_like(const std::string& name, const store::PoolInfo& model,
                                    uint32_t pg_count) override {
     return call_monitor(&Cluster::create_pool_like, name, model, pg_count);

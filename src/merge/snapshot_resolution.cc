@@ -87,6 +87,18 @@ void add_inferred_links(const Resolution& resolution, std::vector<RealmLink>& li
 
 }  // namespace
 
+bool is_purged(const InodeEvidence& evidence) {
+  return evidence.backtraces.empty() && absl::c_any_of(evidence.whiteouts, [](const DataObject& object) {
+           return object.index == 0 && object.rados_namespace.empty();
+         });
+}
+
+bool may_affect_snapshots(const InodeEvidence& evidence) {
+  return !evidence.table_snapshots.empty() || !evidence.clone_backtraces.empty() ||
+         absl::c_any_of(evidence.snapshot_references,
+                        [](const SnapshotReference& reference) { return reference.remote_type != 0; });
+}
+
 void resolve_snapshot_state(const InodeEvidence& evidence, Resolution& resolution) {
   SnapshotState& state = resolution.snapshots;
   state.references = evidence.snapshot_references;

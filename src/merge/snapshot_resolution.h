@@ -6,6 +6,12 @@
 
 namespace nsrebuild::merge {
 
+// Only a purge removes the object with a file's backtrace. Its whiteout thus proves a deletion.
+bool is_purged(const InodeEvidence& evidence);
+
+// Whether an inode that is absent from the head still needs a decision about snapshots.
+bool may_affect_snapshots(const InodeEvidence& evidence);
+
 // Sets resolution.snapshots. The other members of `resolution` are set.
 void resolve_snapshot_state(const InodeEvidence& evidence, Resolution& resolution);
 

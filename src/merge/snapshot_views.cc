@@ -20,11 +20,9 @@ std::span<const SnapId> list_snapshots(const SnapshotContext& context, InodeNumb
   return select_snap_ids(context.get_realm(directory).snap_ids, range);
 }
 
-// The MDS's own recovery of a file that was open for writing copies nothing, so snapshots see its result.
-bool needs_data_copy(const SnapshotHistory& history, const Resolution& resolution) {
+bool changes_data(const Resolution& resolution) {
   const std::optional<InodeSummary>& summary = resolution.summary;
   if (!summary || resolution.file_type != DT_REG) return false;
-  if (!history.has_damaged_journal && (summary->flags & InodeSummary::kOpenForWriting) != 0) return false;
   const FileState& file = resolution.file;
   return file.size != summary->size || file.mtime_ns != 0 || file.truncate_sequence != 0;
 }
@@ -70,6 +68,11 @@ class ViewPlanner {
   bool has_recorded_first() const { return summary_ && is_valid_first(summary_->first); }
 
   DataExtent get_extent(SnapId id) const {
+    // When an MDS recovers a file that was open for writing, every snapshot keeps the recorded attributes.
+    if (keeps_location_ && has_recorded_first() && !context_.history.has_damaged_journal &&
+        (summary_->flags & InodeSummary::kOpenForWriting) != 0 && id >= summary_->first) {
+      return {.is_head = false};
+    }
     const auto found = extents_.find(id);
     return found == extents_.end() ? DataExtent{} : found->second;
   }
@@ -291,7 +294,7 @@ class ViewPlanner {
     std::span<const SnapId> ids = select_snap_ids(shown_ids_, {first_id});
     // Other dentries of its name may raise an inferred `first`, which must not affect its hard links.
     if (edit_.is_first_inferred && !linked_ids_.empty()) return ids;
-    const bool follows_data = !summary_ || needs_data_copy(context_.history, resolution_);
+    const bool follows_data = !summary_ || changes_data(resolution_);
     while (!ids.empty() && ids.back() >= get_head_first() &&
            (!follows_data || get_extent(ids.back()).is_head))
       ids = ids.first(ids.size() - 1);
@@ -473,7 +476,7 @@ SnapIds list_needed_extents(const SnapshotContext& context, const Resolution& re
   const std::optional<InodeSummary>& summary = resolution.summary;
   const bool is_recorded = summary && summary->first <= context.history.max_first && placement.exists &&
                            !placement.lost_reason && !resolution.snapshots.source_location &&
-                           !needs_data_copy(context.history, resolution);
+                           !changes_data(resolution);
   const auto has_lost_entries = [&](InodeNumber directory) {
     return context.get_realm(directory).has_lost_entries;
   };
@@ -485,6 +488,7 @@ SnapIds list_needed_extents(const SnapshotContext& context, const Resolution& re
 
 SnapshotViews plan_snapshot_views(const SnapshotContext& context, const Resolution& resolution,
                                   const DataExtents& extents, Placement& placement) {
+  if (!context.history.has_snapshots && !placement.link.dentry) return {};
   return ViewPlanner(context, resolution, extents, placement).plan_views();
 }
 

@@ -95,8 +95,8 @@ bool decode_listed_key(std::string_view key, OnodeKey& result) {
   const auto snap_id = consume_integer<uint64_t, order::big>(key);
   const auto generation = consume_integer<uint64_t, order::big>(key);
   require_encoding(key == "o");
-  return snap_id == kHeadSnapId && generation == kNoGeneration && !result.name.empty() &&
-         result.rados_namespace != kInternalNamespace;
+  result.is_clone = snap_id != kHeadSnapId;
+  return generation == kNoGeneration && !result.name.empty() && result.rados_namespace != kInternalNamespace;
 }
 
 Onode decode_onode(std::string_view value) {

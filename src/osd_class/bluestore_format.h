@@ -26,10 +26,11 @@ struct OnodeKey {
   std::string rados_namespace;
   std::string name;
   bool has_locator = false;
+  bool is_clone = false;  // An object's clones precede its head.
 };
 
-// Returns whether `key` is the onode of an object that RADOS lists. The other keys are those of extent maps,
-// clones, rollback generations, the PG's own object and Ceph's internal namespace.
+// Returns whether `key` is the onode of an object that RADOS lists, or of its clone. The other keys are those
+// of extent maps, rollback generations, the PG's own object and Ceph's internal namespace.
 bool decode_listed_key(std::string_view key, OnodeKey& result);
 
 // The views point into the encoded value.

@@ -92,9 +92,12 @@ class BlueStorePg : public scan::PgReader, private scan::PgReader::Object {
     onodes_ =
         open_cursor(kOnodeKeySpace, encode_onode_position_prefix(id_.shard, id_.pool, get_range().last));
     OnodeKey key;
+    bool follows_clone = false;
     onodes_->seek_key(encode_onode_position_prefix(id_.shard, id_.pool, first_position));
     for (; onodes_->is_valid(); onodes_->advance()) {
       if (!decode_listed_key(onodes_->get_key(), key)) continue;
+      has_clones = std::exchange(follows_clone, key.is_clone);
+      if (key.is_clone) continue;
       position = key.position;
       rados_namespace = key.rados_namespace;
       name = key.name;

@@ -116,13 +116,14 @@ class LostFoundBuilder {
     emitter_.emit_record(kDentryBalancesDataset, inode, DentryBalance{.primary_count = -1});
     context_.add_counter(kDirectoryCounter, 1);
     // Existing snapshots must not show the new directory.
-    merge::PrimaryLink link{.dentry = merge::PutPrimary{.inode = inode,
-                                                        .file_type = DT_DIR,
-                                                        .usage = {.entry_directories = 1},
-                                                        .version = 1,
-                                                        .first = emitter_.get_parameters().last_snap_id + 1,
-                                                        .dir_hash = cephfs::kJenkinsDirHash},
-                            .writes_backtrace = true};
+    merge::PrimaryLink link{
+        .dentry = merge::PutPrimary{.inode = inode,
+                                    .file_type = DT_DIR,
+                                    .usage = {.entry_directories = 1},
+                                    .version = 1,
+                                    .first = emitter_.get_parameters().snapshot_history.last_snap_id + 1,
+                                    .dir_hash = cephfs::kJenkinsDirHash},
+        .writes_backtrace = true};
     link.findings = {.record = {.inode = inode, .file_type = DT_DIR},
                      .notes = {{Finding::kLostFoundCreated}}};
     link_inode(parent, name, {std::move(link), {.ownership = kRootOnly}});

@@ -3,8 +3,11 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/text.h"
 #include "merge/dentry_builder.h"
+#include "merge/dentry_ranges.h"
 #include "merge/fragments.h"
 #include "planner/change_parts.h"
 #include "store/omap_paging.h"
@@ -37,11 +40,17 @@ std::optional<std::string> get_edited_key(const Edit& edit) {
       edit);
 }
 
+const merge::PutSnapshotDentry* find_snapshot_copy(const Edit& edit) {
+  const auto* snapshot = std::get_if<merge::PutSnapshotDentry>(&edit);
+  return snapshot != nullptr && snapshot->copy ? snapshot : nullptr;
+}
+
 // Returns the stored dentry that `edit` copies, unless it is a base inode.
 const merge::DentryAddress* find_source_address(const Edit& edit) {
   const merge::DentrySource* source = nullptr;
   if (const auto* primary = std::get_if<merge::PutPrimary>(&edit)) source = &primary->source;
   if (const auto* remote = std::get_if<merge::PutRemote>(&edit)) source = &remote->source;
+  if (const merge::PutSnapshotDentry* snapshot = find_snapshot_copy(edit)) source = &snapshot->copy->source;
   return source != nullptr && source->address && source->address->parent != 0 ? &*source->address : nullptr;
 }
 
@@ -83,12 +92,15 @@ class ObjectBuilder {
     planned_values_[edit.omap_key] = std::nullopt;
   }
   void operator()(const merge::PutPrimary& edit) {
+    if (edit.snapshots && edit.snapshots->is_first_inferred) inferred_heads_.insert(edit.name);
     put_head(edit.name, merge::build_primary_dentry(edit, read_source(edit.source), settings_), edit.version);
   }
   void operator()(const merge::PutRemote& edit) {
+    if (edit.resets_first) inferred_heads_.insert(edit.name);
     put_head(edit.name, merge::build_remote_dentry(edit, read_source(edit.source).value()), edit.version);
   }
   void operator()(const merge::PutSnapshotDentry& edit) {
+    if (edit.copy) return copies_[edit.name].push_back(&*edit.copy);
     planned_values_[format_dentry_key(edit.name, edit.last)] = edit.encoded_dentry;
   }
   void operator()(const merge::SetAttributes& edit) {
@@ -161,23 +173,61 @@ class ObjectBuilder {
     return entry->second;
   }
 
-  // A head dentry must start after the snapshot dentries of its name, or snapshots would list the name twice.
-  void order_heads_after_snapshots() {
-    const auto order_head = [&](std::string_view omap_key) {
+  // Returns the ranges of the names that get a head dentry or a snapshot copy.
+  std::map<std::string_view, merge::NameRanges> collect_name_ranges() {
+    std::map<std::string_view, merge::NameRanges> names;
+    for (const auto& [name, copies] : copies_) {
+      for (const merge::SnapshotCopy* copy : copies)
+        names[name].copies.push_back({copy->version.range, copy->is_inferred});
+    }
+    const auto add_range = [&](std::string_view omap_key, std::string_view value) {
       const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
-      if (!key || key->last >= merge::kSnapIdLimit) return;
+      if (!key || key->is_head()) return;
       const auto head = heads_.find(key->name);
-      if (head != heads_.end()) head->second.first = std::max(head->second.first, key->last + 1);
+      const auto entry = head != heads_.end() ? names.try_emplace(head->first).first : names.find(key->name);
+      if (entry != names.end())
+        entry->second.recorded.push_back({cephfs::decode_dentry(value).first, key->last});
     };
-    for (const auto& [omap_key, value] : planned_values_) order_head(omap_key);
-    if (!fragment_->stored || fragment_->stored->newest_snap_id == 0) return;
-    store::for_each_omap_entry(
-        reader_, change_.object, "",
-        [&](const std::string& omap_key, const std::string&) { order_head(omap_key); });
+    for (const auto& [omap_key, value] : planned_values_) {
+      if (value) add_range(omap_key, *value);
+    }
+    if (fragment_->stored && fragment_->stored->newest_snap_id != 0) {
+      store::for_each_omap_entry(reader_, change_.object, "",
+                                 [&](const std::string& omap_key, const std::string& value) {
+                                   if (!planned_values_.contains(omap_key)) add_range(omap_key, value);
+                                 });
+    }
+    return names;
+  }
+
+  std::optional<merge::NewRange> find_head_range(std::string_view name) const {
+    if (const auto head = heads_.find(name); head != heads_.end())
+      return merge::NewRange{{head->second.first}, inferred_heads_.contains(name)};
+    const std::string omap_key = format_dentry_key(name);
+    const std::string* stored = find_omap_value(prior_, omap_key);
+    if (stored == nullptr || planned_values_.contains(omap_key)) return std::nullopt;
+    return merge::NewRange{{cephfs::decode_dentry(*stored).first}};
+  }
+
+  // Builds the snapshot copies, and makes the ranges of each name's dentries disjoint.
+  void settle_snapshot_ranges() {
+    for (auto& [name, ranges] : collect_name_ranges()) {
+      ranges.head = find_head_range(name);
+      const merge::DisjointRanges disjoint = merge::separate_ranges(ranges);
+      if (const auto head = heads_.find(name); head != heads_.end()) head->second.first = disjoint.head_first;
+      for (size_t index = 0; index < disjoint.copies.size(); ++index) {
+        const merge::SnapshotCopy& copy = *copies_.at(name)[index];
+        Dentry dentry = merge::build_snapshot_dentry(copy, read_source(copy.source), settings_);
+        for (const merge::SnapRange range : disjoint.copies[index]) {
+          dentry.first = range.first;
+          planned_values_[format_dentry_key(name, range.last)] = cephfs::encode_dentry(dentry);
+        }
+      }
+    }
   }
 
   void finish_leaf() {
-    if (has_new_heads_) order_heads_after_snapshots();
+    if (has_new_heads_ || !copies_.empty()) settle_snapshot_ranges();
     const std::optional<merge::FragmentSummary>& stored = fragment_->stored;
     cephfs::Fnode fnode =
         stored && stored->fnode ? cephfs::decode_fnode(prior_.omap_header) : cephfs::Fnode{};
@@ -236,6 +286,8 @@ class ObjectBuilder {
   uint64_t max_version_ = 0;
   bool has_new_heads_ = false;
   std::map<std::string, Dentry, std::less<>> heads_;  // By name.
+  std::set<std::string_view> inferred_heads_;         // Those of heads_ whose `first` no dentry records.
+  std::map<std::string_view, std::vector<const merge::SnapshotCopy*>> copies_;
   std::map<std::string, std::optional<std::string>> planned_values_;
 };
 
@@ -256,6 +308,8 @@ void request_prior_contents(const ObjectWork& work, const merge::Settings& setti
     request.xattrs |= std::holds_alternative<XattrEdit>(edit);
     if (auto key = get_edited_key(edit); key && !work.target.is_base_inode)
       request.omap_keys.push_back(std::move(*key));
+    if (const merge::PutSnapshotDentry* snapshot = find_snapshot_copy(edit))
+      request.omap_keys.push_back(format_dentry_key(snapshot->name));
     if (const merge::DentryAddress* source = find_source_address(edit)) {
       reads.get_request(get_dirfrag_object(settings.metadata_pool, {source->parent, source->frag}))
           .omap_keys.push_back(format_dentry_key(source->name));

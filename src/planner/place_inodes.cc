@@ -8,6 +8,7 @@
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
 #include "planner/plan_check.h"
+#include "planner/snapshot_planner.h"
 #include "planner/stages.h"
 #include "scan/plausibility.h"
 
@@ -88,8 +89,8 @@ store::ObjectId get_backtrace_object(int64_t pool, InodeNumber inode) {
 
 // resolve_inodes keeps nothing of an intact file. The audit records of those that lose their names need the
 // claims of their backtraces, which are read again.
-void place_intact_files(std::span<const IntactFile> files, engine::TaskContext& context, Emitter& emitter) {
-  const merge::Settings& settings = emitter.get_settings();
+void resolve_intact_files(std::span<const IntactFile> files, engine::TaskContext& context,
+                          const merge::Settings& settings, std::vector<PlacedInode>& inodes) {
   ReadBatch reads;
   for (const IntactFile& file : files) {
     for (const int64_t pool : settings.data_pools)
@@ -114,46 +115,73 @@ void place_intact_files(std::span<const IntactFile> files, engine::TaskContext& 
                                               .version = link.version,
                                               .depth = static_cast<uint32_t>(backtrace.ancestors.size())});
     }
-    const Resolution resolution = merge::resolve_intact_file(evidence, settings);
-    Placement placement = merge::place_inode(resolution, file.verdicts, false);
+    inodes.push_back({merge::resolve_intact_file(evidence, settings), file.verdicts});
+  }
+}
+
+// Of a PlacedInode.
+size_t estimate_bytes(const Resolution& resolution) {
+  constexpr size_t kBytesPerInode = 4096;
+  constexpr size_t kBytesPerElement = 512;
+  return kBytesPerInode + 2 * resolution.source.encoded_dentry.size() +
+         kBytesPerElement * (resolution.claims.size() + resolution.remote_links.size() +
+                             resolution.directory.fragments.size() + resolution.snapshots.references.size());
+}
+
+// Empties `inodes`. resolve_inodes has counted the intact files.
+void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPlacer& placer,
+                 engine::TaskContext& context, Emitter& emitter) {
+  placer.place_inodes(inodes);
+  uint64_t file_count = 0;
+  uint64_t directory_count = 0;
+  for (auto& [resolution, verdicts, placement] : inodes) {
+    if (placement.exists && !are_counted && !cephfs::is_private_directory(resolution.inode)) {
+      ++(resolution.is_directory() ? directory_count : file_count);
+    }
+    emit_snapshots(resolution, placement.exists && resolution.is_directory(), context, emitter);
     emit_placement(resolution, placement, context, emitter);
   }
+  context.add_counter(kFileCounter, file_count);
+  context.add_counter(kDirectoryCounter, directory_count);
+  inodes.clear();
 }
 
 }  // namespace
 
 void place_inodes(engine::TaskContext& context) {
   Emitter emitter(context);
+  SnapshotPlacer placer(context, emitter);
+  // Only the reads for snapshots gain from a batch.
+  const size_t max_batch_bytes =
+      emitter.get_parameters().snapshot_history.has_snapshots ? context.get_memory_budget() / 4 : 0;
   engine::GroupReader<Resolution> resolutions(context, kResolutionsDataset);
   engine::GroupReader<Verdict> verdict_reader(context, kVerdictsDataset);
-  engine::for_each_key_batch(
-      context, {kResolutionsDataset, kVerdictsDataset}, [&](std::span<const uint64_t> keys) {
-        uint64_t file_count = 0;
-        uint64_t directory_count = 0;
-        std::vector<IntactFile> intact_files;
-        for (const uint64_t key : keys) {
-          std::vector<Verdict> verdicts;
-          verdict_reader.read_group(key, [&](Verdict&& verdict) {
-            if (verdict.kind != Verdict::kRequired || verdicts.empty())
-              verdicts.push_back(std::move(verdict));
-          });
-          const std::optional<Resolution> resolution = resolutions.read_last(key);
-          if (!resolution) {
-            intact_files.push_back({get_key_inode(key), std::move(verdicts)});
-            continue;
-          }
-          Placement placement =
-              merge::place_inode(*resolution, verdicts, emitter.get_parameters().settles_statistics);
-          if (placement.exists && !cephfs::is_private_directory(resolution->inode)) {
-            ++(resolution->is_directory() ? directory_count : file_count);
-          }
-          emit_snapshots(*resolution, placement.exists && resolution->is_directory(), context, emitter);
-          emit_placement(*resolution, placement, context, emitter);
-        }
-        place_intact_files(intact_files, context, emitter);
-        context.add_counter(kFileCounter, file_count);
-        context.add_counter(kDirectoryCounter, directory_count);
-      });
+  engine::for_each_key_batch(context, {kResolutionsDataset, kVerdictsDataset},
+                             [&](std::span<const uint64_t> keys) {
+                               std::vector<PlacedInode> inodes;
+                               size_t batch_bytes = 0;
+                               std::vector<IntactFile> intact_files;
+                               for (const uint64_t key : keys) {
+                                 std::vector<Verdict> verdicts;
+                                 verdict_reader.read_group(key, [&](Verdict&& verdict) {
+                                   if (verdict.kind != Verdict::kRequired || verdicts.empty())
+                                     verdicts.push_back(std::move(verdict));
+                                 });
+                                 std::optional<Resolution> resolution = resolutions.read_last(key);
+                                 if (!resolution) {
+                                   intact_files.push_back({get_key_inode(key), std::move(verdicts)});
+                                   continue;
+                                 }
+                                 batch_bytes += estimate_bytes(*resolution);
+                                 inodes.push_back({std::move(*resolution), std::move(verdicts)});
+                                 if (batch_bytes < max_batch_bytes) continue;
+                                 place_batch(inodes, false, placer, context, emitter);
+                                 batch_bytes = 0;
+                               }
+                               place_batch(inodes, false, placer, context, emitter);
+                               resolve_intact_files(intact_files, context, emitter.get_settings(), inodes);
+                               place_batch(inodes, true, placer, context, emitter);
+                             });
 }
 
 }  // namespace nsrebuild::planner

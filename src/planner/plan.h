@@ -131,10 +131,12 @@ struct PlanSummary {
   std::map<uint32_t, std::vector<InodeRange>> free_inodes;
   InodeRange mount_inodes;          // Reserved for the mount.
   cephfs::SnapId last_snap_id = 1;  // No snapshot id above this one was ever used.
+  merge::SnapIds
+      released_snap_ids;  // Those that are not in kSnapshotsDataset are to be removed from the pools.
   std::map<LossKind, LossSummary> losses;
   NSREBUILD_FIELDS(format_version, losses, object_change_count, planned_directory_count, file_count,
                    directory_count, finding_counts, projects, journals, free_inodes, mount_inodes,
-                   last_snap_id)
+                   last_snap_id, released_snap_ids)
 };
 
 }  // namespace nsrebuild::planner

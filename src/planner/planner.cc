@@ -5,6 +5,8 @@
 #include <numeric>
 
 #include "planner/losses.h"
+#include "planner/snapshot_history.h"
+#include "planner/snapshot_records.h"
 #include "planner/stages.h"
 #include "planner/system_tables.h"
 
@@ -46,6 +48,16 @@ const Stage kCutCycles{"cut-cycles", "connect", cut_cycles, {kChildDepthsDataset
                        {},           1};
 const Stage kPlaceInodes{
     "place-inodes", "connect", place_inodes, {kResolutionsDataset, kVerdictsDataset}, {}, {}, 2};
+// The side inputs of place_inodes if the filesystem has snapshots.
+const std::vector kRealmDatasets = {kDirectoryRowsDataset, kRealmRecordsDataset, kDirectorySnapshotsDataset,
+                                    kJournaledRemovalsDataset};
+const Stage kCheckSnapshots{"check-snapshots",
+                            "connect",
+                            check_snapshots,
+                            {kDirectorySnapshotsDataset, kSnapshotMarksDataset, merge::kClonedSnapIdsDataset},
+                            {},
+                            {},
+                            1};
 const Stage kFillLostFound{
     "fill-lost-found",
     "connect",
@@ -151,9 +163,9 @@ class StageSequence {
 }  // namespace
 
 void register_tasks(engine::TaskRegistry& registry) {
-  for (const Stage* stage :
-       {&kResolveInodes, &kRequireParents, &kSettleNames, &kCutCycles, &kPlaceInodes, &kFillLostFound,
-        &kInferAttributes, &kTracePaths, &kSumStatistics, &kRouteChanges, &kBuildObjects, &kCheckDentries}) {
+  for (const Stage* stage : {&kResolveInodes, &kRequireParents, &kSettleNames, &kCutCycles, &kPlaceInodes,
+                             &kCheckSnapshots, &kFillLostFound, &kInferAttributes, &kTracePaths,
+                             &kSumStatistics, &kRouteChanges, &kBuildObjects, &kCheckDentries}) {
     registry.emplace(stage->name, stage->function);
   }
 }
@@ -161,9 +173,11 @@ void register_tasks(engine::TaskRegistry& registry) {
 PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& settings) {
   PlanSummary summary;
   StageParameters parameters{settings};
+  parameters.snapshot_history = read_snapshot_history(runner, settings);
   StageSequence stages(runner, parameters);
 
   const engine::StageResult resolved = stages.run_stage(kResolveInodes);
+  plan_snap_table(runner, resolved, summary, parameters);
   stages.run_stage(kRequireParents);
   stages.run_stage(kSettleNames);
   stages.run_stage(kCutCycles);
@@ -173,7 +187,11 @@ PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& setti
                                       stages.get_record_count(kEntryChangesDataset) >
                                   0;
   parameters.has_custom_layouts = get_count(resolved.maxima, kCustomLayoutMaximum) > 0;
-  stages.run_stage(kPlaceInodes);
+  Stage place_stage = kPlaceInodes;
+  if (parameters.snapshot_history.has_snapshots)
+    absl::c_copy(kRealmDatasets, std::back_inserter(place_stage.side_inputs));
+  stages.run_stage(place_stage);
+  if (has_snapshot_records(runner)) stages.run_stage(kCheckSnapshots);
   plan_system_tables(runner, resolved, summary, parameters);
   stages.run_stage(kFillLostFound);
   parameters.system_findings.clear();

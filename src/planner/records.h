@@ -41,7 +41,8 @@ constexpr std::string_view kNamesDataset = "names";
 struct VacatedDentry {
   cephfs::Frag frag;
   bool is_corrupt = false;
-  NSREBUILD_FIELDS(frag, is_corrupt)
+  InodeNumber inode = 0;  // 0 if it is corrupt.
+  NSREBUILD_FIELDS(frag, is_corrupt, inode)
 };
 struct InspectFragments {
   NSREBUILD_FIELDS()
@@ -174,10 +175,10 @@ struct StageParameters {
   merge::Settings settings;
   bool settles_statistics = false;
   bool has_custom_layouts = false;  // Some file's layout is not the filesystem's default.
-  cephfs::SnapId last_snap_id = 1;
+  merge::SnapshotHistory snapshot_history;
   InodeRange new_directory_inodes;
   std::vector<merge::FindingNote> system_findings;
-  NSREBUILD_FIELDS(settings, settles_statistics, has_custom_layouts, last_snap_id, new_directory_inodes,
+  NSREBUILD_FIELDS(settings, settles_statistics, has_custom_layouts, snapshot_history, new_directory_inodes,
                    system_findings)
 
   bool infers_attributes() const { return settings.infer_owners || has_custom_layouts; }

@@ -6,7 +6,9 @@
 #include "merge/inherited_dentries.h"
 #include "merge/plain_file.h"
 #include "merge/resolve.h"
+#include "merge/snapshot_resolution.h"
 #include "planner/emitter.h"
+#include "planner/snapshot_planner.h"
 #include "planner/stages.h"
 
 namespace nsrebuild::planner {
@@ -20,10 +22,15 @@ constexpr size_t kInodesPerCheckpoint = 16384;
 constexpr size_t kMaxWaitingInodes = 1024;
 constexpr size_t kBytesPerWaitingObject = 256;
 constexpr size_t kBytesPerWaitingInode = 2048;
-constexpr int64_t kNoPool = -1;
+constexpr uint64_t kWhiteoutSize = UINT64_MAX;
 
-void erase_whiteouts(std::vector<merge::DataObject>& objects) {
-  std::erase_if(objects, [](const merge::DataObject& object) { return object.pool == kNoPool; });
+bool is_whiteout(const merge::DataObject& object) {
+  return object.stat && object.stat->size == kWhiteoutSize;
+}
+
+void separate_whiteouts(InodeEvidence& evidence) {
+  absl::c_copy_if(evidence.data_objects, std::back_inserter(evidence.whiteouts), is_whiteout);
+  std::erase_if(evidence.data_objects, is_whiteout);
 }
 
 // The keys, descending, of the directories that must be resolved even if no evidence names them.
@@ -45,7 +52,10 @@ std::vector<uint64_t> list_system_directory_keys(const merge::Settings& settings
 class InodeResolver {
  public:
   explicit InodeResolver(engine::TaskContext& context)
-      : context_(context), emitter_(context), settings_(emitter_.get_settings()) {}
+      : context_(context),
+        emitter_(context),
+        settings_(emitter_.get_settings()),
+        snapshots_(context, emitter_) {}
 
   void resolve_range() {
     const auto cursor = context_.open_bulk_cursor(merge::kEvidenceDataset);
@@ -94,6 +104,7 @@ class InodeResolver {
       });
     }
     merge::adopt_inherited_dentries(evidence_);
+    evidence_.is_deleted |= merge::is_purged(evidence_);
     resolve_or_wait(evidence_);
   }
 
@@ -102,13 +113,19 @@ class InodeResolver {
     file.expand_records([&](merge::Evidence&& record) { evidence_.add_record(std::move(record)); });
   }
 
+  // place_inodes decides, once all snapshot ids in use are known.
+  bool may_be_invalid(cephfs::SnapId first) const {
+    return emitter_.get_parameters().snapshot_history.exceeds_table(first);
+  }
+
   void resolve_plain_file(merge::PlainFile& file) {
-    if (!file.is_intact()) {
+    if (absl::c_any_of(file.get_other_objects(), is_whiteout) ||
+        may_be_invalid(file.get_dentry().newest_snap_id + 1) || !file.is_intact()) {
       expand_plain_file(file);
       return resolve_or_wait(evidence_);
     }
     record_inode_in_use(file.get_inode(), true);
-    newest_snap_id_ = std::max(newest_snap_id_, file.get_dentry().newest_snap_id);
+    snapshots_.record_implied_id(file.get_dentry().newest_snap_id);
     ++intact_file_count_;
   }
 
@@ -118,7 +135,6 @@ class InodeResolver {
       emit_name(directory,
                 {null_dentry->name, merge::JournalNull{"", null_dentry->version, null_dentry->rank}});
     } else if (const auto* snapshot = std::get_if<merge::JournalSnapshotDentry>(&record)) {
-      newest_snap_id_ = std::max(newest_snap_id_, snapshot->last);
       emit_name(directory, {snapshot->name, *snapshot});
     } else if (const auto* corrupt = std::get_if<merge::CorruptEntry>(&record)) {
       emitter_.emit_entry_change(directory, merge::RemoveEntry{corrupt->frag, corrupt->omap_key});
@@ -133,6 +149,7 @@ class InodeResolver {
   }
 
   void resolve_or_wait(InodeEvidence& evidence) {
+    separate_whiteouts(evidence);
     std::vector<size_t> needed_stats = merge::list_needed_stats(evidence, settings_);
     if (needed_stats.empty()) return emit_resolution(evidence);
     waiting_bytes_ += kBytesPerWaitingInode + evidence.data_objects.size() * kBytesPerWaitingObject;
@@ -147,14 +164,14 @@ class InodeResolver {
     requested_objects_.push_back(&object);
   }
 
-  // Sets the pool of each whiteout to kNoPool.
+  // Sets the size of each whiteout to kWhiteoutSize.
   void read_requested_stats() {
     if (stat_requests_.empty()) return;
     const std::vector<store::ReadResult> results = context_.get_store().read_batch(stat_requests_);
     for (size_t index = 0; index < results.size(); ++index) {
       const store::ReadResult& result = results[index];
       requested_objects_[index]->stat = {result.size, result.mtime_ns, result.truncate_sequence};
-      if (!result.exists) requested_objects_[index]->pool = kNoPool;
+      if (!result.exists) requested_objects_[index]->stat->size = kWhiteoutSize;
     }
     stat_requests_.clear();
     requested_objects_.clear();
@@ -170,12 +187,10 @@ class InodeResolver {
     }
     read_requested_stats();
     for (merge::PlainFile& file : files) {
-      erase_whiteouts(file.get_other_objects());
       resolve_plain_file(file);
       file.reset(0);
     }
     for (WaitingInode& waiting : inodes) {
-      erase_whiteouts(waiting.evidence.data_objects);
       resolve_or_wait(waiting.evidence);
     }
   }
@@ -184,7 +199,7 @@ class InodeResolver {
     while (!waiting_.empty() || waiting_file_count_ > 0) resolve_waiting_inodes();
     waiting_bytes_ = 0;
     context_.add_counter(kFileCounter, std::exchange(intact_file_count_, 0));
-    context_.raise_maximum(kNewestSnapIdMaximum, newest_snap_id_);
+    snapshots_.report_maxima();
     for (const auto& [rank, inode] : highest_inodes_)
       context_.raise_maximum(get_highest_inode_maximum(rank), inode);
   }
@@ -197,43 +212,29 @@ class InodeResolver {
     if (is_present) highest = std::max(highest, inode);
   }
 
-  void record_numbers_in_use(const InodeEvidence& evidence, const Resolution& resolution) {
-    if (cephfs::is_regular_inode(evidence.inode))
-      record_inode_in_use(evidence.inode, resolution.presence != Presence::kAbsent);
-    for (const merge::FragmentSummary& fragment : evidence.fragments) {
-      newest_snap_id_ = std::max(newest_snap_id_, std::min(fragment.newest_snap_id, merge::kSnapIdLimit));
-    }
-    if (!resolution.summary) return;
-    newest_snap_id_ = std::max(newest_snap_id_, resolution.summary->newest_snap_id);
-    if (!resolution.summary->directory) return;
-    for (const cephfs::SnapInfo& snapshot : resolution.summary->directory->snapshots) {
-      if (absl::c_none_of(evidence.table_snapshots,
-                          [&](const auto& listed) { return listed.id == snapshot.id; })) {
-        context_.add_counter(kUnlistedSnapshotCounter, 1);
-      }
-    }
-  }
-
   void emit_resolution(const InodeEvidence& evidence) {
     if (evidence.inode == cephfs::kGlobalSnapRealmInode) return;
-    const Resolution resolution = merge::resolve_inode(evidence, settings_);
-    record_numbers_in_use(evidence, resolution);
+    Resolution resolution = merge::resolve_inode(evidence, settings_);
+    if (cephfs::is_regular_inode(evidence.inode))
+      record_inode_in_use(evidence.inode, resolution.presence != Presence::kAbsent);
+    snapshots_.resolve_snapshots(evidence, resolution);
+    const bool may_reset_first = may_be_invalid(merge::find_highest_first(resolution));
     if (resolution.file_type == DT_REG &&
         resolution.file.layout != merge::CompactLayout{settings_.data_pools.front()}) {
       context_.raise_maximum(kCustomLayoutMaximum, 1);
     }
     if (evidence.is_parent || resolution.is_directory()) emit_row(resolution);
-    if (merge::is_intact_file(resolution)) {
+    if (merge::is_intact_file(resolution) && !may_reset_first) {
       ++intact_file_count_;
       return;
     }
     if (resolution.presence == Presence::kAbsent && resolution.stored_links.empty() &&
-        evidence.table_snapshots.empty()) {
+        !merge::may_affect_snapshots(evidence)) {
       return;
     }
     emitter_.emit_record(kResolutionsDataset, resolution.inode, resolution);
     emit_names(resolution);
-    if (merge::place_inode(resolution, {}, false).changes_objects())
+    if (may_reset_first || merge::place_inode(resolution, {}, false).changes_objects())
       context_.add_counter(kChangedInodeCounter, 1);
   }
 
@@ -281,7 +282,7 @@ class InodeResolver {
     for (const merge::StoredLink& link : resolution.stored_links) {
       const merge::DentryAddress& address = link.address;
       if (address.parent != 0 && !incumbents.contains({address.parent, address.frag.value, address.name})) {
-        emit_name(address.parent, {address.name, VacatedDentry{address.frag}});
+        emit_name(address.parent, {address.name, VacatedDentry{address.frag, false, resolution.inode}});
       }
     }
   }
@@ -289,6 +290,7 @@ class InodeResolver {
   engine::TaskContext& context_;
   Emitter emitter_;
   const merge::Settings& settings_;
+  SnapshotResolver snapshots_;
   InodeEvidence evidence_;
   // These, and the first waiting_file_count_ of files_, wait for the sizes of their last objects.
   std::vector<WaitingInode> waiting_;
@@ -299,7 +301,6 @@ class InodeResolver {
   size_t waiting_bytes_ = 0;
   absl::flat_hash_set<uint64_t> used_blocks_;
   std::map<cephfs::Rank, InodeNumber> highest_inodes_;
-  cephfs::SnapId newest_snap_id_ = 0;
   uint64_t intact_file_count_ = 0;
 };
 

@@ -6,6 +6,7 @@
 #include "merge/fragments.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
+#include "planner/snapshot_records.h"
 #include "planner/stages.h"
 #include "scan/plausibility.h"
 #include "store/omap_paging.h"
@@ -219,6 +220,7 @@ class NameSettler {
       emit_verdict(contender.inode, merge::make_verdict(Verdict::kMisplaced, contender));
       if (!is_vacated(state, stored.frag)) contest.contenders.push_back(std::move(contender));
     }
+    if (emitter_.get_parameters().snapshot_history.has_snapshots) emit_journaled_removals(state);
     if (state.is_leaf_incomplete || absl::c_any_of(state.vacated, std::mem_fn(&VacatedDentry::is_corrupt)))
       contest.stored_fnode_version = 0;
     for (const auto& [inode, verdict] : merge::settle_name(std::move(contest))) {
@@ -227,6 +229,23 @@ class NameSettler {
       if (!verdict.is_remote && (!verdict.dentry || verdict.dentry->summary.directory)) {
         emitter_.emit_record(kDirectoryRowsDataset, inode, DirectoryRow{DirectoryRow::kEvicted});
       }
+    }
+  }
+
+  // Tells the inodes of the name's stored dentries if a later journal event removed or replaced them.
+  void emit_journaled_removals(const NameState& state) {
+    const merge::NameContest& contest = state.contest;
+    const auto is_later_event = [&](const merge::Claim& claim) {
+      return claim.source == merge::Source::kJournal && claim.version > contest.stored_fnode_version;
+    };
+    for (const VacatedDentry& stored : state.vacated) {
+      const bool is_replaced = absl::c_any_of(contest.contenders, [&](const Contender& contender) {
+        return contender.inode != stored.inode && is_later_event(contender.claim);
+      });
+      const bool is_removed = contest.null_dentry && is_later_event(*contest.null_dentry);
+      if (stored.inode != 0 && (is_replaced || is_removed))
+        emitter_.emit_record(kJournaledRemovalsDataset, stored.inode,
+                             merge::EntryLocation{state.parent, state.name});
     }
   }
 

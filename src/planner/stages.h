@@ -18,6 +18,8 @@ void settle_names(engine::TaskContext& context);
 void cut_cycles(engine::TaskContext& context);
 // By inode: turns resolutions and verdicts into entry changes.
 void place_inodes(engine::TaskContext& context);
+// By snapshot id: names the snapshots that are incomplete, uncertain or lost. Skipped if there are none.
+void check_snapshots(engine::TaskContext& context);
 // One task: builds lost+found.
 void fill_lost_found(engine::TaskContext& context);
 // By directory whose attributes are lost: infers its layout and owner from its subtree.

@@ -81,7 +81,6 @@ void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult
                         PlanSummary& summary, StageParameters& parameters) {
   std::vector<merge::FindingNote>& findings = parameters.system_findings;
   InodeTables tables;
-  merge::SnapTableReport snap_table;
   engine::GroupReader<merge::SystemEvidence>(reader, merge::kSystemEvidenceDataset, {})
       .read_group(0, [&](merge::SystemEvidence&& record) {
         if (const auto* journal = std::get_if<merge::JournalReport>(&record)) {
@@ -90,8 +89,6 @@ void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult
         } else if (const auto* table = std::get_if<merge::InodeTableReport>(&record)) {
           tables[table->rank] = load_inode_table(
               *table, get_count(resolved.maxima, get_highest_inode_maximum(table->rank)), findings);
-        } else {
-          snap_table = std::get<merge::SnapTableReport>(record);
         }
       });
 
@@ -100,17 +97,6 @@ void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult
   parameters.new_directory_inodes = reserve_inodes(first_table, kNewDirectoryInodeCount);
   summary.mount_inodes = reserve_inodes(first_table, kMountInodeCount);
   for (auto& [rank, table] : tables) summary.free_inodes[rank] = std::move(table.free_ranges);
-
-  const cephfs::SnapId newest_snap_id = get_count(resolved.maxima, kNewestSnapIdMaximum);
-  if (!snap_table.is_readable) {
-    findings.push_back({Finding::kSnapTable, "unreadable"});
-  } else if (newest_snap_id > snap_table.last_snap_id ||
-             get_count(resolved.counters, kUnlistedSnapshotCounter) > 0) {
-    findings.push_back({Finding::kSnapTable, fmt::format("last snapshot id {}, in use {}",
-                                                         snap_table.last_snap_id, newest_snap_id)});
-  }
-  summary.last_snap_id = parameters.last_snap_id = std::max(
-      {cephfs::SnapId{1}, snap_table.last_snap_id, newest_snap_id, parameters.settings.pool_snap_sequence});
 }
 
 }  // namespace nsrebuild::planner

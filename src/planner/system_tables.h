@@ -1,4 +1,4 @@
-// Plans the inode tables and the snapshot id counter, and finds the damage to journals and tables.
+// Plans the inode tables, and finds the damage to them and to the journals.
 #pragma once
 
 #include "engine/stage.h"

@@ -8,6 +8,7 @@
 
 #include "recovery/job_ranks.h"
 #include "recovery/outside_writes.h"
+#include "recovery/pool_snapshots.h"
 #include "recovery/preconditions.h"
 #include "recovery/recovery.h"
 #include "recovery/undo.h"
@@ -104,6 +105,7 @@ job::JobParameters make_parameters(const job::Backend& backend, const store::Fil
   for (const PoolSurvey& survey : preflight.pools) {
     settings.pool_snap_sequence = std::max(settings.pool_snap_sequence, survey.pool.snap_seq);
   }
+  settings.pool_snapshots = survey_pool_snapshots(backend, settings);
   return {filesystem.name, filesystem.id, filesystem.last_failure_id, settings, options.scan_options};
 }
 

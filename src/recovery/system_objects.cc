@@ -60,8 +60,9 @@ void reset_rank_logs(Replacements& replacements, store::PoolId pool, cephfs::Ran
                                                                     cephfs::encode_session_map_header({})};
 }
 
-void repair_tables(Replacements& replacements, engine::Coordinator& coordinator, store::PoolId pool,
-                   const planner::PlanSummary& summary) {
+void repair_tables(Replacements& replacements, engine::Coordinator& coordinator,
+                   const merge::Settings& settings, const planner::PlanSummary& summary) {
+  const store::PoolId pool = settings.metadata_pool;
   for (const auto& [rank, free_ranges] : summary.free_inodes) {
     const store::ObjectId object{pool, "", cephfs::format_inode_table_object_name(rank)};
     auto table = read_table(coordinator.get_store(), object, cephfs::decode_inode_table, {});
@@ -76,7 +77,11 @@ void repair_tables(Replacements& replacements, engine::Coordinator& coordinator,
     snapshots[cursor->get_key()] = deserialize<cephfs::SnapInfo>(cursor->get_payload());
   }
   const store::ObjectId object{pool, "", cephfs::kSnapTableObjectName};
-  const auto table = read_table(coordinator.get_store(), object, cephfs::decode_snap_table, {});
+  auto table = read_table(coordinator.get_store(), object, cephfs::decode_snap_table, {});
+  for (const store::PoolId data_pool : settings.data_pools) {
+    table.need_to_purge[static_cast<int32_t>(data_pool)].insert(summary.released_snap_ids.begin(),
+                                                                summary.released_snap_ids.end());
+  }
   replacements[object.name] = {.data = cephfs::encode_snap_table(
                                    repair_snap_table(table, std::move(snapshots), summary.last_snap_id))};
 }
@@ -139,7 +144,7 @@ void plan_system_objects(engine::Coordinator& coordinator, const job::RecoveryJo
       replacements[name] = {.data = std::move(data)};
     }
   }
-  repair_tables(replacements, coordinator, settings.metadata_pool, summary);
+  repair_tables(replacements, coordinator, settings, summary);
 
   engine::StageSpec stage{.name = kStageName,
                           .function = kStageName,

@@ -7,7 +7,6 @@
 #include "scan/plausibility.h"
 
 namespace nsrebuild::scan {
-namespace {
 
 std::optional<merge::CompactLayout> extract_layout(std::string_view bytes) {
   cephfs::FileLayout layout;
@@ -21,8 +20,6 @@ std::optional<std::string> extract_symlink_target(std::optional<std::string_view
   if (bytes) try_decode([&] { target = cephfs::decode_symlink_target(*bytes); });
   return target;
 }
-
-}  // namespace
 
 class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
  public:
@@ -50,8 +47,11 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     summary_.has_alternate_names |= !dentry.alternate_name.empty();
     if (!key->is_head()) {
       summary_.newest_snap_id = std::max(summary_.newest_snap_id, key->last);
-      if (dentry.is_primary())
-        owner_.writer_.write_record(dentry.get_inode_number(), merge::SnapshotReference{});
+      if (!dentry.is_primary() && !dentry.is_remote()) return;
+      owner_.writer_.write_record(
+          dentry.get_inode_number(),
+          merge::SnapshotReference{
+              directory_, std::string(key->name), {dentry.first, key->last}, dentry.remote_type});
     } else if (dentry.is_primary()) {
       extract_primary(key->name, dentry);
     } else if (dentry.is_remote()) {
@@ -102,7 +102,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
   void extract_remote(std::string_view name, const cephfs::Dentry& dentry) {
     const merge::StoredRemote record{{directory_, summary_.frag, std::string(name)},
                                      summary_.fnode ? summary_.fnode->version : 0,
-                                     dentry.remote_type};
+                                     dentry.remote_type,
+                                     dentry.first};
     owner_.writer_.write_record(dentry.remote_inode, record);
     summary_.usage += merge::get_dentry_usage(dentry);
   }

@@ -13,6 +13,10 @@
 
 namespace nsrebuild::scan {
 
+// These decode an xattr, and return nothing if it is missing or corrupt.
+std::optional<merge::CompactLayout> extract_layout(std::string_view bytes);
+std::optional<std::string> extract_symlink_target(std::optional<std::string_view> bytes);
+
 // Damaged bytes become evidence. Only cephfs::IncompatibleEncodingError propagates.
 class EvidenceExtractor : public ObjectVisitor {
  public:

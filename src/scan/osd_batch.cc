@@ -85,6 +85,7 @@ class BatchBuilder : private engine::Output {
     }
     if (classified.kind != ObjectKind::kFirstDataObject && classified.kind != ObjectKind::kDirfrag)
       return false;
+    if (object.has_clones) return false;  // The agent reads their backtraces.
     std::optional<ObjectAttributes> attributes = object.read_attributes();
     if (!attributes) return false;
     if (classified.id.index != 0 || !object.rados_namespace.empty()) {

@@ -27,6 +27,7 @@ class PgReader {
     std::string_view rados_namespace;
     std::string_view name;
     bool has_locator = false;
+    bool has_clones = false;
   };
 
   virtual ~PgReader() = default;

@@ -30,13 +30,6 @@ void append_pool_tasks(store::Cluster& cluster, PoolTask pool, std::vector<engin
   }
 }
 
-std::optional<std::string_view> find_xattr(const store::ReadResult& result, std::string_view name) {
-  for (const auto& [key, value] : result.xattrs) {
-    if (key == name) return value;
-  }
-  return std::nullopt;
-}
-
 ObjectAttributes get_attributes(const store::ReadResult& result) {
   return {result.size,
           result.mtime_ns,
@@ -68,12 +61,13 @@ std::vector<engine::TaskSpec> make_pool_tasks(store::Cluster& cluster, const mer
 }
 
 PoolWalker::PoolWalker(engine::TaskContext& context, ObjectVisitor& visitor,
-                       std::function<void(uint64_t)> flush)
+                       std::function<void(uint64_t)> flush, CloneReader* clone_reader)
     : context_(context),
       reader_(context.get_store()),
       task_(deserialize<PoolTask>(context.get_task_parameters())),
       visitor_(visitor),
       flush_(std::move(flush)),
+      clone_reader_(clone_reader),
       omap_entry_limit_(context.get_memory_budget() / 2 / kEstimatedDentryBytes) {}
 
 bool PoolWalker::walk_range(store::HashRange range) {
@@ -143,6 +137,7 @@ void PoolWalker::visit_objects(std::span<store::ObjectId> objects) {
   for (size_t index = 0; index < results.size(); ++index) {
     visit_result(requested_objects_[index], requests_[index], results[index]);
   }
+  if (clone_reader_ != nullptr && !task_.is_metadata_pool) clone_reader_->read_clones(requests_, results);
   drain_open_dirfrags();
 }
 

@@ -7,6 +7,7 @@
 
 #include "engine/stage.h"
 #include "merge/settings.h"
+#include "scan/clone_reader.h"
 #include "scan/object_visitor.h"
 #include "store/cluster.h"
 
@@ -26,7 +27,8 @@ class PoolWalker {
  public:
   // `flush` is called before each checkpoint and at the end of a walk, with the number of objects listed
   // since its previous call. It must write all the output of the objects visited so far.
-  PoolWalker(engine::TaskContext& context, ObjectVisitor& visitor, std::function<void(uint64_t)> flush);
+  PoolWalker(engine::TaskContext& context, ObjectVisitor& visitor, std::function<void(uint64_t)> flush,
+             CloneReader* clone_reader = nullptr);
 
   // Lists and visits `range`, which continues the positions walked so far. Returns false if another attempt
   // owns the remaining positions.
@@ -56,6 +58,7 @@ class PoolWalker {
   PoolTask task_;
   ObjectVisitor& visitor_;
   std::function<void(uint64_t)> flush_;
+  CloneReader* clone_reader_;  // If set, it gets the first objects of a data pool.
   uint64_t omap_entry_limit_;  // Over all reads of one batch.
   uint32_t last_position_ = 0;
   std::vector<store::ReadRequest> requests_;

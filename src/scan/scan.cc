@@ -21,6 +21,12 @@ constexpr char kChainStageName[] = "scan_ancestors";
 constexpr char kSystemStageName[] = "scan_journals";
 constexpr char kDentriesCounter[] = "dentries";
 
+struct PoolStageParameters {
+  ScanOptions options;
+  bool may_have_clones = false;
+  NSREBUILD_FIELDS(options, may_have_clones)
+};
+
 void write_totals(engine::TaskContext& context, const EvidenceExtractor::Totals& totals) {
   for (size_t index = 0; index < kCategoryNames.size(); ++index) {
     const uint64_t count = totals.counts.by_category[index];
@@ -53,16 +59,20 @@ void run_pool_task(engine::TaskContext& context) {
   }
   EvidenceExtractor extractor(task.pool, context.get_output(merge::kEvidenceDataset),
                               *static_cast<ChainWriter*>(chain_writer.get()));
-  PoolWalker walker(context, extractor, [&](uint64_t listed_count) {
-    context.add_counter(kListedObjectsCounter, listed_count);
-    const EvidenceExtractor::Totals totals = extractor.take_totals();
-    write_totals(context, totals);
-    if (totals.manifest.empty()) return;
-    context.get_output(kManifestDataset)
-        .append_payload(get_manifest_key(task.pool, walker.get_last_position()), totals.manifest);
-  });
-  walk_pool_task(context, walker, deserialize<ScanOptions>(context.get_stage_parameters()).path,
-                 BatchFormat::kEvidence,
+  const auto parameters = deserialize<PoolStageParameters>(context.get_stage_parameters());
+  CloneReader clone_reader(context, parameters.may_have_clones);
+  PoolWalker walker(
+      context, extractor,
+      [&](uint64_t listed_count) {
+        context.add_counter(kListedObjectsCounter, listed_count);
+        const EvidenceExtractor::Totals totals = extractor.take_totals();
+        write_totals(context, totals);
+        if (totals.manifest.empty()) return;
+        context.get_output(kManifestDataset)
+            .append_payload(get_manifest_key(task.pool, walker.get_last_position()), totals.manifest);
+      },
+      &clone_reader);
+  walk_pool_task(context, walker, parameters.options.path, BatchFormat::kEvidence,
                  [&](const Batch& batch) { forward_batch(context, batch, extractor); });
 }
 
@@ -103,11 +113,12 @@ void register_tasks(engine::TaskRegistry& registry) {
 
 ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,
                     const ScanOptions& options) {
-  engine::StageResult pools = runner.run_stage({.name = kScanStageName,
-                                                .function = kScanStageName,
-                                                .phase = kPhase,
-                                                .parameters = serialize(options),
-                                                .tasks = make_pool_tasks(cluster, settings)});
+  engine::StageResult pools = runner.run_stage(
+      {.name = kScanStageName,
+       .function = kScanStageName,
+       .phase = kPhase,
+       .parameters = serialize(PoolStageParameters{options, settings.pool_snapshots.may_have_clones}),
+       .tasks = make_pool_tasks(cluster, settings)});
   ScanTotals totals{.listed_object_count = pools.counters[kListedObjectsCounter],
                     .dentry_count = pools.counters[kDentriesCounter],
                     .osd_decoded_object_count = pools.counters[kOsdReadCounter]};

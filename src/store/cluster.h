@@ -75,6 +75,12 @@ struct PoolUsage {
   uint64_t available_bytes = 0;
 };
 
+struct PoolSnapshotInfo {
+  uint64_t clone_count = 0;  // An estimate like those of PoolUsage; 0 without ceph-mgr.
+  std::set<std::pair<uint64_t, uint64_t>> removed_intervals;  // (first id, length)
+  uint64_t forgotten_removal_id = 0;  // The highest id that was removed before the oldest OSD map, or 0.
+};
+
 // A locality hint only: a PG may move or split at any time.
 struct PgPlacement {
   std::string pg_id;  // For example "2.1f".
@@ -122,6 +128,8 @@ class Cluster {
   virtual bool has_pool(const std::string& name) { return find_pool(name).has_value(); }
   // nullopt if the monitors have no statistics for the pool, as when no ceph-mgr has run.
   virtual std::optional<PoolUsage> get_pool_usage(PoolId pool) = 0;
+  // The removed snapshots come from the OSD maps that the monitors still keep.
+  virtual PoolSnapshotInfo query_pool_snapshots(PoolId pool) = 0;
   // Creates a replicated pool with the size, min_size and CRUSH rule of `model`, tagged with
   // kPoolApplication. Idempotent: an existing pool called `name` is returned, so concurrent callers get one
   // pool. The pool has fewer than `pg_count` PGs if the rule has few OSDs, or if the monitors refuse that

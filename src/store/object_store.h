@@ -71,6 +71,18 @@ struct ClassCall {
   uint64_t extra_operation_count = 0;  // Added to the one operation that the call is for the rate limit.
 };
 
+// A frozen copy of an object, which the OSD makes on the first write after a snapshot.
+struct Clone {
+  std::vector<uint64_t> snap_ids;  // The snapshots that read it, ascending.
+  uint64_t size = 0;
+};
+
+struct SnapSet {
+  uint64_t sequence =
+      0;  // That of the newest snapshot context that a write had. Later snapshots read the head.
+  std::vector<Clone> clones;
+};
+
 // One atomic read of an object.
 struct ReadRequest {
   ObjectId object;
@@ -81,6 +93,9 @@ struct ReadRequest {
   std::optional<OmapRange> omap_range;
   std::vector<std::string> omap_keys;   // Exclusive with omap_range.
   std::optional<ClassCall> class_call;  // The result then has no size and no mtime.
+  std::optional<uint64_t> snap_id;      // Reads the object as that snapshot sees it.
+  bool snap_set =
+      false;  // Exclusive with all of the above. The result then has only `exists`, `size` and this.
 };
 
 struct ReadResult {
@@ -95,12 +110,20 @@ struct ReadResult {
   std::string omap_header;
   std::vector<std::pair<std::string, std::string>> omap;  // Sorted by key.
   bool has_more_omap = false;
+  SnapSet snap_set;  // A whiteout has one too.
   std::string class_output;
   // A positive errno value if class_call failed; then no other field is meaningful. ENOENT: the object is
   // absent. EOPNOTSUPP, EPERM or EIO: the OSD lacks or refuses the class. Any other value comes from the
   // method.
   int class_error = 0;
 };
+
+inline std::optional<std::string_view> find_xattr(const ReadResult& result, std::string_view name) {
+  for (const auto& [key, value] : result.xattrs) {
+    if (key == name) return value;
+  }
+  return std::nullopt;
+}
 
 // One atomic write of an object. The guards are evaluated first, then the changes in field order. Unless
 // it is a removal, a write creates an absent object, and raises the version even if it has no changes.

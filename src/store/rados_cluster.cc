@@ -13,6 +13,7 @@
 #include "store/pg_versions.h"
 #include "store/placement.h"
 #include "store/rados_auth.h"
+#include "store/removed_snapshots.h"
 
 namespace nsrebuild::store {
 namespace {
@@ -163,6 +164,10 @@ class RadosCluster : public Cluster {
     if (usage.is_null()) return std::nullopt;
     const Json& stats = usage.at("stats");
     return PoolUsage{stats.at("objects"), stats.at("stored"), stats.at("max_avail")};
+  }
+
+  PoolSnapshotInfo query_pool_snapshots(PoolId pool) override {
+    return read_pool_snapshots(clients_->get_first_client(), get_pool(pool));
   }
 
   PoolInfo create_pool_like(const std::string& name, const PoolInfo& model, uint32_t pg_count) override {

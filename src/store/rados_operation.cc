@@ -46,6 +46,20 @@ void add_changes(const WriteRequest& request, librados::ObjectWriteOperation& op
   }
 }
 
+// The OSD lists the head, unless it is a whiteout, as the last clone.
+ReadResult convert_snap_set(const librados::snap_set_t& snap_set) {
+  ReadResult result{.snap_set = {snap_set.seq}};
+  for (const librados::clone_info_t& clone : snap_set.clones) {
+    if (clone.cloneid == librados::SNAP_HEAD) {
+      result.exists = true;
+      result.size = clone.size;
+    } else {
+      result.snap_set.clones.push_back({clone.snaps, clone.size});
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 AsyncCompletion::~AsyncCompletion() {
@@ -70,7 +84,8 @@ uint64_t ReadOperation::estimate_data_size(const ReadRequest& request) {
 ReadOperation::ReadOperation(librados::IoCtx& io_context, const ReadRequest& request) {
   librados::ObjectReadOperation operation;
   // An OSD checks each grant by itself, so `allow class NAME` permits a call only without a read beside it.
-  if (!request.class_call) operation.stat2(&size_, &mtime_, nullptr);
+  if (!request.class_call && !request.snap_set) operation.stat2(&size_, &mtime_, nullptr);
+  if (request.snap_set) operation.list_snaps(&snap_set_, nullptr);
   if (request.truncate_sequence) operation.getxattr("", &object_info_, nullptr);
   if (request.data) operation.read(request.data->offset, request.data->length, &data_, nullptr);
   if (request.xattrs) operation.getxattrs(&xattrs_, nullptr);
@@ -85,8 +100,13 @@ ReadOperation::ReadOperation(librados::IoCtx& io_context, const ReadRequest& req
     librados::bufferlist input = make_buffer(call->input);
     operation.exec(call->class_name.c_str(), call->method.c_str(), input, &class_output_, nullptr);
   }
-  completion_.start_operation(io_context, [&](librados::AioCompletion* completion) {
-    return io_context.aio_operate(request.object.name, completion, &operation, 0, nullptr);
+  if (request.snap_set || request.snap_id) {
+    snapshot_context_.dup(io_context);
+    snapshot_context_.snap_set_read(request.snap_id.value_or(librados::SNAP_DIR));
+  }
+  librados::IoCtx& context = snapshot_context_.is_valid() ? snapshot_context_ : io_context;
+  completion_.start_operation(context, [&](librados::AioCompletion* completion) {
+    return context.aio_operate(request.object.name, completion, &operation, 0, nullptr);
   });
 }
 
@@ -96,6 +116,7 @@ std::optional<ReadResult> ReadOperation::take_result(const ReadRequest& request,
   }
   if (error_number == ENOENT) return ReadResult{};
   if (error_number != 0) return std::nullopt;
+  if (request.snap_set) return convert_snap_set(snap_set_);
   ReadResult result{.exists = true,
                     .version = completion_.get_object_version(),
                     .size = size_,

@@ -61,7 +61,9 @@ class ReadOperation {
   std::map<std::string, librados::bufferlist> omap_;
   bool has_more_omap_ = false;
   librados::bufferlist class_output_;
-  AsyncCompletion completion_;  // Declared last, to be destroyed before the output buffers.
+  librados::snap_set_t snap_set_;
+  librados::IoCtx snapshot_context_;  // librados takes the snapshot id of a read from its context.
+  AsyncCompletion completion_;        // Declared last, to be destroyed before the output buffers.
 };
 
 class WriteOperation {

@@ -255,7 +255,7 @@ TEST_F(FindingTest, JournalSnapshotDentryIsStoredBeforeItsHead) {
   EXPECT_THAT(outcome.list_codes(directory_a), Contains("snapshot-dentry-restored"));
   EXPECT_THAT(fs.read_object(get_dirfrag(directory_a)).omap, Contains(::testing::Key("file_4")));
   EXPECT_EQ(outcome.list_codes(0), Codes{"snap-table"});
-  EXPECT_EQ(outcome.summary.last_snap_id, 4);
+  EXPECT_EQ(outcome.summary.last_snap_id, 4 + (1 << 20));
 }
 
 TEST_F(FindingTest, JournalReplacesAnImplausibleSnapshotDentry) {

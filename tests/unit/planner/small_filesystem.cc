@@ -33,7 +33,12 @@ const merge::AuditRecord& RecoveryOutcome::get_record(InodeNumber inode, audit::
   return audit_log.at(found - audit_log.begin());
 }
 
-SmallFilesystem::SmallFilesystem() { recover(); }
+SmallFilesystem::SmallFilesystem() {
+  recover();
+  // A recovery without a snap table skips snapshot ids.
+  write_object({.object = {kMetadataPool, "", cephfs::kSnapTableObjectName},
+                .replace_data = cephfs::encode_snap_table({})});
+}
 
 InodeNumber SmallFilesystem::add_inode(InodeNumber parent, const std::string& name, uint32_t mode,
                                        uint64_t size) {

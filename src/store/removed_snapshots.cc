@@ -1,0 +1,65 @@
+// An OSD map lists a removed id only until the OSDs have trimmed its clones. A pool's snap_epoch names the
+// map of its latest removal, and the map before that one names the previous removal.
+#include "store/removed_snapshots.h"
+
+#include <cerrno>
+
+#include "store/ceph_json.h"
+
+namespace nsrebuild::store {
+namespace {
+
+// The monitors keep 500 maps of a healthy cluster, and a removal takes two.
+constexpr size_t kMaxRemovalEpochCount = 256;
+
+// Returns null if the monitors have trimmed the map.
+nlohmann::json read_osd_map(RadosClient& client, std::optional<uint64_t> epoch) {
+  nlohmann::json command = {{"prefix", "osd dump"}, {"format", "json"}};
+  if (epoch) command["epoch"] = *epoch;
+  try {
+    return parse_ceph_json(client.run_monitor_command(command));
+  } catch (const StoreError& error) {
+    if (error.get_error_number() != ENOENT) throw;
+    return nullptr;
+  }
+}
+
+// Returns the element about `pool` of the array osd_map[key], or an empty object.
+nlohmann::json find_pool_entry(const nlohmann::json& osd_map, const char* key, PoolId pool) {
+  for (const nlohmann::json& entry : osd_map.at(key)) {
+    if (entry.at("pool") == pool) return entry;
+  }
+  return nlohmann::json::object();
+}
+
+uint64_t read_clone_count(RadosClient& client, const std::string& pool_name) {
+  std::list<std::string> names = {pool_name};
+  librados::stats_map statistics;
+  return client.get_rados().get_pool_stats(names, statistics) < 0 ? 0
+                                                                  : statistics[pool_name].num_object_clones;
+}
+
+}  // namespace
+
+PoolSnapshotInfo read_pool_snapshots(RadosClient& client, const PoolInfo& pool) {
+  PoolSnapshotInfo info{.clone_count = read_clone_count(client, pool.name),
+                        .forgotten_removal_id = pool.snap_seq};
+  std::optional<uint64_t> epoch;
+  for (size_t count = 0; count < kMaxRemovalEpochCount && info.forgotten_removal_id != 0; ++count) {
+    const nlohmann::json later_map = read_osd_map(client, epoch);
+    if (later_map.is_null()) break;
+    const nlohmann::json entry = find_pool_entry(later_map, "pools", pool.id);
+    info.forgotten_removal_id = entry.value("snap_seq", uint64_t{0});
+    const uint64_t removal_epoch = entry.value("snap_epoch", uint64_t{0});
+    if (removal_epoch <= 1) break;
+    const nlohmann::json removal_map = read_osd_map(client, removal_epoch);
+    if (removal_map.is_null()) break;
+    const nlohmann::json queue = find_pool_entry(removal_map, "removed_snaps_queue", pool.id);
+    for (const nlohmann::json& interval : queue.value("snaps", nlohmann::json::array()))
+      info.removed_intervals.emplace(interval.at("begin"), interval.at("length"));
+    epoch = removal_epoch - 1;
+  }
+  return info;
+}
+
+}  // namespace nsrebuild::store

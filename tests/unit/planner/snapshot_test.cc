@@ -1,0 +1,283 @@
+// The rules for snapshots, from an inode's evidence to the dentries that are written.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "merge/dentry_builder.h"
+#include "merge/dentry_ranges.h"
+#include "merge/resolve.h"
+#include "merge/snapshot_resolution.h"
+#include "merge/snapshot_views.h"
+
+namespace nsrebuild::merge {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Key;
+
+constexpr int64_t kDataPool = 2;
+constexpr InodeNumber kInode = cephfs::kFirstRegularInode + 9;
+constexpr InodeNumber kParent = cephfs::kFirstRegularInode + 1;       // In snapshots 2, 4 and 6.
+constexpr InodeNumber kOtherParent = cephfs::kFirstRegularInode + 2;  // In snapshot 5.
+constexpr InodeNumber kStray = cephfs::get_stray_inode(0, 0);
+constexpr SnapId kNextId = 8;
+constexpr uint64_t kSize = 100;
+
+class SnapshotViewTest : public ::testing::Test {
+ protected:
+  using DentryKey = std::pair<std::string, SnapRange>;
+
+  static cephfs::Dentry make_dentry(uint32_t file_type = S_IFREG, SnapId first = cephfs::kFirstSnapId) {
+    cephfs::Inode inode =
+        cephfs::make_inode(kInode, file_type | 0644, {10, 0}, cephfs::make_default_layout(kDataPool));
+    inode.uid = 1000;
+    inode.version = 10;
+    if (file_type == S_IFREG) inode.accounted_rstat.byte_count = inode.rstat.byte_count = inode.size = kSize;
+    return cephfs::make_primary_dentry({inode}, first);
+  }
+
+  void add_dentry(InodeNumber parent, const std::string& name, const cephfs::Dentry& dentry) {
+    stored_[name] = dentry;
+    if (dentry.is_primary()) {
+      evidence.add_record(StoredPrimary{{parent, {}, name}, summarize_inode(dentry)});
+    } else {
+      evidence.add_record(StoredRemote{{parent, {}, name}, 1, dentry.remote_type, dentry.first});
+    }
+  }
+
+  void add_backtrace(InodeNumber parent, const std::string& name, uint64_t version,
+                     int64_t pool = kDataPool) {
+    evidence.add_record(
+        OwnBacktrace{.object_pool = pool, .parent = parent, .name = name, .version = version, .depth = 1});
+  }
+
+  void add_data(uint64_t size = kSize) {
+    evidence.add_record(DataObject{.pool = kDataPool, .stat = ObjectStat{size, 1}});
+  }
+
+  static DataExtent make_clone(uint64_t size) { return {DataExtent::kPresent, false, size, 1}; }
+
+  void plan_inode() {
+    const Settings settings{.metadata_pool = 1, .data_pools = {kDataPool}, .ranks = {0}};
+    const SnapshotHistory history{.has_damaged_journal = has_damaged_journal,
+                                  .has_snapshots = true,
+                                  .last_snap_id = kNextId - 1,
+                                  .max_first = kNextId};
+    const auto get_realm = [&](InodeNumber directory) -> const Realm& { return realms[directory]; };
+    const SnapshotContext context{history, get_realm, {}, journaled_removals};
+    evidence.is_deleted |= is_purged(evidence);
+    Resolution resolution = resolve_inode(evidence, settings);
+    require_snapshot_repairs(context, resolution);
+    Placement placement = place_inode(resolution, {}, false);
+    if (list_needed_extents(context, resolution, placement).empty()) extents.clear();
+    views = plan_snapshot_views(context, resolution, extents, placement);
+    if (const auto& change = placement.link.dentry)
+      head = build_primary_dentry(*change, read_source(change->source), settings);
+    if (!head.store.snap_blob.empty()) realm = cephfs::decode_snap_realm(head.store.snap_blob);
+    for (const auto& [parent, change] : views.dentries) {
+      const cephfs::Dentry dentry =
+          build_snapshot_dentry(*change.copy, read_source(change.copy->source), settings);
+      copies[{change.name, {dentry.first, change.last}}] = dentry;
+    }
+  }
+
+  InodeEvidence evidence{kInode};
+  std::map<InodeNumber, Realm> realms = {{kParent, {{2, 4, 6}}}, {kOtherParent, {{5}}}};
+  DataExtents extents;
+  std::vector<EntryLocation> journaled_removals;
+  bool has_damaged_journal = true;
+
+  SnapshotViews views;
+  cephfs::Dentry head;
+  cephfs::SnapRealm realm;
+  std::map<DentryKey, cephfs::Dentry> copies;
+
+ private:
+  std::optional<cephfs::Dentry> read_source(const DentrySource& source) const {
+    return source.address ? std::optional(stored_.at(source.address->name)) : std::nullopt;
+  }
+
+  std::map<std::string, cephfs::Dentry> stored_;
+};
+
+TEST_F(SnapshotViewTest, RepairThatChangesNoAttributeCopiesNothing) {
+  add_dentry(kParent, "file", make_dentry());
+  add_backtrace(kParent, "file", 20);
+  add_data();
+  plan_inode();
+  EXPECT_EQ(head.store.inode.version, 21);
+  EXPECT_EQ(head.first, 2);
+  EXPECT_THAT(head.store.snap_blob, IsEmpty());
+  EXPECT_THAT(copies, IsEmpty());
+  EXPECT_THAT(views.findings, IsEmpty());
+}
+
+TEST_F(SnapshotViewTest, GrownFileHasTheSizeOfItsClonesInEachSnapshot) {
+  add_dentry(kParent, "file", make_dentry());
+  add_backtrace(kParent, "file", 10);
+  add_data(300);
+  extents = {{2, make_clone(kSize)}, {4, make_clone(200)}, {6, {DataExtent::kPresent}}};
+  plan_inode();
+  ASSERT_THAT(copies, ElementsAre(Key(DentryKey{"file", {2, 2}}), Key(DentryKey{"file", {4, 4}})));
+  EXPECT_EQ(copies.begin()->second, make_dentry());
+  EXPECT_EQ(copies.rbegin()->second.store.inode.size, 200);
+  EXPECT_EQ(head.first, 5);
+  EXPECT_EQ(head.store.inode.size, 300);
+  EXPECT_EQ(head.store.oldest_snap, 2);
+}
+
+TEST_F(SnapshotViewTest, HardLinkedFileKeepsItsOldSizeInOldInodes) {
+  cephfs::Dentry dentry = make_dentry();
+  dentry.store.inode.nlink = 2;
+  add_dentry(kParent, "file", dentry);
+  add_dentry(kOtherParent, "link", cephfs::make_remote_dentry(kInode, DT_REG));
+  add_backtrace(kParent, "file", 10);
+  add_data(300);
+  extents = {{2, make_clone(kSize)}, {4, make_clone(kSize)}, {5, make_clone(kSize)}};
+  plan_inode();
+  EXPECT_THAT(copies, IsEmpty());
+  EXPECT_EQ(head.first, 2);
+  ASSERT_THAT(head.store.old_inodes, ElementsAre(Key(5)));
+  EXPECT_EQ(head.store.old_inodes.at(5), (cephfs::OldInode{2, dentry.store.inode}));
+}
+
+TEST_F(SnapshotViewTest, FileThatOnlyItsBacktraceMovesKeepsItsOldNameInSnapshots) {
+  add_dentry(kParent, "old", make_dentry(S_IFREG, 3));
+  add_backtrace(kOtherParent, "new", 20);
+  add_data();
+  plan_inode();
+  ASSERT_THAT(copies, ElementsAre(Key(DentryKey{"old", {4, 6}})));
+  EXPECT_EQ(copies.begin()->second.store, make_dentry().store);
+  EXPECT_EQ(head.first, kNextId);
+  EXPECT_THAT(realm.past_parent_snapshots, ElementsAre(2, 4, 6));
+  EXPECT_EQ(realm.current_parent_since, kNextId);
+  EXPECT_THAT(views.uncertain_snap_ids, ElementsAre(4, 5, 6));
+}
+
+TEST_F(SnapshotViewTest, MovedDirectoryLeavesARemoteDentry) {
+  add_dentry(kParent, "old", make_dentry(S_IFDIR));
+  add_backtrace(kOtherParent, "new", 20, 1);
+  realms[kInode] = realms[kParent];
+  plan_inode();
+  EXPECT_EQ(copies.at({"old", {2, 6}}), cephfs::make_remote_dentry(kInode, DT_DIR));
+  EXPECT_THAT(head.store.old_inodes, ElementsAre(Key(6)));
+  EXPECT_THAT(realm.past_parent_snapshots, ElementsAre(2, 4, 6));
+}
+
+TEST_F(SnapshotViewTest, ObsoleteDentryServesTheSnapshotsBeforeItsSuccessor) {
+  cephfs::Dentry newer = make_dentry(S_IFREG, 5);
+  newer.store.inode.version = 20;
+  add_dentry(kParent, "old", make_dentry());
+  add_dentry(kParent, "new", newer);
+  add_data();
+  journaled_removals = {{kParent, "old"}};
+  plan_inode();
+  EXPECT_THAT(copies, IsEmpty());
+
+  journaled_removals.clear();
+  plan_inode();
+  EXPECT_THAT(copies, ElementsAre(Key(DentryKey{"old", {2, 4}})));
+  EXPECT_EQ(head.first, 5);
+}
+
+TEST_F(SnapshotViewTest, PromotedLinkKeepsItsFirst) {
+  add_dentry(kStray, "stray", make_dentry(S_IFREG, kNextId));
+  add_dentry(kParent, "link", cephfs::make_remote_dentry(kInode, DT_REG, 3));
+  add_data();
+  plan_inode();
+  EXPECT_EQ(head.first, 3);
+  EXPECT_THAT(copies, IsEmpty());
+  EXPECT_THAT(views.findings, IsEmpty());
+}
+
+TEST_F(SnapshotViewTest, QueuedPurgeGivesItsSnapshotsToTheRealm) {
+  add_backtrace(kParent, "file", 10);
+  add_data();
+  evidence.add_record(Deletion{SnapIds{2, 4}});
+  plan_inode();
+  EXPECT_EQ(head.first, kNextId);
+  EXPECT_THAT(realm.past_parent_snapshots, ElementsAre(2, 4));
+  EXPECT_GE(realm.sequence, 4);
+  EXPECT_THAT(copies, IsEmpty());
+  EXPECT_THAT(views.incomplete_snap_ids, IsEmpty());
+}
+
+TEST_F(SnapshotViewTest, RebuiltHardLinkJoinsTheGlobalRealm) {
+  add_dentry(kOtherParent, "link", cephfs::make_remote_dentry(kInode, DT_REG));
+  add_backtrace(kParent, "file", 10);
+  add_data();
+  plan_inode();
+  EXPECT_EQ(realm.flags, cephfs::kSnapRealmParentIsGlobal);
+  EXPECT_THAT(realm.past_parent_snapshots, ElementsAre(2, 4, 5, 6));
+  EXPECT_EQ(realm.current_parent_since, kNextId);
+  EXPECT_THAT(views.incomplete_snap_ids, ElementsAre(2, 4, 5, 6));
+}
+
+TEST_F(SnapshotViewTest, RebuiltFileIsAbsentFromSnapshotsThatPrecedeItsObjects) {
+  add_backtrace(kParent, "file", 10);
+  add_data();
+  extents = {{2, {DataExtent::kAbsent, false}}, {4, make_clone(7)}};
+  plan_inode();
+  ASSERT_THAT(copies, ElementsAre(Key(DentryKey{"file", {4, 4}})));
+  EXPECT_EQ(copies.begin()->second.store.inode.size, 7);
+  EXPECT_EQ(head.first, 5);
+}
+
+TEST_F(SnapshotViewTest, PurgedFileReturnsOnlyToTheSnapshotsOfADamagedDirectory) {
+  evidence.add_record(Whiteout{kDataPool});
+  evidence.add_record(CloneBacktrace{kParent, "deleted", {2, 4}, 10, false, CompactLayout{kDataPool}});
+  extents = {{2, make_clone(7)}, {4, make_clone(7)}, {6, {DataExtent::kAbsent, false}}};
+  plan_inode();
+  EXPECT_THAT(copies, IsEmpty());
+
+  realms[kParent].has_lost_entries = true;
+  plan_inode();
+  ASSERT_THAT(copies, ElementsAre(Key(DentryKey{"deleted", {2, 4}})));
+  EXPECT_EQ(copies.begin()->second.store.inode.size, 7);
+  EXPECT_EQ(head.store.inode.number, 0);
+}
+
+TEST_F(SnapshotViewTest, LaterOwnerAndModeDoNotApplyToARebuiltSnapshotDentry) {
+  add_dentry(kOtherParent, "new", make_dentry(S_IFREG, 3));
+  add_backtrace(kOtherParent, "new", 10);
+  add_data();
+  evidence.add_record(CloneBacktrace{kParent, "old", {2, 2}, 5});
+  realms[kParent].has_lost_entries = true;
+  extents = {{2, make_clone(7)}};
+  plan_inode();
+  const cephfs::Inode& inode = copies.at({"old", {2, 2}}).store.inode;
+  EXPECT_EQ(inode.size, 7);
+  EXPECT_EQ(inode.uid, 0);
+  EXPECT_EQ(inode.mode, S_IFREG | 0600);
+}
+
+TEST_F(SnapshotViewTest, FirstAboveEverySnapshotIdFollowsTheSurvivingCopies) {
+  add_dentry(kParent, "file", make_dentry(S_IFREG, 900));
+  add_backtrace(kParent, "file", 10);
+  add_data();
+  evidence.add_record(SnapshotReference{kParent, "file", {2, 3}});
+  plan_inode();
+  EXPECT_EQ(head.first, 4);
+  EXPECT_THAT(views.uncertain_snap_ids, ElementsAre(4, 6));
+}
+
+TEST(DentryRangesTest, CopyYieldsToRecordedRanges) {
+  const DisjointRanges ranges = separate_ranges({{{4, 5}}, {{{2, 9}}}, NewRange{{8}}});
+  EXPECT_THAT(ranges.copies.front(), ElementsAre(SnapRange{2, 3}, SnapRange{6, 7}));
+  EXPECT_EQ(ranges.head_first, 8);
+}
+
+TEST(DentryRangesTest, InferredRangesYieldToAllOthers) {
+  const DisjointRanges ranges =
+      separate_ranges({{}, {{{2, 7}, true}, {{2, 4}, true}, {{4, 5}}}, NewRange{{2}, true}});
+  EXPECT_THAT(ranges.copies, ElementsAre(ElementsAre(SnapRange{6, 7}), ElementsAre(SnapRange{2, 3}),
+                                         ElementsAre(SnapRange{4, 5})));
+  EXPECT_EQ(ranges.head_first, 8);
+}
+
+TEST(DentryRangesTest, RecordedHeadStartsAfterRecordedSnapshotDentries) {
+  EXPECT_EQ(separate_ranges({{{2, 5}}, {}, NewRange{{2}}}).head_first, 6);
+}
+
+}  // namespace
+}  // namespace nsrebuild::merge
