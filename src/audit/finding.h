@@ -66,6 +66,13 @@ enum class Finding : uint8_t {
   kLayoutInferred,
   kOwnerInferred,
   kEncryptionContextLost,
+  kOpenForWriting,
+  kObjectSizeInferred,
+  kDataUncertain,
+  kLinksLost,
+  kPossiblyDeleted,
+  kLeaked,
+  kInodeReused,
 };
 
 enum class Severity : uint8_t {

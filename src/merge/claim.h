@@ -35,6 +35,7 @@ enum class Rule : uint8_t {
   kLowestInode,
   kPreferDentries,
   kWeakestEdge,
+  kPeerRename,
 };
 
 std::string_view get_source_name(Source source);

@@ -37,6 +37,10 @@ void apply_file_state(const FileState& file, cephfs::InodeStore& store) {
   absl::c_set_union(inode.old_pools, file.old_pools, std::back_inserter(old_pools));
   inode.old_pools = std::move(old_pools);
 
+  if (const cephfs::Time mtime = make_time(file.mtime_ns); mtime > inode.mtime || file.size != inode.size) {
+    inode.mtime = std::max(inode.mtime, mtime);
+    inode.ctime = std::max(inode.ctime, mtime);
+  }
   // The MDS purges objects up to max_size_ever.
   if (file.size != inode.size || inode.truncate_pending != 0) {
     inode.max_size_ever = std::max({inode.max_size_ever, inode.size, inode.truncate_from, file.size});
@@ -52,10 +56,6 @@ void apply_file_state(const FileState& file, cephfs::InodeStore& store) {
       inode.inline_version = cephfs::kNoInlineData;
       inode.inline_data.clear();
     }
-  }
-  if (file.mtime_ns != 0) {
-    inode.mtime = std::max(inode.mtime, make_time(file.mtime_ns));
-    inode.ctime = std::max(inode.ctime, make_time(file.mtime_ns));
   }
 
   inode.rstat.byte_count = static_cast<int64_t>(file.size);
@@ -196,12 +196,15 @@ void apply_statistics(const UpdateStatistics& change, cephfs::InodeStore& store)
   cephfs::Inode& inode = store.inode;
   store.frag_tree = change.frag_tree;
   set_statistics(change.usage, inode.dirstat, inode.rstat);
-  inode.dirstat.mtime = std::max(inode.dirstat.mtime, change.newest_fragment_mtime);
   inode.accounted_rstat = inode.rstat;
   if (inode.ctime == cephfs::Time{}) {
     const bool has_mtime = change.newest_fragment_mtime != cephfs::Time{};
     inode.ctime = inode.mtime = inode.atime = inode.btime =
         has_mtime ? change.newest_fragment_mtime : inode.rstat.ctime;
+  }
+  // The MDS does the same when it gathers the fragments' statistics.
+  if (change.newest_fragment_mtime > inode.dirstat.mtime) {
+    inode.ctime = inode.mtime = inode.dirstat.mtime = change.newest_fragment_mtime;
   }
 }
 

@@ -26,6 +26,7 @@ cephfs::NestStat make_file_rstat(uint64_t size) {
 uint32_t get_inode_flags(const cephfs::Inode& inode) {
   uint32_t flags = 0;
   if (inode.truncate_pending != 0) flags |= InodeSummary::kTruncatePending;
+  if (inode.is_regular_file() && !inode.client_ranges.empty()) flags |= InodeSummary::kOpenForWriting;
   if (inode.truncate_from != 0) flags |= InodeSummary::kTruncateUntrimmed;
   if (inode.inline_version != cephfs::kNoInlineData) flags |= InodeSummary::kInlineData;
   if (!have_same_counts(inode.rstat, inode.accounted_rstat)) flags |= InodeSummary::kPendingStatistics;
@@ -143,6 +144,8 @@ InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
                          Ownership{inode.uid, inode.gid, inode.mode & ALLPERMS}};
     summary.directory->xattr_version = inode.xattr_version;
   }
+  summary.birth_seconds = inode.btime.seconds;
+  if (inode.is_symlink()) summary.symlink_target = dentry.store.symlink_target;
   summary.first = std::max(dentry.first, cephfs::kFirstSnapId);
   if (!dentry.store.snap_blob.empty() || !dentry.store.old_inodes.empty())
     summary.versions = summarize_old_inodes(dentry);

@@ -29,6 +29,10 @@ constexpr std::string_view kSystemEvidenceDataset = "system_evidence";  // Syste
 // Key: a snapshot id that a clone of some file's first object belongs to. The payload is empty.
 constexpr std::string_view kClonedSnapIdsDataset = "cloned_snap_ids";
 
+// Key: a rank whose journal may have lost changes: it is damaged, or starts with a reset. The payload is
+// empty.
+constexpr std::string_view kIncompleteJournalsDataset = "incomplete_journals";
+
 // What an entry contributes to the statistics of its fragment, or the sum over several entries.
 struct Usage {
   int64_t entry_files = 0;  // Direct entries: non-directories and remote links.
@@ -123,8 +127,11 @@ struct InodeSummary {
   SnapId first = cephfs::kFirstSnapId;  // Of the dentry.
   std::optional<VersionSummary> versions;
   std::optional<DirectorySummary> directory;
+  std::string symlink_target;
+  uint32_t birth_seconds = 0;  // Of btime. It tells apart two inodes that have one number.
   NSREBUILD_FIELDS(version, file_type, flags, link_count, size, truncate_sequence, layout, ctime_ceiling,
-                   accounted_rstat, newest_snap_id, realm_sequence, first, versions, directory)
+                   accounted_rstat, newest_snap_id, realm_sequence, first, versions, directory,
+                   symlink_target, birth_seconds)
 };
 
 // `dentry` must be primary. Throws cephfs::DecodeError if its snap realm is corrupt.
@@ -158,8 +165,11 @@ struct JournalPrimary {
   bool is_dirty = false;
   uint32_t rank = 0;
   uint64_t journal_offset = 0;
-  std::string encoded_dentry;  // cephfs::encode_dentry()
-  NSREBUILD_FIELDS(parent, name, summary, is_dirty, rank, journal_offset, encoded_dentry)
+  std::string encoded_dentry;          // cephfs::encode_dentry()
+  bool has_pending_backtrace = false;  // This or an omitted record asks the MDS to write the backtrace.
+  bool is_creation = false;            // This or an omitted record is of the event that created the inode.
+  NSREBUILD_FIELDS(parent, name, summary, is_dirty, rank, journal_offset, encoded_dentry,
+                   has_pending_backtrace, is_creation)
 };
 
 // Key: the target inode. A stored remote head dentry.
@@ -183,6 +193,9 @@ struct JournalRemote {
   NSREBUILD_FIELDS(parent, name, version, file_type, rank, encoded_dentry, first)
 };
 
+// A recovery sets this xattr on an object 0 that it creates instead of a lost one.
+constexpr char kLossMarkerXattr[] = "nsrebuild.data_missing";
+
 // Key: the object's inode. The `parent` xattr of `<inode>.00000000` in the default RADOS namespace, in a data
 // pool or the metadata pool. Emitted whenever the xattr exists.
 struct OwnBacktrace {
@@ -195,7 +208,9 @@ struct OwnBacktrace {
   std::optional<int64_t> inode_pool;    // The backtrace's `pool`, if it differs from object_pool.
   std::optional<CompactLayout> layout;  // A valid `layout` xattr; for a directory, only if it sets a layout.
   std::optional<std::string> symlink_target;
-  NSREBUILD_FIELDS(object_pool, is_corrupt, parent, name, version, depth, inode_pool, layout, symlink_target)
+  bool has_loss_marker = false;  // The object has kLossMarkerXattr.
+  NSREBUILD_FIELDS(object_pool, is_corrupt, parent, name, version, depth, inode_pool, layout, symlink_target,
+                   has_loss_marker)
 };
 
 // Key: the ancestor. An entry above 0 of a descendant's backtrace. Within one attempt a scanner may omit a
@@ -354,10 +369,24 @@ struct InheritedDentry {
   NSREBUILD_FIELDS(kind, parent, name, version, source_version, proves_existence, encoded_dentry)
 };
 
+// Key: the renamed inode. A rename that `rank` journaled as a peer. `version` is that of its replica of the
+// inode, which the rename did not raise and which may be behind the stored one.
+struct PeerRename {
+  uint32_t rank = 0;
+  uint64_t journal_offset = 0;
+  uint32_t leader_rank = 0;
+  InodeNumber source_parent = 0;
+  std::string source_name;
+  InodeNumber parent = 0;
+  std::string name;
+  uint64_t version = 0;
+  NSREBUILD_FIELDS(rank, journal_offset, leader_rank, source_parent, source_name, parent, name, version)
+};
+
 using Evidence = std::variant<StoredPrimary, JournalPrimary, StoredRemote, JournalRemote, OwnBacktrace,
                               AncestorClaim, ParentReference, DataObject, FragmentSummary, CorruptEntry,
                               JournalNull, JournalSnapshotDentry, SnapshotReference, Deletion, TableSnapshot,
-                              CloneBacktrace, Whiteout, JournalFnode, InheritedDentry>;
+                              CloneBacktrace, Whiteout, JournalFnode, InheritedDentry, PeerRename>;
 
 // The index of `Record` in Evidence, which is also the first byte of its payload.
 template <class Record, size_t Index = 0>

@@ -81,7 +81,9 @@ void check_statistics(Resolution& resolution) {
   const DirectorySummary& recorded = *resolution.summary->directory;
   const cephfs::Time accounted_ctime = resolution.summary->accounted_rstat->ctime;
   Usage accounted = get_own_usage(resolution);
-  bool is_consistent = true;
+  // With the journals reset, no MDS would pass a pending mtime on to the inode.
+  bool is_consistent = cephfs::is_private_directory(resolution.inode) ||
+                       find_newest_fragment_mtime(resolution.directory) <= recorded.dirstat.mtime;
   for (const FragmentSummary& fragment : resolution.directory.fragments) {
     if (!fragment.fnode || !is_leaf(resolution.directory.frag_tree, fragment.frag)) continue;
     const FragmentSummary::Fnode& fnode = *fragment.fnode;
@@ -109,6 +111,19 @@ Usage make_usage(const cephfs::FragStat& fragstat, const cephfs::NestStat& rstat
           rstat.subdirectory_count,
           rstat.snapshot_count,
           round_up_seconds(rstat.ctime)};
+}
+
+cephfs::Time find_newest_fragment_mtime(const DirectoryState& directory) {
+  cephfs::Time mtime;
+  // A split resets fragstat.mtime, and leaves the old value in one leaf's accounted_fragstat.
+  const auto add_fnode = [&](const FragmentSummary::Fnode& fnode) {
+    mtime = std::max({mtime, fnode.fragstat.mtime, fnode.accounted_fragstat.mtime});
+  };
+  for (const FragmentSummary& fragment : directory.fragments) {
+    if (fragment.fnode) add_fnode(*fragment.fnode);
+  }
+  for (const auto& [frag, fnode] : directory.journal_fnodes) add_fnode(fnode);
+  return mtime;
 }
 
 void resolve_fragments(const InodeEvidence& evidence, Resolution& resolution) {

@@ -59,11 +59,14 @@ struct RecordCollector {
     add_claim(evidence.claims,
               {record.parent, record.name, record.summary.version, Source::kJournal, record.rank});
     evidence.has_dirty_journal_primary |= record.is_dirty;
+    evidence.has_pending_backtrace |= record.has_pending_backtrace;
+    evidence.is_created_in_journal |= record.is_creation;
     if (!evidence.journal_primary ||
         get_journal_order(record) > get_journal_order(*evidence.journal_primary)) {
       evidence.journal_primary = std::move(record);
     }
   }
+  void operator()(PeerRename& record) const { evidence.peer_renames.push_back(std::move(record)); }
   void operator()(StoredRemote& record) const { evidence.stored_remotes.push_back(std::move(record)); }
   void operator()(JournalRemote& record) const { evidence.journal_remotes.push_back(std::move(record)); }
   void operator()(OwnBacktrace& record) const {
@@ -123,6 +126,8 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   inode = next_inode;
   stored_primaries.clear();
   journal_primary.reset();
+  has_pending_backtrace = is_created_in_journal = false;
+  peer_renames.clear();
   stored_remotes.clear();
   journal_remotes.clear();
   backtraces.clear();

@@ -13,6 +13,9 @@ struct InodeEvidence {
   std::vector<StoredPrimary> stored_primaries;
   std::optional<JournalPrimary> journal_primary;  // The newest.
   bool has_dirty_journal_primary = false;
+  bool has_pending_backtrace = false;  // These two hold for some JournalPrimary.
+  bool is_created_in_journal = false;
+  std::vector<PeerRename> peer_renames;
   std::vector<StoredRemote> stored_remotes;
   std::vector<JournalRemote> journal_remotes;
   std::vector<OwnBacktrace> backtraces;

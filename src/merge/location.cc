@@ -1,5 +1,7 @@
 #include "merge/location.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -56,6 +58,32 @@ const Claim* find_overridden_dentry(const std::vector<Claim>& claims, const Clai
   return is_confirmed && !have_same_location(*dentry, winner) ? dentry : nullptr;
 }
 
+// Returns where the renames that only peers recorded lead from the winning claim, or nullopt if none applies.
+// Their versions do not order them, but each names the location that it ends.
+std::optional<Claim> follow_peer_renames(std::vector<PeerRename> renames, const std::vector<Claim>& claims,
+                                         const Claim& winner, const Settings& settings) {
+  if (renames.empty()) return std::nullopt;
+  absl::c_sort(renames, [](const PeerRename& left, const PeerRename& right) {
+    return std::tie(left.rank, left.journal_offset) < std::tie(right.rank, right.journal_offset);
+  });
+  Claim location = winner;
+  for (const PeerRename& rename : renames) {
+    const Claim destination{rename.parent, rename.name, winner.version + 1, Source::kJournal, rename.rank};
+    // If the leader's record of the rename survives, the winning claim is later than the rename.
+    const bool has_leader_record = absl::c_any_of(claims, [&](const Claim& claim) {
+      const bool is_replica = claim.source == Source::kDescendantBacktrace ||
+                              (claim.source == Source::kJournal && claim.source_object != rename.leader_rank);
+      return !is_replica && claim.version > rename.version && have_same_location(claim, destination);
+    });
+    if (location.parent == rename.source_parent && location.name == rename.source_name &&
+        !has_leader_record && is_valid_location(destination) &&
+        absl::c_linear_search(settings.incomplete_journal_ranks, rename.leader_rank)) {
+      location = destination;
+    }
+  }
+  return have_same_location(location, winner) ? std::nullopt : std::optional(location);
+}
+
 }  // namespace
 
 bool is_valid_location(const Claim& claim) {
@@ -76,6 +104,11 @@ void resolve_location(const InodeEvidence& evidence, const Settings& settings, R
 
   const auto winner = std::find_if(claims.begin(), claims.end(), is_valid_location);
   if (winner == claims.end()) return;
+  if (const auto renamed = follow_peer_renames(evidence.peer_renames, claims, *winner, settings)) {
+    resolution.location = *claims.insert(claims.begin(), *renamed);
+    resolution.rule = Rule::kPeerRename;
+    return;
+  }
   resolution.location = *winner;
   const auto runner_up = std::find_if(winner, claims.end(), [&](const Claim& claim) {
     return !have_same_location(claim, *winner) && is_valid_location(claim);

@@ -12,6 +12,15 @@ bool is_stronger_contender(const Contender& left, const Contender& right) {
          std::tie(left.claim.version, right.claim.source, right.inode);
 }
 
+// For an inode that has left the name in its backtrace.
+Verdict make_absence_verdict(const Contender& contender, bool may_have_lost_renames) {
+  if (may_have_lost_renames) return {.kind = Verdict::kNoted, .note = {Finding::kPossiblyDeleted}};
+  Verdict verdict = make_verdict(Verdict::kSuperseded, contender);
+  verdict.reason = Finding::kLeaked;
+  verdict.rule = Rule::kHighestVersion;
+  return verdict;
+}
+
 }  // namespace
 
 Verdict make_verdict(Verdict::Kind kind, const Contender& contender) {
@@ -32,7 +41,12 @@ std::vector<std::pair<InodeNumber, Verdict>> settle_name(NameContest contest) {
     const bool is_cancelled = (contest.null_dentry && version < contest.null_dentry->version) ||
                               (contest.is_parent_deleted && contender.is_remote);
     if (winner == nullptr && !is_superseded && !is_cancelled && !contest.is_parent_closed) {
-      winner = &contender;
+      const bool has_left = contender.is_backtrace_only && !contest.is_parent_deleted &&
+                            std::max<uint64_t>(version, 1) <= contest.stored_fnode_version;
+      if (has_left)
+        verdicts.emplace_back(contender.inode,
+                              make_absence_verdict(contender, contest.may_have_lost_renames));
+      if (!has_left || contest.may_have_lost_renames) winner = &contender;
       continue;
     }
     Verdict verdict = make_verdict(is_superseded ? Verdict::kSuperseded : Verdict::kEvicted, contender);

@@ -15,6 +15,7 @@ struct Verdict {
     kEvicted,     // The link does not survive, for `reason`.
     kSuperseded,  // Only a journal has the link, and its dirfrag was stored later without it.
     kMisplaced,   // The stored dentry is not in the leaf for its name.
+    kNoted,       // The inode gets `note`, and keeps its links.
   };
   Kind kind = kRequired;
   Finding reason = Finding::kNameCollision;
@@ -25,7 +26,8 @@ struct Verdict {
   InodeNumber winner_inode = 0;
   Rule rule = Rule::kOnlyLocation;
   std::optional<StoredPrimary> dentry;  // For a stored primary dentry: its inode may have no Resolution.
-  NSREBUILD_FIELDS(kind, reason, is_remote, parent, name, winner, winner_inode, rule, dentry)
+  FindingNote note;
+  NSREBUILD_FIELDS(kind, reason, is_remote, parent, name, winner, winner_inode, rule, dentry, note)
 };
 
 struct Contender {
@@ -34,7 +36,8 @@ struct Contender {
   bool is_remote = false;
   bool is_journal_only = false;  // Nothing but journal entries implies that the link exists.
   std::optional<StoredPrimary> dentry;
-  NSREBUILD_FIELDS(inode, claim, is_remote, is_journal_only, dentry)
+  bool is_backtrace_only = false;  // Only backtraces name the link.
+  NSREBUILD_FIELDS(inode, claim, is_remote, is_journal_only, dentry, is_backtrace_only)
 };
 
 struct NameContest {
@@ -44,11 +47,12 @@ struct NameContest {
   bool is_parent_closed = false;      // The parent cannot have entries.
   // The parent was removed, so it was empty. The MDS does not store the last changes of a removed directory.
   bool is_parent_deleted = false;
+  bool may_have_lost_renames = true;  // Some journal or dirfrag of the filesystem is incomplete.
 };
 
 Verdict make_verdict(Verdict::Kind kind, const Contender& contender);
 
-// Returns a verdict for every contender that does not keep the name.
+// Returns a verdict for every contender that does not keep the name, or keeps one that it may have left.
 std::vector<std::pair<InodeNumber, Verdict>> settle_name(NameContest contest);
 
 }  // namespace nsrebuild::merge

@@ -18,6 +18,7 @@ Scope get_scope(Finding finding, bool is_directory) {
   switch (finding) {
     case Finding::kDataUnreferenced:
     case Finding::kDataMissing:
+    case Finding::kDataUncertain:
     case Finding::kDescendantOverride:
       return Scope::kNothing;
     case Finding::kStatistics:
@@ -45,6 +46,8 @@ class InodePlacer {
     for (const Verdict& verdict : verdicts) {
       if (verdict.kind == Verdict::kRequired) {
         is_required_ = true;
+      } else if (verdict.kind == Verdict::kNoted) {
+        notes_.push_back(verdict.note);
       } else if (verdict.kind == Verdict::kMisplaced) {
         misplaced_.emplace(verdict.parent, verdict.name);
       } else if (verdict.is_remote) {
@@ -108,8 +111,19 @@ class InodePlacer {
 
   void add_note(Finding finding, std::string detail = {}) { notes_.push_back({finding, std::move(detail)}); }
 
+  // For a stray without a surviving hard link: whether its nlink counts one. Attributes from before it became
+  // a stray also count the removed name.
+  bool has_lost_links() const {
+    const std::optional<InodeSummary>& summary = resolution_.summary;
+    if (!summary || resolution_.is_directory() || resolution_.is_unlinked_everywhere) return false;
+    const bool counts_removed_name = absl::c_any_of(resolution_.claims, [&](const Claim& claim) {
+      return claim.version == summary->version && !cephfs::is_stray_directory(claim.parent);
+    });
+    return summary->link_count > (counts_removed_name ? 1 : 0);
+  }
+
   void choose_location() {
-    notes_ = resolution_.findings;
+    absl::c_copy(resolution_.findings, std::back_inserter(notes_));
     std::optional<Finding>& lost_reason = placement_.lost_reason = resolution_.lost_reason;
     if (!remotes_.empty() && (lost_reason || is_superseded())) {
       promoted_ = remotes_.front();
@@ -120,6 +134,7 @@ class InodePlacer {
       return;
     }
     if (primary_verdict_ != nullptr) lost_reason = primary_verdict_->reason;
+    if (lost_reason == Finding::kDeleted && has_lost_links()) lost_reason = Finding::kLinksLost;
     if (lost_reason) {
       add_note(*lost_reason);
     } else {
@@ -157,9 +172,13 @@ class InodePlacer {
     if (cephfs::is_mdsdir(resolution_.inode)) return;
     const BacktraceState& backtrace = resolution_.backtrace;
     PrimaryLink& link = placement_.link;
-    const bool is_stale =
-        location_ == nullptr || Location(backtrace.parent, backtrace.name) != get_location(*location_);
+    const bool is_stale = location_ == nullptr || backtrace.has_stale_layout ||
+                          Location(backtrace.parent, backtrace.name) != get_location(*location_);
     link.writes_backtrace = is_stale || backtrace.status != BacktraceState::kReadable;
+    link.marks_data_loss =
+        absl::c_any_of(notes_, [](const FindingNote& note) { return note.finding == Finding::kDataMissing; });
+    if (resolution_.is_directory() && resolution_.summary)
+      link.directory_layout = resolution_.summary->layout;
     link.writes_first_pool_backtrace = backtrace.lacks_first_pool_copy;
     if (backtrace.status == BacktraceState::kCorrupt) {
       add_note(Finding::kBacktraceCorrupt);

@@ -26,7 +26,10 @@ struct PrimaryLink {
   bool writes_backtrace = false;
   bool writes_first_pool_backtrace = false;
   FindingGroup findings;
-  NSREBUILD_FIELDS(dentry, writes_backtrace, writes_first_pool_backtrace, findings)
+  bool marks_data_loss = false;  // These two go with the backtrace: see kLossMarkerXattr.
+  CompactLayout directory_layout;
+  NSREBUILD_FIELDS(dentry, writes_backtrace, writes_first_pool_backtrace, findings, marks_data_loss,
+                   directory_layout)
 };
 
 struct Placement {

@@ -55,8 +55,8 @@ void decode_fields(std::string_view payload, std::string& name, Fields&&... fiel
 void decode_record(InodeNumber inode, std::string_view payload, PlainDentry& plain) {
   int64_t parent_offset = 0;
   decode_fields(payload, plain.address.name, plain.version, plain.size, Fixed{&plain.ctime_ceiling},
-                plain.pool, plain.truncate_sequence, plain.newest_snap_id, plain.address.frag.value,
-                parent_offset);
+                plain.age_seconds, plain.pool, plain.truncate_sequence, plain.newest_snap_id,
+                plain.address.frag.value, parent_offset);
   plain.address.parent = (inode & kSiblingMask) + parent_offset;
 }
 
@@ -77,7 +77,8 @@ void expand_record(const PlainDentry& plain, EvidenceConsumer consume) {
                          .layout = {plain.pool},
                          .ctime_ceiling = plain.ctime_ceiling,
                          .newest_snap_id = plain.newest_snap_id,
-                         .first = std::max(plain.newest_snap_id + 1, cephfs::kFirstSnapId)}});
+                         .first = std::max(plain.newest_snap_id + 1, cephfs::kFirstSnapId),
+                         .birth_seconds = plain.ctime_ceiling - plain.age_seconds}});
 }
 
 void expand_record(const PlainFirstObject& plain, EvidenceConsumer consume) {
@@ -112,8 +113,9 @@ std::optional<std::string_view> PlainEncoder::encode_dentry(InodeNumber inode, c
     return std::nullopt;
   }
   return encode_fields(record.address.name, kPlainDentryTag, summary.version, summary.size,
-                       Fixed{summary.ctime_ceiling}, summary.layout.pool, summary.truncate_sequence,
-                       summary.newest_snap_id, record.address.frag.value,
+                       Fixed{summary.ctime_ceiling}, summary.ctime_ceiling - summary.birth_seconds,
+                       summary.layout.pool, summary.truncate_sequence, summary.newest_snap_id,
+                       record.address.frag.value,
                        subtract_inodes(record.address.parent, inode & kSiblingMask));
 }
 
@@ -194,6 +196,9 @@ bool PlainFile::is_consistent(const Settings& settings) const {
 }
 
 bool PlainFile::is_intact() {
+  if (other_objects_.size() + 1 <
+      cephfs::get_object_count(cephfs::make_default_layout(dentry_.pool), dentry_.size))
+    return false;
   const DataObject* last = find_last_object();
   // An empty last object does not end the data.
   return agrees_with_dentry(0, first_object_.stat) &&

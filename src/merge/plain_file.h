@@ -28,6 +28,7 @@ struct PlainDentry {
   uint64_t version = 0;
   uint64_t size = 0;
   uint32_t ctime_ceiling = 0;
+  uint32_t age_seconds = 0;  // ctime_ceiling - birth_seconds, which is small for most files.
   int64_t pool = -1;
   uint32_t truncate_sequence = 0;
   uint64_t newest_snap_id = 0;
@@ -82,8 +83,8 @@ class PlainFile {
 
   // Whether the records are one file's dentry, its matching backtrace and objects in its layout.
   bool is_consistent(const Settings& settings) const;
-  // For a consistent file: whether its objects agree with its size. Then is_intact_file() holds for the
-  // resolution of the expanded records.
+  // For a consistent file: whether it has every object, and they agree with its size. Then is_intact_file()
+  // holds for the resolution of the expanded records.
   bool is_intact();
 
  private:

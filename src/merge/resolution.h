@@ -51,7 +51,7 @@ struct RemoteLink {
 struct FileState {
   CompactLayout layout;
   uint64_t size = 0;
-  uint64_t mtime_ns = 0;           // Of the data, if it contradicts the attributes; otherwise 0.
+  uint64_t mtime_ns = 0;           // Of the data, if it may be newer than the attributes; otherwise 0.
   uint32_t truncate_sequence = 0;  // The new truncate_seq, or 0 to keep it.
   std::optional<std::string> symlink_target;
   std::vector<int64_t> old_pools;  // The other pools that hold or need a backtrace, ascending.
@@ -79,7 +79,8 @@ struct BacktraceState {
   InodeNumber parent = 0;
   std::string name;
   bool lacks_first_pool_copy = false;  // The MDS looks up hard links through the first data pool.
-  NSREBUILD_FIELDS(status, parent, name, lacks_first_pool_copy)
+  bool has_stale_layout = false;
+  NSREBUILD_FIELDS(status, parent, name, lacks_first_pool_copy, has_stale_layout)
 };
 
 enum class Presence : uint8_t {

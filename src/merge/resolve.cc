@@ -100,7 +100,7 @@ void resolve_deletion(const InodeEvidence& evidence, const Settings& settings, R
 // Such an inode's stored dentries are obsolete, so they do not show that it still exists.
 bool is_moved_by_journal(const InodeEvidence& evidence, const Resolution& resolution) {
   const std::optional<Claim>& location = resolution.location;
-  return location && location->source == Source::kJournal &&
+  return location && location->source == Source::kJournal && resolution.rule != Rule::kPeerRename &&
          absl::c_none_of(evidence.stored_primaries, [&](const StoredPrimary& stored) {
            return stored.address.parent == location->parent && stored.address.name == location->name;
          });
@@ -258,6 +258,11 @@ Resolution resolve_inode(const InodeEvidence& evidence, const Settings& settings
     resolve_file_state(evidence, settings, resolution);
     resolution.backtrace =
         get_backtrace_state(evidence, resolution.file.layout.pool, settings.data_pools.front());
+    resolution.backtrace.has_stale_layout =
+        absl::c_any_of(evidence.backtraces, [&](const OwnBacktrace& backtrace) {
+          const CompactLayout& layout = resolution.file.layout;
+          return backtrace.object_pool == layout.pool && backtrace.layout && backtrace.layout != layout;
+        });
     if (!evidence.fragments.empty()) resolution.findings.push_back({Finding::kFragmentLeftover});
     resolution.directory.restored_snapshots = evidence.table_snapshots;
   }

@@ -31,8 +31,9 @@ struct Settings {
   std::vector<uint32_t> inactive_ranks;  // Those of `ranks` that are not "in", ascending.
   // By id, the names of the pools that could be data pools but are not in the MDS map.
   std::map<int64_t, std::string> detached_pools;
+  std::vector<uint32_t> incomplete_journal_ranks;  // The planner sets these from kIncompleteJournalsDataset.
   NSREBUILD_FIELDS(metadata_pool, data_pools, ranks, pool_snap_sequence, prefer_dentries, infer_owners,
-                   pool_snapshots, filesystem_name, inactive_ranks, detached_pools)
+                   pool_snapshots, filesystem_name, inactive_ranks, detached_pools, incomplete_journal_ranks)
 };
 
 }  // namespace nsrebuild::merge

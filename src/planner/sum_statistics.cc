@@ -40,12 +40,7 @@ void sum_statistics(engine::TaskContext& context) {
       update.usage.entry_files = entries.usage.entry_files;
       update.usage.entry_directories = entries.usage.entry_directories;
       update.frag_tree = std::move(entries.frag_tree);
-      for (const merge::FragmentSummary& fragment : resolution.directory.fragments) {
-        if (!fragment.fnode) continue;
-        // A split resets fragstat.mtime, and leaves the old value in one leaf's accounted_fragstat.
-        update.newest_fragment_mtime = std::max({update.newest_fragment_mtime, fragment.fnode->fragstat.mtime,
-                                                 fragment.fnode->accounted_fragstat.mtime});
-      }
+      update.newest_fragment_mtime = merge::find_newest_fragment_mtime(resolution.directory);
       emitter.emit_inode_change(resolution.inode, link.parent, std::move(update));
     }
     losses.flush_losses(context);

@@ -37,9 +37,11 @@ void check_metablob(const cephfs::MetaBlob& metablob) {
 }
 
 void MetablobExtractor::extract_metablob(const cephfs::MetaBlob& metablob, uint64_t position) {
-  for (const cephfs::FullBit& root : metablob.roots) defer_primary(0, root, position);
+  for (const cephfs::FullBit& root : metablob.roots) defer_primary(0, root, position, false);
+  const cephfs::InodeNumber created_inode =
+      std::max(metablob.allocated_inode, metablob.used_preallocated_inode);
   for (const auto& [dirfrag, lump] : metablob.lumps) {
-    extract_lump(dirfrag.inode, lump, position);
+    extract_lump(dirfrag.inode, lump, position, created_inode);
     merge::FragmentSummary::Fnode& newest = fnodes_[dirfrag];
     if (lump.fnode.version >= newest.version) newest = merge::summarize_fnode(lump.fnode);
   }
@@ -47,6 +49,29 @@ void MetablobExtractor::extract_metablob(const cephfs::MetaBlob& metablob, uint6
     writer_.write_record(inode, merge::Deletion{});
   }
   if (primaries_.size() + parents_.size() > kMaxDeferredCount) flush_evidence();
+}
+
+// A peer that has a subtree below a renamed directory journals its replicas of both dentries, at version 0.
+void MetablobExtractor::extract_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position) {
+  extract_metablob(update.metablob, position);
+  if (update.request_type != cephfs::PeerRequestType::kRename) return;
+  merge::PeerRename rename{rank_, position, static_cast<uint32_t>(update.leader_rank)};
+  cephfs::InodeNumber inode = 0;
+  for (const auto& [dirfrag, lump] : update.metablob.lumps) {
+    if (cephfs::is_private_directory(dirfrag.inode)) continue;
+    for (const cephfs::NullBit& bit : lump.null_bits) {
+      rename.source_parent = dirfrag.inode;
+      rename.source_name = bit.name;
+    }
+    for (const cephfs::FullBit& bit : lump.full_bits) {
+      if (!bit.is_dirty() || bit.version != 0 || bit.last != cephfs::kHeadSnapId) continue;
+      inode = bit.store.inode.number;
+      rename.parent = dirfrag.inode;
+      rename.name = bit.name;
+      rename.version = bit.store.inode.version;
+    }
+  }
+  if (inode != 0 && rename.source_parent != 0) writer_.write_record(inode, rename);
 }
 
 template <class Bit>
@@ -60,13 +85,13 @@ void MetablobExtractor::write_snapshot_dentry(cephfs::InodeNumber directory, con
 }
 
 void MetablobExtractor::extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump,
-                                     uint64_t position) {
+                                     uint64_t position, cephfs::InodeNumber created_inode) {
   merge::ParentReference& parent = parents_[directory];
   parent.fnode_version = std::max(parent.fnode_version, lump.fnode.version);
   parent.is_complete |= (lump.state & cephfs::kDirlumpComplete) != 0;
   for (const cephfs::FullBit& bit : lump.full_bits) {
     if (bit.last == cephfs::kHeadSnapId) {
-      defer_primary(directory, bit, position);
+      defer_primary(directory, bit, position, bit.store.inode.number == created_inode);
     } else if (bit.is_dirty()) {
       write_snapshot_dentry(directory, bit);
     }
@@ -89,12 +114,14 @@ void MetablobExtractor::extract_lump(cephfs::InodeNumber directory, const cephfs
 }
 
 void MetablobExtractor::defer_primary(cephfs::InodeNumber parent, const cephfs::FullBit& bit,
-                                      uint64_t position) {
+                                      uint64_t position, bool is_creation) {
   auto& deferred = primaries_[{bit.store.inode.number, parent, bit.name, bit.is_dirty()}];
-  if (!deferred)
-    deferred = std::make_unique<DeferredPrimary>();
-  else if (std::pair(bit.store.inode.version, position) <
-           std::pair(deferred->bit.store.inode.version, deferred->position))
+  const bool is_first = !deferred;
+  if (is_first) deferred = std::make_unique<DeferredPrimary>();
+  deferred->has_pending_backtrace |= (bit.state & cephfs::kFullBitDirtyParent) != 0;
+  deferred->is_creation |= is_creation;
+  if (!is_first && std::pair(bit.store.inode.version, position) <
+                       std::pair(deferred->bit.store.inode.version, deferred->position))
     return;
   deferred->bit = bit;
   deferred->position = position;
@@ -106,7 +133,8 @@ void MetablobExtractor::flush_evidence() {
     const cephfs::Dentry dentry = cephfs::make_dentry(deferred->bit);
     writer_.write_record(inode,
                          merge::JournalPrimary{parent, name, merge::summarize_inode(dentry), is_dirty, rank_,
-                                               deferred->position, cephfs::encode_dentry(dentry)});
+                                               deferred->position, cephfs::encode_dentry(dentry),
+                                               deferred->has_pending_backtrace, deferred->is_creation});
   }
   for (const auto& [directory, parent] : parents_) writer_.write_record(directory, parent);
   for (const auto& [dirfrag, fnode] : std::exchange(fnodes_, {})) {

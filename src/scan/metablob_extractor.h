@@ -5,7 +5,7 @@
 
 #include <tuple>
 
-#include "cephfs/metablob.h"
+#include "cephfs/journal_event.h"
 #include "scan/evidence_writer.h"
 
 namespace nsrebuild::scan {
@@ -19,6 +19,8 @@ class MetablobExtractor {
 
   // `metablob` has passed check_metablob, and is from the entry at stream offset `position`.
   void extract_metablob(const cephfs::MetaBlob& metablob, uint64_t position);
+  // The same for a prepared update whose request is taken to have committed.
+  void extract_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position);
   // Writes the deferred records.
   void flush_evidence();
 
@@ -26,12 +28,16 @@ class MetablobExtractor {
   struct DeferredPrimary {
     cephfs::FullBit bit;
     uint64_t position = 0;
+    bool has_pending_backtrace = false;
+    bool is_creation = false;
   };
   // Inode, parent, name and dirtiness.
   using PrimaryKey = std::tuple<cephfs::InodeNumber, cephfs::InodeNumber, std::string, bool>;
 
-  void extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump, uint64_t position);
-  void defer_primary(cephfs::InodeNumber parent, const cephfs::FullBit& bit, uint64_t position);
+  void extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump, uint64_t position,
+                    cephfs::InodeNumber created_inode);
+  void defer_primary(cephfs::InodeNumber parent, const cephfs::FullBit& bit, uint64_t position,
+                     bool is_creation);
   template <class Bit>
   void write_snapshot_dentry(cephfs::InodeNumber directory, const Bit& bit);
 

@@ -39,6 +39,7 @@ class SystemScanner {
   void scan_journal(cephfs::Rank rank) {
     const LogReader journal = open_log(rank, false);
     MetablobExtractor extractor(rank, output_);
+    bool is_reset = false;
     SnapTableReplay snap_table(rank == kTableServerRank ? read_snap_table() : std::nullopt);
     const merge::JournalReport report =
         journal.read_entries([&](uint64_t position, std::string_view payload) {
@@ -46,6 +47,7 @@ class SystemScanner {
           write_client_addresses(event);
           if (const auto* update = std::get_if<cephfs::TableServerEvent>(&event.body))
             snap_table.apply_event(*update);
+          is_reset |= std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
           const cephfs::MetaBlob* metablob = event.get_metablob();
           if (metablob == nullptr) return;
           check_metablob(*metablob);
@@ -65,9 +67,12 @@ class SystemScanner {
     }
     std::sort(accepted_positions_.begin(), accepted_positions_.end());
     journal.reread_entries(accepted_positions_, [&](uint64_t position, std::string_view payload) {
-      extractor.extract_metablob(*cephfs::decode_journal_event(payload).get_metablob(), position);
+      extractor.extract_peer_update(
+          std::get<cephfs::PeerUpdateEvent>(cephfs::decode_journal_event(payload).body), position);
     });
     extractor.flush_evidence();
+    if (is_reset || journal.has_loss_from(report, 0))
+      context_.get_output(merge::kIncompleteJournalsDataset).append_payload(rank, {});
     if (rank == kTableServerRank) write_snap_table(snap_table, !journal.has_loss_from(report, 0));
     write_log_report(report);
   }
