@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
+#include "engine/failure.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -16,7 +17,7 @@ constexpr char kExitCodeHelp[] = R"(Exit codes:
   2  the command line is invalid
   3  refused: a precondition does not hold
   4  a check found a violation
-  5  interrupted or declined; repeating the command resumes the job)";
+  5  interrupted, declined or a pool is full; repeating the command resumes the job)";
 
 void register_commands(CLI::App& app, CommonOptions& options) {
   register_recover_command(app, options);
@@ -73,8 +74,8 @@ int main(int argc, char** argv) {
   try {
     return nsrebuild::cli::run_command_line(argc, argv);
   } catch (const std::exception& exception) {
-    std::fprintf(stderr, "nsrebuild: %s\n", exception.what());
-    const auto* error = dynamic_cast<const nsrebuild::Error*>(&exception);
-    return static_cast<int>(error != nullptr ? error->get_exit_code() : nsrebuild::ExitCode::kFailure);
+    const nsrebuild::engine::Failure failure = nsrebuild::engine::classify_exception(exception);
+    std::fprintf(stderr, "nsrebuild: %s\n", failure.message.c_str());
+    return static_cast<int>(failure.exit_code);
   }
 }

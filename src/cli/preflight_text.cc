@@ -28,6 +28,13 @@ std::string describe_pgs(const recovery::Preflight& preflight) {
       inactive_pgs.size() > kMaxNamedPgCount ? ", ..." : "");
 }
 
+std::string describe_space(const recovery::Preflight& preflight) {
+  if (preflight.available_bytes) return format_bytes(*preflight.available_bytes) + " available";
+  if (preflight.has_full_osd) return "WARNING: an OSD is full";
+  return preflight.has_manager ? "ceph-mgr has not reported the free space"
+                               : "free space is unknown without ceph-mgr";
+}
+
 std::string format_time_rows(const recovery::Preflight& preflight, uint32_t thread_count) {
   const uint64_t host_count = preflight.count_hosts();
   const std::string own_duration = format_duration(preflight.estimate_seconds(thread_count));
@@ -45,16 +52,20 @@ std::string format_time_rows(const recovery::Preflight& preflight, uint32_t thre
 std::string format_preflight(const recovery::Preflight& preflight, uint32_t thread_count) {
   std::string text = "Preflight:\n" + format_row("capabilities", "sufficient");
   text += format_row("PGs", describe_pgs(preflight));
+  for (const recovery::PoolSurvey& survey : preflight.pools) {
+    if (survey.timeout_message)
+      text += format_row("", "WARNING: the scan will wait: " + *survey.timeout_message);
+  }
   for (const std::string& warning : preflight.health_warnings) text += format_row("health", warning);
+  if (preflight.refuses_client_sessions)
+    text += format_row("clients", "WARNING: refuse_client_session is set, and nsrebuild leaves it set");
   std::vector<std::string> sizes;
   for (const recovery::PoolSurvey& survey : preflight.pools) {
     sizes.push_back(fmt::format("{} in {}", format_count(survey.object_count), survey.pool.name));
   }
   text += format_row("objects", fmt::format("about {}", fmt::join(sizes, ", ")));
   text += format_row("state pool", fmt::format("needs about {}; {}", format_bytes(preflight.state_bytes),
-                                               preflight.available_bytes
-                                                   ? format_bytes(*preflight.available_bytes) + " available"
-                                                   : "free space is unknown without ceph-mgr"));
+                                               describe_space(preflight)));
   return text + format_time_rows(preflight, thread_count);
 }
 

@@ -36,10 +36,10 @@ std::string format_pool_capability(const std::string& pool_name) {
 void require_stopped(const store::FilesystemInfo& filesystem) {
   if (!filesystem.up_ranks.empty()) {
     const auto& [rank, holder] = *filesystem.up_ranks.begin();
-    refuse(
-        fmt::format("MDS '{}' holds rank {} of filesystem '{}' ({}); stop the filesystem first with "
-                    "`ceph fs fail {}`",
-                    holder.daemon_name, rank, filesystem.name, holder.state, filesystem.name));
+    refuse(fmt::format(
+        "MDS '{}' holds rank {} of filesystem '{}' ({}); stop the filesystem first with "
+        "`ceph fs fail {}` (Ceph 18 also needs --yes-i-really-mean-it if an MDS has a health warning)",
+        holder.daemon_name, rank, filesystem.name, holder.state, filesystem.name));
   }
   if (filesystem.in_ranks.empty()) {
     refuse(fmt::format(

@@ -51,12 +51,13 @@ void sample_objects(store::ObjectReader& reader, PoolSurvey& survey) {
 
 void survey_pool(const job::Backend& backend, PoolSurvey& survey) {
   survey.placements = backend.cluster.list_pg_placements(survey.pool.id);
-  require_usable_pool(backend, survey.pool, survey.placements);
   try {
+    require_usable_pool(backend, survey.pool, survey.placements);
     require_capability(format_pool_capability(survey.pool.name),
                        [&] { sample_objects(backend.store, survey); });
   } catch (const store::StoreError& error) {
-    if (error.get_error_number() != ETIMEDOUT) throw;  // The scan names that PG, and waits for it.
+    if (error.get_error_number() != ETIMEDOUT) throw;
+    survey.timeout_message = error.what();
   }
 }
 
@@ -122,7 +123,7 @@ double Preflight::estimate_seconds(uint64_t thread_count) const {
 Preflight run_preflight(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                         const std::string& state_pool_name) {
   require_stopped(filesystem);
-  Preflight preflight;
+  Preflight preflight{.refuses_client_sessions = filesystem.refuses_client_sessions};
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
     if (filesystem.uses_pool(pool.id)) preflight.pools.push_back({pool, pool.id == filesystem.metadata_pool});
   }
@@ -135,6 +136,10 @@ Preflight run_preflight(const job::Backend& backend, const store::FilesystemInfo
   checks.emplace_back([&] { require_usable_state_pool(backend, filesystem, state_pool_name); });
   checks.emplace_back([&] {
     preflight.health_warnings = list_health_warnings(backend.cluster);
+    preflight.has_full_osd = absl::c_any_of(preflight.health_warnings, [](const std::string& warning) {
+      return warning.starts_with("OSD_FULL");
+    });
+    preflight.has_manager = backend.cluster.query_active_manager() != 0;
     preflight.available_bytes = query_available_bytes(backend.cluster, filesystem, state_pool_name);
   });
   run_concurrently(backend.runtime, checks);

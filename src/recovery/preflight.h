@@ -16,14 +16,18 @@ struct PoolSurvey {
   std::vector<store::PgPlacement> placements;
   // Both are extrapolated from a few listing pages.
   uint64_t object_count = 0;
-  uint64_t inode_count = 0;  // Objects with index 0.
+  uint64_t inode_count = 0;                    // Objects with index 0.
+  std::optional<std::string> timeout_message;  // It names a PG that did not answer.
 };
 
 struct Preflight {
   std::vector<PoolSurvey> pools;
   std::vector<std::string> health_warnings;  // Those about OSDs, PGs and space.
   uint64_t state_bytes = 0;  // The estimate for the state pool, spills included, before replication.
-  std::optional<uint64_t> available_bytes;  // Unknown without ceph-mgr.
+  std::optional<uint64_t> available_bytes;  // Unknown without ceph-mgr, or if it reports 0.
+  bool has_manager = false;
+  bool has_full_osd = false;
+  bool refuses_client_sessions = false;
 
   uint64_t count_objects() const;
   uint64_t count_hosts() const;  // Those with a primary OSD of a pool. At least 1.

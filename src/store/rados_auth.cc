@@ -40,7 +40,7 @@ std::optional<KeyCapabilities> query_capabilities(RadosClient& client, const std
 }
 
 // Returns the sessions of each monitor in the quorum. Only the C API can address one monitor, and it needs a
-// connection of its own.
+// connection of its own, which is omitted.
 std::vector<Json> query_monitor_sessions(RadosClient& client) {
   const auto check_result = [](int result, std::string_view subject) {
     if (result >= 0) return;
@@ -63,7 +63,11 @@ std::vector<Json> query_monitor_sessions(RadosClient& client) {
     check_result(rados_mon_command_target(connection, name.c_str(), &command, 1, "", 0, &output, &size,
                                           nullptr, nullptr),
                  "mon." + name);
-    session_lists.push_back(parse_ceph_json(std::string(output, size)));
+    Json::array_t sessions = parse_ceph_json(std::string(output, size));
+    std::erase_if(sessions, [&](const Json& session) {
+      return session.at("global_id") == rados_get_instance_id(connection);
+    });
+    session_lists.emplace_back(std::move(sessions));
   }
   return session_lists;
 }
@@ -84,6 +88,11 @@ void probe_monitor_commands(RadosClient& client, const std::string& filesystem_n
       if (error.get_error_number() != EINVAL) throw;
     }
   }
+}
+
+std::optional<bool> has_osd_capability(RadosClient& client) {
+  const std::optional<KeyCapabilities> capabilities = query_capabilities(client, client.get_name());
+  return capabilities ? std::optional(!capabilities->osd.empty()) : std::nullopt;
 }
 
 std::optional<bool> query_pool_access(RadosClient& client, const std::string& pool_name) {

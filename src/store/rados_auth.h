@@ -10,4 +10,7 @@ std::optional<bool> query_pool_access(RadosClient& client, const std::string& po
 std::vector<MonitorSession> list_possible_clients(RadosClient& client, const FilesystemInfo& filesystem,
                                                   std::span<const PoolInfo> pools);
 
+// Whether the client's key has any. nullopt if it may not read its own capabilities.
+std::optional<bool> has_osd_capability(RadosClient& client);
+
 }  // namespace nsrebuild::store

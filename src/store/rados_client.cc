@@ -10,8 +10,11 @@
 #include <cstdlib>
 #include <future>
 #include <system_error>
+#include <thread>
 
+#include "store/ceph_json.h"
 #include "store/placement.h"
+#include "store/rados_auth.h"
 
 namespace nsrebuild::store {
 namespace {
@@ -203,11 +206,44 @@ void RadosClient::check_pool_exists(PoolId pool) {
   }
 }
 
+// The locator key places the probe at the position of `object`.
+bool RadosClient::probe_pg(const ObjectId& object, std::chrono::milliseconds timeout) {
+  constexpr std::chrono::milliseconds kPollInterval{2};
+  librados::IoCtx io_context;
+  io_context.dup(get_io_context(object.pool, object.rados_namespace));
+  io_context.locator_set_key(object.name);
+  const std::unique_ptr<librados::AioCompletion> completion(librados::Rados::aio_create_completion());
+  if (io_context.aio_stat("nsrebuild_probe", completion.get(), nullptr, nullptr) < 0) return false;
+  for (; completion->is_complete() == 0 && timeout.count() > 0; timeout -= kPollInterval)
+    std::this_thread::sleep_for(kPollInterval);
+  io_context.aio_cancel(completion.get());
+  completion->wait_for_complete();
+  return completion->get_return_value() == -ENOENT;
+}
+
+// librados has no call that resets a connection. With this option, it resets each one that carries a message.
+void RadosClient::release_backoff(const ObjectId& object) {
+  constexpr char kResetOption[] = "ms_inject_socket_failures";
+  constexpr std::chrono::milliseconds kProbeTimeout{1000};
+  constexpr std::chrono::milliseconds kResetDuration{50};
+  const std::unique_lock lock(reset_mutex_, std::try_to_lock);
+  if (!lock || !probe_pg(object, kProbeTimeout)) return;
+  const std::string configured_value = get_config(rados_, kResetOption);
+  rados_.conf_set(kResetOption, "1");
+  probe_pg(object, kResetDuration);
+  rados_.conf_set(kResetOption, configured_value.c_str());
+}
+
 std::string RadosClient::describe_pg(PoolId pool, uint32_t position) {
   try {
-    // The monitor reduces a raw placement hash to its PG.
-    const nlohmann::json mapping = nlohmann::json::parse(run_monitor_command(
-        {{"prefix", "pg map"}, {"pgid", format_pg_id(pool, reverse_bits(position))}, {"format", "json"}}));
+    uint32_t pg_count = 1;
+    for (const nlohmann::json& entry : parse_ceph_json(
+             run_monitor_command({{"prefix", "osd pool ls"}, {"detail", "detail"}, {"format", "json"}}))) {
+      if (entry.at("pool_id") == pool) pg_count = entry.at("pg_num");
+    }
+    const std::string pg_id = format_pg_id(pool, compute_pg_index(position, pg_count));
+    const nlohmann::json mapping =
+        parse_ceph_json(run_monitor_command({{"prefix", "pg map"}, {"pgid", pg_id}, {"format", "json"}}));
     return fmt::format("PG {} (acting OSDs {})", mapping.at("pgid").get<std::string>(),
                        mapping.at("acting").dump());
   } catch (const StoreError& error) {
@@ -222,6 +258,7 @@ void RadosClient::throw_osd_error(int error_number, std::string_view action, std
     case ETIMEDOUT:
       cause = fmt::format("{} did not answer within {} s", describe_pg(pool, position),
                           operation_timeout_.count());
+      if (is_osd_access_unknown_) cause += fmt::format(", or {} has no OSD capability", client_name_);
       break;
     case EPERM:
     case EACCES:
@@ -255,7 +292,14 @@ RadosClientPool::RadosClientPool(const ConnectionOptions& options) {
     pending_client =
         std::async(std::launch::async, [&options] { return std::make_unique<RadosClient>(options); });
   }
+  const std::optional<bool> has_capability = has_osd_capability(*clients_.front());
   for (auto& pending_client : pending_clients) clients_.push_back(pending_client.get());
+  // The monitors give such a key no ticket for the OSDs, so each operation would only time out.
+  if (!has_capability.value_or(true)) {
+    refuse_connection(fmt::format("{} has no OSD capability; the runbook's step 2 lists those that it needs",
+                                  clients_.front()->get_name()));
+  }
+  for (const auto& client : clients_) client->set_osd_access_unknown(!has_capability);
 }
 
 librados::bufferlist make_buffer(std::string_view bytes) {

@@ -41,7 +41,18 @@ class RadosClient {
   [[noreturn]] void throw_osd_error(int error_number, std::string_view action, std::string_view subject,
                                     PoolId pool, uint32_t position);
 
+  // Call it after an operation on `object` timed out. An OSD blocks the connections that ask for an unfound
+  // object, and does not always unblock them after `mark_unfound_lost revert`. So if the object's PG answers,
+  // this resets the client's connections. The client keeps its address, and resends its pending operations.
+  void release_backoff(const ObjectId& object);
+
+  // Until an OSD has answered, a timeout may mean that the key has no OSD capability.
+  void set_osd_access_unknown(bool is_unknown) {
+    if (is_osd_access_unknown_ != is_unknown) is_osd_access_unknown_ = is_unknown;
+  }
+
  private:
+  bool probe_pg(const ObjectId& object, std::chrono::milliseconds timeout);
   std::string describe_pg(PoolId pool, uint32_t position);
   void add_notification_count(int amount);
 
@@ -50,6 +61,8 @@ class RadosClient {
   librados::Rados rados_;
   std::mutex mutex_;
   std::map<std::tuple<PoolId, std::string, bool>, librados::IoCtx> io_contexts_;
+  std::atomic<bool> is_osd_access_unknown_ = false;
+  std::mutex reset_mutex_;
   std::mutex notification_mutex_;
   std::condition_variable notification_ended_;
   int64_t notification_count_ = 0;  // Sent and not yet complete.

@@ -97,6 +97,12 @@ class BatchRunner {
     const ObjectId& object = request.object;
     const int error_number = operation.wait_for_result();
     if (error_number == ENOENT) client_.check_pool_exists(object.pool);
+    if (error_number == ETIMEDOUT) {
+      (std::is_same_v<Operation, WriteOperation> ? clients_.get_object_client(object) : client_)
+          .release_backoff(object);
+    } else {
+      client_.set_osd_access_unknown(false);
+    }
     std::optional<Result> result = operation.take_result(request, error_number);
     if (!result) {
       client_.throw_osd_error(error_number, std::is_same_v<Operation, ReadOperation> ? "read" : "write",
