@@ -17,7 +17,7 @@ bool is_system_directory(InodeNumber inode) {
   return cephfs::is_base_inode(inode) || cephfs::is_stray_directory(inode);
 }
 
-bool belongs_to_active_rank(InodeNumber inode, const Settings& settings) {
+bool belongs_to_job_rank(InodeNumber inode, const Settings& settings) {
   return absl::c_binary_search(settings.ranks, cephfs::get_inode_rank(inode));
 }
 
@@ -88,13 +88,25 @@ void resolve_deletion(const InodeEvidence& evidence, const Settings& settings, R
     const bool is_retained =
         !evidence.is_deleted && has_no_links &&
         ((summary->flags & InodeSummary::kNeededBySnapshots) != 0 || evidence.is_unlinked_by_mount) &&
-        belongs_to_active_rank(location->parent, settings);
+        belongs_to_job_rank(location->parent, settings);
     if (!is_retained) resolution.lost_reason = Finding::kDeleted;
   } else if (!location) {
     resolution.lost_reason = !resolution.claims.empty()  ? Finding::kInvalidName
                              : resolution.is_directory() ? Finding::kUnknownParent
                                                          : Finding::kNoBacktrace;
   }
+}
+
+// As an MDS does when it stops a rank. No client can reach the strays of a rank that is not in, and an MDS
+// that creates the rank anew empties its stray directories.
+void migrate_retained_stray(const Settings& settings, Resolution& resolution) {
+  if (!resolution.is_retained_stray()) return;
+  Claim& location = *resolution.location;
+  const cephfs::Rank rank = cephfs::get_inode_rank(location.parent);
+  if (!absl::c_binary_search(settings.inactive_ranks, rank)) return;
+  location.parent = cephfs::get_stray_inode(0, location.parent - cephfs::get_stray_inode(rank, 0));
+  // No dentry is stored at the new location.
+  if (location.source == Source::kDentry) location.source = Source::kOwnBacktrace;
 }
 
 // Such an inode's stored dentries are obsolete, so they do not show that it still exists.
@@ -112,7 +124,7 @@ Presence resolve_presence(const InodeEvidence& evidence, const Settings& setting
   if (!evidence.backtraces.empty() || !evidence.fragments.empty() || has_file_data(evidence)) {
     return Presence::kExists;
   }
-  if (is_system_directory(evidence.inode) && belongs_to_active_rank(evidence.inode, settings)) {
+  if (is_system_directory(evidence.inode) && belongs_to_job_rank(evidence.inode, settings)) {
     return Presence::kExists;
   }
   const bool has_remote_link = !evidence.stored_remotes.empty() || !evidence.journal_remotes.empty();
@@ -245,6 +257,7 @@ Resolution resolve_inode(const InodeEvidence& evidence, const Settings& settings
   if (resolution.presence == Presence::kReferenced && resolution.is_retained_stray()) {
     resolution.lost_reason = Finding::kDeleted;
   }
+  migrate_retained_stray(settings, resolution);
   collect_links(evidence, resolution);
 
   resolution.directory.fragments = evidence.fragments;

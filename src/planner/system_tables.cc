@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kNewDirectoryInodeCount = uint64_t{1} << 20;
 constexpr uint64_t kMountInodeCount = uint64_t{1} << 28;
+// Clients may still hold numbers that a lost journal had preallocated. Ceph's journal reset skips as many.
+constexpr uint64_t kSkippedInodeCount = 10'000'000;
 
 using InodeTables = std::map<cephfs::Rank, cephfs::InodeTable>;
 
@@ -96,7 +98,10 @@ void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult
   cephfs::InodeTable& first_table = tables.try_emplace(0, cephfs::make_inode_table(0)).first->second;
   parameters.new_directory_inodes = reserve_inodes(first_table, kNewDirectoryInodeCount);
   summary.mount_inodes = reserve_inodes(first_table, kMountInodeCount);
-  for (auto& [rank, table] : tables) summary.free_inodes[rank] = std::move(table.free_ranges);
+  for (auto& [rank, table] : tables) {
+    reserve_inodes(table, kSkippedInodeCount);
+    summary.free_inodes[rank] = std::move(table.free_ranges);
+  }
 }
 
 }  // namespace nsrebuild::planner

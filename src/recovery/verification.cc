@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "recovery/job_scope.h"
 #include "recovery/preconditions.h"
 #include "recovery/recovery.h"
 
@@ -38,9 +39,7 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   if (const auto previous = engine::Job::open_existing(counter.get_store(), location, backend.runtime)) {
     previous->delete_job();
   }
-  const merge::Settings settings{filesystem.metadata_pool,
-                                 filesystem.data_pools,
-                                 {filesystem.in_ranks.begin(), filesystem.in_ranks.end()}};
+  const merge::Settings settings = query_job_scope(backend, filesystem);
   const engine::Job job = engine::Job::create_or_join(
       counter.get_store(), location, serialize(std::pair(settings, scan_options)), backend.runtime);
   counter.notify_agents();

@@ -32,7 +32,7 @@ EntryFacts get_entry_facts(std::string_view payload, bool is_purge_queue) {
         if constexpr (requires { body.expire_position; }) facts.expire_position = body.expire_position;
       },
       event.body);
-  facts.is_reset = std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
+  facts.is_reset = cephfs::is_initial_event(event);
   return facts;
 }
 

@@ -38,7 +38,9 @@ class FactCollector : public scan::ObjectVisitor {
     if (const auto store = scan::try_decode_base_inode(inode, data)) add_link(0, "", *store);
   }
 
-  void visit_other_object(scan::ObjectKind, std::string_view) override {}
+  void visit_other_object(scan::ObjectKind kind, std::string_view name) override {
+    if (kind == scan::ObjectKind::kTable) context_.get_output(kTablesDataset).append_payload(0, name);
+  }
 
   void flush_counters(uint64_t listed_count) {
     context_.add_counter(kObjectsCounter, listed_count);
@@ -98,7 +100,7 @@ class FactCollector : public scan::ObjectVisitor {
   void add_link(InodeNumber parent, std::string_view name, const cephfs::InodeStore& store) {
     const cephfs::Inode& inode = store.inode;
     add_fact(inode.number, PrimaryLink{parent, std::string(name), inode.version, inode.is_directory(),
-                                       inode.dir_hash, store.frag_tree});
+                                       inode.dir_hash, store.frag_tree, inode.layout.pool});
   }
 
   void add_backtrace(InodeNumber inode, std::string_view bytes) {

@@ -53,8 +53,8 @@ class InodeChecker {
     report_violation(context_, code, state_.inode, std::move(detail));
   }
 
-  // The MDS needs neither the mdsdir nor the strays of a stopped rank, so they may be incomplete.
-  bool belongs_to_stopped_rank() const {
+  // An MDS that creates a rank replaces its mdsdir and strays, so they may be incomplete.
+  bool belongs_to_unused_rank() const {
     return cephfs::is_private_directory(state_.inode) &&
            !std::binary_search(settings_.ranks.begin(), settings_.ranks.end(),
                                cephfs::get_inode_rank(state_.inode));
@@ -62,7 +62,7 @@ class InodeChecker {
 
   bool needs_unreachable_report() const {
     return !state_.link && !state_.is_in_snapshot && !state_.is_reported_unreachable &&
-           !belongs_to_stopped_rank();
+           !belongs_to_unused_rank();
   }
 
   void report_unreachable(std::string_view evidence) {
@@ -79,6 +79,14 @@ class InodeChecker {
                       format_link(link.parent, link.name)));
     }
     if (!cephfs::is_private_directory(state_.inode)) ++(link.is_directory ? directory_count_ : file_count_);
+    if (link.layout_pool >= 0 && !cephfs::is_private_directory(state_.inode) &&
+        std::count(settings_.data_pools.begin(), settings_.data_pools.end(), link.layout_pool) == 0) {
+      const auto detached = settings_.detached_pools.find(link.layout_pool);
+      report_inode_violation("unknown_pool", fmt::format("its layout names pool {}, which the MDS map lacks",
+                                                         detached == settings_.detached_pools.end()
+                                                             ? std::to_string(link.layout_pool)
+                                                             : detached->second));
+    }
     if (link.is_directory) {
       state_.leaves = link.frag_tree.get_leaves();
       state_.is_leaf_present.resize(state_.leaves.size());
@@ -134,7 +142,7 @@ class InodeChecker {
   }
 
   void finish_inode() {
-    if (belongs_to_stopped_rank()) return;
+    if (belongs_to_unused_rank()) return;
     for (size_t index = 0; index < state_.leaves.size(); ++index) {
       if (state_.is_leaf_present[index]) continue;
       report_inode_violation("missing_fragment", fmt::format("{} is absent or empty",

@@ -13,6 +13,8 @@ namespace nsrebuild::verify {
 using cephfs::InodeNumber;
 
 constexpr char kFactsDataset[] = "verify_facts";
+// The name of each table object, under key 0.
+constexpr char kTablesDataset[] = "verify_tables";
 constexpr char kViolationsDataset[] = "verify_violations";
 
 // A primary head dentry of the inode. A base inode object has parent 0.
@@ -23,7 +25,8 @@ struct PrimaryLink {
   bool is_directory = false;
   uint8_t dir_hash = 0;
   cephfs::FragTree frag_tree;
-  NSREBUILD_FIELDS(parent, name, version, is_directory, dir_hash, frag_tree)
+  store::PoolId layout_pool = -1;  // -1 for a directory without a layout.
+  NSREBUILD_FIELDS(parent, name, version, is_directory, dir_hash, frag_tree, layout_pool)
 };
 
 // A primary snapshot dentry of the inode.

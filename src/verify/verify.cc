@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "merge/inode_key.h"
 #include "scan/pool_walker.h"
 #include "verify/cycle_check.h"
@@ -39,6 +41,21 @@ void check_base_inodes(engine::DatasetReader& datasets, const merge::Settings& s
   }
 }
 
+// An MDS marks a rank as damaged if one of its tables is absent, also when it restarts a stopped rank.
+void check_tables(engine::DatasetReader& datasets, const merge::Settings& settings, Report& report) {
+  std::set<std::string> stored_names;
+  for (auto cursor = datasets.open_cursor(kTablesDataset, {}); cursor->is_valid(); cursor->advance())
+    stored_names.emplace(cursor->get_payload());
+  for (const cephfs::Rank rank : settings.ranks) {
+    for (const std::string& name :
+         {cephfs::format_inode_table_object_name(rank), cephfs::format_session_map_object_name(rank)}) {
+      if (stored_names.contains(name)) continue;
+      report.violations.push_back({"missing_table", cephfs::get_mdsdir_inode(rank), name + " is absent"});
+      ++report.violation_counts[report.violations.back().code];
+    }
+  }
+}
+
 }  // namespace
 
 void register_tasks(engine::TaskRegistry& registry) {
@@ -65,6 +82,7 @@ Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const me
                 .directory_count = checked.counters[kDirectoriesCounter],
                 .file_count = checked.counters[kFilesCounter]};
   check_base_inodes(runner, settings, report);
+  check_tables(runner, settings, report);
   add_violation_counts(scanned, report);
   add_violation_counts(checked, report);
   add_violation_counts(check_cycles(runner, checked.record_counts[get_pointer_dataset(0)]), report);

@@ -18,6 +18,7 @@ class VerifyTest : public testing::Test, protected FilesystemBuilder {
     write_metadata("100.00000000.inode",
                    cephfs::encode_base_inode(cephfs::make_system_directory_inode(0x100, {})));
     write_dirfrag({0x100}, {});
+    for (const char* name : {"mds0_inotable", "mds0_sessionmap"}) write_metadata(name, "table");
     link_directory(kRootInode, "directory", kDirectory);
     write_dirfrag({kDirectory}, {{"file_head", encode_primary(make_inode_store(kFile))}});
     write_backtrace(kFile, {{kDirectory, "file", 5}, {kRootInode, "directory", 5}});

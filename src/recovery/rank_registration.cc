@@ -1,0 +1,150 @@
+#include "recovery/rank_registration.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "cephfs/inode_table.h"
+#include "job/filesystem_writer.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+constexpr std::string_view kProgressValue = "rank_registration";
+constexpr std::chrono::milliseconds kPollInterval{50};
+
+// Returns `table` without the free numbers that are outside `free_ranges`.
+cephfs::InodeTable restrict_free_ranges(cephfs::InodeTable table,
+                                        const std::vector<cephfs::InodeRange>& free_ranges) {
+  cephfs::InodeNumber used_start = 0;
+  for (const cephfs::InodeRange& range : free_ranges) {
+    table.mark_used({used_start, range.start - used_start});
+    used_start = range.start + range.length;
+  }
+  table.mark_used({used_start, UINT64_MAX});
+  return table;
+}
+
+}  // namespace
+
+// A rank that has lost all of its own objects is still known from its inode numbers. A number beyond a rank
+// without any is corrupt.
+store::Rank count_required_ranks(const job::RecoveryJob& job) {
+  const planner::PlanSummary summary = job.read_plan_summary().value();
+  store::Rank rank_count = 0;
+  while (summary.free_inodes.contains(rank_count)) ++rank_count;
+  return rank_count;
+}
+
+RankRegistration::RankRegistration(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                   std::function<store::FilesystemInfo()> read_mds_map)
+    : coordinator_(coordinator), job_(job), read_mds_map_(std::move(read_mds_map)) {
+  progress_ = deserialize<Progress>(coordinator.memoize_value(kProgressValue, [&] {
+    const store::FilesystemInfo filesystem = read_mds_map_();
+    Progress progress{filesystem.count_registered_ranks(), count_required_ranks(job)};
+    if (progress.next_rank < progress.end_rank) progress.original_max_mds = std::max(filesystem.max_mds, 1);
+    return serialize(progress);
+  }));
+}
+
+void RankRegistration::limit_max_mds() {
+  if (progress_.next_rank >= progress_.end_rank) return;
+  const store::FilesystemInfo filesystem = read_mds_map_();
+  set_max_mds(filesystem, std::clamp(filesystem.max_mds, 1, progress_.next_rank));
+}
+
+void RankRegistration::register_ranks() {
+  if (!progress_.original_max_mds) return;
+  const int32_t original_max_mds = *progress_.original_max_mds;
+  while (progress_.next_rank < progress_.end_rank) {
+    spdlog::info("the MDS map lacks rank {}; starting and stopping it", progress_.next_rank);
+    create_and_stop_rank(progress_.next_rank);
+    spdlog::info("restoring the inode table of rank {}", progress_.next_rank);
+    restore_inode_table(progress_.next_rank);
+    ++progress_.next_rank;
+    save_progress();
+  }
+  restore_max_mds(original_max_mds);
+  progress_.original_max_mds.reset();
+  save_progress();
+}
+
+void RankRegistration::require_no_allocation() const {
+  if (!progress_.allocating_rank) return;
+  throw Error(fmt::format(
+      "a client created files on rank {} before its inode table was restored, which may have overwritten "
+      "older files; run `ceph fs fail {}` and recover again",
+      *progress_.allocating_rank, job_.get_parameters().filesystem_name));
+}
+
+void RankRegistration::set_max_mds(const store::FilesystemInfo& filesystem, int32_t max_mds) {
+  if (filesystem.max_mds == max_mds) return;
+  coordinator_.confirm_lease();
+  job_.get_backend().cluster.set_max_mds(filesystem.name, max_mds);
+}
+
+// A pin to a rank that is not below max_mds has no effect, so max_mds is lowered as soon as `rank` is in. It
+// is raised only if there are enough daemons, so that a command that is killed while it waits leaves it low.
+void RankRegistration::create_and_stop_rank(store::Rank rank) {
+  while (true) {
+    const store::FilesystemInfo filesystem = read_mds_map_();
+    const bool is_registered = filesystem.count_registered_ranks() > rank;
+    const bool lacks_daemons =
+        !is_registered && std::ssize(filesystem.up_ranks) + filesystem.standby_count <= rank;
+    const bool is_next = std::ssize(filesystem.in_ranks) == rank && filesystem.are_all_ranks_active();
+    const int32_t max_mds = !is_registered && !lacks_daemons && is_next ? rank + 1 : rank;
+    if (filesystem.stopped_ranks.contains(rank) && filesystem.max_mds <= rank) return;
+    set_max_mds(filesystem, max_mds);
+    coordinator_.wait_with_reason(
+        fmt::format("rank {}, which the MDS map lacked, to {}{}", rank, is_registered ? "stop" : "start",
+                    lacks_daemons ? "; start more MDS daemons" : ""),
+        kPollInterval);
+  }
+}
+
+void RankRegistration::restore_inode_table(store::Rank rank) {
+  const std::vector<cephfs::InodeRange> free_ranges = job_.read_plan_summary().value().free_inodes.at(rank);
+  const job::FilesystemWriter writer(job_, [&](const job::Control& control) {
+    coordinator_.confirm_lease();
+    job::require_phase(control, job::Phase::kActivating, job::Phase::kActivating);
+    if (!read_mds_map_().stopped_ranks.contains(rank)) {
+      throw Error(
+          fmt::format("rank {} was started before its inode table was restored; repeat the command "
+                      "at once, and do not change max_mds until it ends",
+                      rank));
+    }
+  });
+  const store::ReadRequest request{
+      {job_.get_parameters().settings.metadata_pool, "", cephfs::format_inode_table_object_name(rank)},
+      store::ByteRange{}};
+  writer.update_objects(
+      {request},
+      [&](size_t /*index*/, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
+        const cephfs::InodeTable stored = cephfs::decode_inode_table(object.data);
+        const cephfs::InodeTable restored = restrict_free_ranges(stored, free_ranges);
+        if (restored == stored) return std::nullopt;
+        if (stored.free_ranges != cephfs::make_inode_table(rank).free_ranges) {
+          progress_.allocating_rank = rank;
+          save_progress();
+        }
+        return store::WriteRequest{.object = request.object,
+                                   .replace_data = cephfs::encode_inode_table(restored)};
+      });
+  writer.check_precondition();
+}
+
+void RankRegistration::restore_max_mds(int32_t max_mds) {
+  set_max_mds(read_mds_map_(), max_mds);
+  while (true) {
+    const store::FilesystemInfo filesystem = read_mds_map_();
+    const int64_t in_count = std::ssize(filesystem.in_ranks);
+    if (filesystem.are_all_ranks_active() && in_count <= filesystem.max_mds &&
+        in_count >= std::min(filesystem.max_mds, progress_.end_rank)) {
+      return;
+    }
+    coordinator_.wait_with_reason(fmt::format("{} active MDS ranks", filesystem.max_mds), kPollInterval);
+  }
+}
+
+void RankRegistration::save_progress() { coordinator_.set_value(kProgressValue, serialize(progress_)); }
+
+}  // namespace nsrebuild::recovery
