@@ -12,6 +12,16 @@
 
 namespace nsrebuild::merge {
 
+// One PoolOccupancies, under key 0.
+constexpr std::string_view kPoolOccupanciesDataset = "pool_occupancies";
+struct PoolOccupancy {
+  uint32_t pg_count = 0;
+  uint64_t object_count = 0;
+  std::vector<uint32_t> empty_pgs;  // PG indexes, ascending.
+  NSREBUILD_FIELDS(pg_count, object_count, empty_pgs)
+};
+using PoolOccupancies = std::map<int64_t, PoolOccupancy>;  // By data pool.
+
 // The state of the object that holds a file's backtrace.
 enum class BacktraceObject : uint8_t {
   kPresent,

@@ -126,6 +126,23 @@ cephfs::Time find_newest_fragment_mtime(const DirectoryState& directory) {
   return mtime;
 }
 
+// A directory without a stored dentry is new, or is leaked, or has an ancestor for which this holds.
+bool may_have_lost_entries(const Resolution& resolution) {
+  if (!resolution.is_directory() || resolution.is_unlinked_everywhere ||
+      (resolution.stored_links.empty() && resolution.inode != cephfs::kRootInode)) {
+    return false;
+  }
+  const DirectoryState& directory = resolution.directory;
+  return absl::c_any_of(resolution.findings,
+                        [](const FindingNote& note) {
+                          return note.finding == Finding::kFragmentMissing ||
+                                 note.finding == Finding::kDentryCorrupt;
+                        }) ||
+         absl::c_any_of(directory.fragments, [&](const FragmentSummary& fragment) {
+           return is_leaf(directory.frag_tree, fragment.frag) && lacks_counted_entries(fragment);
+         });
+}
+
 void resolve_fragments(const InodeEvidence& evidence, Resolution& resolution) {
   DirectoryState& directory = resolution.directory;
   const DirectorySummary* recorded = resolution.summary ? &*resolution.summary->directory : nullptr;

@@ -17,6 +17,9 @@ Usage make_usage(const cephfs::FragStat& fragstat, const cephfs::NestStat& rstat
 // Returns the time of the last change to the entries that a stored or journaled fnode records.
 cephfs::Time find_newest_fragment_mtime(const DirectoryState& directory);
 
+// Whether the inode is a directory of the tree whose stored dirfrags may lack entries that they once had.
+bool may_have_lost_entries(const Resolution& resolution);
+
 // Sets the dir_hash and frag_tree of resolution.directory, whose `fragments` are set, and adds the findings.
 void resolve_fragments(const InodeEvidence& evidence, Resolution& resolution);
 

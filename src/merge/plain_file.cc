@@ -124,8 +124,8 @@ std::optional<std::string_view> PlainEncoder::encode_first_object(InodeNumber in
                                                                   const DataObject& object) {
   if (backtrace.object_pool != object.pool || backtrace.is_corrupt || backtrace.depth == 0 ||
       backtrace.inode_pool || !backtrace.layout || backtrace.layout->pool != object.pool ||
-      backtrace.layout->custom || backtrace.symlink_target || !object.rados_namespace.empty() ||
-      object.index != 0 || !object.stat) {
+      backtrace.layout->custom || backtrace.symlink_target || backtrace.has_loss_marker ||
+      !object.rados_namespace.empty() || object.index != 0 || !object.stat) {
     return std::nullopt;
   }
   return encode_fields(backtrace.name, kPlainFirstObjectTag, backtrace.version,

@@ -43,6 +43,7 @@ struct Onode {
   std::optional<std::string_view> backtrace;
   std::optional<std::string_view> layout;
   std::optional<std::string_view> symlink;
+  bool has_loss_marker = false;
 };
 
 Onode decode_onode(std::string_view value);

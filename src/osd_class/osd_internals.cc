@@ -126,8 +126,8 @@ class BlueStorePg : public scan::PgReader, private scan::PgReader::Object {
   std::optional<scan::ObjectAttributes> read_attributes() override {
     const auto info = store::decode_object_info(onode_.object_info);
     if (!info) return std::nullopt;
-    return scan::ObjectAttributes{info->size,       info->mtime_ns, info->truncate_sequence,
-                                  onode_.backtrace, onode_.layout,  onode_.symlink};
+    return scan::ObjectAttributes{info->size,    info->mtime_ns, info->truncate_sequence, onode_.backtrace,
+                                  onode_.layout, onode_.symlink, onode_.has_loss_marker};
   }
 
   std::optional<std::string_view> read_omap_header() override {

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "engine/groups.h"
+#include "planner/check_objects.h"
 #include "planner/losses.h"
 #include "planner/snapshot_history.h"
 #include "planner/snapshot_records.h"
@@ -35,6 +37,7 @@ const Stage kResolveInodes{"resolve-inodes",
                            {},
                            1,
                            true};
+const Stage kCheckObjects{"check-objects", "resolve", check_objects, {kIncompleteFilesDataset}, {}, {}, 10};
 const Stage kRequireParents{
     "require-parents", "resolve", require_parents, {kRequiredParentsDataset}, {kDirectoryRowsDataset}, {}, 2};
 const Stage kSettleNames{"settle-names",
@@ -126,6 +129,17 @@ std::vector<ProjectSummary> summarize_projects(engine::DatasetReader& reader) {
   return projects;
 }
 
+void read_scan_results(engine::DatasetReader& reader, StageParameters& parameters) {
+  for (auto cursor = reader.open_cursor(merge::kIncompleteJournalsDataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    parameters.settings.incomplete_journal_ranks.push_back(cursor->get_key());
+  }
+  parameters.pool_occupancies =
+      engine::GroupReader<merge::PoolOccupancies>(reader, merge::kPoolOccupanciesDataset, {})
+          .read_last(0)
+          .value();
+}
+
 // Runs stages, and sums their results.
 class StageSequence {
  public:
@@ -163,9 +177,10 @@ class StageSequence {
 }  // namespace
 
 void register_tasks(engine::TaskRegistry& registry) {
-  for (const Stage* stage : {&kResolveInodes, &kRequireParents, &kSettleNames, &kCutCycles, &kPlaceInodes,
-                             &kCheckSnapshots, &kFillLostFound, &kInferAttributes, &kTracePaths,
-                             &kSumStatistics, &kRouteChanges, &kBuildObjects, &kCheckDentries}) {
+  for (const Stage* stage :
+       {&kResolveInodes, &kCheckObjects, &kRequireParents, &kSettleNames, &kCutCycles, &kPlaceInodes,
+        &kCheckSnapshots, &kFillLostFound, &kInferAttributes, &kTracePaths, &kSumStatistics, &kRouteChanges,
+        &kBuildObjects, &kCheckDentries}) {
     registry.emplace(stage->name, stage->function);
   }
 }
@@ -174,10 +189,14 @@ PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& setti
   PlanSummary summary;
   StageParameters parameters{settings};
   parameters.snapshot_history = read_snapshot_history(runner, settings);
+  read_scan_results(runner, parameters);
   StageSequence stages(runner, parameters);
 
   const engine::StageResult resolved = stages.run_stage(kResolveInodes);
   plan_snap_table(runner, resolved, summary, parameters);
+  if (find_damaged_pgs(resolved, parameters)) stages.run_stage(kCheckObjects);
+  parameters.may_have_lost_renames = !parameters.settings.incomplete_journal_ranks.empty() ||
+                                     stages.get_counter(kIncompleteDirectoryCounter) > 0;
   stages.run_stage(kRequireParents);
   stages.run_stage(kSettleNames);
   stages.run_stage(kCutCycles);

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "merge/absent_objects.h"
 #include "merge/placement.h"
 #include "merge/settings.h"
 #include "planner/ancestry.h"
@@ -84,7 +85,9 @@ struct BacktraceRequest {
   uint64_t version = 0;
   int64_t object_pool = -1;
   std::optional<merge::FileState> file;
-  NSREBUILD_FIELDS(inode, name, version, object_pool, file)
+  bool marks_data_loss = false;
+  merge::CompactLayout directory_layout;
+  NSREBUILD_FIELDS(inode, name, version, object_pool, file, marks_data_loss, directory_layout)
 };
 using PathRequest = std::variant<AuditRequest, BacktraceRequest>;
 
@@ -178,8 +181,12 @@ struct StageParameters {
   merge::SnapshotHistory snapshot_history;
   InodeRange new_directory_inodes;
   std::vector<merge::FindingNote> system_findings;
+  merge::PoolOccupancies pool_occupancies;
+  std::map<int64_t, std::vector<uint32_t>>
+      damaged_pgs;                    // By data pool, the PGs that lost objects, ascending.
+  bool may_have_lost_renames = true;  // See merge::NameContest.
   NSREBUILD_FIELDS(settings, settles_statistics, has_custom_layouts, snapshot_history, new_directory_inodes,
-                   system_findings)
+                   system_findings, pool_occupancies, damaged_pgs, may_have_lost_renames)
 
   bool infers_attributes() const { return settings.infer_owners || has_custom_layouts; }
 };

@@ -14,7 +14,10 @@ bool depends_on_descendants(const DirectoryRow& row) {
 void require_directory(InodeNumber inode, DirectoryRow row, bool is_journal_only, Emitter& emitter) {
   emitter.emit_record(kVerdictsDataset, inode, merge::Verdict{merge::Verdict::kRequired});
   if (row.link.parent != 0)
-    emitter.emit_contender({.inode = inode, .claim = row.link, .is_journal_only = is_journal_only});
+    emitter.emit_contender({.inode = inode,
+                            .claim = row.link,
+                            .is_journal_only = is_journal_only,
+                            .is_backtrace_only = row.has_lost_attributes});
   if (row.state != DirectoryRow::kReferenced) return;
   row.revision = DirectoryRow::kRequired;
   row.state = DirectoryRow::kLive;

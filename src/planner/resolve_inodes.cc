@@ -7,6 +7,7 @@
 #include "merge/plain_file.h"
 #include "merge/resolve.h"
 #include "merge/snapshot_resolution.h"
+#include "planner/check_objects.h"
 #include "planner/emitter.h"
 #include "planner/snapshot_planner.h"
 #include "planner/stages.h"
@@ -223,6 +224,8 @@ class InodeResolver {
         resolution.file.layout != merge::CompactLayout{settings_.data_pools.front()}) {
       context_.raise_maximum(kCustomLayoutMaximum, 1);
     }
+    emit_incomplete_file(evidence, resolution, context_, emitter_);
+    if (merge::may_have_lost_entries(resolution)) context_.add_counter(kIncompleteDirectoryCounter, 1);
     if (evidence.is_parent || resolution.is_directory()) emit_row(resolution);
     if (merge::is_intact_file(resolution) && !may_reset_first) {
       ++intact_file_count_;
@@ -261,7 +264,10 @@ class InodeResolver {
       if (claim.source == merge::Source::kDentry) {
         incumbents.emplace(claim.parent, claim.source_object, claim.name);
       } else {
-        emitter_.emit_contender({resolution.inode, claim, is_remote, is_journal_only});
+        const bool is_backtrace_only = claim.source >= merge::Source::kOwnBacktrace && !resolution.summary &&
+                                       resolution.stored_links.empty();
+        emitter_.emit_contender(
+            {resolution.inode, claim, is_remote, is_journal_only, std::nullopt, is_backtrace_only});
       }
     };
     if (is_linked && resolution.location->parent != 0) {

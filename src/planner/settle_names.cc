@@ -223,8 +223,10 @@ class NameSettler {
     if (emitter_.get_parameters().snapshot_history.has_snapshots) emit_journaled_removals(state);
     if (state.is_leaf_incomplete || absl::c_any_of(state.vacated, std::mem_fn(&VacatedDentry::is_corrupt)))
       contest.stored_fnode_version = 0;
+    contest.may_have_lost_renames = emitter_.get_parameters().may_have_lost_renames;
     for (const auto& [inode, verdict] : merge::settle_name(std::move(contest))) {
       emit_verdict(inode, verdict);
+      if (verdict.kind == Verdict::kNoted) continue;
       // The cycle check must not follow the lost link. fill_lost_found revises the row again.
       if (!verdict.is_remote && (!verdict.dentry || verdict.dentry->summary.directory)) {
         emitter_.emit_record(kDirectoryRowsDataset, inode, DirectoryRow{DirectoryRow::kEvicted});

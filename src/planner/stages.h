@@ -10,6 +10,8 @@ namespace nsrebuild::planner {
 
 // By inode: applies the rules that need only the inode's own evidence.
 void resolve_inodes(engine::TaskContext& context);
+// By inode: tells the lost objects of a file from its holes.
+void check_objects(engine::TaskContext& context);
 // By parent: finds the directories that exist only because an inode below them does.
 void require_parents(engine::TaskContext& context);
 // By parent: settles null dentries and name collisions, and finds misplaced dentries.
@@ -37,6 +39,7 @@ void check_dentries(engine::TaskContext& context);
 
 constexpr std::string_view kFileCounter = "files";
 constexpr std::string_view kDirectoryCounter = "directories";
+constexpr std::string_view kIncompleteDirectoryCounter = "incomplete_directories";
 constexpr std::string_view kChangedInodeCounter = "changed_inodes";
 constexpr std::string_view kCustomLayoutMaximum = "has_custom_layouts";
 constexpr std::string_view kUnlistedSnapshotCounter = "unlisted_snapshots";

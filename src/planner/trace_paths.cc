@@ -181,7 +181,13 @@ class PathTracer {
       backtrace.old_pools = request.file->old_pools;
       if (backtrace.pool == request.object_pool) {
         edit.xattrs[cephfs::kLayoutXattr] = cephfs::encode_layout(merge::expand_layout(request.file->layout));
+        if (request.file->symlink_target)
+          edit.xattrs[cephfs::kSymlinkXattr] = cephfs::encode_symlink_target(*request.file->symlink_target);
+        if (request.marks_data_loss) edit.xattrs[merge::kLossMarkerXattr] = "1";
       }
+    } else if (request.directory_layout.pool >= 0) {
+      edit.xattrs[cephfs::kLayoutXattr] =
+          cephfs::encode_layout(merge::expand_layout(request.directory_layout));
     }
     edit.xattrs[cephfs::kBacktraceXattr] = cephfs::encode_backtrace(backtrace);
     emitter_.emit_object_edit({request.inode, 0, request.object_pool}, std::move(edit));

@@ -149,6 +149,7 @@ void EvidenceExtractor::decode_own_backtrace(cephfs::InodeNumber inode, const Ob
   if (record.is_corrupt) backtrace_ = {.pool = pool_};
   if (!backtrace_.ancestors.empty()) chain_writer_.prefetch_claims(get_chain(inode));
   record.object_pool = pool_;
+  record.has_loss_marker = attributes.has_loss_marker;
   if (const std::string_view layout = attributes.layout.value_or(""); layout != layout_bytes_) {
     record.layout = extract_layout(layout);
     layout_bytes_ = layout;

@@ -40,7 +40,8 @@ struct ObjectAttributes {
   std::optional<std::string_view> backtrace;
   std::optional<std::string_view> layout;
   std::optional<std::string_view> symlink;
-  NSREBUILD_FIELDS(size, mtime_ns, truncate_sequence, backtrace, layout, symlink)
+  bool has_loss_marker = false;
+  NSREBUILD_FIELDS(size, mtime_ns, truncate_sequence, backtrace, layout, symlink, has_loss_marker)
 };
 
 // Receives the omap entries of one dirfrag.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "merge/evidence.h"
 #include "scan/encoding_refusal.h"
 #include "store/placement.h"
 
@@ -36,7 +37,8 @@ ObjectAttributes get_attributes(const store::ReadResult& result) {
           result.truncate_sequence,
           find_xattr(result, cephfs::kBacktraceXattr),
           find_xattr(result, cephfs::kLayoutXattr),
-          find_xattr(result, cephfs::kSymlinkXattr)};
+          find_xattr(result, cephfs::kSymlinkXattr),
+          find_xattr(result, merge::kLossMarkerXattr).has_value()};
 }
 
 // Returns the position of each object, or nothing if a foreign object's locator key makes them unknown.

@@ -21,7 +21,8 @@ enum class SystemTaskKind : uint8_t { kJournal, kPurgeQueue, kTables };
 struct SystemTask {
   SystemTaskKind kind = SystemTaskKind::kTables;
   cephfs::Rank rank = 0;
-  NSREBUILD_FIELDS(kind, rank)
+  merge::PoolOccupancies occupancies;  // kTables passes these on to the planner.
+  NSREBUILD_FIELDS(kind, rank, occupancies)
 };
 
 // The stream offsets of prepared peer updates whose outcome is not known yet, by leader and request.
@@ -211,16 +212,17 @@ class SystemScanner {
 
 }  // namespace
 
-std::vector<engine::TaskSpec> make_system_tasks(const merge::Settings& settings) {
+std::vector<engine::TaskSpec> make_system_tasks(const merge::Settings& settings,
+                                                const merge::PoolOccupancies& occupancies) {
   std::vector<engine::TaskSpec> tasks;
-  const auto add_task = [&](SystemTask task, std::string description) {
+  const auto add_task = [&](const SystemTask& task, std::string description) {
     tasks.push_back({serialize(task), {0, 0}, "", std::move(description)});
   };
   for (const cephfs::Rank rank : settings.ranks) {
     add_task({SystemTaskKind::kJournal, rank}, fmt::format("journal of rank {}", rank));
     add_task({SystemTaskKind::kPurgeQueue, rank}, fmt::format("purge queue of rank {}", rank));
   }
-  add_task({SystemTaskKind::kTables}, "inode tables and snap table");
+  add_task({SystemTaskKind::kTables, 0, occupancies}, "inode tables and snap table");
   return tasks;
 }
 
@@ -233,6 +235,7 @@ void run_system_task(engine::TaskContext& context) {
     case SystemTaskKind::kPurgeQueue:
       return scanner.scan_purge_queue(task.rank);
     case SystemTaskKind::kTables:
+      context.get_output(merge::kPoolOccupanciesDataset).append_record(0, task.occupancies);
       return scanner.scan_tables();
   }
 }

@@ -40,7 +40,8 @@ TEST_F(FindingTest, JournalOnlyFileExistsUnlessItsDirfragIsNewer) {
   }
   fs.write_journal(blob);
   recover_and_verify();
-  EXPECT_EQ(outcome.list_codes(find_inode("/a/new")), (Codes{"dentry-restored", "backtrace-missing"}));
+  EXPECT_EQ(outcome.list_codes(find_inode("/a/new")),
+            (Codes{"dentry-restored", "backtrace-missing", "data-uncertain"}));
   EXPECT_EQ(find_inode("/a/stale"), 0);
   EXPECT_EQ(find_inode("/lost+found"), 0);
 }
