@@ -2,7 +2,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include <set>
 #include <utility>
 
 #include "lab/simulation/sequence/violation.h"
@@ -73,16 +72,17 @@ void Model::end_operation(uint64_t id, Reply reply, InodeNumber created_inode) {
 }
 
 void Model::check_tree(const ModelTree& actual) {
-  std::set<std::string> differences;
+  std::vector<std::string> fewest_differences;
   std::vector<State> matches;
   for (const State& state : states_) {
-    if (const auto difference = find_difference(state.tree, actual)) {
-      differences.insert(*difference);
-    } else {
+    std::vector<std::string> differences = list_differences(state.tree, actual);
+    if (differences.empty()) {
       matches.push_back({actual, state.effects});
+    } else if (fewest_differences.empty() || differences.size() < fewest_differences.size()) {
+      fewest_differences = std::move(differences);
     }
   }
-  if (matches.empty()) throw Violation("{}", fmt::join(differences, " | or: "));
+  if (matches.empty()) throw Violation("{}", fmt::join(fewest_differences, "; "));
   states_ = std::move(matches);
   open_operations_.clear();
 }

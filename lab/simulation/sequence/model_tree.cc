@@ -9,8 +9,6 @@
 namespace nsrebuild::lab {
 namespace {
 
-using Difference = std::optional<std::string>;
-
 // Returns 0 if the name does not exist.
 InodeNumber find_inode(const ModelTree& tree, const EntryName& entry) {
   const auto directory = tree.inodes.find(entry.directory);
@@ -94,52 +92,46 @@ bool match_inode(const ModelInode& expected, ModelInode actual) {
   return actual == expected;
 }
 
-class TreeComparison {
- public:
-  TreeComparison(const ModelTree& expected, const ModelTree& actual) : expected_(expected), actual_(actual) {}
+struct TreeComparison {
+  const ModelTree& expected_tree;
+  const ModelTree& actual_tree;
+  std::vector<std::string> differences;
 
-  Difference compare_inodes(const std::string& path, InodeNumber expected_number, InodeNumber number) const {
-    const bool is_new = expected_number >= kFirstPlaceholderInode && !expected_.inodes.contains(number);
+  void compare_inodes(const std::string& path, InodeNumber expected_number, InodeNumber number) {
+    const bool is_new = expected_number >= kFirstPlaceholderInode && !expected_tree.inodes.contains(number);
     if (number != expected_number && !is_new)
-      return fmt::format("{} is inode {:#x}; expected {:#x}", path, number, expected_number);
-    const ModelInode& expected = expected_.inodes.at(expected_number);
-    const ModelInode& actual = actual_.inodes.at(number);
+      return differences.push_back(
+          fmt::format("{} is inode {:#x}; expected {:#x}", path, number, expected_number));
+    const ModelInode& expected = expected_tree.inodes.at(expected_number);
+    const ModelInode& actual = actual_tree.inodes.at(number);
     if (!match_inode(expected, actual)) {
-      return fmt::format("{} (inode {:#x}) has {}; expected {}", path, number, describe_inode(actual),
-                         describe_inode(expected));
+      differences.push_back(fmt::format("{} (inode {:#x}) has {}; expected {}", path, number,
+                                        describe_inode(actual), describe_inode(expected)));
     }
-    return compare_entries(path, expected, actual);
+    compare_entries(path, expected, actual);
   }
 
- private:
-  Difference compare_entries(const std::string& path, const ModelInode& expected,
-                             const ModelInode& actual) const {
+  void compare_entries(const std::string& path, const ModelInode& expected, const ModelInode& actual) {
     for (const auto& [name, inode] : expected.entries) {
-      const auto found = actual.entries.find(name);
-      if (found == actual.entries.end())
-        return fmt::format("{}/{} (inode {:#x}) is missing", path, name, inode);
-      if (Difference difference = compare_inodes(fmt::format("{}/{}", path, name), inode, found->second))
-        return difference;
+      if (actual.entries.contains(name)) {
+        compare_inodes(fmt::format("{}/{}", path, name), inode, actual.entries.at(name));
+      } else {
+        differences.push_back(fmt::format("{}/{} (inode {:#x}) is missing", path, name, inode));
+      }
     }
     for (const auto& [name, inode] : actual.entries) {
-      if (expected.entries.contains(name)) continue;
-      if (Difference difference = check_additional_entry(fmt::format("{}/{}", path, name), inode))
-        return difference;
+      if (!expected.entries.contains(name)) check_additional_entry(fmt::format("{}/{}", path, name), inode);
     }
-    return std::nullopt;
   }
 
-  Difference check_additional_entry(const std::string& path, InodeNumber number) const {
+  void check_additional_entry(const std::string& path, InodeNumber number) {
     if (path.starts_with(fmt::format("/{}", kLostAndFoundName))) {
-      if (expected_.inodes.contains(number)) return compare_inodes(path, number, number);
-      const ModelInode& actual = actual_.inodes.at(number);
+      if (expected_tree.inodes.contains(number)) return compare_inodes(path, number, number);
+      const ModelInode& actual = actual_tree.inodes.at(number);
       if (S_ISDIR(actual.type)) return compare_entries(path, {}, actual);
     }
-    return fmt::format("{} (inode {:#x}) should not exist", path, number);
+    differences.push_back(fmt::format("{} (inode {:#x}) should not exist", path, number));
   }
-
-  const ModelTree& expected_;
-  const ModelTree& actual_;
 };
 
 }  // namespace
@@ -203,8 +195,10 @@ void ModelTree::renumber_inode(InodeNumber old_number, InodeNumber new_number) {
   }
 }
 
-std::optional<std::string> find_difference(const ModelTree& expected, const ModelTree& actual) {
-  return TreeComparison(expected, actual).compare_inodes("", cephfs::kRootInode, cephfs::kRootInode);
+std::vector<std::string> list_differences(const ModelTree& expected, const ModelTree& actual) {
+  TreeComparison comparison{expected, actual};
+  comparison.compare_inodes("", cephfs::kRootInode, cephfs::kRootInode);
+  return comparison.differences;
 }
 
 }  // namespace nsrebuild::lab

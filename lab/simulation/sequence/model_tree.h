@@ -78,8 +78,8 @@ struct ModelTree {
   bool operator==(const ModelTree&) const = default;
 };
 
-// Describes the first difference. lost+found of `actual` may have further directories, and the inodes that
+// Describes each difference. lost+found of `actual` may have further directories, and the inodes that
 // have no name in `expected`.
-std::optional<std::string> find_difference(const ModelTree& expected, const ModelTree& actual);
+std::vector<std::string> list_differences(const ModelTree& expected, const ModelTree& actual);
 
 }  // namespace nsrebuild::lab

@@ -89,12 +89,17 @@ class Sequence {
     const JobState job = read_job_state();
     const bool is_open = !service_ && job.has_plan && job.phase <= Phase::kPublishing;
     const bool needs_job = !service_ && (!job.has_plan || job.phase >= Phase::kFinished);
+    const bool is_partly_reverted =
+        job.has_plan && (job.phase == Phase::kUndoing || job.phase == Phase::kAbandoned);
+    const bool has_written = job.phase >= Phase::kPublishing && job.phase <= Phase::kRepaired;
     const std::pair<Step, size_t> weights[] = {
-        {&Sequence::run_plan, needs_job ? 20 : 2},
+        {&Sequence::run_plan, needs_job     ? 20
+                              : has_written ? 8
+                                            : 2},
         {&Sequence::run_recover, needs_job ? 8 : 3},
         {&Sequence::run_publish, is_open ? 12 : 2},
         {&Sequence::run_undo, 2},
-        {&Sequence::run_cleanup, 3},
+        {&Sequence::run_cleanup, is_partly_reverted ? 25 : 3},
         {&Sequence::run_mount, !is_open                        ? 1
                                : job.phase == Phase::kPlanning ? 5
                                                                : 20},
