@@ -49,7 +49,9 @@ MissingEntries count_missing_entries(const Resolution& resolution,
       shared_found = shared_found.value_or(Usage{}) += found;
       continue;
     }
-    shared_expected -= make_usage(fnode->accounted_fragstat, fnode->accounted_rstat);
+    // After an interrupted split, a new leaf may hold entries that its fnode does not account for.
+    const bool is_new_leaf = resolution.summary && !is_leaf(resolution.summary->directory->frag_tree, leaf);
+    shared_expected -= is_new_leaf ? found : make_usage(fnode->accounted_fragstat, fnode->accounted_rstat);
     const bool is_complete = stored != nullptr && stored->fnode &&
                              stored->usage.entry_files >= stored->fnode->fragstat.file_count &&
                              stored->usage.entry_directories >= stored->fnode->fragstat.subdirectory_count;
