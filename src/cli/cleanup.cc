@@ -11,17 +11,23 @@ namespace {
 
 void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
   const Connection connection(options);
-  const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
-  recovery::clean_up_job(job, discards_audit_log);
+  // A repeated command must not go on to the job before the partly deleted one.
+  std::optional<uint64_t> number =
+      job::RecoveryJob::finish_deletion(connection.get_backend(), options.selector);
+  if (!number) {
+    const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
+    recovery::clean_up_job(job, discards_audit_log);
+    number = job.get_number();
+  }
   const std::vector<uint64_t> remaining =
       job::RecoveryJob::list_numbers(connection.get_backend(), options.selector);
   if (options.is_json()) {
-    print_json({{"deleted_job", job.get_number()}, {"remaining_jobs", remaining}});
+    print_json({{"deleted_job", *number}, {"remaining_jobs", remaining}});
   } else if (remaining.empty()) {
-    fmt::print("Deleted job {}. No job of this filesystem remains in pool '{}'.\n", job.get_number(),
+    fmt::print("Deleted job {}. No job of this filesystem remains in pool '{}'.\n", *number,
                options.selector.get_state_pool_name());
   } else {
-    fmt::print("Deleted job {}. Remaining jobs: {}.\n", job.get_number(), fmt::join(remaining, ", "));
+    fmt::print("Deleted job {}. Remaining jobs: {}.\n", *number, fmt::join(remaining, ", "));
   }
 }
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "cli/client_list.h"
 #include "cli/commands.h"
 #include "cli/confirmation.h"
 #include "cli/request.h"
@@ -9,7 +10,8 @@ namespace nsrebuild::cli {
 
 void register_undo_command(CLI::App& app, CommonOptions& options) {
   CLI::App& command = add_command(
-      app, options, "undo", "Restore what the latest job overwrote, if no MDS or client has written since");
+      app, options, "undo",
+      "Abandon the latest job and restore what it overwrote, if no MDS or client has written since");
   const auto is_confirmed = std::make_shared<bool>(false);
   command.add_flag("-y,--yes", *is_confirmed, "Do not ask, even if stdin is a terminal");
   add_worker_options(command, options);
@@ -20,7 +22,9 @@ void register_undo_command(CLI::App& app, CommonOptions& options) {
     if (!*is_confirmed && isatty(STDIN_FILENO) == 1) {
       confirm_action(fmt::format("Return the filesystem to its state before job {}?", job.get_number()));
     }
-    print_outcome(job, run_with_progress(job, {recovery::RequestKind::kUndo}, options), options, false);
+    const std::string outcome = run_with_progress(job, {recovery::RequestKind::kUndo}, options);
+    if (!options.is_json()) fmt::print("{}{}", format_blocklisted_clients(job), format_manager_advice(job));
+    print_outcome(job, outcome, options, false);
   });
 }
 

@@ -18,7 +18,7 @@ std::optional<std::string> read_control_bytes(store::ObjectStore& store, const s
 }
 
 Control decode_control(const std::optional<std::string>& bytes) {
-  return bytes ? deserialize<Control>(*bytes) : Control{.phase = Phase::kAbandoned};
+  return bytes ? deserialize<Control>(*bytes) : Control{.phase = Phase::kRetired};
 }
 
 std::map<std::string, std::string> encode_control(const Control& control) {
@@ -30,9 +30,9 @@ std::map<std::string, std::string> encode_control(const Control& control) {
 }  // namespace
 
 std::string_view get_phase_name(Phase phase) {
-  constexpr std::array<std::string_view, 9> kNames = {"planning", "publishing", "reopening",
-                                                      "repaired", "activating", "finished",
-                                                      "undoing",  "undone",     "abandoned"};
+  constexpr std::array<std::string_view, 10> kNames = {"planning",   "publishing", "reopening", "repaired",
+                                                       "activating", "finished",   "undoing",   "undone",
+                                                       "abandoned",  "abandoned"};
   return kNames.at(static_cast<size_t>(phase));
 }
 

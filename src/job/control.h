@@ -21,7 +21,8 @@ enum class Phase : uint8_t {
   kFinished,
   kUndoing,
   kUndone,
-  kAbandoned,  // A later job replaces this one, or this one is being deleted.
+  kAbandoned,  // Its half-done writes are being rolled back or completed, so that a later job can replace it.
+  kRetired,    // It is abandoned or being deleted, and writes nothing more.
 };
 
 std::string_view get_phase_name(Phase phase);
@@ -51,8 +52,20 @@ struct Control {
   bool has_client_writes = false;  // Set before a mount's first write, and never cleared.
   bool has_started_publication = false;
   bool is_audit_exported = false;  // Set after the whole audit log is written out. `cleanup` requires it.
-  NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes, has_started_publication, is_audit_exported)
+  // From Phase::kUndoing on: every planned directory is still written, so the old journals add nothing.
+  bool has_complete_tree = false;
+  bool holds_evidence = false;  // In Phase::kRetired: see recovery/inherited_evidence.h.
+  static constexpr size_t kRequiredFieldCount = 6;
+  NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes, has_started_publication, is_audit_exported,
+                   has_complete_tree, holds_evidence)
 
+  // `target` is Phase::kUndoing or later.
+  void interrupt_repair(Phase target) {
+    has_complete_tree |= phase >= Phase::kReopening && phase <= Phase::kFinished;
+    phase = target;
+  }
+  // Whether the job is abandoned, and may have the only copy of an inode or of a mount's operation.
+  bool may_hold_evidence() const { return holds_evidence || (phase == Phase::kAbandoned && has_writes()); }
   // Whether the job or a mount may have written to the filesystem.
   bool has_writes() const { return has_started_publication || has_client_writes; }
   // A holder loses the lease as soon as the phase is past Phase::kPublishing.
@@ -66,7 +79,7 @@ class ControlObject {
   ControlObject(store::ObjectStore& store, const engine::JobLocation& location);
 
   void create_if_absent() const;
-  // The control object of a deleted job reads as Phase::kAbandoned.
+  // The control object of a deleted job reads as Phase::kRetired.
   Control read_control() const;
   // Applies `modify` atomically and returns the result. `modify` must be idempotent: it runs again after a
   // concurrent update or a lost reply. It may throw.

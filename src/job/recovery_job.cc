@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "job/format_1.h"
 #include "job/writer_registry.h"
@@ -101,7 +102,14 @@ std::optional<RecoveryJob> RecoveryJob::find_by_number(const Backend& backend, c
   std::optional<engine::Job> engine_job =
       engine::Job::open_existing(counter.get_store(), location, backend.runtime);
   if (!engine_job) return std::nullopt;
-  return RecoveryJob(backend, number, location, std::move(*engine_job));
+  RecoveryJob job(backend, number, location, std::move(*engine_job));
+  if (!job.engine_job_.is_partly_deleted()) return job;
+  try {
+    job.delete_state();
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != EPERM && error.get_error_number() != EACCES) throw;
+  }
+  return std::nullopt;
 }
 
 std::optional<RecoveryJob> RecoveryJob::find(const Backend& backend, const JobSelector& selector) {
@@ -137,6 +145,11 @@ RecoveryJob RecoveryJob::create_or_join(const Backend& backend, store::PoolId st
       engine::Job::create_or_join(counter.get_store(), location, serialize(parameters), backend.runtime));
   job.get_control_object().create_if_absent();
   counter.raise_number(number);
+  // This process was paused while a job with this number was created, replaced and deleted.
+  if (!job.is_newest()) {
+    throw Error(fmt::format("another command has replaced job {} in the meantime", number),
+                ExitCode::kRefused);
+  }
   return job;
 }
 
@@ -148,6 +161,20 @@ std::vector<uint64_t> RecoveryJob::list_numbers(const Backend& backend, const Jo
     if (find_by_number(backend, *counter, number)) numbers.push_back(number);
   }
   return numbers;
+}
+
+std::optional<uint64_t> RecoveryJob::finish_deletion(const Backend& backend, const JobSelector& selector) {
+  const std::optional<JobCounter> counter = JobCounter::find(backend, selector);
+  for (uint64_t number = counter ? counter->read_number() : 0; number > 0; --number) {
+    if (selector.job_number != 0 && selector.job_number != number) continue;
+    const engine::JobLocation location = counter->get_job_location(number);
+    const auto engine_job = engine::Job::open_existing(counter->get_store(), location, backend.runtime);
+    if (!engine_job) continue;
+    if (!engine_job->is_partly_deleted()) break;
+    RecoveryJob(backend, number, location, *engine_job).delete_state();
+    return number;
+  }
+  return std::nullopt;
 }
 
 std::optional<planner::PlanSummary> RecoveryJob::read_plan_summary() const {
@@ -184,7 +211,7 @@ std::optional<std::string> RecoveryJob::query_stale_reason() const {
 }
 
 bool RecoveryJob::is_newest() const {
-  return JobCounter(backend_, location_.pool, parameters_.filesystem_id).read_number() <= number_ &&
+  return get_counter().read_number() <= number_ &&
          get_store().read_object({get_control_object().get_object_id()}).exists;
 }
 

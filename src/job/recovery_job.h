@@ -74,6 +74,7 @@ class JobCounter {
 class RecoveryJob {
  public:
   // Returns nullopt if the job does not exist. Throws Error(kRefused) if the filesystem does not.
+  // A partly deleted job does not exist, and its deletion is finished if the caller's key permits that.
   static std::optional<RecoveryJob> find(const Backend& backend, const JobSelector& selector);
   // Like find, but without a monitor query.
   static std::optional<RecoveryJob> find_by_number(const Backend& backend, const JobCounter& counter,
@@ -85,6 +86,8 @@ class RecoveryJob {
                                     const JobParameters& parameters, uint64_t previous_number);
   // The numbers of the filesystem's existing jobs, ascending.
   static std::vector<uint64_t> list_numbers(const Backend& backend, const JobSelector& selector);
+  // If the selected job is partly deleted, finishes that and returns its number.
+  static std::optional<uint64_t> finish_deletion(const Backend& backend, const JobSelector& selector);
 
   uint64_t get_number() const { return number_; }
   const Backend& get_backend() const { return backend_; }
@@ -95,6 +98,7 @@ class RecoveryJob {
   // Its open_datasets() reads planner::kPlanDatasets, if it is called after the plan is committed.
   const engine::Job& get_engine_job() const { return engine_job_; }
   ControlObject get_control_object() const { return {get_store(), location_}; }
+  JobCounter get_counter() const { return {backend_, location_.pool, parameters_.filesystem_id}; }
   // Whether the job still exists, and no later job has been created.
   bool is_newest() const;
 

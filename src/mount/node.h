@@ -35,6 +35,11 @@ constexpr bool is_orphan_directory(InodeNumber inode) { return inode >= kFirstOr
 // Returns the orphan directory that holds `inode` once it is unlinked.
 NodePtr make_orphan_directory_node(InodeNumber inode);
 
+// The stray directory that an orphan ends in.
+inline InodeNumber get_orphan_stray_directory(InodeNumber inode) {
+  return cephfs::get_stray_inode(0, inode % cephfs::kStrayDirectoriesPerRank);
+}
+
 store::ObjectId get_orphan_directory_object(const engine::JobLocation& location, InodeNumber directory);
 store::ObjectId get_base_inode_object(store::PoolId metadata_pool, InodeNumber inode);
 

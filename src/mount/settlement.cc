@@ -93,8 +93,7 @@ class Settlement {
 
   void move_to_stray_directory(const cephfs::Dentry& dentry) {
     const cephfs::Inode& inode = dentry.store.inode;
-    const NodePtr stray =
-        locate_directory(cephfs::get_stray_inode(0, inode.number % cephfs::kStrayDirectoriesPerRank));
+    const NodePtr stray = locate_directory(get_orphan_stray_directory(inode.number));
     queue_[{get_depth(*stray), stray->inode}] = stray;
     const std::string name = cephfs::format_stray_dentry_name(inode.number);
     Transaction transaction = start_transaction();

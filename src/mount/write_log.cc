@@ -19,7 +19,7 @@ std::string format_slot_key(size_t slot) { return fmt::format("{}{}", kSlotPrefi
 
 }  // namespace
 
-std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer) {
+std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, bool has_mds_run) {
   const job::RecoveryJob& job = writer.get_job();
   std::vector<std::string> keys;
   store::for_each_omap_entry(
@@ -29,7 +29,14 @@ std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer) {
           throw Error(
               fmt::format("the mount's log has format version {}; expected {}", version, kLogFormatVersion));
         }
-        apply_transaction(writer, deserialize<TransactionRecord>(value));
+        auto record = deserialize<TransactionRecord>(value);
+        if (has_mds_run) {
+          record.truncation.reset();
+          std::erase_if(record.steps, [&](const WriteStep& step) {
+            return !step.require_version && step.object.pool != job.get_location().pool;
+          });
+        }
+        apply_transaction(writer, record);
         keys.push_back(key);
       });
   return keys;

@@ -17,8 +17,8 @@ class LeaseLostError : public Error {
 };
 
 // Applies the logged transactions. Returns the keys of their slots, which the caller must remove before any
-// other write to the filesystem.
-std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer);
+// other write to the filesystem. With `has_mds_run`, it omits the writes that could overwrite a client's.
+std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, bool has_mds_run = false);
 
 // Returns every directory that a mount has modified, except orphan directories. `has_orphans` receives
 // whether one of those was modified.

@@ -58,6 +58,12 @@ class ObjectTask {
   }
 
   void remove_out_of_scope(std::vector<ObjectChange>& batch) {
+    if (stage_.scope == ObjectScope::kLogs || stage_.scope == ObjectScope::kTables) {
+      std::erase_if(batch, [&](const ObjectChange& change) {
+        return is_log_object(change.object) != (stage_.scope == ObjectScope::kLogs);
+      });
+      return;
+    }
     if (!planned_directories_)
       planned_directories_ = context_.open_table(planner::kPlannedDirectoriesDataset);
     std::vector<cephfs::InodeNumber> directories;
@@ -92,6 +98,10 @@ class ObjectTask {
 };
 
 }  // namespace
+
+bool is_log_object(const store::ObjectId& object) {
+  return cephfs::parse_object_name(object.name).has_value();
+}
 
 void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence) {
   registry[kWriteObjectsFunction] = [fence](engine::TaskContext& context) {

@@ -14,11 +14,16 @@ namespace nsrebuild::publish {
 // ObjectChange: the journals, purge queues and tables. It is sealed with the plan.
 constexpr std::string_view kSystemChangesDataset = "plan_system_objects";
 
+// Whether an object of kSystemChangesDataset belongs to a journal, its pointer or a purge queue.
+bool is_log_object(const store::ObjectId& object);
+
 enum class ObjectScope : uint8_t {
   kAll,
   kDirectories,  // The objects of planned directories, and all objects in data pools.
   kStatistics,   // The objects that kDirectories omits.
   kSubtree,      // The objects of the planned directories in `subtree`.
+  kLogs,         // Of kSystemChangesDataset: see is_log_object.
+  kTables,       // The objects that kLogs omits.
 };
 
 struct ObjectStage {

@@ -5,6 +5,7 @@
 
 #include "base/path.h"
 #include "publish/commit_table.h"
+#include "publish/move_log.h"
 #include "publish/object_stage.h"
 #include "publish/selection.h"
 
@@ -45,9 +46,7 @@ void check_plan_range(engine::TaskContext& context) {
 
 // Returns the commit bands. The plan is read again on every attempt, because it may have been damaged since.
 std::vector<job::CommitBand> check_plan(engine::Coordinator& coordinator) {
-  const std::optional<std::string> stored_count = coordinator.get_value(kAttemptCountValue);
-  const uint64_t attempt = stored_count ? deserialize<uint64_t>(*stored_count) + 1 : 1;
-  coordinator.set_value(kAttemptCountValue, serialize(attempt));
+  const uint64_t attempt = coordinator.increment_value(kAttemptCountValue);
   const auto run_check = [&](const std::string& name, bool writes_commit_order) {
     return coordinator.run_stage({.name = name,
                                   .function = kCheckPlanFunction,
@@ -152,6 +151,7 @@ std::vector<std::string> list_sealed_datasets() {
 
 void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence) {
   register_object_task(registry, fence);
+  register_move_log_tasks(registry);
   registry[kCheckPlanFunction] = check_plan_range;
   registry[kFindTopAncestorFunction] = find_top_ancestor_in_range;
   registry[kCommitFunction] = [location = fence->get_job().get_location()](engine::TaskContext& context) {
@@ -162,6 +162,7 @@ void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::F
 Publication publish_directories(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                 const std::optional<std::string>& subtree_path) {
   const std::vector<job::CommitBand> bands = check_plan(coordinator);
+  write_move_log(coordinator, job, kPhase);
   std::optional<Subtree> subtree;
   std::string stage_suffix;
   if (subtree_path) {

@@ -3,29 +3,74 @@
 #include <fmt/format.h>
 
 #include "publish/mount_lease.h"
+#include "recovery/inherited_evidence.h"
 
 namespace nsrebuild::recovery {
+namespace {
+
+using job::Phase;
+
+bool has_finished_successor(const job::RecoveryJob& job) {
+  for (uint64_t number = job.get_counter().read_number(); number > job.get_number(); --number) {
+    const auto successor = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
+    if (successor && successor->get_control_object().read_control().phase == Phase::kFinished) return true;
+  }
+  return false;
+}
+
+[[noreturn]] void refuse_required_job(const job::RecoveryJob& job, const job::Control& control,
+                                      bool is_stale) {
+  const bool is_resumable = !is_stale && !job::is_final_phase(control.phase);
+  const std::string_view remedy =
+      !is_resumable
+          ? "the partly repaired filesystem depends on it until `nsrebuild recover` has finished a later job"
+      : control.phase == Phase::kUndoing ? "finish it with `nsrebuild undo`"
+      : control.has_client_writes        ? "finish it with `nsrebuild publish`"
+                                         : "finish it with `nsrebuild publish` or `nsrebuild undo`";
+  throw Error(fmt::format("job {} is in phase '{}'; {}", job.get_number(), job::get_phase_name(control.phase),
+                          remedy),
+              ExitCode::kRefused);
+}
+
+void require_exported_audit_log(const job::RecoveryJob& job, const job::Control& control) {
+  if (!control.has_writes() || control.is_audit_exported) return;
+  throw Error(fmt::format("the audit log of job {0} has not been exported; run `nsrebuild audit --fs {1} "
+                          "--job {0} > FILE`, or add --discard-audit-log",
+                          job.get_number(), job.get_parameters().filesystem_name),
+              ExitCode::kRefused);
+}
+
+void release_job(job::Control& control) {
+  control.phase = Phase::kRetired;
+  control.holds_evidence = false;
+}
+
+// Afterwards the job writes nothing, and no other job reads it.
+void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
+  const job::ControlObject control_object = job.get_control_object();
+  const bool is_stale = job.query_stale_reason().has_value();
+  const bool is_superseded = has_finished_successor(job);
+  const job::Control checked = control_object.update_control([&](job::Control& control) {
+    if (is_stale && (control.phase == Phase::kRepaired || control.phase == Phase::kActivating))
+      control.phase = Phase::kFinished;
+    const bool is_unfinished = control.has_writes() && !job::is_final_phase(control.phase);
+    if ((is_unfinished || control.may_hold_evidence()) && !is_superseded)
+      refuse_required_job(job, control, is_stale);
+    if (!discards_audit_log) require_exported_audit_log(job, control);
+    if (control.phase != Phase::kFinished) release_job(control);
+  });
+  if (checked.phase == Phase::kFinished) {
+    // Only this job shows that they are no longer required.
+    for (const job::RecoveryJob& predecessor : list_required_predecessors(job))
+      predecessor.get_control_object().update_control(release_job);
+    control_object.update_control(release_job);
+  }
+}
+
+}  // namespace
 
 void clean_up_job(const job::RecoveryJob& job, bool discards_audit_log) {
-  using job::Phase;
-  const std::string& name = job.get_parameters().filesystem_name;
-  const bool is_stale = job.query_stale_reason().has_value();
-  job.get_control_object().update_control([&](job::Control& control) {
-    const bool is_over = job::is_final_phase(control.phase) || is_stale;
-    if (control.has_writes() && !is_over) {
-      throw Error(
-          fmt::format("job {} is in phase '{}'; finish it with `nsrebuild publish` or `nsrebuild undo`",
-                      job.get_number(), job::get_phase_name(control.phase)),
-          ExitCode::kRefused);
-    }
-    if (control.has_writes() && !control.is_audit_exported && !discards_audit_log) {
-      throw Error(fmt::format("the audit log of job {0} has not been exported; run `nsrebuild audit --fs {1} "
-                              "--job {0} > FILE`, or add --discard-audit-log",
-                              job.get_number(), name),
-                  ExitCode::kRefused);
-    }
-    control.phase = Phase::kAbandoned;
-  });
+  prepare_deletion(job, discards_audit_log);
   publish::revoke_mount_lease(job.get_control_object(), job.get_backend().cluster);
   job.delete_state();
 }

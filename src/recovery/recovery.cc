@@ -10,7 +10,10 @@
 #include "job/writer_registry.h"
 #include "planner/planner.h"
 #include "publish/publish.h"
+#include "recovery/abandon.h"
 #include "recovery/fence.h"
+#include "recovery/inherited_evidence.h"
+#include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
 #include "recovery/reopen.h"
 #include "recovery/system_objects.h"
@@ -52,6 +55,7 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
         scan::run_scan(coordinator, job.get_backend().cluster, parameters.settings, parameters.scan_options);
     coordinator.set_value(job::kScanTotalsValue, serialize(totals));
     fence_journal_clients(coordinator, job);
+    scan_predecessors(coordinator, job);
     summary = planner::build_plan(coordinator, parameters.settings);
     plan_system_objects(coordinator, job, summary);
   });
@@ -79,6 +83,12 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
                                const Request& request) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const Phase phase = control.require_phase(Phase::kPlanning, Phase::kFinished).phase;
+  if (phase <= Phase::kRepaired && ignores_predecessors(job)) {
+    throw Error(
+        fmt::format("the plan of job {} may lack inodes that an earlier job holds; run `nsrebuild recover`",
+                    job.get_number()),
+        ExitCode::kRefused);
+  }
   if (coordinator.get_value(job::kPlanValue)) {
     require_no_outside_write(coordinator, job);
   } else {
@@ -108,7 +118,7 @@ std::string drive_request(engine::Coordinator& coordinator, const job::RecoveryJ
   }
   if (request.kind == RequestKind::kUndo) return undo_job(coordinator, job);
   if (request.kind != RequestKind::kAbandon) return recover_filesystem(coordinator, job, request);
-  roll_back_abandoned_job(coordinator, job);
+  retire_abandoned_job(coordinator, job);
   return "The job is abandoned.";
 }
 
@@ -119,6 +129,7 @@ engine::Program make_program(const job::RecoveryJob& job) {
   engine::Program program;
   scan::register_tasks(program.functions);
   planner::register_tasks(program.functions);
+  register_inherited_evidence_tasks(program.functions);
   register_system_object_task(program.functions);
   register_truncation_task(program.functions);
   for (auto& [name, function] : program.functions) {
@@ -128,6 +139,8 @@ engine::Program make_program(const job::RecoveryJob& job) {
     };
   }
   publish::register_tasks(program.functions, fence);
+  register_abandon_tasks(program.functions);
+  register_log_reset_task(program.functions);
   program.driver = [job](engine::Coordinator& coordinator, std::string_view request) {
     return drive_request(coordinator, job, parse_request(request));
   };

@@ -37,7 +37,7 @@ enum class RequestKind : uint8_t {
   kRepair,          // kRecover, but the filesystem stays not joinable.
   kRecover,         // All seven phases.
   kUndo,
-  kAbandon,  // Fence the job's delayed writers, and roll back what can be.
+  kAbandon,  // See retire_abandoned_job.
   kCheck,    // Refuse if another program has changed an object of the filesystem.
 };
 

@@ -7,6 +7,7 @@
 #include "publish/mount_lease.h"
 #include "publish/object_stage.h"
 #include "recovery/concurrency.h"
+#include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
 #include "recovery/system_objects.h"
 
@@ -69,6 +70,12 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
                             {.dataset = std::string(planner::kObjectChangesDataset),
                              .required_phase = Phase::kReopening,
                              .scope = publish::ObjectScope::kStatistics});
+  // With a reset journal and the old inode table, an MDS would allocate numbers that are in use.
+  publish::run_object_stage(coordinator, "write_tables", kPhase,
+                            {.dataset = std::string(publish::kSystemChangesDataset),
+                             .required_phase = Phase::kReopening,
+                             .scope = publish::ObjectScope::kTables});
+  record_log_reset(coordinator, job, kPhase);
   // The journals are evidence until the tree is complete, so they are reset last.
   publish::run_object_stage(
       coordinator, "write_system_objects", kPhase,

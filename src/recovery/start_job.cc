@@ -6,12 +6,13 @@
 #include <algorithm>
 #include <bit>
 
+#include "recovery/abandon.h"
+#include "recovery/inherited_evidence.h"
 #include "recovery/job_ranks.h"
 #include "recovery/outside_writes.h"
 #include "recovery/pool_snapshots.h"
 #include "recovery/preconditions.h"
 #include "recovery/recovery.h"
-#include "recovery/undo.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -49,8 +50,9 @@ std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const 
 void require_resumable(const PreviousJob& previous, const JobOptions& options) {
   const uint64_t number = previous.job.get_number();
   if (previous.phase == Phase::kUndoing) {
-    throw Error(fmt::format("job {} is partly undone; finish with `nsrebuild undo`", number),
-                ExitCode::kRefused);
+    throw Error(
+        fmt::format("job {} is partly undone; finish with `nsrebuild undo`, or add --restart", number),
+        ExitCode::kRefused);
   }
   const merge::Settings& settings = previous.job.get_parameters().settings;
   const auto require_option = [&](bool is_given, bool is_stored, std::string_view name) {
@@ -83,16 +85,21 @@ void abandon_job(const PreviousJob& previous, const engine::WorkerOptions& worke
     job.get_control_object().advance_phase(Phase::kRepaired, Phase::kFinished);
     return;
   }
-  if (!mark_abandoned(job, previous.phase).has_started_publication) return;
-  spdlog::info("job {} is abandoned; its writes are rolled back unless an MDS or a client has written since",
-               job.get_number());
-  try {
+  if (mark_abandoned(job, previous.phase).phase == Phase::kAbandoned)
     run_request(job, {RequestKind::kAbandon}, worker);
-  } catch (const Error& error) {
-    // A corrupt plan is a reason to abandon a job, so it must not prevent the next one.
-    if (error.get_exit_code() != ExitCode::kFailure) throw;
-    spdlog::warn("cannot roll back job {}: {}", job.get_number(), error.what());
+}
+
+// Format 1 left a replaced job in Phase::kAbandoned. Returns whether `previous` must be replaced too.
+bool retire_predecessors(const PreviousJob& previous, const engine::WorkerOptions& worker) {
+  if (previous.phase == Phase::kActivating || previous.phase == Phase::kFinished) return false;
+  for (const job::RecoveryJob& predecessor : list_required_predecessors(previous.job)) {
+    if (predecessor.get_control_object().read_control().phase == Phase::kAbandoned)
+      run_request(predecessor, {RequestKind::kAbandon}, worker);
   }
+  if (job::is_final_phase(previous.phase) || !ignores_predecessors(previous.job)) return false;
+  spdlog::warn("job {} is replaced: its plan lacks inodes that an earlier job holds",
+               previous.job.get_number());
+  return true;
 }
 
 job::JobParameters make_parameters(const job::Backend& backend, const store::FilesystemInfo& filesystem,
@@ -127,7 +134,8 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
       "mon 'allow r'", [&] { return backend.cluster.get_filesystem(selector.filesystem_name); });
   const std::optional<PreviousJob> previous =
       find_previous_job(backend, selector, filesystem, options.worker);
-  if (previous && !job::is_final_phase(previous->phase) && !previous->stale_reason && !options.restart) {
+  const bool needs_restart = (previous && retire_predecessors(*previous, options.worker)) || options.restart;
+  if (previous && !job::is_final_phase(previous->phase) && !previous->stale_reason && !needs_restart) {
     require_resumable(*previous, options);
     return previous->job;
   }
@@ -138,9 +146,13 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   if (!options.ignores_space_estimate) require_space(preflight, state_pool_name);
   const store::PoolId state_pool = create_state_pool(backend, filesystem, state_pool_name);
   if (previous) abandon_job(*previous, options.worker);
-  return job::RecoveryJob::create_or_join(backend, state_pool,
-                                          make_parameters(backend, filesystem, preflight, options),
-                                          previous ? previous->job.get_number() : 0);
+  const job::JobParameters parameters = make_parameters(backend, filesystem, preflight, options);
+  job::RecoveryJob job = job::RecoveryJob::create_or_join(backend, state_pool, parameters,
+                                                          previous ? previous->job.get_number() : 0);
+  // A command that crashed while it created a job has left its own parameters. That job is now the latest.
+  const bool is_foreign = serialize(job.get_parameters()) != serialize(parameters) &&
+                          job.get_engine_job().get_status().state == engine::RequestState::kNone;
+  return is_foreign ? start_job(backend, selector, options) : job;
 }
 
 }  // namespace nsrebuild::recovery

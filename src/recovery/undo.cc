@@ -4,7 +4,8 @@
 
 #include "job/fence_check.h"
 #include "publish/mount_lease.h"
-#include "publish/object_stage.h"
+#include "publish/move_log.h"
+#include "recovery/inherited_evidence.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -12,71 +13,99 @@ namespace {
 using job::Phase;
 using publish::WriteMode;
 
-// The journals come first, because they are evidence for a tree that is only partly restored.
-void visit_planned_objects(engine::StageRunner& runner, const std::string& name, WriteMode mode,
-                           Phase required_phase) {
-  for (const std::string_view dataset : {publish::kSystemChangesDataset, planner::kObjectChangesDataset}) {
-    publish::run_object_stage(
-        runner, fmt::format("{}.{}", name, dataset), "undo",
-        {.dataset = std::string(dataset), .mode = mode, .required_phase = required_phase});
-  }
+constexpr char kPhase[] = "undo";
+
+void visit_dataset(engine::StageRunner& runner, const std::string& name, std::string_view dataset,
+                   publish::ObjectStage stage) {
+  stage.dataset = dataset;
+  publish::run_object_stage(runner, fmt::format("{}.{}", name, dataset), kPhase, stage);
+}
+
+[[noreturn]] void refuse_undo(std::string_view reason) {
+  throw Error(fmt::format("cannot undo: {}", reason), ExitCode::kRefused);
 }
 
 void require_no_client_writes(const job::Control& control) {
-  if (!control.has_client_writes) return;
-  throw Error("cannot undo: a client has written through `nsrebuild mount --read-write`", ExitCode::kRefused);
+  if (control.has_client_writes) refuse_undo("a client has written through `nsrebuild mount --read-write`");
+}
+
+std::string describe_return_to_service(const job::RecoveryJob& job) {
+  const store::FilesystemInfo filesystem =
+      job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  if (const auto predecessors = list_required_predecessors(job); !predecessors.empty()) {
+    return fmt::format("Start no MDS: job {} has left the filesystem partly repaired.",
+                       predecessors.front().get_number());
+  }
+  std::string commands;
+  for (const store::Rank rank : filesystem.damaged_ranks)
+    commands += fmt::format("\n  ceph mds repaired {}:{}", filesystem.name, rank);
+  if (!filesystem.joinable) commands += fmt::format("\n  ceph fs set {} joinable true", filesystem.name);
+  return commands.empty() ? "The filesystem is joinable."
+                          : "To return the filesystem to service without a repair:" + commands;
+}
+
+void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob& job, Phase initial_phase) {
+  if (const auto reason = job.query_stale_reason()) refuse_undo(*reason);
+  if (job::is_final_phase(initial_phase)) {
+    refuse_undo(fmt::format("job {} is {}; `nsrebuild recover` starts a new one", job.get_number(),
+                            job::get_phase_name(initial_phase)));
+  }
+  // A job of format 1 has published without a move log.
+  publish::write_move_log(coordinator, job, kPhase);
+  if (initial_phase != Phase::kUndoing) {
+    visit_planned_objects(coordinator, "check_undo", WriteMode::kCheckRevert, initial_phase);
+  }
+  job::enforce_fence(coordinator, job);
+  const job::ControlObject control_object(coordinator.get_store(), job.get_location());
+  control_object.update_control([&](job::Control& control) {
+    require_no_client_writes(control);
+    if (control.phase != Phase::kUndoing) job::require_phase(control, initial_phase, initial_phase);
+    control.interrupt_repair(Phase::kUndoing);
+  });
+  publish::revoke_mount_lease(control_object, job.get_backend().cluster);
+  restore_planned_objects(coordinator, job, "undo", WriteMode::kRevert, Phase::kUndoing);
+  job::enforce_fence(coordinator, job);
+  control_object.advance_phase(Phase::kUndoing, Phase::kUndone);
 }
 
 }  // namespace
 
 std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::ControlObject control_object(coordinator.get_store(), job.get_location());
-  const job::Control initial = control_object.require_phase(Phase::kPlanning, Phase::kUndone);
-  require_no_client_writes(initial);
-  if (!initial.has_started_publication) return "The job has not changed the filesystem.";
-  if (initial.phase == Phase::kUndone) return "The job is already undone.";
-  if (const auto reason = job.query_stale_reason()) {
-    throw Error("cannot undo: " + *reason, ExitCode::kRefused);
-  }
-
-  if (initial.phase != Phase::kUndoing) {
-    visit_planned_objects(coordinator, "check_undo", WriteMode::kCheckRevert, initial.phase);
-  }
-  job::enforce_fence(coordinator, job);
-  control_object.update_control([&](job::Control& control) {
-    require_no_client_writes(control);
-    if (control.phase != Phase::kUndoing) job::require_phase(control, initial.phase, initial.phase);
-    control.phase = Phase::kUndoing;
+  const job::Control control = control_object.update_control([](job::Control& current) {
+    require_no_client_writes(current);
+    if (!current.has_writes()) current.phase = Phase::kRetired;
   });
-  publish::revoke_mount_lease(control_object, job.get_backend().cluster);
-  visit_planned_objects(coordinator, "undo", WriteMode::kRevert, Phase::kUndoing);
-  job::enforce_fence(coordinator, job);
-  control_object.advance_phase(Phase::kUndoing, Phase::kUndone);
-  return "Restored the prior contents of every object. The filesystem is not joinable.";
-}
-
-job::Control mark_abandoned(const job::RecoveryJob& job, Phase observed_phase) {
-  job::Control control = job.get_control_object().update_control([&](job::Control& current) {
-    if (current.phase > Phase::kReopening && current.phase != observed_phase &&
-        current.phase != Phase::kAbandoned) {
-      throw Error(fmt::format("another command has taken job {} to phase '{}' in the meantime",
-                              job.get_number(), job::get_phase_name(current.phase)),
-                  ExitCode::kRefused);
-    }
-    current.phase = Phase::kAbandoned;
-  });
-  publish::revoke_mount_lease(job.get_control_object(), job.get_backend().cluster);
-  return control;
-}
-
-void roll_back_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
-  const job::Control control = job::ControlObject(coordinator.get_store(), job.get_location())
-                                   .require_phase(Phase::kAbandoned, Phase::kAbandoned);
-  if (control.has_client_writes || job.query_stale_reason()) {
-    visit_planned_objects(coordinator, "invalidate", WriteMode::kInvalidate, Phase::kAbandoned);
+  std::string_view outcome = "Restored the prior contents of every object.";
+  if (!control.has_writes()) {
+    publish::revoke_mount_lease(control_object, job.get_backend().cluster);
+    outcome = "The job has not changed the filesystem, and is abandoned.";
+  } else if (control.phase == Phase::kUndone) {
+    outcome = "The job is already undone.";
   } else {
-    visit_planned_objects(coordinator, "roll_back", WriteMode::kRollBack, Phase::kAbandoned);
+    revert_publication(coordinator, job, control.phase);
   }
+  return fmt::format("{}\n{}", outcome, describe_return_to_service(job));
+}
+
+void visit_planned_objects(engine::StageRunner& runner, const std::string& name, WriteMode mode,
+                           Phase required_phase) {
+  for (const std::string_view dataset : {publish::kSystemChangesDataset, planner::kObjectChangesDataset})
+    visit_dataset(runner, name, dataset, {.mode = mode, .required_phase = required_phase});
+}
+
+// The order is the reverse of publication: the journals are evidence for a tree that is only partly restored.
+void restore_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                             const std::string& name, WriteMode mode, Phase required_phase) {
+  const publish::ObjectStage stage{.mode = mode, .required_phase = required_phase};
+  visit_dataset(coordinator, name + ".logs", publish::kSystemChangesDataset,
+                {.mode = mode, .required_phase = required_phase, .scope = publish::ObjectScope::kLogs});
+  visit_dataset(coordinator, name, publish::kSystemChangesDataset, stage);
+  job::ControlObject(coordinator.get_store(), job.get_location()).update_control([&](job::Control& control) {
+    job::require_phase(control, required_phase, required_phase);
+    control.has_complete_tree = false;
+  });
+  visit_dataset(coordinator, name, planner::kObjectChangesDataset, stage);
 }
 
 }  // namespace nsrebuild::recovery

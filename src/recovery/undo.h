@@ -1,23 +1,23 @@
-// Ends a job without finishing it.
+// Reverses a job's writes.
 #pragma once
 
 #include <string>
 
-#include "job/recovery_job.h"
+#include "publish/object_stage.h"
 
 namespace nsrebuild::recovery {
 
-// Restores the prior contents of every planned object, and returns the outcome. Throws Error(kRefused), with
-// nothing changed, if an MDS has run or a mount has written.
+// Restores the prior contents of every planned object, or abandons a job that has written nothing. Returns
+// the outcome and the way back into service. Throws Error(kRefused), with nothing changed, if a mount has
+// written, or if an MDS has run since the job's first write.
 std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
-// Moves the job to Phase::kAbandoned, so that its processes start no more writes, and revokes the mount
-// lease. Throws Error(kRefused) if the job's repair has ended since the caller saw `observed_phase`.
-job::Control mark_abandoned(const job::RecoveryJob& job, job::Phase observed_phase);
+// Runs the stages `<name>.<dataset>`, which pass every planned object to publish::write_changes.
+void visit_planned_objects(engine::StageRunner& runner, const std::string& name, publish::WriteMode mode,
+                           job::Phase required_phase);
 
-// Gives each planned object of an abandoned job a new version, so that the writes already started fail. Also
-// restores its prior contents, unless an MDS or a client may have built on the planned ones: a half-written
-// move is poorer evidence for the next job than the original damage.
-void roll_back_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+// Like visit_planned_objects, for a mode that restores the prior contents.
+void restore_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                             const std::string& name, publish::WriteMode mode, job::Phase required_phase);
 
 }  // namespace nsrebuild::recovery

@@ -81,7 +81,7 @@ TEST_F(FrozenCommandTest, RestartLeavesAFinishedJobAlone) {
   expect_service_continues(
       [&](const job::Backend& backend) { recovery::start_job(backend, selector_, {.restart = true}); },
       [&] {
-        if (read_phase() != Phase::kAbandoned) run_request(first, RequestKind::kRecover);
+        if (read_phase() < Phase::kAbandoned) run_request(first, RequestKind::kRecover);
         start_mds();
       });
 }

@@ -106,12 +106,17 @@ TEST_F(LifecycleTest, RestartRollsBackARepairedJobSoThatNewOptionsApply) {
 }
 
 TEST_F(LifecycleTest, StaleJobIsNotRolledBack) {
-  run_partly(make_plan(), RequestKind::kRecover, 20);
+  const job::RecoveryJob first = make_plan();
+  run_partly(first, RequestKind::kRecover,
+             static_cast<int>(first.read_plan_summary()->object_change_count / 2));
   start_mds();
   stop_mds();
   const PoolContents expected = dump_filesystem();
-  EXPECT_EQ(start_job().get_number(), 2);
+  const job::RecoveryJob second = start_job();
+  EXPECT_EQ(second.get_number(), 2);
   EXPECT_TRUE(dump_filesystem() == expected);
+  run_request(second, RequestKind::kRecover);
+  expect_recovered();
 }
 
 // Each run object that survives the plan's commit is damaged in turn.

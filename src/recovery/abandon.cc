@@ -1,0 +1,144 @@
+#include "recovery/abandon.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "engine/run.h"
+#include "mount/write_log.h"
+#include "publish/mount_lease.h"
+#include "publish/move_log.h"
+#include "publish/object_stage.h"
+#include "recovery/log_reset.h"
+#include "recovery/undo.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+using job::Phase;
+
+constexpr char kPhase[] = "undo";
+constexpr char kCheckFunction[] = "check_undo_images";
+constexpr char kCountFunction[] = "count_unfinished_moves";
+constexpr std::string_view kAttemptCountValue = "retirement_attempt_count";
+constexpr char kDamagedRangesCounter[] = "damaged_ranges";
+constexpr char kMovesCounter[] = "moves";
+
+void check_undo_images(engine::TaskContext& context) {
+  try {
+    for (const std::string_view dataset : {publish::kSystemChangesDataset, planner::kObjectChangesDataset}) {
+      const auto cursor = context.open_cursor(dataset, context.get_range());
+      while (cursor->is_valid()) cursor->advance();
+    }
+  } catch (const engine::CorruptRunError&) {
+    context.add_counter(kDamagedRangesCounter, 1);
+  }
+}
+
+bool are_undo_images_readable(engine::StageRunner& runner, uint64_t attempt) {
+  engine::StageResult result = runner.run_stage(
+      {.name = fmt::format("{}.{}", kCheckFunction, attempt),
+       .function = kCheckFunction,
+       .phase = kPhase,
+       .inputs = {std::string(publish::kSystemChangesDataset), std::string(planner::kObjectChangesDataset)},
+       .record_cost_us = 2});
+  return result.counters[kDamagedRangesCounter] == 0;
+}
+
+void count_shard_moves(engine::TaskContext& context) {
+  publish::for_each_unfinished_move(
+      context.get_store(), deserialize<store::PoolId>(context.get_stage_parameters()),
+      deserialize<store::ObjectId>(context.get_task_parameters()),
+      [&](const publish::Move& move) { context.add_counter(kMovesCounter, move.source ? 1 : 0); });
+}
+
+uint64_t count_unfinished_moves(engine::StageRunner& runner, const job::RecoveryJob& job, uint64_t attempt) {
+  engine::StageSpec stage{.name = fmt::format("{}.{}", kCountFunction, attempt),
+                          .function = kCountFunction,
+                          .phase = kPhase,
+                          .parameters = serialize(job.get_parameters().settings.metadata_pool)};
+  for (const store::ObjectId& shard : publish::list_move_log_shards(job))
+    stage.tasks.push_back({serialize(shard), {0, 0}, "", "object " + shard.name});
+  return runner.run_stage(stage).counters[kMovesCounter];
+}
+
+// `filesystem` is the MDS map by which the caller has decided whether an MDS has run.
+void complete_partial_writes(const job::RecoveryJob& job, const job::Control& control,
+                             const store::FilesystemInfo& filesystem) {
+  const job::FilesystemWriter writer(job, [&](const job::Control& current) {
+    job::require_phase(current, Phase::kAbandoned, Phase::kAbandoned);
+    const store::FilesystemInfo latest = job.get_backend().cluster.get_filesystem(filesystem.name);
+    if (latest.up_ranks.empty() && latest.last_failure_id == filesystem.last_failure_id) return;
+    throw Error(
+        fmt::format("an MDS started while job {0} was being replaced; run `ceph fs fail {1}` and then "
+                    "`nsrebuild recover --fs {1}`",
+                    job.get_number(), filesystem.name),
+        ExitCode::kRefused);
+  });
+  if (control.has_client_writes)
+    mount::replay_write_log(writer, job.find_stale_reason(filesystem).has_value());
+  if (control.has_complete_tree) complete_log_reset(writer);
+}
+
+}  // namespace
+
+void register_abandon_tasks(engine::TaskRegistry& registry) {
+  registry[kCheckFunction] = check_undo_images;
+  registry[kCountFunction] = count_shard_moves;
+}
+
+job::Control mark_abandoned(const job::RecoveryJob& job, Phase observed_phase) {
+  job::Control control = job.get_control_object().update_control([&](job::Control& current) {
+    if (current.phase == Phase::kRetired) return;
+    if (current.phase > Phase::kReopening && current.phase != observed_phase &&
+        current.phase != Phase::kAbandoned) {
+      throw Error(fmt::format("another command has taken job {} to phase '{}' in the meantime",
+                              job.get_number(), job::get_phase_name(current.phase)),
+                  ExitCode::kRefused);
+    }
+    current.interrupt_repair(current.has_writes() ? Phase::kAbandoned : Phase::kRetired);
+  });
+  publish::revoke_mount_lease(job.get_control_object(), job.get_backend().cluster);
+  return control;
+}
+
+void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  const job::ControlObject control_object(coordinator.get_store(), job.get_location());
+  const job::Control control = control_object.require_phase(Phase::kAbandoned, Phase::kRetired);
+  if (control.phase == Phase::kRetired) return;
+  // The plan and the filesystem may change between attempts, so each attempt checks them in new stages.
+  const uint64_t attempt = coordinator.increment_value(kAttemptCountValue);
+  const bool is_readable = are_undo_images_readable(coordinator, attempt);
+  // A job of format 1 has published without a move log.
+  if (control.has_started_publication) publish::write_move_log(coordinator, job, kPhase, !is_readable);
+  if (is_readable) record_log_reset(coordinator, job, kPhase);
+
+  const store::FilesystemInfo filesystem =
+      job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  std::optional<std::string> keep_reason = job.find_stale_reason(filesystem);
+  if (control.has_client_writes) keep_reason = "a client has written through `nsrebuild mount`";
+  if (!is_readable) keep_reason = "its undo images are damaged";
+  if (!keep_reason && has_modified_logs(job))
+    keep_reason = "another program has written to a journal or purge queue";
+  // Format 1 created a successor without retiring the job. The filesystem then belongs to the successor.
+  const bool may_write = job.is_newest();
+  if (may_write && !keep_reason) {
+    spdlog::info("job {} is abandoned, and its writes are rolled back", job.get_number());
+    restore_planned_objects(coordinator, job, "roll_back", publish::WriteMode::kRollBack, Phase::kAbandoned);
+  } else if (may_write) {
+    spdlog::warn(
+        "job {0} is abandoned, but its writes stay: {1}. `nsrebuild audit --job {0}` has their findings",
+        job.get_number(), *keep_reason);
+    complete_partial_writes(job, control, filesystem);
+    if (is_readable)
+      visit_planned_objects(coordinator, "invalidate", publish::WriteMode::kInvalidate, Phase::kAbandoned);
+  }
+
+  const bool holds_evidence = control.has_client_writes || (may_write && keep_reason) ||
+                              count_unfinished_moves(coordinator, job, attempt) > 0;
+  control_object.update_control([&](job::Control& current) {
+    if (current.phase == Phase::kAbandoned) current.holds_evidence = holds_evidence;
+    current.phase = Phase::kRetired;
+  });
+}
+
+}  // namespace nsrebuild::recovery

@@ -1,0 +1,23 @@
+// What a job takes over from the jobs that it replaces: see journal/job-replacement.md.
+#pragma once
+
+#include <vector>
+
+#include "job/recovery_job.h"
+
+namespace nsrebuild::recovery {
+
+// Returns the jobs before `job`, newest first, without which the filesystem is incomplete. A finished job has
+// put the evidence of its predecessors into the filesystem, so the list ends there.
+std::vector<job::RecoveryJob> list_required_predecessors(const job::RecoveryJob& job);
+
+// Whether `job` has such predecessors, but was made by a release that did not read them.
+bool ignores_predecessors(const job::RecoveryJob& job);
+
+void register_inherited_evidence_tasks(engine::TaskRegistry& registry);
+
+// Appends the predecessors' unfinished moves and the effects of their mounts to merge::kEvidenceDataset. Runs
+// after the scan.
+void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job);
+
+}  // namespace nsrebuild::recovery
