@@ -52,7 +52,7 @@ void reset_rank_logs(Replacements& replacements, store::PoolId pool, cephfs::Ran
       replacements[name] = {.data = std::move(data)};
     }
   };
-  add_log(cephfs::get_journal_inode(rank), {cephfs::encode_journal_event({cephfs::ResetJournalEvent{}})});
+  add_log(cephfs::get_journal_inode(rank), {cephfs::encode_journal_event(cephfs::make_initial_event(rank))});
   add_log(cephfs::get_purge_queue_inode(rank), {});
   replacements[cephfs::format_journal_pointer_object_name(rank)] = {
       .data = cephfs::encode_journal_pointer({.front = cephfs::get_journal_inode(rank)})};

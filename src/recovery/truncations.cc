@@ -118,7 +118,7 @@ std::map<std::string, std::string> make_root_journal(store::ObjectReader& reader
                                                      const std::vector<TruncatedFile>& files) {
   TruncationEventBuilder builder(reader, filesystem);
   for (const TruncatedFile& file : files) builder.add_truncation(file);
-  std::vector payloads{cephfs::encode_journal_event({cephfs::ResetJournalEvent{}})};
+  std::vector payloads{cephfs::encode_journal_event(cephfs::make_initial_event(0))};
   if (!builder.get_event().metablob.truncate_start.empty()) {
     payloads.push_back(cephfs::encode_journal_event({builder.get_event()}));
   }
