@@ -1,6 +1,7 @@
 #include "planner/planner.h"
 
 #include <absl/algorithm/container.h>
+#include <fmt/format.h>
 
 #include <numeric>
 
@@ -140,6 +141,19 @@ void read_scan_results(engine::DatasetReader& reader, StageParameters& parameter
           .value();
 }
 
+// Such a pool may hold the newest backtraces, the sizes, and files that nothing else records.
+void require_no_detached_pool(const engine::StageResult& resolved, const merge::Settings& settings) {
+  std::string message;
+  for (const auto& [pool, name] : settings.detached_pools) {
+    const uint64_t inode_count = get_count(resolved.counters, get_detached_pool_counter(pool));
+    if (inode_count == 0) continue;
+    message += fmt::format(
+        "{0} inodes use pool '{1}', which the MDS map lacks: run `ceph fs add_data_pool {2} {1}`; ",
+        inode_count, name, settings.filesystem_name);
+  }
+  if (!message.empty()) throw Error(message + "then repeat this command", ExitCode::kRefused);
+}
+
 // Runs stages, and sums their results.
 class StageSequence {
  public:
@@ -193,6 +207,7 @@ PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& setti
   StageSequence stages(runner, parameters);
 
   const engine::StageResult resolved = stages.run_stage(kResolveInodes);
+  require_no_detached_pool(resolved, settings);
   plan_snap_table(runner, resolved, summary, parameters);
   if (find_damaged_pgs(resolved, parameters)) stages.run_stage(kCheckObjects);
   parameters.may_have_lost_renames = !parameters.settings.incomplete_journal_ranks.empty() ||

@@ -1,6 +1,7 @@
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "merge/detached_pools.h"
 #include "merge/file_data.h"
 #include "merge/fragments.h"
 #include "merge/inherited_dentries.h"
@@ -215,6 +216,8 @@ class InodeResolver {
 
   void emit_resolution(const InodeEvidence& evidence) {
     if (evidence.inode == cephfs::kGlobalSnapRealmInode) return;
+    if (const auto pool = merge::find_detached_pool(evidence, settings_))
+      context_.add_counter(get_detached_pool_counter(*pool), 1);
     Resolution resolution = merge::resolve_inode(evidence, settings_);
     if (cephfs::is_regular_inode(evidence.inode))
       record_inode_in_use(evidence.inode, resolution.presence != Presence::kAbsent);

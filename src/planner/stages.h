@@ -48,6 +48,8 @@ constexpr std::string_view kNewestSnapIdMaximum = "newest_snap_id";
 inline std::string get_finding_counter(Finding finding) {
   return "finding/" + std::string(audit::get_finding_info(finding).code);
 }
+// The inodes that use `pool`, which is not in the MDS map.
+inline std::string get_detached_pool_counter(int64_t pool) { return "detached_pool/" + std::to_string(pool); }
 // The highest inode number that any evidence names in the range of `rank`.
 inline std::string get_highest_inode_maximum(uint32_t rank) {
   return "highest_inode/" + std::to_string(rank);
