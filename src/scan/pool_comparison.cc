@@ -95,9 +95,17 @@ class PageComparator {
     if (!expected_objects_.empty() && expected_objects_.begin()->first < page.next_position) {
       return ChangedObject{expected_objects_.begin()->second, true};
     }
-    const std::vector<store::ReadResult> results = reader_.read_batch(requests);
-    for (size_t index = 0; index < results.size(); ++index) {
-      if (is_written(page.objects[index], results[index])) return ChangedObject{page.objects[index]};
+    // A listed object that reads as absent is a whiteout, and has the version of its removal.
+    std::vector<store::ReadRequest> whiteout_requests;
+    for (auto request = requests.begin(); const store::ReadResult& result : reader_.read_batch(requests)) {
+      const store::ObjectId& object = (request++)->object;
+      if (is_written(object, result)) return ChangedObject{object};
+      if (!result.exists) whiteout_requests.push_back({.object = object, .snap_set = true});
+    }
+    for (auto request = whiteout_requests.begin();
+         const store::ReadResult& result : reader_.read_batch(whiteout_requests)) {
+      const store::ObjectId& object = (request++)->object;
+      if (is_written(object, result)) return ChangedObject{object, true};
     }
     return std::nullopt;
   }

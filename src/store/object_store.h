@@ -94,8 +94,8 @@ struct ReadRequest {
   std::vector<std::string> omap_keys;   // Exclusive with omap_range.
   std::optional<ClassCall> class_call;  // The result then has no size and no mtime.
   std::optional<uint64_t> snap_id;      // Reads the object as that snapshot sees it.
-  bool snap_set =
-      false;  // Exclusive with all of the above. The result then has only `exists`, `size` and this.
+  bool snap_set = false;  // Exclusive with all of the above. The result then has only `exists`, `version`,
+                          // `size` and this.
 };
 
 struct ReadResult {

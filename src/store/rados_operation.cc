@@ -47,8 +47,8 @@ void add_changes(const WriteRequest& request, librados::ObjectWriteOperation& op
 }
 
 // The OSD lists the head, unless it is a whiteout, as the last clone.
-ReadResult convert_snap_set(const librados::snap_set_t& snap_set) {
-  ReadResult result{.snap_set = {snap_set.seq}};
+ReadResult convert_snap_set(const librados::snap_set_t& snap_set, uint64_t version) {
+  ReadResult result{.version = version, .snap_set = {snap_set.seq}};
   for (const librados::clone_info_t& clone : snap_set.clones) {
     if (clone.cloneid == librados::SNAP_HEAD) {
       result.exists = true;
@@ -116,7 +116,7 @@ std::optional<ReadResult> ReadOperation::take_result(const ReadRequest& request,
   }
   if (error_number == ENOENT) return ReadResult{};
   if (error_number != 0) return std::nullopt;
-  if (request.snap_set) return convert_snap_set(snap_set_);
+  if (request.snap_set) return convert_snap_set(snap_set_, completion_.get_object_version());
   ReadResult result{.exists = true,
                     .version = completion_.get_object_version(),
                     .size = size_,
