@@ -30,8 +30,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
         has_backtrace_or_header_(attributes.backtrace || !header.empty()) {
     summary_.frag = dirfrag.frag;
     if (const auto fnode = try_decode_fnode(header)) {
-      summary_.fnode = {fnode->version, fnode->fragstat, fnode->accounted_fragstat, fnode->rstat,
-                        fnode->accounted_rstat};
+      summary_.fnode = merge::summarize_fnode(*fnode);
     }
   }
 
@@ -96,6 +95,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     summary_.usage += merge::get_dentry_usage(dentry);
     for (const auto& [id, range] : inode.client_ranges) owner_.totals_.writer_ids.insert(id);
     summary_.max_entry_version = std::max(summary_.max_entry_version, inode.version);
+    summary_.has_encrypted_files |= !inode.is_directory() && !inode.fscrypt_auth.empty();
     ++owner_counts_[{inode.uid, inode.gid}];
   }
 
