@@ -195,9 +195,8 @@ std::optional<std::string> RecoveryJob::find_stale_reason(const store::Filesyste
       filesystem.data_pools != settings.data_pools) {
     return "the filesystem's pools have changed since the job was created";
   }
-  std::set<store::Rank> job_in_ranks(settings.ranks.begin(), settings.ranks.end());
-  for (const store::Rank rank : filesystem.stopped_ranks) job_in_ranks.erase(rank);
-  if (filesystem.in_ranks != job_in_ranks) {
+  if (!std::includes(settings.ranks.begin(), settings.ranks.end(), filesystem.in_ranks.begin(),
+                     filesystem.in_ranks.end(), std::less<int64_t>())) {
     return "the filesystem's ranks have changed since the job was created";
   }
   if (parameters_.format_version < kJobFormatVersion && !engine_job_.get_value(kPlanValue)) {

@@ -7,8 +7,9 @@
 
 namespace nsrebuild::recovery {
 
-// Returns, ascending, the ranks that are in, and each stopped rank unless its journal is known to be empty.
-// An MDS empties the journal when it stops a rank, but `ceph fs reset` only marks the rank as stopped.
+// Returns the ranks from 0 to the highest one that is in or stopped, or has an object in the metadata pool.
+// A recreated MDS map has only rank 0, and `ceph fs reset` marks ranks as stopped whatever their journals
+// hold.
 std::vector<uint32_t> select_job_ranks(store::ObjectReader& reader, const store::FilesystemInfo& filesystem);
 
 }  // namespace nsrebuild::recovery

@@ -5,6 +5,7 @@
 
 #include "cephfs/inode_table.h"
 #include "job/filesystem_writer.h"
+#include "recovery/preconditions.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -79,7 +80,8 @@ void RankRegistration::require_no_allocation() const {
 void RankRegistration::set_max_mds(const store::FilesystemInfo& filesystem, int32_t max_mds) {
   if (filesystem.max_mds == max_mds) return;
   coordinator_.confirm_lease();
-  job_.get_backend().cluster.set_max_mds(filesystem.name, max_mds);
+  require_capability(kMonitorCapability,
+                     [&] { job_.get_backend().cluster.set_max_mds(filesystem.name, max_mds); });
 }
 
 // A pin to a rank that is not below max_mds has no effect, so max_mds is lowered as soon as `rank` is in. It

@@ -13,8 +13,10 @@
 #include "recovery/abandon.h"
 #include "recovery/fence.h"
 #include "recovery/inherited_evidence.h"
+#include "recovery/job_scope.h"
 #include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
+#include "recovery/rank_registration.h"
 #include "recovery/reopen.h"
 #include "recovery/system_objects.h"
 #include "recovery/truncations.h"
@@ -78,6 +80,16 @@ std::string publish_subtree(engine::Coordinator& coordinator, const job::Recover
   return outcome;
 }
 
+std::string describe_offline_repair(const job::RecoveryJob& job) {
+  std::string outcome = "The filesystem is repaired, and is still not joinable.";
+  const auto filesystem = job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  if (filesystem.count_registered_ranks() < count_required_ranks(job)) {
+    outcome +=
+        " Reopen it only with `nsrebuild publish`: its MDS map lacks ranks, which would reuse inode numbers.";
+  }
+  return outcome;
+}
+
 // Runs from its start after every takeover or resume, and skips what `phase` shows to be complete.
 std::string recover_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                const Request& request) {
@@ -96,6 +108,7 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
   }
   if (request.kind == RequestKind::kPlan) return "The plan is committed.";
 
+  if (phase < Phase::kActivating) require_complete_scope(job);
   if (request.kind == RequestKind::kPublishSubtree) {
     if (phase > Phase::kPublishing) return "Every directory is already published.";
     return publish_subtree(coordinator, job, request.subtree_path);
@@ -104,7 +117,7 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
 
   if (phase < Phase::kRepaired) finish_repair(coordinator, job, request.kind == RequestKind::kRepair);
   if (request.kind == RequestKind::kRepair && phase <= Phase::kRepaired) {
-    return "The filesystem is repaired, and is still not joinable.";
+    return describe_offline_repair(job);
   }
   if (phase < Phase::kFinished) activate_ranks(coordinator, job);
   return "The filesystem is repaired, and all of its ranks are active.";

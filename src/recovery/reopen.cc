@@ -9,6 +9,7 @@
 #include "recovery/concurrency.h"
 #include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
+#include "recovery/rank_registration.h"
 #include "recovery/system_objects.h"
 
 namespace nsrebuild::recovery {
@@ -96,6 +97,12 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const job::Backend& backend = job.get_backend();
   control.advance_phase(Phase::kRepaired, Phase::kActivating);
+  RankRegistration registration(coordinator, job, [&] {
+    store::FilesystemInfo filesystem = backend.cluster.get_filesystem(job.get_parameters().filesystem_name);
+    throw_if_failed_again(job, filesystem);
+    return filesystem;
+  });
+  registration.limit_max_mds();
   for (bool is_first_poll = true;; is_first_poll = false) {
     const store::FilesystemInfo filesystem =
         backend.cluster.get_filesystem(job.get_parameters().filesystem_name);
@@ -109,7 +116,9 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
     // The daemons need seconds to start, which hides this step.
     if (is_first_poll) coordinator.delete_unsealed_datasets();
   }
+  registration.register_ranks();
   control.advance_phase(Phase::kActivating, Phase::kFinished);
+  registration.require_no_allocation();
 }
 
 }  // namespace nsrebuild::recovery

@@ -8,7 +8,7 @@
 
 #include "recovery/abandon.h"
 #include "recovery/inherited_evidence.h"
-#include "recovery/job_ranks.h"
+#include "recovery/job_scope.h"
 #include "recovery/outside_writes.h"
 #include "recovery/pool_snapshots.h"
 #include "recovery/preconditions.h"
@@ -104,11 +104,9 @@ bool retire_predecessors(const PreviousJob& previous, const engine::WorkerOption
 
 job::JobParameters make_parameters(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                                    const Preflight& preflight, const JobOptions& options) {
-  merge::Settings settings{.metadata_pool = filesystem.metadata_pool,
-                           .data_pools = filesystem.data_pools,
-                           .ranks = select_job_ranks(backend.store, filesystem),
-                           .prefer_dentries = options.prefer_dentries,
-                           .infer_owners = options.infer_owners};
+  merge::Settings settings = query_job_scope(backend, filesystem);
+  settings.prefer_dentries = options.prefer_dentries;
+  settings.infer_owners = options.infer_owners;
   for (const PoolSurvey& survey : preflight.pools) {
     settings.pool_snap_sequence = std::max(settings.pool_snap_sequence, survey.pool.snap_seq);
   }

@@ -11,6 +11,7 @@ import pytest
 
 from harness import damage, faults
 from harness.checks import assert_usable
+from harness.mds_map import attach_data_pool, set_rank_count
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import BUILD_DIRECTORY, E2E_DIRECTORY, run_program, wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal, exclude_subtree
@@ -56,14 +57,43 @@ def start_agent(cluster):
     return agent
 
 
-@pytest.fixture
-def prepared_cluster(start_cluster):
-    """A damaged filesystem after steps 1 to 4. Its `expected_tree` is the tree before the damage."""
-    cluster = start_cluster(cephx=True, conf={"osd_class_dir": BUILD_DIRECTORY / "rados-classes"})
+def configure_keyrings(cluster):
     with cluster.conf_path.open("a") as conf_file:
         conf_file.write(
             f"\n[client]\nkeyring = {cluster.directory}/ceph.$name.keyring,{cluster.directory}/keyring\n"
         )
+
+
+def test_lost_monitor_store(start_cluster):
+    cluster = start_cluster(ranks=2, cephx=True)
+    configure_keyrings(cluster)
+    attach_data_pool(cluster, "second")
+    client = cluster.mount_client()
+    client.make_directories("/pinned/nested")
+    client.setxattr("/pinned", "ceph.dir.layout.pool", b"second", 0)
+    cluster.pin_directory(client, "/pinned", 1)
+    client.write_file("/pinned/file", b"data")
+    client.sync_fs()
+    expected = client.snapshot_tree()
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    cluster.run_tool("ceph", "fs", "rm", cluster.filesystem_name, "--yes-i-really-mean-it")
+
+    cluster.environment.update(
+        METADATA_POOL=cluster.metadata_pool, FIRST_DATA_POOL=cluster.data_pool, FURTHER_DATA_POOLS="second"
+    )
+    run_section(cluster, "After a lost monitor store")
+    run_section(cluster, "Create the keys")
+    cluster.recover_filesystem("--id", "nsrebuild")
+    set_rank_count(cluster, 2)
+    assert_trees_equal(assert_usable(cluster, recover_again=False), expected, DATA_FIELDS)
+
+
+@pytest.fixture
+def prepared_cluster(start_cluster):
+    """A damaged filesystem after steps 1 to 4. Its `expected_tree` is the tree before the damage."""
+    cluster = start_cluster(cephx=True, conf={"osd_class_dir": BUILD_DIRECTORY / "rados-classes"})
+    configure_keyrings(cluster)
     client = cluster.mount_client()
     for path in (URGENT_FILE, "/projects/other/file"):
         client.make_directories(path.removesuffix("/file"))
