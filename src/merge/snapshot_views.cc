@@ -393,16 +393,27 @@ class ViewPlanner {
       add_finding({resolution_.inode, ""}, Finding::kSnapshotEntriesLost,
                   list_snapshots(context_, resolution_.inode, {oldest_id}), result_.incomplete_snap_ids);
     }
-    const bool has_loss = absl::c_any_of(placement_.link.findings.notes, [](const FindingNote& note) {
-      return audit::get_finding_info(note.finding).severity == audit::Severity::kLost;
-    });
-    if (!has_loss) return;
-    insert_snap_ids(result_.incomplete_snap_ids, shown_ids_);
-    insert_snap_ids(result_.incomplete_snap_ids, linked_ids_);
+    for (const FindingNote& note : placement_.link.findings.notes) {
+      const audit::Severity severity = audit::get_finding_info(note.finding).severity;
+      if (note.finding == Finding::kSnapshotRestored) {
+        for (const cephfs::SnapInfo& snapshot : resolution_.directory.restored_snapshots)
+          insert_snap_ids(result_.uncertain_snap_ids, {&snapshot.id, 1});
+      } else if (severity == audit::Severity::kLost) {
+        add_affected_snapshots(result_.incomplete_snap_ids);
+      } else if (severity == audit::Severity::kReview) {
+        add_affected_snapshots(result_.uncertain_snap_ids);
+      }
+    }
+  }
+
+  // Adds the snapshots that a finding about the head inode applies to as well.
+  void add_affected_snapshots(SnapIds& ids) const {
+    insert_snap_ids(ids, shown_ids_);
+    insert_snap_ids(ids, linked_ids_);
+    insert_snap_ids(ids, copied_ids_);
     // Primary snapshot dentries have their own attributes, but share the objects.
-    if (summary_) insert_snap_ids(result_.incomplete_snap_ids, referenced_ids_);
-    if (resolution_.is_directory())
-      insert_snap_ids(result_.incomplete_snap_ids, list_snapshots(context_, resolution_.inode));
+    if (summary_) insert_snap_ids(ids, referenced_ids_);
+    if (resolution_.is_directory()) insert_snap_ids(ids, list_snapshots(context_, resolution_.inode));
   }
 
   const SnapshotContext& context_;

@@ -11,6 +11,12 @@ using merge::DataExtent;
 // An object's index, and a snapshot that reads the clone or the head in question.
 using ObjectVersion = std::pair<uint64_t, cephfs::SnapId>;
 
+// Before its first write to a pool, a client creates that file's object 0 without a snapshot context. The
+// write then clones the empty object for every earlier snapshot.
+bool is_permission_probe(const store::ReadResult& clone) {
+  return clone.size == 0 && clone.xattrs.empty() && clone.truncate_sequence == 0;
+}
+
 class FileExtents {
  public:
   explicit FileExtents(const ExtentRequest& request) : file_(*request.file) {
@@ -37,14 +43,17 @@ class FileExtents {
       if (!extents_.at(id).is_head) readers[version].push_back(&extents_.at(id));
     }
     for (auto& [version, extents] : readers) {
-      queue.add_read(
-          {.object = get_object(version.first), .truncate_sequence = true, .snap_id = version.second},
-          [extents = std::move(extents)](const store::ReadResult& result) {
-            for (DataExtent* extent : extents) {
-              extent->mtime_ns = result.mtime_ns;
-              extent->truncate_sequence = result.truncate_sequence;
-            }
-          });
+      queue.add_read({.object = get_object(version.first),
+                      .xattrs = extents.front()->size == 0,
+                      .truncate_sequence = true,
+                      .snap_id = version.second},
+                     [extents = extents](const store::ReadResult& result) {
+                       for (DataExtent* extent : extents) {
+                         extent->mtime_ns = result.mtime_ns;
+                         extent->truncate_sequence = result.truncate_sequence;
+                         if (is_permission_probe(result)) extent->presence = DataExtent::kAbsent;
+                       }
+                     });
     }
   }
 

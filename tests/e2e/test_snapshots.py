@@ -7,8 +7,9 @@ import pytest
 from cases import flush_changes
 from harness import damage, objects
 from harness.checks import assert_recovery_changes_nothing, assert_scrub_clean
-from harness.process import BUILD_DIRECTORY, wait_until
+from harness.process import wait_until
 from harness.tree import ALL_FIELDS, DATA_FIELDS, LOST_AND_FOUND, assert_trees_equal
+from test_scan_paths import CLASS_CONF, IS_CLASS_SUPPORTED, run_plan
 
 MIB = 1 << 20
 BACKUP = "/project/.snap/backup"
@@ -45,9 +46,12 @@ def wait_for_stray_count(cluster, count):
     wait_until(has_count, f"rank 0 has {count} strays")
 
 
-def wait_for_whiteout(cluster, inode):
-    name = objects.format_object_name(inode)
-    wait_until(lambda: not objects.read_object_versions(cluster, cluster.data_pool, [name]), f"{name} is purged")
+def wait_for_whiteouts(cluster, snapshot, *paths):
+    """Does not flush, which would give the files a backtrace in a stray directory before they are cloned."""
+    names = [objects.format_object_name(snapshot[f"{BACKUP}/{path}"].inode) for path in paths]
+    wait_until(
+        lambda: not objects.read_object_versions(cluster, cluster.data_pool, names), f"{paths} are purged"
+    )
 
 
 def crash_filesystem(cluster):
@@ -71,7 +75,9 @@ def list_finding_paths(cluster, code):
 
 def count_clones(cluster, inode):
     command = ("rados", "--pool", cluster.data_pool, "listsnaps", objects.format_object_name(inode))
-    return sum(line.split()[0].isdigit() for line in cluster.run_tool(*command).stdout.splitlines()[2:] if line)
+    return sum(
+        line.split()[0].isdigit() for line in cluster.run_tool(*command).stdout.splitlines()[2:] if line
+    )
 
 
 def assert_snapshots_equal(cluster, snapshots, fields):
@@ -106,7 +112,10 @@ def assert_snapshots_preserved(cluster, snapshots, fields=ALL_FIELDS):
         cluster.flush_journals()
         counters = cluster.run_mds_command(0, "perf dump")
         queue = counters["purge_queue"]
-        return counters["mds_cache"]["num_strays_delayed"] + queue["pq_executing"] + queue["pq_item_in_journal"] == 0
+        return (
+            counters["mds_cache"]["num_strays_delayed"] + queue["pq_executing"] + queue["pq_item_in_journal"]
+            == 0
+        )
 
     wait_until(is_purge_queue_empty, "the purge queue is empty")
     cluster.replay_journals()
@@ -199,7 +208,6 @@ def test_renames_and_deletions_in_a_lost_journal_do_not_change_a_snapshot(cluste
     names = ("file", "directory/file", "deleted", "replaced", "replacement")
     write_files(cluster, {"/other/file": b"data", **{f"/project/{name}": name.encode() for name in names}})
     snapshots = create_snapshot(cluster, BACKUP) | create_snapshot(cluster, "/other/.snap/backup")
-    (deleted_inode,) = get_inodes(cluster, "/project/deleted")
     cluster.flush_journals()
     export_path = cluster.directory / "metadata.export"
     cluster.run_tool("rados", "--pool", cluster.metadata_pool, "export", export_path)
@@ -211,7 +219,7 @@ def test_renames_and_deletions_in_a_lost_journal_do_not_change_a_snapshot(cluste
         client.unlink("/project/deleted")
     head = cluster.snapshot_tree()
     cluster.wait_until_purged()
-    wait_for_whiteout(cluster, deleted_inode)
+    wait_for_whiteouts(cluster, snapshots[BACKUP], "deleted", "replaced")
     crash_filesystem(cluster)
     # Only the data pool records the changes.
     damage.delete_objects(cluster, cluster.list_objects(cluster.metadata_pool))
@@ -271,7 +279,7 @@ def test_removed_directory_stays_in_its_snapshot_without_stray_dirfrags(cluster,
     directory_inodes = get_inodes(cluster, "/project/removed", "/project/removed/nested")
     with cluster.mount_client() as client:
         client.remove_tree("/project/removed")
-    wait_for_stray_count(cluster, 2)
+    wait_for_whiteouts(cluster, snapshots[BACKUP], "removed/file", "removed/nested/file")
     cluster.fail_flushed_filesystem()
     delete_stray_dirfrags(cluster)
     if loses_own_dirfrags:
@@ -329,9 +337,8 @@ def test_clones_of_a_snapshot_whose_removal_is_only_in_the_journal_are_trimmed(c
     wait_until(lambda: count_clones(cluster, inode) == 0, "the clone is trimmed", interval=0.5)
 
 
-@pytest.mark.parametrize("scan_path", ["agent", "osd"])
-def test_snapshots_of_a_lost_dirfrag_are_rebuilt_from_clones(start_cluster, scan_path):
-    cluster = start_cluster(conf={"osd_class_dir": BUILD_DIRECTORY / "rados-classes", "osd_class_load_list": "*"})
+def test_snapshots_of_a_lost_dirfrag_are_rebuilt_from_clones(start_cluster):
+    cluster = start_cluster(conf=CLASS_CONF)
     with cluster.mount_client() as client:
         client.make_directories("/project/data")
         client.write_file("/project/data/isolated")
@@ -355,16 +362,23 @@ def test_snapshots_of_a_lost_dirfrag_are_rebuilt_from_clones(start_cluster, scan
         client.unlink("deleted")
         client.unlink("isolated")
         client.remove_tree("/project/data/directory")
+    deleted_paths = [f"data/{name}" for name in ("deleted", "isolated", "replaced", "directory/file")]
+    wait_for_whiteouts(cluster, snapshots[BACKUP], *deleted_paths)
     snapshots |= create_snapshot(cluster, "/project/.snap/second")
-    write_files(cluster, {"/project/data/grown": b"third contents, which are the longest", "/other/file": b"data"})
+    write_files(
+        cluster, {"/project/data/grown": b"third contents, which are the longest", "/other/file": b"data"}
+    )
     snapshots |= create_snapshot(cluster, "/other/.snap/undamaged")
     inodes = get_inodes(cluster, "/project/data")
     wait_for_stray_count(cluster, 1)
     cluster.fail_flushed_filesystem()
     damage.delete_dirfrags(cluster, *inodes)
 
-    cluster.recover_filesystem("--scan-path", scan_path)
+    _, agent_plan = run_plan(cluster, "agent")
+    osd_fraction, osd_plan = run_plan(cluster, "osd")
+    cluster.recover_filesystem()
 
+    assert osd_plan == agent_plan and (osd_fraction > 0) == IS_CLASS_SUPPORTED
     assert_snapshots_equal(cluster, snapshots, DATA_FIELDS)
     assert list_finding_paths(cluster, "snapshot-incomplete") == [BACKUP, "/project/.snap/second"]
     assert list_finding_paths(cluster, "snapshot-entries-lost") == ["/project/data"]
@@ -389,5 +403,9 @@ def test_invalid_first_is_repaired(cluster, first):
 
     assert_trees_equal(cluster.snapshot_tree(), head)
     assert_snapshots_equal(cluster, snapshots, ALL_FIELDS)
-    assert list_finding_paths(cluster, "first-invalid") == ["/project/file", "/project/later", "/project/link"]
+    assert list_finding_paths(cluster, "first-invalid") == [
+        "/project/file",
+        "/project/later",
+        "/project/link",
+    ]
     assert_snapshots_preserved(cluster, snapshots)

@@ -56,6 +56,7 @@ class SmallFilesystem {
   void write_object(const store::WriteRequest& request) { store_.write_object(request); }
   store::ReadResult read_object(const store::ObjectId& object);
   lab::MemoryStore& get_store() { return store_; }
+  lab::MemoryCluster& get_cluster() { return cluster_; }
 
   job::RecoveryJob start_job(recovery::JobOptions options = {});
   // Repairs the filesystem and leaves it stopped.
