@@ -29,7 +29,7 @@ const NamespaceParameters& validate_parameters(const NamespaceParameters& parame
   require_range("directory_percent", parameters.directory_percent, 1, 50);
   require_range("largest_directory", parameters.largest_directory, 0,
                 std::min<uint64_t>(parameters.file_count * 3 / 4, 100'000'000));
-  require_range("chain_depth", parameters.chain_depth, 1, 2000);
+  require_range("chain_depth", parameters.chain_depth, 1, 3000);
   require_range("fragment_size", parameters.fragment_size, 4, 100'000);
   require_range("rank_count", parameters.rank_count, 1, 16);
   return parameters;

@@ -75,7 +75,8 @@ store::ObjectStore& Backend::open_state_store(store::PoolId state_pool) const {
 
 void Backend::probe_write_access(const store::ObjectId& object) const {
   // No object has version 0.
-  unrestricted_store_.write_object({.object = object, .require_version = 0, .remove = true});
+  unrestricted_store_.write_object(
+      {.object = object, .require_exists = true, .require_version = 0, .remove = true});
 }
 
 }  // namespace nsrebuild::job
