@@ -75,7 +75,7 @@ void complete_partial_writes(const job::RecoveryJob& job, const job::Control& co
         ExitCode::kRefused);
   });
   if (control.has_client_writes)
-    mount::replay_write_log(writer, job.find_stale_reason(filesystem).has_value());
+    mount::replay_write_log(writer, job.find_stale_reason(filesystem) && may_have_served_clients(job));
   if (control.has_complete_tree) complete_log_reset(writer);
 }
 

@@ -40,6 +40,7 @@ void record_range(engine::TaskContext& context) {
 
 struct ResetState {
   bool has_begun = false;
+  bool covers_root_journal = false;  // The plan omits the objects of a journal that is already empty.
   std::map<cephfs::Rank, std::vector<job::GuardedWrite>> remaining_writes;
   std::set<cephfs::Rank> modified_ranks;
 };
@@ -48,7 +49,9 @@ ResetState read_reset_state(const job::RecoveryJob& job) {
   ResetState state;
   const auto compare_object = [&](const std::string& name, const std::string& value) {
     const store::ObjectId object{job.get_parameters().settings.metadata_pool, "", name};
-    const cephfs::Rank rank = cephfs::get_inode_rank(cephfs::parse_object_name(name).value().inode);
+    const cephfs::ObjectId id = cephfs::parse_object_name(name).value();
+    const cephfs::Rank rank = cephfs::get_inode_rank(id.inode);
+    state.covers_root_journal |= id.inode == cephfs::get_journal_inode(0) && id.index > 0;
     const store::ReadResult stored =
         job.get_store().read_object({.object = object, .data = store::ByteRange{}});
     const auto reset = engine::decode_record<LogObjectReset>(value);
@@ -82,6 +85,11 @@ void record_log_reset(engine::StageRunner& runner, const job::RecoveryJob& job,
 }
 
 bool has_modified_logs(const job::RecoveryJob& job) { return !read_reset_state(job).modified_ranks.empty(); }
+
+bool may_have_served_clients(const job::RecoveryJob& job) {
+  const ResetState state = read_reset_state(job);
+  return !state.covers_root_journal || !state.modified_ranks.empty();
+}
 
 void complete_log_reset(const job::FilesystemWriter& writer) {
   ResetState state = read_reset_state(writer.get_job());

@@ -15,6 +15,9 @@ void record_log_reset(engine::StageRunner& runner, const job::RecoveryJob& job,
 // Whether an object of a log has neither its prior nor its planned contents.
 bool has_modified_logs(const job::RecoveryJob& job);
 
+// False if no MDS has journaled anything since the scan, which it must to open a session.
+bool may_have_served_clients(const job::RecoveryJob& job);
+
 // If the job has reset some objects of the logs, resets the others, except those of a rank to whose logs an
 // MDS or another program has written. Requires that every planned directory is written. Idempotent.
 void complete_log_reset(const job::FilesystemWriter& writer);
