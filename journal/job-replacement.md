@@ -45,6 +45,12 @@ a reset has begun, because new damage also removes objects. So the control objec
 Tables and logs used to be written in one stage. An MDS that started in between could get an empty journal with the
 old inode table, and allocate used numbers. The tables now come first, and last in an undo.
 
+## Interrupted truncations
+
+At first, any MDS start kept the write log's truncations from being replayed, since a client may have rewritten the
+file. In 4 of 3,000 simulated sequences the file then grew back to its remaining objects. An MDS journals every
+session, so an unchanged journal of rank 0 proves that there was no client, and the whole log is replayed.
+
 ## Found on the way
 
 Rollback tasks required the phase `abandoned`, which a job never left. A paused one could have reverted the next

@@ -39,22 +39,14 @@ def assert_contains(actual, expected, path=""):
         assert actual == expected, path
 
 
-def import_state(cluster, directory):
-    for pool in golden.FILESYSTEM_POOLS:
-        cluster.run_tool("rados", "purge", pool, "--yes-i-really-really-mean-it")
-    for path in directory.iterdir():
-        if path.name != "answers.json":
-            cluster.run_tool("rados", "--pool", path.name, "import", path)
-
-
 def import_and_query_job(cluster, directory):
-    import_state(cluster, directory)
+    golden.import_state(cluster, directory)
     expected = json.loads((directory / "answers.json").read_text())
     assert_contains(golden.query_job(cluster, expected["explain"]), expected)
 
 
 def test_repaired_job_is_undone(cluster, states):
-    import_state(cluster, states / "damaged")
+    golden.import_state(cluster, states / "damaged")
     damaged_hashes = [hash_pool(cluster, pool) for pool in golden.FILESYSTEM_POOLS]
     import_and_query_job(cluster, states / "repaired")
     assert hash_pool(cluster, cluster.metadata_pool) != damaged_hashes[0]

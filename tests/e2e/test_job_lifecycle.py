@@ -168,9 +168,8 @@ def test_mds_in_mid_job_is_detected(damaged_cluster, phase):
     status = cluster.query_nsrebuild("status")
     assert status["stale_reason"] and (status["plan"] is None) == (phase in ("scan", "plan"))
     cluster.fail_filesystem()
-    cluster.recover_filesystem()
-    assert_scrub_clean(cluster)
-    assert cluster.query_nsrebuild("status")["job"] == 2
+    cluster.recover_filesystem("--keep-offline")
+    assert_recovered(cluster, job_number=2)
 
 
 def test_plan_is_not_published_after_an_mds_ran_and_stopped(damaged_cluster):

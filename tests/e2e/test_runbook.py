@@ -183,3 +183,11 @@ def test_keys_permit_nothing_else(prepared_cluster):
     # The operator's key notices another program's write.
     damage.delete_dirfrags(cluster, cluster.expected_tree["/projects"].inode)
     assert "another program" in run_section(cluster, "Reopen", expected_code=faults.EXIT_REFUSED).stderr
+
+
+def test_abandoned_job_leaves_the_filesystem_joinable(prepared_cluster):
+    cluster = prepared_cluster
+    run_section(cluster, "Plan")
+    assert "Blocklisted former clients" in run_section(cluster, "Abandon").stdout
+    assert cluster.query_nsrebuild("status")["phase"] == "abandoned"
+    wait_until(lambda: cluster.get_mds_map()["damaged"], "an MDS reads the damaged journal")

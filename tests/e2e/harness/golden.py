@@ -24,6 +24,16 @@ def fail_at_fixed_epoch(cluster):
     assert cluster.get_mds_map()["last_failure_osd_epoch"] == FAILURE_OSD_EPOCH
 
 
+def import_state(cluster, directory):
+    # A recorded client of the other cluster may have this connection's global id, which a job blocklists.
+    cluster.disconnect_rados()
+    for pool in FILESYSTEM_POOLS:
+        cluster.run_tool("rados", "purge", pool, "--yes-i-really-really-mean-it")
+    for path in directory.iterdir():
+        if path.name != "answers.json":
+            cluster.run_tool("rados", "--pool", path.name, "import", path)
+
+
 def query_job(cluster, explained_paths):
     return {
         "status": cluster.query_nsrebuild("status"),

@@ -1,0 +1,78 @@
+"""A filesystem whose repair moves inodes between directories, and ways to leave that repair half done."""
+
+from harness import damage, faults, objects
+from harness.mount import Mount, read_entry
+from harness.tree import ALL_FIELDS
+
+MOVED_NAMES = ("file", "symlink", "directory")
+
+
+def create_files(client):
+    for directory in ("/source/directory", "/target", "/healthy/empty"):
+        client.make_directories(directory)
+    for path in ("/source/file", "/source/directory/nested", "/healthy/removed", "/healthy/first"):
+        client.write_file(path, path.encode())
+        client.chown(path, 1001, 2002)
+        client.setxattr(path, "user.sample", b"\0\xff", 0)
+    client.chown("/source/directory", 1001, 2002)
+    client.chmod("/healthy", 0o777)
+    client.symlink("file", "/source/symlink")
+    client.link("/healthy/first", "/healthy/second")
+
+
+def create_lost_renames(cluster, fail_filesystem):
+    """Returns the tree. Only backtraces record the moves to /target. The journal unlinks /healthy/reused."""
+    with cluster.mount_client() as client:
+        create_files(client)
+    cluster.flush_journals()
+    pool = cluster.open_pool(cluster.metadata_pool)
+    with cluster.mount_client() as client:
+        source, target = (
+            objects.format_object_name(client.get_inode(path)) for path in ("/source", "/target")
+        )
+        stale_entries = objects.read_omap(pool, source)
+        for name in MOVED_NAMES:
+            client.rename(f"/source/{name}", f"/target/{name}")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        for _ in range(10):
+            client.symlink("nothing", "/healthy/reused")
+            client.unlink("/healthy/reused")
+        tree = client.snapshot_tree()
+    fail_filesystem(cluster)
+    for key, value in stale_entries.items():
+        damage.set_omap_value(cluster, source, key, value)
+        damage.set_omap_value(cluster, target, key, None)
+    return tree
+
+
+def publish_source(cluster, tree):
+    """Another program touches /target just before the publisher's writes, so only /source is written."""
+    command = faults.start_until_logged(cluster, faults.WRITE_LOG_LINE, "publish", "--yes")
+    target = objects.format_object_name(tree["/target"].inode)
+    cluster.open_pool(cluster.metadata_pool).set_xattr(target, "outside", b"write")
+    assert "modified by another program" in faults.resume_until_exit(command, faults.EXIT_FAILURE)
+    pool = cluster.open_pool(cluster.metadata_pool)
+    for path in ("/source", "/target"):
+        assert not objects.read_omap(pool, objects.format_object_name(tree[path].inode))
+
+
+def write_through_mount(cluster, tree):
+    """Applies the same changes to `tree`. The mount is killed afterwards."""
+    with Mount(cluster, "--read-write") as mount:
+        (mount / "healthy/reused").write_bytes(b"new content")
+        (mount / "healthy/removed").unlink()
+        (mount / "healthy/first").unlink()
+        (mount / "healthy/empty").rmdir()
+        for name in ("removed", "first", "empty"):
+            del tree[f"/healthy/{name}"]
+        for path in ("/healthy/reused", "/healthy/second"):
+            tree[path] = read_entry(mount / path)
+    assert (tree["/healthy/second"].uid, tree["/healthy/second"].nlink) == (1001, 1)
+
+
+def describe_tree(tree):
+    """Returns the tree in a form that JSON can hold."""
+    return {
+        path: {field: repr(getattr(entry, field)) for field in ALL_FIELDS} for path, entry in tree.items()
+    }
