@@ -52,3 +52,13 @@ an undo image, using the same function on the stored tree.
 
 The trim removes only bytes that the OSD already hides: both depend on the object's sequence being below the inode's.
 The event is built on the coordinator, with a few serial reads for each file. That was not measured with many files.
+
+## Locating the file
+
+The first version followed one backtrace, and stopped at the first pool whose copy named that pool as the file's own. After
+a change of the layout's pool and a rename, that copy is stale, and the truncation was dropped with a warning. The search
+was also recursive, with a limit of 2,500 steps against cycles, which failed reopening after a mount's write at depth 2,600.
+
+It now tries the dentry that the plan chose and then every pool's backtrace, on its own stack, and detects cycles by the
+links that it has followed. It tries a descendant's ancestors before a directory's own backtrace, since reading each of
+those is quadratic in the depth. The path in the audit record was no alternative: a mount can rename any part of it.
