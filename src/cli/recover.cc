@@ -12,6 +12,7 @@ struct RecoverOptions {
 void recover_job(const job::RecoveryJob& job, const CommonOptions& options, const RecoverOptions& recover) {
   // With --yes, one request covers all phases, so the agents finish the job if this process dies.
   if (!recover.publish.is_confirmed) {
+    confirm_blocklisting(job, options);
     if (!job.read_plan_summary()) run_with_progress(job, {recovery::RequestKind::kPlan}, options);
     confirm_publication(job, recover.publish.make_request());
   }

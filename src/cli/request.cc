@@ -1,19 +1,56 @@
 #include "cli/request.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/client_list.h"
 #include "cli/confirmation.h"
 #include "cli/job_json.h"
 #include "cli/metrics.h"
 #include "cli/preflight_text.h"
 #include "cli/progress.h"
 #include "cli/summary.h"
+#include "engine/failure.h"
+#include "recovery/fence.h"
 #include "recovery/outside_writes.h"
 
 namespace nsrebuild::cli {
+namespace {
+
+// Waits for a PG that does not answer, as a running job does.
+job::RecoveryJob start_job_with_retries(const job::Backend& backend, const job::JobSelector& selector,
+                                        const recovery::JobOptions& job_options) {
+  constexpr std::chrono::seconds kRetryInterval{1};
+  for (;; backend.runtime.sleep_for(kRetryInterval)) {
+    try {
+      return recovery::start_job(backend, selector, job_options);
+    } catch (const store::StoreError& error) {
+      if (!engine::is_transient(error)) throw;
+      spdlog::warn("waiting: {}", error.what());
+    }
+  }
+}
+
+std::string format_summary_with_clients(const job::RecoveryJob& job) {
+  return format_summary(job) + format_blocklisted_clients(job) + format_ambiguous_clients(job);
+}
+
+// What still keeps the users of a reopened filesystem from working.
+std::string describe_required_actions(const job::RecoveryJob& job) {
+  if (job.get_control_object().read_control().phase != job::Phase::kFinished) return "";
+  std::string text = format_manager_advice(job);
+  const std::string& name = job.get_parameters().filesystem_name;
+  if (job.get_backend().cluster.get_filesystem(name).refuses_client_sessions)
+    text += fmt::format("No client can mount until you run `ceph fs set {} refuse_client_session false`.\n",
+                        name);
+  return text;
+}
+
+}  // namespace
 
 void add_scan_options(CLI::App& command, scan::ScanOptions& scan_options) {
   command.add_option("--scan-path", scan_options.path, "Where objects are decoded (default: osd)")
@@ -44,7 +81,7 @@ void start_and_run_job(const Connection& connection, const CommonOptions& option
     fmt::print(stderr, "{}", format_preflight(preflight, options.worker.thread_count));
   };
   const auto start_job = [&] {
-    job::RecoveryJob job = recovery::start_job(connection.get_backend(), options.selector, job_options);
+    job::RecoveryJob job = start_job_with_retries(connection.get_backend(), options.selector, job_options);
     fmt::print(stderr, "Job {} of filesystem '{}'; its state is in pool '{}'.\n", job.get_number(),
                options.selector.filesystem_name, options.selector.get_state_pool_name());
     return job;
@@ -60,7 +97,7 @@ void start_and_run_job(const Connection& connection, const CommonOptions& option
 }
 
 void add_publish_options(CLI::App& command, PublishOptions& publish_options) {
-  command.add_flag("-y,--yes", publish_options.is_confirmed, "Publish without asking");
+  command.add_flag("-y,--yes", publish_options.is_confirmed, "Do not ask for confirmation");
   command.add_flag("--keep-offline", publish_options.keeps_offline,
                    "Write every repair but let no MDS start, so that `verify` and `undo` remain possible");
 }
@@ -76,13 +113,23 @@ std::string run_with_progress(const job::RecoveryJob& job, const recovery::Reque
                                });
 }
 
+void confirm_blocklisting(const job::RecoveryJob& job, const CommonOptions& options) {
+  if (isatty(STDIN_FILENO) == 0 || job.read_plan_summary() || recovery::read_client_fence(job).is_enforced)
+    return;
+  run_with_progress(job, {recovery::RequestKind::kFindClients}, options);
+  const std::string clients = format_pending_clients(job);
+  if (clients.empty()) return;
+  fmt::print(stderr, "{}", clients);
+  confirm_action("Blocklist them for 30 days? They lose what they have not flushed, and must mount again.");
+}
+
 void confirm_publication(const job::RecoveryJob& job, const recovery::Request& request) {
   const bool reopens = request.kind == recovery::RequestKind::kRecover;
   if (job.get_control_object().read_control().phase >= job::Phase::kRepaired) {
     if (reopens) confirm_action("The repair is written. Let the MDS daemons start, which rules out `undo`?");
     return;
   }
-  fmt::print(stderr, "{}", format_summary(job));
+  fmt::print(stderr, "{}", format_summary_with_clients(job));
   confirm_action(reopens ? "Publish this plan and let the MDS daemons start, which rules out `undo`?"
                  : request.subtree_path.empty() ? "Publish this plan?"
                                                 : fmt::format("Publish the part of this plan for {}?",
@@ -117,10 +164,11 @@ void print_outcome(const job::RecoveryJob& job, const std::string& outcome, cons
     nlohmann::ordered_json document = make_job_json(job);
     document["outcome"] = outcome;
     print_json(document);
+    fmt::print(stderr, "{}", describe_required_actions(job));
     return;
   }
-  if (includes_summary) fmt::print("{}", format_summary(job));
-  fmt::print("{}\n{}", outcome, describe_next_step(job));
+  if (includes_summary) fmt::print("{}", format_summary_with_clients(job));
+  fmt::print("{}\n{}{}", outcome, describe_required_actions(job), describe_next_step(job));
 }
 
 }  // namespace nsrebuild::cli

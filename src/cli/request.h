@@ -33,6 +33,9 @@ void add_publish_options(CLI::App& command, PublishOptions& publish_options);
 std::string run_with_progress(const job::RecoveryJob& job, const recovery::Request& request,
                               const CommonOptions& options);
 
+// If stdin is a terminal and the job has yet to blocklist clients, names them on stderr and asks whether to.
+void confirm_blocklisting(const job::RecoveryJob& job, const CommonOptions& options);
+
 // Shows the committed plan on stderr and asks whether to run `request`.
 void confirm_publication(const job::RecoveryJob& job, const recovery::Request& request);
 

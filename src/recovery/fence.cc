@@ -113,7 +113,7 @@ void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& 
   if (!fence.is_enforced) blocklist_pending_clients(coordinator, job, fence);
 }
 
-void fence_journal_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+void fence_scanned_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   ClientFence fence = decode_client_fence(coordinator.get_value(kClientFenceValue));
   std::unique_ptr<engine::Table> writers;
   // A confined key proves nothing now: its client may have started since, and be waiting for an MDS.

@@ -38,7 +38,7 @@ void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& 
 
 // Blocklists the connected clients to which a stored inode grants a writable range. Only the scan finds
 // those.
-void fence_journal_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+void fence_scanned_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
 // Returns the global id of the active manager if it was already active at the fence. Its modules never
 // replace a CephFS connection that has lost its session.

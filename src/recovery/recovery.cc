@@ -27,8 +27,8 @@ namespace {
 
 using job::Phase;
 
-constexpr std::array<std::string_view, 7> kRequestNames = {"plan", "publish-subtree", "repair", "recover",
-                                                           "undo", "abandon",         "check"};
+constexpr std::array<std::string_view, 8> kRequestNames = {
+    "plan", "publish-subtree", "repair", "recover", "undo", "abandon", "check", "find-clients"};
 // Read-only tasks only need to notice an MDS soon: the plan is checked again before it is committed.
 constexpr std::chrono::seconds kMaxFenceAgeForReads{10};
 
@@ -56,7 +56,7 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
     const scan::ScanTotals totals =
         scan::run_scan(coordinator, job.get_backend().cluster, parameters.settings, parameters.scan_options);
     coordinator.set_value(job::kScanTotalsValue, serialize(totals));
-    fence_journal_clients(coordinator, job);
+    fence_scanned_writers(coordinator, job);
     scan_predecessors(coordinator, job);
     summary = planner::build_plan(coordinator, parameters.settings);
     plan_system_objects(coordinator, job, summary);
@@ -128,6 +128,10 @@ std::string drive_request(engine::Coordinator& coordinator, const job::RecoveryJ
   if (request.kind == RequestKind::kCheck) {
     require_no_outside_write(coordinator, job);
     return "No other program has changed an object of the filesystem.";
+  }
+  if (request.kind == RequestKind::kFindClients) {
+    find_former_clients(coordinator, job);
+    return "The former clients are listed, and not yet blocklisted.";
   }
   if (request.kind == RequestKind::kUndo) return undo_job(coordinator, job);
   if (request.kind != RequestKind::kAbandon) return recover_filesystem(coordinator, job, request);

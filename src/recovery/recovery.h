@@ -37,8 +37,9 @@ enum class RequestKind : uint8_t {
   kRepair,          // kRecover, but the filesystem stays not joinable.
   kRecover,         // All seven phases.
   kUndo,
-  kAbandon,  // See retire_abandoned_job.
-  kCheck,    // Refuse if another program has changed an object of the filesystem.
+  kAbandon,      // See retire_abandoned_job.
+  kCheck,        // Refuse if another program has changed an object of the filesystem.
+  kFindClients,  // Find the former clients, and blocklist none.
 };
 
 struct Request {

@@ -7,6 +7,7 @@
 #include "publish/mount_lease.h"
 #include "publish/object_stage.h"
 #include "recovery/concurrency.h"
+#include "recovery/fence.h"
 #include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
 #include "recovery/rank_registration.h"
@@ -103,6 +104,7 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
     return filesystem;
   });
   registration.limit_max_mds();
+  restart_outdated_manager(job);
   for (bool is_first_poll = true;; is_first_poll = false) {
     const store::FilesystemInfo filesystem =
         backend.cluster.get_filesystem(job.get_parameters().filesystem_name);

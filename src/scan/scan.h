@@ -19,8 +19,6 @@ constexpr char kSystemObjectsDataset[] = "system_objects";
 constexpr char kManifestDataset[] = "manifests";
 // Key: the global id of a client to which a stored inode grants a writable range. The payloads are empty.
 constexpr char kWritersDataset[] = "writers";
-// Key 0. The address of each client whose session a journal opens, as `osd blocklist add` takes it.
-constexpr char kClientAddressesDataset[] = "client_addresses";
 
 // Where objects are decoded. Both paths give the same plan: see docs/scan-paths.md.
 enum class ScanPath : uint8_t {

@@ -45,7 +45,6 @@ class SystemScanner {
     const merge::JournalReport report =
         journal.read_entries([&](uint64_t position, std::string_view payload) {
           const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
-          write_client_addresses(event);
           if (const auto* update = std::get_if<cephfs::TableServerEvent>(&event.body))
             snap_table.apply_event(*update);
           is_reset |= std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
@@ -101,19 +100,6 @@ class SystemScanner {
  private:
   LogReader open_log(cephfs::Rank rank, bool is_purge_queue) {
     return {reader_, context_, settings_.metadata_pool, rank, is_purge_queue};
-  }
-
-  void write_client_addresses(const cephfs::JournalEvent& event) {
-    const auto write_address = [&](const cephfs::EntityInstance& client) {
-      if (const auto address = cephfs::format_entity_address(client.address)) {
-        context_.get_output(kClientAddressesDataset).append_payload(0, *address);
-      }
-    };
-    if (const auto* session = std::get_if<cephfs::SessionEvent>(&event.body)) {
-      if (session->is_open) write_address(session->client);
-    } else if (const auto* sessions = std::get_if<cephfs::SessionsEvent>(&event.body)) {
-      for (const auto& [id, client] : sessions->clients) write_address(client);
-    }
   }
 
   void track_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position) {
