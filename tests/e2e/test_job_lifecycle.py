@@ -1,7 +1,6 @@
 """Pausing, sharing, replacing, undoing and deleting a job, and damage to the job's own state."""
 
 import signal
-from posixpath import dirname
 import time
 
 import pytest
@@ -85,13 +84,11 @@ def test_subtree_is_published_first_without_reopening(damaged_cluster):
     )
     assert "not in the repaired tree" in result.stderr
     path = max(fenced, key=lambda path: path.count("/"))
-    # A rebuilt or moved ancestor becomes visible only with its parent.
-    fencing = [entry["path"] for entry in entries if entry["includes_descendants"]]
-    subtree = min([path, *(dirname(above) for above in fencing if is_within(path, above))], key=len)
     outcome = cluster.run_nsrebuild("publish", "--yes", "--subtree", f"{path[1:]}//").stdout
-    assert "Published" in outcome and f" {subtree}." in outcome
+    assert "Published" in outcome and f" {path}." in outcome
     remaining = [entry["path"] for entry in cluster.query_nsrebuild("status")["fenced"]]
     assert remaining and set(remaining) <= set(fenced) - {path}
+    assert all(is_within(path, other) for other in set(fenced) - set(remaining))
     assert not cluster.get_mds_map()["up"]
     cluster.run_nsrebuild("publish", "--yes", "--keep-offline")
     assert_recovered(cluster)

@@ -185,9 +185,9 @@ def test_keys_permit_nothing_else(prepared_cluster):
     assert "another program" in run_section(cluster, "Reopen", expected_code=faults.EXIT_REFUSED).stderr
 
 
-def test_abandoned_job_leaves_the_filesystem_joinable(prepared_cluster):
+def test_abandoned_job_names_its_clients_and_damaged_ranks(prepared_cluster):
     cluster = prepared_cluster
     run_section(cluster, "Plan")
-    assert "Blocklisted former clients" in run_section(cluster, "Abandon").stdout
+    output = run_section(cluster, "Abandon").stdout
+    assert "Blocklisted former clients" in output and "ceph mds repaired cephfs:0" in output
     assert cluster.query_nsrebuild("status")["phase"] == "abandoned"
-    wait_until(lambda: cluster.get_mds_map()["damaged"], "an MDS reads the damaged journal")

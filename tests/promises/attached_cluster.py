@@ -43,7 +43,7 @@ class AttachedCluster(Cluster):
     def stop_daemons(self):
         """The daemons belong to whoever started the cluster."""
         self._kill_clients()
-        self._disconnect_rados()
+        self.disconnect_rados()
 
     def run_mds_command(self, rank, prefix, **arguments):
         values = [",".join(value) if isinstance(value, list) else value for value in arguments.values()]
