@@ -164,7 +164,7 @@ constexpr auto kFindings = std::to_array<FindingInfo>({
      "The inode goes to lost+found."},
     {kInodeReused, "inode-reused", kReview,
      "Two inodes have the same number, as after a reset of the inode table.",
-     "A directory gets a new number. Of two files, which share their objects, the later one is kept."},
+     "One gets a new number. Two files share their objects, which the larger one keeps."},
 });
 
 constexpr bool is_indexed_by_finding() {

@@ -242,7 +242,28 @@ void transcode(Codec& codec, Ref<Codec, JournalEvent> event) {
   });
 }
 
+template <class Codec>
+void transcode(Codec& codec, Ref<Codec, RenamedDentry> dentry) {
+  codec.transcode_envelope({"rename_rollback::drec", 2, 2}, dentry, [&](Codec& fields, uint8_t /*version*/) {
+    fields(dentry.dirfrag, dentry.dirfrag_mtime, dentry.dirfrag_rctime, dentry.primary_inode,
+           dentry.remote_inode, dentry.name);
+  });
+}
+
+template <class Codec>
+void transcode(Codec& codec, Ref<Codec, RenameRollback> rollback) {
+  codec.transcode_envelope({"rename_rollback", 2, 3}, rollback, [&](Codec& fields, uint8_t /*version*/) {
+    fields(rollback.request_id, rollback.source, rollback.destination);
+  });
+}
+
 }  // namespace wire
+
+RenameRollback decode_rename_rollback(std::string_view bytes) {
+  return wire::decode_prefix<RenameRollback>(bytes, "rename rollback");
+}
+
+std::string encode_rename_rollback(const RenameRollback& rollback) { return wire::encode(rollback); }
 
 const MetaBlob* JournalEvent::get_metablob() const {
   return std::visit(

@@ -111,6 +111,28 @@ struct PeerUpdateEvent {
   Envelope envelope{3, 3};
 };
 
+// A dentry before a rename. Later fields stay in the envelope.
+struct RenamedDentry {
+  DirfragId dirfrag;
+  Time dirfrag_mtime;
+  Time dirfrag_rctime;
+  InodeNumber primary_inode = 0;  // 0 unless it is a primary dentry.
+  InodeNumber remote_inode = 0;
+  std::string name;
+  Envelope envelope{2, 2};
+};
+
+// The start of PeerUpdateEvent::rollback for a rename.
+struct RenameRollback {
+  RequestId request_id;
+  RenamedDentry source;
+  RenamedDentry destination;
+  Envelope envelope{3, 2};
+};
+
+RenameRollback decode_rename_rollback(std::string_view bytes);
+std::string encode_rename_rollback(const RenameRollback& rollback);
+
 struct OpenEvent {
   Time stamp;
   MetaBlob metablob;

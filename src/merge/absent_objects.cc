@@ -47,7 +47,7 @@ uint64_t count_object_bytes(const cephfs::FileLayout& layout, uint64_t index, ui
 std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence,
                                                    const Resolution& resolution, const Settings& settings) {
   if (resolution.is_directory() || resolution.presence == Presence::kAbsent ||
-      resolution.is_unlinked_everywhere) {
+      resolution.is_unlinked_everywhere || evidence.is_renumbered()) {
     return std::nullopt;
   }
   const cephfs::FileLayout layout = expand_layout(resolution.file.layout);

@@ -137,6 +137,7 @@ cephfs::Dentry build_primary_dentry(const PutPrimary& change, std::optional<ceph
   if (change.snapshots) copy_old_inodes(*change.snapshots, dentry);
 
   cephfs::Inode& inode = dentry.store.inode;
+  inode.number = change.inode;
   inode.version = change.version;
   inode.nlink = change.link_count;
   if (change.link_count > 0) inode.stray_prior_path.clear();
@@ -163,6 +164,7 @@ cephfs::Dentry build_snapshot_dentry(const SnapshotCopy& copy, std::optional<cep
     // Only the head inode has a realm and old_inodes.
     store.snap_blob.clear();
     store.old_inodes.clear();
+    store.inode.number = copy.inode;
     apply_version(copy.version, store);
     dentry = cephfs::make_primary_dentry(std::move(store), dentry.first);
   }

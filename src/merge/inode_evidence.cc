@@ -126,6 +126,7 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   inode = next_inode;
   stored_primaries.clear();
   journal_primary.reset();
+  reuse.reset();
   has_pending_backtrace = is_created_in_journal = false;
   peer_renames.clear();
   stored_remotes.clear();

@@ -8,6 +8,12 @@
 
 namespace nsrebuild::merge {
 
+// See merge/reused_numbers.h.
+struct NumberReuse {
+  InodeNumber shared_number = 0;
+  uint64_t max_version = 0;  // Of the claims of both inodes.
+};
+
 struct InodeEvidence {
   InodeNumber inode = 0;
   std::vector<StoredPrimary> stored_primaries;
@@ -36,7 +42,9 @@ struct InodeEvidence {
   uint64_t journal_fnode_version = 0;
   bool is_parent = false;
   bool is_deleted = false;  // By a purge queue or a journal's list of destroyed inodes.
+  std::optional<NumberReuse> reuse;
 
+  bool is_renumbered() const { return reuse && reuse->shared_number != inode; }
   // Starts collecting for `next_inode`, and keeps the allocated memory.
   void reset(InodeNumber next_inode);
   // Records must be added in the dataset's order, which makes equal claims adjacent.

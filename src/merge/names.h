@@ -16,6 +16,7 @@ struct Verdict {
     kSuperseded,  // Only a journal has the link, and its dirfrag was stored later without it.
     kMisplaced,   // The stored dentry is not in the leaf for its name.
     kNoted,       // The inode gets `note`, and keeps its links.
+    kReparented,  // The parent has the new number `winner_inode`.
   };
   Kind kind = kRequired;
   Finding reason = Finding::kNameCollision;

@@ -112,9 +112,10 @@ struct Resolution {
   bool has_journaled_statistics = false;  // Finding::kJournalUpdate changes only a directory's statistics.
   SnapshotState snapshots;
   std::vector<FindingNote> findings;
+  InodeNumber former_number = 0;  // In its stored dentries, if it is renumbered: see merge/reused_numbers.h.
   NSREBUILD_FIELDS(inode, presence, file_type, claims, location, rule, lost_reason, is_unlinked_everywhere,
                    max_version, summary, source, stored_links, remote_links, backtrace, file, directory,
-                   has_pending_statistics, has_journaled_statistics, snapshots, findings)
+                   has_pending_statistics, has_journaled_statistics, snapshots, findings, former_number)
 
   bool is_directory() const { return file_type == DT_DIR; }
   // True for a deleted inode that stays in its stray directory because snapshots need it.

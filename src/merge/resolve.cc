@@ -8,6 +8,7 @@
 #include "merge/file_data.h"
 #include "merge/fragments.h"
 #include "merge/location.h"
+#include "merge/reused_numbers.h"
 #include "merge/snapshot_resolution.h"
 
 namespace nsrebuild::merge {
@@ -121,7 +122,8 @@ bool is_moved_by_journal(const InodeEvidence& evidence, const Resolution& resolu
 // An empty object without a backtrace proves nothing: a publisher that wakes from a pause may create one.
 Presence resolve_presence(const InodeEvidence& evidence, const Settings& settings,
                           const Resolution& resolution) {
-  if (!evidence.backtraces.empty() || !evidence.fragments.empty() || has_file_data(evidence)) {
+  if (!evidence.backtraces.empty() || !evidence.fragments.empty() || has_file_data(evidence) ||
+      evidence.is_renumbered()) {
     return Presence::kExists;
   }
   if (is_system_directory(evidence.inode) && belongs_to_job_rank(evidence.inode, settings)) {
@@ -283,6 +285,7 @@ Resolution resolve_inode(const InodeEvidence& evidence, const Settings& settings
   if (resolution.summary && resolution.summary->version < resolution.max_version) {
     resolution.findings.push_back({Finding::kVersionBehind});
   }
+  add_reuse_findings(evidence, resolution);
   return resolution;
 }
 

@@ -24,7 +24,7 @@ using cephfs::InodeNumber;
 constexpr size_t kMaxDirectoryDepth = 10000;
 
 struct DirectoryRow {
-  enum Revision : uint8_t { kResolved, kRequired, kEvicted, kPlaced, kOwnerInferred };
+  enum Revision : uint8_t { kResolved, kRequired, kReparented, kEvicted, kPlaced, kOwnerInferred };
   enum State : uint8_t {
     kLive,
     kJournalOnly,

@@ -5,6 +5,7 @@
 #include "cephfs/backtrace.h"
 #include "engine/groups.h"
 #include "merge/resolve.h"
+#include "merge/reused_numbers.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
 #include "planner/plan_check.h"
@@ -131,6 +132,13 @@ size_t estimate_bytes(const Resolution& resolution) {
 // Empties `inodes`. resolve_inodes has counted the intact files.
 void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPlacer& placer,
                  engine::TaskContext& context, Emitter& emitter) {
+  for (auto& [resolution, verdicts, placement] : inodes) {
+    if (!merge::apply_new_parents(resolution, verdicts) || !resolution.is_directory()) continue;
+    DirectoryRow row = make_directory_row(resolution);
+    row.revision = DirectoryRow::kReparented;
+    row.state = DirectoryRow::kLive;
+    emitter.emit_record(kDirectoryRowsDataset, resolution.inode, row);
+  }
   placer.place_inodes(inodes);
   uint64_t file_count = 0;
   uint64_t directory_count = 0;

@@ -56,8 +56,13 @@ void emit_decided_balance(const merge::Resolution& resolution, const merge::Plac
                           Emitter& emitter) {
   if (cephfs::is_base_inode(resolution.inode)) return;
   DentryBalance balance{placement.exists ? -1 : 0, -std::ssize(placement.added_remotes)};
-  for (const merge::StoredLink& link : resolution.stored_links)
-    balance.primary_count += link.is_primary ? 1 : 0;
+  const int64_t stored_count =
+      absl::c_count_if(resolution.stored_links, std::mem_fn(&merge::StoredLink::is_primary));
+  if (resolution.former_number == 0) {
+    balance.primary_count += stored_count;
+  } else {
+    emitter.emit_record(kDentryBalancesDataset, resolution.former_number, DentryBalance{stored_count});
+  }
   for (const merge::StoredLink& link : placement.removed_links)
     balance.remote_count += link.is_primary ? 0 : 1;
   if (balance.primary_count != 0 || balance.remote_count != 0) {

@@ -8,6 +8,7 @@
 #include "engine/groups.h"
 #include "planner/check_objects.h"
 #include "planner/losses.h"
+#include "planner/renumbering.h"
 #include "planner/snapshot_history.h"
 #include "planner/snapshot_records.h"
 #include "planner/stages.h"
@@ -38,6 +39,8 @@ const Stage kResolveInodes{"resolve-inodes",
                            {},
                            1,
                            true};
+const Stage kRenumberInodes{
+    "renumber-inodes", "resolve", renumber_inodes, {kDisplacedInodesDataset}, {}, {}, 10};
 const Stage kCheckObjects{"check-objects", "resolve", check_objects, {kIncompleteFilesDataset}, {}, {}, 10};
 const Stage kRequireParents{
     "require-parents", "resolve", require_parents, {kRequiredParentsDataset}, {kDirectoryRowsDataset}, {}, 2};
@@ -192,9 +195,9 @@ class StageSequence {
 
 void register_tasks(engine::TaskRegistry& registry) {
   for (const Stage* stage :
-       {&kResolveInodes, &kCheckObjects, &kRequireParents, &kSettleNames, &kCutCycles, &kPlaceInodes,
-        &kCheckSnapshots, &kFillLostFound, &kInferAttributes, &kTracePaths, &kSumStatistics, &kRouteChanges,
-        &kBuildObjects, &kCheckDentries}) {
+       {&kResolveInodes, &kRenumberInodes, &kCheckObjects, &kRequireParents, &kSettleNames, &kCutCycles,
+        &kPlaceInodes, &kCheckSnapshots, &kFillLostFound, &kInferAttributes, &kTracePaths, &kSumStatistics,
+        &kRouteChanges, &kBuildObjects, &kCheckDentries}) {
     registry.emplace(stage->name, stage->function);
   }
 }
@@ -209,6 +212,10 @@ PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& setti
   const engine::StageResult resolved = stages.run_stage(kResolveInodes);
   require_no_detached_pool(resolved, settings);
   plan_snap_table(runner, resolved, summary, parameters);
+  if (stages.get_record_count(kDisplacedInodesDataset) > 0) {
+    parameters.renumbering_mask = choose_renumbering_mask(runner);
+    stages.run_stage(kRenumberInodes);
+  }
   if (find_damaged_pgs(resolved, parameters)) stages.run_stage(kCheckObjects);
   parameters.may_have_lost_renames = !parameters.settings.incomplete_journal_ranks.empty() ||
                                      stages.get_counter(kIncompleteDirectoryCounter) > 0;

@@ -48,10 +48,16 @@ struct VacatedDentry {
 struct InspectFragments {
   NSREBUILD_FIELDS()
 };
+// Some or all of the entries belong to a directory that gets a new number: see merge::DisplacedInode.
+struct Renumbering {
+  InodeNumber new_number = 0;
+  std::optional<merge::StoredPrimary> later_directory;
+  NSREBUILD_FIELDS(new_number, later_directory)
+};
 struct NameRecord {
   std::string name;
   std::variant<VacatedDentry, merge::Contender, merge::JournalNull, merge::JournalSnapshotDentry,
-               InspectFragments>
+               InspectFragments, Renumbering>
       value;
   NSREBUILD_FIELDS(name, value)
 };
@@ -185,8 +191,9 @@ struct StageParameters {
   std::map<int64_t, std::vector<uint32_t>>
       damaged_pgs;                    // By data pool, the PGs that lost objects, ascending.
   bool may_have_lost_renames = true;  // See merge::NameContest.
+  InodeNumber renumbering_mask = 0;
   NSREBUILD_FIELDS(settings, settles_statistics, has_custom_layouts, snapshot_history, new_directory_inodes,
-                   system_findings, pool_occupancies, damaged_pgs, may_have_lost_renames)
+                   system_findings, pool_occupancies, damaged_pgs, may_have_lost_renames, renumbering_mask)
 
   bool infers_attributes() const { return settings.infer_owners || has_custom_layouts; }
 };

@@ -7,9 +7,11 @@
 #include "merge/inherited_dentries.h"
 #include "merge/plain_file.h"
 #include "merge/resolve.h"
+#include "merge/reused_numbers.h"
 #include "merge/snapshot_resolution.h"
 #include "planner/check_objects.h"
 #include "planner/emitter.h"
+#include "planner/renumbering.h"
 #include "planner/snapshot_planner.h"
 #include "planner/stages.h"
 
@@ -80,6 +82,19 @@ class InodeResolver {
     finish_batch();
   }
 
+  void renumber_range() {
+    for (const auto cursor = context_.open_cursor(kDisplacedInodesDataset, context_.get_range());
+         cursor->is_valid(); cursor->advance()) {
+      const InodeNumber former_number = get_key_inode(cursor->get_key());
+      const InodeNumber new_number = former_number ^ emitter_.get_parameters().renumbering_mask;
+      auto displaced = deserialize<merge::DisplacedInode>(cursor->get_payload());
+      if (displaced.is_directory)
+        emit_name(former_number, {"", Renumbering{new_number, displaced.later_directory}});
+      emit_resolution(merge::make_renumbered_evidence(std::move(displaced), former_number, new_number));
+    }
+    finish_batch();
+  }
+
  private:
   struct WaitingInode {
     InodeEvidence evidence;
@@ -107,6 +122,8 @@ class InodeResolver {
     }
     merge::adopt_inherited_dentries(evidence_);
     evidence_.is_deleted |= merge::is_purged(evidence_);
+    if (const auto displaced = merge::split_reused_number(evidence_, settings_))
+      emitter_.emit_record(kDisplacedInodesDataset, evidence_.inode, *displaced);
     resolve_or_wait(evidence_);
   }
 
@@ -239,7 +256,7 @@ class InodeResolver {
       return;
     }
     emitter_.emit_record(kResolutionsDataset, resolution.inode, resolution);
-    emit_names(resolution);
+    emit_names(resolution, evidence.is_renumbered());
     if (may_reset_first || merge::place_inode(resolution, {}, false).changes_objects())
       context_.add_counter(kChangedInodeCounter, 1);
   }
@@ -260,11 +277,16 @@ class InodeResolver {
   }
 
   // A winning claim that is a stored dentry needs no record: settle_names reads it if the name is contested.
-  void emit_names(const Resolution& resolution) {
+  // That of a renumbered inode does, since the dentry has the former number.
+  void emit_names(const Resolution& resolution, bool is_renumbered) {
     const bool is_linked = resolution.presence <= Presence::kJournalOnly && !resolution.lost_reason;
     absl::flat_hash_set<std::tuple<InodeNumber, uint64_t, std::string_view>> incumbents;
     const auto enter_claim = [&](const merge::Claim& claim, bool is_remote, bool is_journal_only) {
-      if (claim.source == merge::Source::kDentry) {
+      if (claim.source == merge::Source::kDentry && is_renumbered) {
+        emitter_.emit_contender({.inode = resolution.inode,
+                                 .claim = claim,
+                                 .dentry = merge::StoredPrimary{{}, *resolution.summary}});
+      } else if (claim.source == merge::Source::kDentry) {
         incumbents.emplace(claim.parent, claim.source_object, claim.name);
       } else {
         const bool is_backtrace_only = claim.source >= merge::Source::kOwnBacktrace && !resolution.summary &&
@@ -316,5 +338,7 @@ class InodeResolver {
 }  // namespace
 
 void resolve_inodes(engine::TaskContext& context) { InodeResolver(context).resolve_range(); }
+
+void renumber_inodes(engine::TaskContext& context) { InodeResolver(context).renumber_range(); }
 
 }  // namespace nsrebuild::planner

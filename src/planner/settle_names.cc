@@ -6,6 +6,7 @@
 #include "merge/fragments.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
+#include "planner/renumbering.h"
 #include "planner/snapshot_records.h"
 #include "planner/stages.h"
 #include "scan/plausibility.h"
@@ -36,10 +37,11 @@ struct NameState {
   std::map<cephfs::SnapId, merge::JournalSnapshotDentry> snapshot_dentries;  // The newest for each `last`.
   std::optional<cephfs::Frag> stored_leaf;  // Absent if there is nothing to read.
   bool is_leaf_incomplete = false;
+  std::shared_ptr<const Renumbering> renumbering;
 
   bool is_contested() const {
     return !contest.contenders.empty() || contest.null_dentry || contest.is_parent_deleted ||
-           !misplaced.empty();
+           !misplaced.empty() || renumbering;
   }
 
   void add_snapshot_dentry(merge::JournalSnapshotDentry dentry) {
@@ -106,19 +108,19 @@ class NameSettler {
   }
 
   // Collects the entries that are outside their leaf, and all head entries of a parent that can have none.
-  // Every name of a deleted parent gets a state too.
+  // With `lists_all_names`, every other name gets a state too.
   NameStates read_misplaced_entries(InodeNumber parent, const merge::DirectoryState& directory,
-                                    const DirectoryRow& row) {
+                                    const DirectoryRow& row, bool lists_all_names) {
     NameStates states;
     for (const FragmentSummary& fragment : directory.fragments) {
-      if (row.accepts_entries() && !row.is_deleted && !merge::has_misplaced_keys(directory, fragment))
+      if (row.accepts_entries() && !lists_all_names && !merge::has_misplaced_keys(directory, fragment))
         continue;
       const auto collect_entry = [&](std::string& omap_key, std::string& value) {
         const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
         if (!key) return;
         const bool is_in_leaf = merge::find_name_leaf(directory, key->name) == fragment.frag;
         const bool is_well_placed = is_in_leaf && (row.accepts_entries() || !key->is_head());
-        if (is_well_placed && !row.is_deleted) return;
+        if (is_well_placed && !lists_all_names) return;
         const std::string name(key->name);
         NameState& state = states.try_emplace(name, NameState{parent, name}).first->second;
         if (is_well_placed) return;
@@ -140,9 +142,15 @@ class NameSettler {
     const DirectoryRow row = rows_.read_last(key).value_or(DirectoryRow{});
     const merge::DirectoryState directory =
         resolutions_.read_last(key).value_or(merge::Resolution{}).directory;
-    NameStates misplaced = read_misplaced_entries(parent, directory, row);
+    NameStates misplaced = read_misplaced_entries(parent, directory, row, row.is_deleted);
+    renumbering_.reset();
     std::optional<NameState> current;
     names_.read_group(key, [&](NameRecord&& record) {
+      // Its empty name sorts before those of the entries.
+      if (auto* renumbering = std::get_if<Renumbering>(&record.value)) {
+        renumbering_ = std::make_shared<Renumbering>(std::move(*renumbering));
+        misplaced = read_misplaced_entries(parent, directory, row, true);
+      }
       if (current && current->name != record.name) enqueue_name(*std::exchange(current, {}), directory, row);
       if (!current) {
         auto node = misplaced.extract(record.name);
@@ -157,6 +165,7 @@ class NameSettler {
   void enqueue_name(NameState state, const merge::DirectoryState& directory, const DirectoryRow& row) {
     if (!row.is_in_tree()) state.snapshot_dentries.clear();
     state.contest.is_parent_deleted = row.is_deleted;
+    state.renumbering = renumbering_;
     if (!state.is_contested() && state.snapshot_dentries.empty()) return;
     state.contest.is_parent_closed = !row.accepts_entries();
     const FragmentSummary* leaf =
@@ -203,6 +212,21 @@ class NameSettler {
     reads_ = {};
   }
 
+  // The fnode and the row may be those of the other inode, so they decide nothing.
+  std::vector<std::pair<InodeNumber, Verdict>> settle_renumbered_name(const NameState& state) {
+    auto verdicts = merge::settle_name({state.contest.contenders, state.contest.null_dentry});
+    for (const Contender& contender : state.contest.contenders) {
+      if (absl::c_any_of(verdicts, [&](const auto& entry) { return entry.first == contender.inode; }) ||
+          !follows_renumbering(contender, *state.renumbering, emitter_.get_settings(),
+                               context_.get_store())) {
+        continue;
+      }
+      verdicts.emplace_back(contender.inode, merge::make_verdict(Verdict::kReparented, contender));
+      verdicts.back().second.winner_inode = state.renumbering->new_number;
+    }
+    return verdicts;
+  }
+
   void settle_head(NameState& state) {
     merge::NameContest& contest = state.contest;
     const std::string* value =
@@ -224,9 +248,10 @@ class NameSettler {
     if (state.is_leaf_incomplete || absl::c_any_of(state.vacated, std::mem_fn(&VacatedDentry::is_corrupt)))
       contest.stored_fnode_version = 0;
     contest.may_have_lost_renames = emitter_.get_parameters().may_have_lost_renames;
-    for (const auto& [inode, verdict] : merge::settle_name(std::move(contest))) {
+    for (const auto& [inode, verdict] :
+         state.renumbering ? settle_renumbered_name(state) : merge::settle_name(std::move(contest))) {
       emit_verdict(inode, verdict);
-      if (verdict.kind == Verdict::kNoted) continue;
+      if (verdict.kind == Verdict::kNoted || verdict.kind == Verdict::kReparented) continue;
       // The cycle check must not follow the lost link. fill_lost_found revises the row again.
       if (!verdict.is_remote && (!verdict.dentry || verdict.dentry->summary.directory)) {
         emitter_.emit_record(kDirectoryRowsDataset, inode, DirectoryRow{DirectoryRow::kEvicted});
@@ -281,6 +306,7 @@ class NameSettler {
   engine::GroupReader<NameRecord> names_;
   engine::GroupReader<merge::Resolution> resolutions_;
   engine::GroupReader<DirectoryRow> rows_;
+  std::shared_ptr<const Renumbering> renumbering_;  // Of the directory that is being collected.
   std::deque<NameState> waiting_;
   ReadBatch reads_;
 };

@@ -10,6 +10,8 @@ namespace nsrebuild::planner {
 
 // By inode: applies the rules that need only the inode's own evidence.
 void resolve_inodes(engine::TaskContext& context);
+// By inode: does the same, under a new number, for each inode that shares its number with another.
+void renumber_inodes(engine::TaskContext& context);
 // By inode: tells the lost objects of a file from its holes.
 void check_objects(engine::TaskContext& context);
 // By parent: finds the directories that exist only because an inode below them does.

@@ -51,27 +51,23 @@ void MetablobExtractor::extract_metablob(const cephfs::MetaBlob& metablob, uint6
   if (primaries_.size() + parents_.size() > kMaxDeferredCount) flush_evidence();
 }
 
-// A peer that has a subtree below a renamed directory journals its replicas of both dentries, at version 0.
+// A peer that has a subtree below a renamed directory journals its replica of the new dentry. Only the
+// rollback record names the old one.
 void MetablobExtractor::extract_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position) {
   extract_metablob(update.metablob, position);
   if (update.request_type != cephfs::PeerRequestType::kRename) return;
-  merge::PeerRename rename{rank_, position, static_cast<uint32_t>(update.leader_rank)};
-  cephfs::InodeNumber inode = 0;
-  for (const auto& [dirfrag, lump] : update.metablob.lumps) {
-    if (cephfs::is_private_directory(dirfrag.inode)) continue;
-    for (const cephfs::NullBit& bit : lump.null_bits) {
-      rename.source_parent = dirfrag.inode;
-      rename.source_name = bit.name;
-    }
-    for (const cephfs::FullBit& bit : lump.full_bits) {
-      if (!bit.is_dirty() || bit.version != 0 || bit.last != cephfs::kHeadSnapId) continue;
-      inode = bit.store.inode.number;
-      rename.parent = dirfrag.inode;
-      rename.name = bit.name;
-      rename.version = bit.store.inode.version;
-    }
+  cephfs::RenameRollback rollback;
+  if (!try_decode([&] { rollback = cephfs::decode_rename_rollback(update.rollback); })) return;
+  const auto lump = update.metablob.lumps.find(rollback.destination.dirfrag);
+  if (lump == update.metablob.lumps.end()) return;
+  for (const cephfs::FullBit& bit : lump->second.full_bits) {
+    if (bit.store.inode.number != rollback.source.primary_inode || bit.name != rollback.destination.name)
+      continue;
+    writer_.write_record(bit.store.inode.number,
+                         merge::PeerRename{rank_, position, static_cast<uint32_t>(update.leader_rank),
+                                           rollback.source.dirfrag.inode, rollback.source.name,
+                                           lump->first.inode, bit.name, bit.store.inode.version});
   }
-  if (inode != 0 && rename.source_parent != 0) writer_.write_record(inode, rename);
 }
 
 template <class Bit>

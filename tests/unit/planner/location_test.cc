@@ -90,6 +90,7 @@ TEST_F(FindingTest, DeepChainIsRebuiltFromOneBacktrace) {
     ancestors.insert(ancestors.begin(), {fs.allocate_inode(), "d", 5});
   const InodeNumber deep = fs.allocate_inode();
   fs.write_backtrace(kDataPool, deep, ancestors);
+  fs.write_journal({});  // With a complete journal, the newer root dirfrag would show that /d was deleted.
   recover_and_verify();
   EXPECT_EQ(find_inode(path.substr(2)), deep);
   EXPECT_EQ(get_inode("/d").rstat.subdirectory_count, 1000);

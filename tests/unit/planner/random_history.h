@@ -51,7 +51,11 @@ class History {
       disk.dirfrags.erase(pick_directory());
     for (int count = static_cast<int>(random_() % 6); count > 0; --count) disk.backtraces.erase(pick_inode());
     write_disk();
-    if (journal_state != JournalState::kLost) write_journal(journal_state);
+    if (journal_state == JournalState::kLost) {
+      fs.write_journal({});
+    } else {
+      write_journal(journal_state);
+    }
   }
 
   // The tree in the memory of the metadata server, with its strays.

@@ -1,0 +1,262 @@
+// The rules for times, object sizes, absent objects, leaked objects, peer renames and reused inode numbers.
+#include "finding_fixture.h"
+#include "merge/absent_objects.h"
+
+namespace nsrebuild::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::Not;
+
+constexpr uint64_t kMebibyte = 1 << 20;
+
+class FileRulesTest : public FindingTest {
+ protected:
+  // The journal of write_journal starts with a reset, which may have discarded entries. This one does not.
+  void write_complete_journal(const cephfs::MetaBlob& metablob = {}) {
+    fs.write_log(cephfs::get_journal_inode(0),
+                 {cephfs::encode_journal_event({cephfs::UpdateEvent{.metablob = metablob}})});
+  }
+
+  void write_data(InodeNumber inode, uint64_t index, size_t size, uint64_t mtime_seconds = 1000) {
+    fs.write_object({.object = get_data_object(inode, index),
+                     .replace_data = std::string(size, 'x'),
+                     .mtime_ns = mtime_seconds * std::nano::den});
+  }
+
+  // Stores the dirfrag of /a as an MDS does after it has unlinked or renamed /a/file.
+  void store_dirfrag_without_file() {
+    fs.remove_dentry(directory_a, "file");
+    cephfs::Fnode fnode = cephfs::decode_fnode(fs.read_object(get_dirfrag(directory_a)).omap_header);
+    fnode.version += 2;
+    --fnode.fragstat.file_count;
+    fs.write_object({.object = get_dirfrag(directory_a), .omap_header = cephfs::encode_fnode(fnode)});
+  }
+
+  // Stores a later inode with `number` as /c/later.
+  void reuse_number(InodeNumber number, uint32_t mode, uint64_t size = 0) {
+    cephfs::Inode inode =
+        cephfs::make_inode(number, mode, {5000, 0},
+                           S_ISDIR(mode) ? cephfs::FileLayout{} : cephfs::make_default_layout(kDataPool));
+    inode.size = size;
+    fs.write_dentry(directory_c, "later", cephfs::make_primary_dentry({inode}));
+    fs.write_backtrace(S_ISDIR(mode) ? kMetadataPool : kDataPool, number,
+                       {{directory_c, "later", 1}, {kRoot, "c", 1}});
+  }
+};
+
+TEST_F(FileRulesTest, OpenFileGetsTheMtimeOfItsNewestObject) {
+  for (const auto& [index, mtime] : {std::pair{0, 1000}, {1, 3000}, {2, 2000}})
+    write_data(file, index, 1, mtime);
+  fs.edit_dentry(directory_a, "file",
+                 [](cephfs::Dentry& dentry) { dentry.store.inode.size = 9 * kMebibyte; });
+  recover_and_verify();
+  EXPECT_EQ(get_inode("/a/file").mtime.seconds, 1000);
+
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) {
+    dentry.store.inode.client_ranges[1] = {0, 16 * kMebibyte};
+  });
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(file), Codes{"open-for-writing"});
+  EXPECT_EQ(get_inode("/a/file").mtime.seconds, 3000);
+  EXPECT_EQ(get_inode("/a/file").ctime.seconds, 3000);
+  EXPECT_EQ(get_inode("/a/file").size, 9 * kMebibyte);
+}
+
+TEST_F(FileRulesTest, DirectoryGetsTheMtimeOfAJournaledFnode) {
+  cephfs::MetaBlob blob;
+  cephfs::Fnode& fnode = blob.add_lump({directory_c}).fnode;
+  fnode.version = 500;
+  fnode.fragstat.mtime = {4000, 7};
+  fs.write_journal(blob);
+  recover_and_verify();
+  EXPECT_EQ(get_inode("/c").mtime, fnode.fragstat.mtime);
+  EXPECT_EQ(get_inode("/c").ctime, fnode.fragstat.mtime);
+}
+
+TEST_F(FileRulesTest, ObjectSizeFollowsFullObjectsOnly) {
+  struct Case {
+    std::map<uint64_t, size_t> object_sizes;
+    uint64_t expected_object_size = 0;
+  };
+  for (const Case& test : std::vector<Case>{{{{0, 6 * kMebibyte}, {1, 1}}, 6 * kMebibyte},
+                                            {{{0, 5 * kMebibyte}}, 8 * kMebibyte},
+                                            {{{0, 65536}, {1, 9}, {5, 9}}, 65536},
+                                            {{{0, 196608}, {1, 9}, {5, 9}}, 4 * kMebibyte},
+                                            {{{0, 65536}, {2, 9}}, 4 * kMebibyte},
+                                            {{{0, 4096}, {1, 9}}, 4 * kMebibyte}}) {
+    const InodeNumber inode = fs.allocate_inode();
+    for (const auto& [index, size] : test.object_sizes) write_data(inode, index, size);
+    recover_and_verify();
+    const auto& [last_index, last_size] = *test.object_sizes.rbegin();
+    const cephfs::Inode& recovered = get_inode(format_lost_path("no-backtrace", inode, ""));
+    EXPECT_EQ(recovered.layout.object_size, test.expected_object_size);
+    EXPECT_EQ(recovered.size, last_index * test.expected_object_size + last_size);
+  }
+}
+
+TEST_F(FileRulesTest, WrittenBacktraceKeepsTheSymlinkTarget) {
+  cephfs::InodeStore symlink{cephfs::make_inode(fs.allocate_inode(), S_IFLNK | 0777, {1000, 0},
+                                                cephfs::make_default_layout(kDataPool)),
+                             "target"};
+  fs.write_dentry(directory_c, "symlink", cephfs::make_primary_dentry(symlink));
+  recover_and_verify();
+  fs.remove_dentry(directory_c, "symlink");
+  recover_and_verify();
+  EXPECT_EQ(tree.at("/c/symlink").store.symlink_target, "target");
+}
+
+TEST_F(FileRulesTest, LostFirstObjectIsReportedUntilTheFileIsWritten) {
+  write_complete_journal();
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  for (int run = 0; run < 2; ++run)
+    EXPECT_EQ(fs.recover().get_record(file, Finding::kDataMissing).lost_bytes, 7);
+  write_data(file, 0, 7);
+  EXPECT_EQ(fs.recover().list_codes(file), Codes{});
+}
+
+TEST_F(FileRulesTest, FirstObjectThatMayBeUnwrittenIsUncertain) {
+  cephfs::MetaBlob blob;
+  cephfs::FullBit bit = make_full_bit(directory_a, "file", "file", 500);
+  bit.state |= cephfs::kFullBitDirtyParent;
+  blob.add_lump({directory_a}).full_bits.push_back(bit);
+  write_complete_journal(blob);
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(file), (Codes{"backtrace-missing", "data-uncertain", "journal-update"}));
+
+  fs.write_journal({});
+  fs.write_object({.object = get_data_object(nested), .remove = true});
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(nested), (Codes{"backtrace-missing", "data-uncertain"}));
+}
+
+TEST(AbsentObjectsTest, CountsTheBytesOfAbsentObjectsInDamagedPgs) {
+  constexpr uint64_t kUnit = 65536;
+  merge::IncompleteFile file{.layout = merge::compact_layout({kUnit, 3, 2 * kUnit, kDataPool}),
+                             .size = 10 * kUnit + 5,
+                             .backtrace_object = merge::BacktraceObject::kLost};
+  const auto classify_objects = [&](const std::set<uint64_t>& damaged_indexes) {
+    return merge::classify_absent_objects(file,
+                                          [&](uint64_t index) { return damaged_indexes.contains(index); });
+  };
+  EXPECT_EQ(classify_objects({0, 1, 2, 3, 4, 5}).value().lost_bytes, file.size);
+  file.object_indexes = {3};
+  EXPECT_EQ(classify_objects({3, 4}).value().lost_bytes, 3 * kUnit + 5);
+  file.object_indexes = {0, 3};
+  file.backtrace_object = merge::BacktraceObject::kPresent;
+  EXPECT_EQ(classify_objects({4}).value().finding, Finding::kDataUncertain);
+  EXPECT_FALSE(classify_objects({0, 3}).has_value());
+}
+
+TEST_F(FileRulesTest, StrayWithALinkCountIsNotCalledDeleted) {
+  fs.write_dentry(kStray, cephfs::format_stray_dentry_name(file),
+                  cephfs::make_dentry(make_full_bit(directory_a, "file", "", 200)));
+  recover_and_verify();
+  EXPECT_EQ(find_inode(format_lost_path("links-lost", file, "file")), file);
+}
+
+TEST_F(FileRulesTest, NameThatANewerDirfragLacksIsLeakedIfNothingIsLost) {
+  write_complete_journal();
+  store_dirfrag_without_file();
+  recover_and_verify();
+  EXPECT_EQ(find_inode(format_lost_path("leaked", file, "file")), file);
+}
+
+TEST_F(FileRulesTest, NameThatANewerDirfragLacksIsKeptAfterAJournalReset) {
+  fs.write_journal({});
+  store_dirfrag_without_file();
+  recover_and_verify();
+  EXPECT_EQ(outcome.get_record(file, Finding::kPossiblyDeleted).path, "/a/file");
+}
+
+TEST_F(FileRulesTest, NameThatANewerDirfragLacksIsKeptIfAnotherDirfragIsLost) {
+  write_complete_journal();
+  store_dirfrag_without_file();
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  recover_and_verify();
+  EXPECT_EQ(outcome.get_record(file, Finding::kPossiblyDeleted).path, "/a/file");
+}
+
+TEST_F(FileRulesTest, PeerRenameAppliesOnlyFromTheWinningLocation) {
+  std::vector<std::string> payloads;
+  for (const auto& [name, source, destination] :
+       {std::tuple{"a", "a", "x"}, {"a", "x", "y"}, {"c", "old", "z"}}) {
+    cephfs::PeerUpdateEvent update{.request_id = {.transaction_id = payloads.size()}, .leader_rank = 0};
+    cephfs::Dirlump& lump = update.metablob.add_lump({kRoot});
+    lump.full_bits.push_back(make_full_bit(kRoot, name, destination, 5));
+    lump.full_bits.back().version = 0;
+    update.rollback =
+        cephfs::encode_rename_rollback({.source = {.dirfrag = {kRoot},
+                                                   .primary_inode = lump.full_bits.back().store.inode.number,
+                                                   .name = source},
+                                        .destination = {.dirfrag = {kRoot}, .name = destination}});
+    payloads.push_back(cephfs::encode_journal_event({update}));
+    update.metablob = {};
+    update.operation = cephfs::PeerOperation::kCommit;
+    payloads.push_back(cephfs::encode_journal_event({update}));
+  }
+  payloads.insert(payloads.begin(), cephfs::encode_journal_event({cephfs::ResetJournalEvent{}}));
+  fs.write_log(cephfs::get_journal_inode(0), payloads);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/y/b/nested"), nested);
+  EXPECT_EQ(outcome.get_record(directory_a, Finding::kMoved).rule, merge::Rule::kPeerRename);
+  EXPECT_EQ(find_inode("/c"), directory_c);
+}
+
+TEST_F(FileRulesTest, DirectoryGetsANewNumberIfAFileHasIts) {
+  fs.add_link(directory_a, "link", nested);
+  reuse_number(directory_a, S_IFREG | 0600, 3);
+  write_data(directory_a, 0, 3);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/c/later"), directory_a);
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_EQ(find_inode("/a/link"), nested);
+  EXPECT_EQ(find_inode("/a/b/nested"), nested);
+  EXPECT_EQ(get_inode("/a").uid, 1001);
+  for (const char* path : {"/a", "/c/later"})
+    EXPECT_EQ(outcome.get_record(find_inode(path), Finding::kInodeReused).path, path);
+}
+
+TEST_F(FileRulesTest, DirectoriesWithOneNumberGetTheirOwnEntries) {
+  const InodeNumber created = fs.add_file(directory_a, "created");
+  const InodeNumber moved = fs.add_file(directory_a, "moved");
+  fs.edit_dentry(directory_a, "created", [](cephfs::Dentry& dentry) {
+    dentry.store.inode.btime = {6000, 0};
+  });
+  for (const char* name : {"file", "moved"})
+    fs.edit_dentry(directory_a, name, [](cephfs::Dentry& dentry) { dentry.store.inode.ctime = {6000, 0}; });
+  fs.write_backtrace(kDataPool, moved,
+                     {{directory_a, "moved", 1}, {directory_c, "later", 1}, {kRoot, "c", 1}});
+  reuse_number(directory_a, S_IFDIR | 0700);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/c/later/created"), created);
+  EXPECT_EQ(find_inode("/c/later/moved"), moved);
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_EQ(find_inode("/a/b/nested"), nested);
+}
+
+TEST_F(FileRulesTest, LargerOfTwoFilesWithOneNumberKeepsTheObjects) {
+  reuse_number(file, S_IFREG | 0600, 3);
+  outcome = fs.recover();
+  tree = fs.read_tree();
+  EXPECT_TRUE(fs.verify_tree().is_consistent());
+  EXPECT_EQ(outcome.get_record(file, Finding::kInodeReused).path, "/a/file");
+  EXPECT_EQ(outcome.get_record(find_inode("/c/later"), Finding::kDataMissing).lost_bytes, 3);
+}
+
+TEST_F(FileRulesTest, RenameWithAChangedBtimeIsOneInode) {
+  cephfs::MetaBlob blob;
+  cephfs::FullBit bit = make_full_bit(directory_a, "file", "renamed", 500);
+  bit.state |= cephfs::kFullBitDirtyParent;
+  bit.store.inode.btime = {1, 0};
+  blob.add_lump({directory_c}).full_bits.push_back(bit);
+  fs.write_dentry(directory_c, "renamed", cephfs::make_dentry(bit));
+  fs.write_journal(blob);
+  recover_and_verify();
+  EXPECT_THAT(outcome.list_codes(file), Not(Contains("inode-reused")));
+  EXPECT_EQ(find_inode("/a/file"), 0);
+}
+
+}  // namespace
+}  // namespace nsrebuild::testing
