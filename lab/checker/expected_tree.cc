@@ -55,6 +55,10 @@ std::optional<Location> ExpectedTree::find_location(const Node& node) const {
   if (!winner && is_winning_parent(node)) {
     add_claim(parent, name, version - kMaxAncestorVersionLag, EvidenceSource::kDescendantBacktrace);
   }
+  // An unchanged copy in a journal does not show that the directory still exists.
+  if (winner && !node.file && history_.is_in_surviving_context(node.get_directory())) {
+    add_claim(parent, name, history_.get_context_version(node.get_directory()), EvidenceSource::kJournal);
+  }
   if (winner) winner->has_attributes = has_attributes;
   return winner;
 }

@@ -81,6 +81,8 @@ History::History(const NamespaceParameters& namespace_parameters, const DamagePa
                                                      ? DirfragDamage::kCorruptFnode
                                                      : DirfragDamage::kCorruptDentries);
              });
+  for (uint32_t rank = 0; rank < rank_count; ++rank)
+    contexts_by_rank_.push_back(collect_journal_context(rank));
 }
 
 uint64_t History::get_source_file(uint64_t stratum) const {
@@ -321,6 +323,42 @@ Rename History::get_journaled_rename(uint32_t rank, uint64_t ordinal) const {
     return directory_renames_[renames_by_rank_[rank][ordinal - file_rename_count]];
   }
   return get_file_rename((ordinal * tree_.get_parameters().rank_count + rank) * journal_stride_);
+}
+
+std::vector<ContextDirectory> History::collect_journal_context(uint32_t rank) const {
+  std::vector<ContextDirectory> context;
+  absl::flat_hash_set<uint64_t> added_indices{0};
+  for (uint64_t ordinal = 0; ordinal < count_journaled_renames(rank); ++ordinal) {
+    const Rename rename = get_journaled_rename(rank, ordinal);
+    for (const Node& parent :
+         {tree_.locate_node(rename.subject).get_parent(), tree_.locate_node(rename.destination)}) {
+      for (const Directory& directory : parent.path) {
+        // Each split has 8 children.
+        const uint64_t split_count = (uint64_t{1} << get_split_bits(tree_, directory)) / 7;
+        if (added_indices.insert(directory.index).second) context.push_back({directory.index, split_count});
+      }
+    }
+  }
+  std::ranges::sort(context, {}, &ContextDirectory::index);
+  for (size_t index = 1; index < context.size(); ++index)
+    context[index].split_total += context[index - 1].split_total;
+  return context;
+}
+
+uint64_t History::get_context_version(const Directory& directory) const {
+  const uint64_t version = get_inode_version(directory.random);
+  const Rename* rename = find_directory_rename(directory);
+  return rename == nullptr ? version : std::min(version, rename->version - 1);
+}
+
+bool History::is_in_surviving_context(const Directory& directory) const {
+  for (uint32_t rank = 0; rank < contexts_by_rank_.size(); ++rank) {
+    if (!is_journal_destroyed(rank) &&
+        std::ranges::binary_search(contexts_by_rank_[rank], directory.index, {}, &ContextDirectory::index)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 uint32_t History::get_destruction_order(uint32_t rank) const {

@@ -34,6 +34,13 @@ struct Rename {
   bool closes_cycle = false;              // The destination is a descendant of the subject.
 };
 
+// A directory that a journal holds unchanged, because an MDS replays an event only if it has all of its
+// ancestors.
+struct ContextDirectory {
+  uint64_t index = 0;
+  uint64_t split_total = 0;  // The fragtree splits of this directory and of those before it.
+};
+
 enum class DirfragDamage : uint8_t { kNone, kLost, kCorruptFnode, kCorruptDentries };
 
 // Immutable, and so thread-safe.
@@ -68,6 +75,14 @@ class History {
 
   uint64_t count_journaled_renames(uint32_t rank) const;
   Rename get_journaled_rename(uint32_t rank, uint64_t ordinal) const;
+  // The source and destination directories of the rank's renames and their ancestors but the root, in
+  // preorder.
+  std::span<const ContextDirectory> get_journal_context(uint32_t rank) const {
+    return contexts_by_rank_[rank];
+  }
+  // The version in the context, which precedes a rename of `directory`.
+  uint64_t get_context_version(const Directory& directory) const;
+  bool is_in_surviving_context(const Directory& directory) const;
   bool is_journal_destroyed(uint32_t rank) const;
   bool is_journal_header_destroyed(uint32_t rank) const;
 
@@ -88,6 +103,7 @@ class History {
   bool try_add_directory_rename(uint64_t random);
   bool try_damage_dirfrag(uint64_t random, DirfragDamage damage);
   void add_directory_rename(Rename rename);
+  std::vector<ContextDirectory> collect_journal_context(uint32_t rank) const;
 
   NamespaceTree tree_;
   DamageParameters parameters_;
@@ -100,6 +116,7 @@ class History {
   absl::flat_hash_map<uint64_t, uint32_t> rename_by_subject_;
   absl::flat_hash_map<uint64_t, std::vector<uint32_t>> renames_by_destination_;
   std::vector<std::vector<uint32_t>> renames_by_rank_;
+  std::vector<std::vector<ContextDirectory>> contexts_by_rank_;
   absl::flat_hash_set<uint64_t> cycle_members_;
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, DirfragDamage> damaged_dirfrags_;
   uint64_t last_damaged_directory_ = 0;

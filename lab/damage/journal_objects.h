@@ -1,5 +1,5 @@
-// The journal of a rank: a ResetJournal event, then one Update event per journaled rename. Every entry is
-// padded to one size, so that each object can be computed by itself.
+// The journal of a rank: a subtree map, then one Update event per context directory and per journaled rename.
+// Every entry is padded to a known size, so that each object can be computed by itself.
 #pragma once
 
 #include "cephfs/inode.h"

@@ -180,7 +180,7 @@ std::vector<store::WriteResult> SyntheticStore::write_batch(std::span<const stor
   for (const store::WriteRequest& request : requests) {
     if (!is_synthetic(request.object.pool)) continue;
     // A recovery probes its capabilities with one write whose guard fails.
-    if (requests.size() == 1 && request.require_exists && !image_.contains_object(request.object))
+    if (requests.size() == 1 && request.require_version == 0 && !image_.contains_object(request.object))
       return {{}};
     throw store::StoreError(fmt::format("{} is in a read-only synthetic pool", request.object.name), EROFS);
   }

@@ -6,7 +6,7 @@ import json
 import pytest
 
 from harness.checks import assert_ranks_active, assert_recovery_changes_nothing, assert_scrub_clean
-from harness.objects import read_namespace_versions
+from harness.objects import list_dirfrags, read_namespace_versions, read_omap
 
 AGENT_COUNT = 8
 
@@ -61,6 +61,32 @@ def test_stock_mds_serves_the_undamaged_namespace(start_cluster):
     assert sum(status.st_size for status in statuses if status.st_mode & 0o100000) == namespace["bytes"]
     assert {status.st_ino >> 40 for status in statuses} == {0, 1, 2, 3, 4}
     assert_scrub_clean(cluster)
+
+
+def list_stored_dentry_keys(cluster):
+    pool = cluster.open_pool(cluster.metadata_pool)
+    return {key for name in list_dirfrags(cluster) for key in read_omap(pool, name)}
+
+
+@pytest.mark.parametrize("rank_count", [1, 3])
+def test_stock_mds_replays_the_generated_journals(start_cluster, rank_count):
+    """Every third rename is journaled, by the ranks in turn. Rank 0 is authoritative for the whole tree."""
+    rename_count = 2400
+    cluster = start_cluster(ranks=rank_count)
+    query_lab(cluster, "generate", "--objects", 10000, "--largest-directory", 1000, "--fragment-size", 100)
+    query_lab(
+        cluster,
+        "damage",
+        *("--renames", rename_count, "--directory-renames", 30, "--destroyed-journals", 0),
+        *("--lost-dirfrags", 0, "--corrupt-dirfrags", 0, "--collisions", 0),
+    )
+    expected_keys = {f"delivery_{index}.final.cram_head" for index in range(0, rename_count, 3 * rank_count)}
+    assert len(expected_keys - list_stored_dentry_keys(cluster)) > 100
+
+    start_mds_ranks(cluster)
+    cluster.flush_journals()
+    assert expected_keys <= list_stored_dentry_keys(cluster)
+    assert cluster.list_mds_problems() == []
 
 
 def test_plan_changes_nothing_in_the_undamaged_namespace(start_cluster):
