@@ -102,13 +102,13 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
         ExitCode::kRefused);
   }
   if (coordinator.get_value(job::kPlanValue)) {
+    if (phase < Phase::kActivating) require_complete_scope(job);
     require_no_outside_write(coordinator, job);
   } else {
     make_plan(coordinator, job);
   }
   if (request.kind == RequestKind::kPlan) return "The plan is committed.";
 
-  if (phase < Phase::kActivating) require_complete_scope(job);
   if (request.kind == RequestKind::kPublishSubtree) {
     if (phase > Phase::kPublishing) return "Every directory is already published.";
     return publish_subtree(coordinator, job, request.subtree_path);

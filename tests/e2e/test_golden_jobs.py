@@ -66,6 +66,20 @@ def test_new_job_keeps_the_earlier_audit_log(cluster, states):
     assert cluster.run_nsrebuild("audit", "--job", 1).stdout == audit_log
 
 
+def test_plan_that_missed_a_pool_or_a_rank_is_refused(cluster, states):
+    def assert_refused(omission):
+        message = cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
+        assert omission in message and "--restart" in message
+
+    import_state(cluster, states / "mounted")
+    cluster.run_monitor_command("osd pool create", pool="second", pg_num=1)
+    for verb in ("add_data_pool", "rm_data_pool"):
+        cluster.run_monitor_command(f"fs {verb}", fs_name=cluster.filesystem_name, pool="second")
+    assert_refused("pool 'second'")
+    cluster.open_pool(cluster.metadata_pool).write_full("mds1_sessionmap", b"")
+    assert_refused("rank 1")
+
+
 @pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
 def test_mount_continues_the_write_log(cluster, states):
     import_and_query_job(cluster, states / "mounted")
