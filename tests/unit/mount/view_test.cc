@@ -65,6 +65,36 @@ TEST_F(ViewTest, NoListingIsMixedAfterAnyWriteOfThePublisher) {
   EXPECT_GT(unprotected_mixed_count, 0);
 }
 
+TEST_F(ViewTest, NoListingIsMixedAndDamageStaysFencedAfterPublishingAnySubtree) {
+  generate_filesystem(kDamage);
+  const Listings old = list_tree(*start_mount(store_));
+  const job::RecoveryJob job = run_request(store_, RequestKind::kPlan);
+  const lab::MemoryStore planned = store_;
+  run_request(store_, RequestKind::kPublishSubtree, "/");
+  const Listings repaired = list_tree(*start_mount(store_));
+
+  size_t fenced_count = 0;  // Of directories below a published root.
+  const auto datasets = job.get_engine_job().open_datasets();
+  for (auto cursor = datasets->open_cursor(planner::kPlannedDirectoriesDataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    const std::string path = deserialize<planner::PlannedDirectory>(cursor->get_payload()).path;
+    if (!path.starts_with('/')) continue;
+    SCOPED_TRACE(path);
+    store_ = planned;
+    run_request(store_, RequestKind::kPublishSubtree, path);
+    const std::unique_ptr<Filesystem> filesystem = start_mount(store_, true);
+    const Listings listings = list_tree(*filesystem);
+    for (const auto& listing : listings) {
+      const InodeNumber directory = listing.first;
+      if (listing.second == repaired.at(directory)) continue;
+      EXPECT_TRUE(!old.contains(directory) || listing.second == old.at(directory)) << directory;
+      EXPECT_EQ(get_errno([&] { write_file(*filesystem, directory, "probe", ""); }), EROFS) << directory;
+      fenced_count += listings.at(cephfs::kRootInode) == repaired.at(cephfs::kRootInode);
+    }
+  }
+  EXPECT_GT(fenced_count, 0);
+}
+
 TEST_F(ViewTest, APublicationDuringAListingRestartsIt) {
   generate_filesystem(kDamage);
   const Listings old = list_tree(*start_mount(store_));
