@@ -14,12 +14,14 @@ from harness import random_damage
 from harness.checks import assert_no_mds_damage, assert_usable
 from harness.evidence import Evidence, list_placement_problems
 from harness.losses import LossChecker, read_findings, read_removed_snap_ids
+from harness.mds_map import attach_data_pool, recreate_mds_map
 from harness.scenario import MdsCrashError, Scenario, replay_journals, wait_until_ranks_match_max_mds
 from harness.stock_defects import correct_probed_sizes, mask_file_data
 from harness.tree import assert_no_problems
 from harness.views import list_view_differences, read_views
 
 MAX_DESCRIBED_INODES = 4
+REFUSED = 3
 
 
 def replay_without_dentry_check(cluster):
@@ -30,6 +32,10 @@ def replay_without_dentry_check(cluster):
     for option in ("mds_abort_on_newly_corrupt_dentry", "mds_go_bad_corrupt_dentry"):
         cluster.run_monitor_command("config set", who="mds", name=option, value="false")
     replay_journals(cluster)
+
+
+def format_finding(finding):
+    return " ".join(finding.get(key, "") for key in ("severity", "code", "inode", "path", "detail"))
 
 
 class CrashedCluster:
@@ -68,9 +74,9 @@ class CrashedCluster:
     def describe_inode(self, hex_inode):
         history = self.scenario.options.history_path.read_text().split("\n")
         lines = [f"inode {hex_inode}:", *(line for line in history if hex_inode in line)]
-        for finding in self.findings:
-            if finding["inode"] == f"0x{hex_inode}":
-                lines.append(" ".join(finding.get(key, "") for key in ("severity", "code", "path", "detail")))
+        lines += [
+            format_finding(finding) for finding in self.findings if finding["inode"] == f"0x{hex_inode}"
+        ]
         for title, evidence in self.evidence.items():
             lines += [f"{title}:", *(f"  {line}" for line in evidence.describe_inode(int(hex_inode, 16)))]
         return "\n    ".join(lines)
@@ -87,10 +93,20 @@ class CrashedCluster:
         self.findings = read_findings(self.cluster)
         self.scenario.log_event("all ranks are active")
 
+    def lose_mds_map(self):
+        """Adds the data pools that the new map lacks only when `plan` names them."""
+        self.scenario.log_event("the MDS map is recreated")
+        recreate_mds_map(self.cluster)
+        result = self.cluster.run_nsrebuild("plan", expected_code=None)
+        assert result.returncode in (0, REFUSED), result.stderr
+        for pool_name in set(re.findall(r"add_data_pool \w+ (\w+)", result.stderr)):
+            attach_data_pool(self.cluster, pool_name)
+
     def check_without_damage(self):
         self.recover_filesystem()
         differences = list_view_differences(read_views(self.cluster), self.replayed_views)
-        assert_no_problems(differences, "differences from replay")
+        differences += [format_finding(finding) for finding in self.findings if finding["severity"] == "lost"]
+        assert_no_problems(differences, "differences from replay and reported losses")
         assert_usable(self.cluster)
 
     def check_later_use(self):
@@ -111,6 +127,8 @@ class CrashedCluster:
         random_damage.delete_data_objects(cluster, generator)
         evidence = self.read_evidence("after the damage", journal_ranks)
         removed_snap_ids = read_removed_snap_ids(cluster)
+        if generator.random() < 0.3:
+            self.lose_mds_map()
         self.recover_filesystem()
         views = read_views(cluster)
         checker = LossChecker(views, self.replayed_views, *self.evidence.values(), removed_snap_ids)

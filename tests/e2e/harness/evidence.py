@@ -30,6 +30,7 @@ class Evidence:
         self.linked_inodes = set()  # The targets of remote dentries.
         self.existing_inodes = set()  # The inodes that have an entry, data or a backtrace.
         self.named_inodes = set()  # The inodes of stored dentries and dirty journal entries.
+        self.stored_locations = collections.defaultdict(set)  # Those of stored dentries, by directory.
         # The members above describe the head only.
         self.dentries = collections.defaultdict(set)  # By location.
         self.copies = collections.defaultdict(set)  # By inode.
@@ -140,6 +141,8 @@ class Evidence:
                 self._add_snapshot_names(value)
                 if dentry := decoding.decode_stored_dentry(name, key, value):
                     self._add_dentry(dentry)
+                    if dentry.last == HEAD_SNAP_ID:
+                        self.stored_locations[directory].add(dentry.location)
                 else:
                     self.corrupt_directories.add(directory)
 

@@ -29,13 +29,16 @@ DEFAULT_STRIPING = (4 << 20, 1, 4 << 20)
 # and no code does if its severity is `repaired`.
 KINDS_AT_PATH = {
     "attributes-lost": set(INODE_FIELDS) - DATA_KINDS | {UNEXPECTED_NAME},
-    "data-missing": DATA_KINDS | {"mtime"},
+    "data-missing": DATA_KINDS | {"mtime", "ctime"},
+    "data-uncertain": DATA_KINDS | {"mtime", "ctime"},
     "data-unreferenced": DATA_KINDS | {"layout"},
     "dentry-corrupt": {MISSING_NAME},
     "descendant-override": NAME_KINDS,
     "layout-inferred": {"layout"},
     "link-count": NAME_KINDS,
     "link-removed": NAME_KINDS,
+    "object-size-inferred": DATA_KINDS | {"layout"},
+    "possibly-deleted": NAME_KINDS,
     "snapshot-lost": {MISSING_SNAPSHOT},
     "snapshot-restored": {UNEXPECTED_SNAPSHOT},
     "snapshot-uncertain": {UNEXPECTED_SNAPSHOT},
@@ -116,8 +119,9 @@ def compare_views(actual, expected):
             yield Difference(UNEXPECTED_SNAPSHOT if name in actual else MISSING_SNAPSHOT, view, view.root)
 
 
-def count_entries(view, directory):
-    return sum(get_location(view, path)[0] == directory for path in view.tree)
+def list_locations(view, directory):
+    locations = (get_location(view, path) for path in view.tree)
+    return {location for location in locations if location[0] == directory}
 
 
 def read_findings(cluster):
@@ -166,6 +170,12 @@ class LossChecker:
             is_in_head = difference.view.snap_id == HEAD_SNAP_ID
             return is_in_head and difference.kind == MISSING_NAME and inode == difference.location[0]
         kinds = LOST_FOUND_KINDS if finding["severity"] == "lost-found" else KINDS_AT_PATH.get(code, ())
+        if (
+            "layout" in kinds
+            and difference.expected
+            and difference.entry.layout != difference.expected.layout
+        ):
+            kinds = kinds | DATA_KINDS
         return difference.kind in kinds and (
             inode == difference.entry.inode or path in (difference.path, self.get_current_path(difference))
         )
@@ -227,8 +237,10 @@ class LossChecker:
         if difference.view.snap_id != HEAD_SNAP_ID:
             return True
         copy = self.surviving.get_copy(directory, HEAD_SNAP_ID)
-        actual_count = count_entries(self.actual_views[HEAD], directory)
-        return not (copy and actual_count < copy.entry_count == count_entries(difference.view, directory))
+        if copy is None or copy.entry_count != len(list_locations(difference.view, directory)):
+            return True
+        known_locations = list_locations(self.actual_views[HEAD], directory)
+        return len(known_locations | self.surviving.stored_locations[directory]) >= copy.entry_count
 
     def is_lost_removal(self, difference):
         inode, location = difference.entry.inode, difference.location

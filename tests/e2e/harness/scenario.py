@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 from harness.feature_workload import WorkloadOptions, append_history, repeat_calls, run_feature_workload
+from harness.mds_map import attach_data_pool
 from harness.process import wait_until
 from harness.tree import LOST_AND_FOUND
 from harness.views import mask_new_values, read_views
@@ -109,8 +110,7 @@ class Scenario:
     def run_until_crash(self):
         cluster = self.cluster
         for pool in self.options.data_pools[1:]:
-            cluster.run_monitor_command("osd pool create", pool=pool, pg_num=4)
-            cluster.run_monitor_command("fs add_data_pool", fs_name=cluster.filesystem_name, pool=pool)
+            attach_data_pool(cluster, pool)
         client = cluster.mount_client()
         create_pinned_roots(cluster, client)
         try:
