@@ -1,0 +1,37 @@
+# Sizes, layouts and times
+
+**Problem.** With intact journals, a file that was overwritten in place kept its old mtime, so backups skipped it. A file
+of 40 MiB in 16 MiB objects came back as 16 MiB of wrong bytes after a lost journal, where the stock tools recover it.
+
+## Times
+
+The MDS probes every object of a file that has `client_ranges`, and takes the newest mtime. nsrebuild read only object 0
+and the last object set.
+
+| Option | Result |
+|---|---|
+| Read every object of every file | 2 to 19 times the reads, and each rename would look like a write, since a backtrace write sets object 0's mtime |
+| Read every object if the file was open for writing, changes its size or has lost its attributes | Chosen. Intact files cost nothing more |
+
+A wrong guess was that a clean unmount often leaves `client_ranges` behind, which would have required the open file table.
+On 16.2.15, none of five files of unmounted clients had them, and the one file of a mounted client did.
+
+Nothing recovers the mtime of a one-object file whose dentry is lost and whose backtrace was written after its data. The
+result is late, never early, as with the stock tools.
+
+Directories had the same fault: the mtime of a subtree root stays in its fnode until the MDS gathers it, and a reset
+journal no longer asks for that.
+
+## Object size
+
+`cephfs-data-scan` takes the largest object's size if it is a power of two. That also turns a sparse file of the default
+layout, with 1 MiB at offset 0 and 4 bytes at 12 MiB, into one of 3 MiB. nsrebuild also requires that an object of that size
+is followed by the next index. It gives up the reverse case, a file with small objects whose only full objects precede
+holes, since the default layout is far more common. It also finds sizes that are not powers of two. A stripe unit below the
+object size cannot be derived from sizes, so the finding asks for review.
+
+## What a backtrace write contains
+
+The MDS writes `parent`, `layout` and, from Ceph 17, `symlink`. nsrebuild omitted `symlink` and a directory's `layout`, and
+skipped the write if a journal had changed only a file's layout. Each showed only in a second incident. `symlink` is now
+written on Ceph 16 too, which ignores it.
