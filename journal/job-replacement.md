@@ -29,6 +29,10 @@ after replaying the same journal, and the two can tie. The log therefore also ha
 and any copy that is as new makes the entry void. An inherited dentry is a clean record, so it does not bring back an
 inode that a client has deleted. The exception is an inode that had no backtrace: nothing else shows that it exists.
 
+A wrong guess: that a dentry from a journal needs no entry, since the journals are reset last. A journaled symlink
+that loses its name goes to lost+found. Once the winner is written, the dirfrag is newer than the journal's record and
+lacks the symlink, so the next job took it as deleted. Such entries of lost+found are logged too.
+
 ## Names that the journal had unlinked
 
 If a journal creates and unlinks a name, the plan leaves that dirfrag alone, and the mount continues from its stored

@@ -130,6 +130,7 @@ void add_dentry_change(DentryChange change, Move& move) {
 bool needs_log_entry(const Move& move, bool is_plan_damaged) {
   if (move.planned_dentry.empty()) return false;
   if (!move.source) {
+    if (is_lost_without_backtrace(move)) return true;
     return move.source_version == kNewDirectoryVersion &&
            cephfs::decode_dentry(move.planned_dentry).store.inode.is_directory();
   }
@@ -192,6 +193,12 @@ bool is_move_unfinished(const Move& move, store::PoolId metadata_pool, const pla
 }
 
 }  // namespace
+
+bool is_lost_without_backtrace(const Move& move) {
+  if (!move.lacks_backtrace) return false;
+  const cephfs::Inode inode = cephfs::decode_dentry(move.planned_dentry).store.inode;
+  return move.target.omap_key.starts_with(fmt::format("{:x}.", inode.number));
+}
 
 void register_move_log_tasks(engine::TaskRegistry& registry) {
   registry[kListStage] = list_dentry_changes;

@@ -19,7 +19,7 @@ struct DentryPosition {
 };
 
 struct Move {
-  std::optional<DentryPosition> source;  // Absent for a directory that the plan creates in lost+found.
+  std::optional<DentryPosition> source;  // Absent for some entries of lost+found that had no dentry.
   uint64_t source_version = 0;           // Of the inode in a primary head dentry.
   DentryPosition target;
   std::string planned_dentry;
@@ -28,6 +28,10 @@ struct Move {
   std::optional<std::string> prior_target_header;
   NSREBUILD_FIELDS(source, source_version, target, planned_dentry, lacks_backtrace, prior_target_header)
 };
+
+// Whether `move` puts an inode with a former name, but with no backtrace, into lost+found. Its journal record
+// does not keep it in existence once the dirfrag of that name is written.
+bool is_lost_without_backtrace(const Move& move);
 
 void register_move_log_tasks(engine::TaskRegistry& registry);
 

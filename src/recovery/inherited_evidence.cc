@@ -58,6 +58,7 @@ void scan_unfinished_moves(engine::TaskContext& context) {
                                                                               0, move.planned_dentry});
       if (dentry.is_primary()) writer.write_record(inode, merge::SnapshotReference{});
     } else if (inode != 0) {
+      const bool is_lost = publish::is_lost_without_backtrace(move);
       write_inherited_dentry(
           context, inode,
           {.kind = InheritedDentry::kMoved,
@@ -65,8 +66,8 @@ void scan_unfinished_moves(engine::TaskContext& context) {
            .name = std::string(key.name),
            .version = dentry.is_primary() ? dentry.store.inode.version
                                           : read_next_fnode_version(context.get_store(), pool, move),
-           .source_version = move.source_version,
-           .proves_existence = move.source && move.lacks_backtrace,
+           .source_version = is_lost ? dentry.store.inode.version : move.source_version,
+           .proves_existence = is_lost || (move.source && move.lacks_backtrace),
            .encoded_dentry = move.planned_dentry});
     }
   };

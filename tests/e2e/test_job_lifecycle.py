@@ -156,11 +156,14 @@ def test_killed_command_resumes_waiting_for_the_ranks(damaged_cluster):
     assert_scrub_clean(cluster)
 
 
-@pytest.mark.parametrize("phase", ["scan", "plan", "publish", "reopen"])
+@pytest.mark.parametrize("phase", ["scan", "plan", "write", "publish", "reopen"])
 def test_mds_in_mid_job_is_detected(damaged_cluster, phase):
     cluster = damaged_cluster
-    command = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES[phase], "recover", "--yes")
+    log_line = faults.PHASE_LOG_LINES.get(phase, faults.WRITE_LOG_LINE)
+    command = faults.start_until_logged(cluster, log_line, "recover", "--yes")
     start_mds(cluster)
+    # A publisher's MDS map expires after a second, so it stops after the batch that it has begun.
+    time.sleep(1)
     assert "is stale" in faults.resume_until_exit(command, faults.EXIT_REFUSED)
     status = cluster.query_nsrebuild("status")
     assert status["stale_reason"] and (status["plan"] is None) == (phase in ("scan", "plan"))

@@ -137,10 +137,12 @@ def test_any_command_finishes_an_interrupted_cleanup(start_cluster, command):
     cluster.run_nsrebuild("plan")
     cluster.recover_filesystem("--restart")
     cluster.fail_filesystem()
-    # This key can mark the job as deleted, but cannot remove its runs.
-    capability = "allow r, allow rw object_prefix job, allow rw object_prefix recovery_control"
-    key = cluster.create_key("limited", "allow r", capability)
-    cluster.run_nsrebuild("cleanup", "--discard-audit-log", *key, expected_code=None)
+    # The first key can only retire the job, and the second can only mark it as deleted.
+    for prefix in ("recovery_control", "job"):
+        key = cluster.create_key(prefix, "allow r", f"allow r, allow rw object_prefix {prefix}")
+        assert (
+            cluster.run_nsrebuild("cleanup", "--discard-audit-log", *key, expected_code=None).returncode != 0
+        )
     assert any(name.startswith("run.") for name in cluster.list_objects(STATE_POOL, "fs1.job2"))
     result = cluster.query_nsrebuild(*command)
     expected = {

@@ -286,6 +286,29 @@ TEST_F(ReplacementTest, PublicationThatAnMdsInterruptsLosesNothing) {
                    });
 }
 
+// Once /target is written, its fnode is newer than the journal's only record of the inode.
+TEST_F(ReplacementTest, JournaledInodeThatLosesItsNameReachesLostAndFound) {
+  cephfs::FullBit bit{
+      .name = "symlink", .version = 400, .store = filesystem_.read_dentry(source_, "symlink").store};
+  bit.store.inode.number = filesystem_.allocate_inode();
+  bit.store.inode.version = bit.version;
+  cephfs::MetaBlob metablob;
+  metablob.add_lump({target_}).full_bits.push_back(bit);
+  filesystem_.write_journal(metablob);
+  make_plan();
+  check_each_crash(
+      [&] {
+        run_request(RequestKind::kPublishSubtree, "/");
+        expected_ = read_tree();
+        EXPECT_TRUE(expected_.contains(
+            fmt::format("/lost+found/name-collision/*/{:x}.symlink", bit.store.inode.number)));
+      },
+      [&] {
+        start_and_stop_mds();
+        restart_and_compare();
+      });
+}
+
 TEST_F(ReplacementTest, PublicationWhosePlanIsDestroyedLosesNothing) {
   make_plan();
   check_each_crash([&] { run_request(RequestKind::kRepair); },
