@@ -39,6 +39,15 @@ class FieldReader {
   bool is_truncated_ = false;
 };
 
+// `reader` is at an hobject_t.
+bool names_head(FieldReader reader) {
+  constexpr uint64_t kHeadSnapId = 0xfffffffffffffffe;
+  reader.skip_bytes(2 + sizeof(uint32_t));  // versions, payload length
+  reader.skip_string();                     // locator key
+  reader.skip_string();                     // name
+  return reader.read_integer<uint64_t>() == kHeadSnapId;
+}
+
 }  // namespace
 
 std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
@@ -49,6 +58,7 @@ std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
   if (reader.read_integer<uint8_t>() < kOldestVersion) return std::nullopt;
   if (reader.read_integer<uint8_t>() > kKnownVersion) return std::nullopt;
   reader.read_integer<uint32_t>();  // payload length
+  const bool is_head = names_head(reader);
   reader.skip_structure();          // soid
   reader.skip_structure();          // locator
   reader.skip_string();             // category
@@ -59,7 +69,11 @@ std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
   ObjectInfo info{.size = reader.read_integer<uint64_t>(), .write_epoch = write_epoch};
   info.mtime_ns = uint64_t{reader.read_integer<uint32_t>()} * std::nano::den;
   info.mtime_ns += reader.read_integer<uint32_t>();
-  reader.skip_structure();  // wrlock_by
+  if (is_head) {
+    reader.skip_structure();  // wrlock_by
+  } else {
+    reader.skip_bytes(reader.read_integer<uint32_t>() * sizeof(uint64_t));  // legacy_snaps
+  }
   info.truncate_sequence = reader.read_integer<uint64_t>();
   return reader.is_truncated() ? std::nullopt : std::optional(info);
 }

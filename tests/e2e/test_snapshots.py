@@ -368,6 +368,7 @@ def test_snapshots_of_a_lost_dirfrag_are_rebuilt_from_clones(start_cluster):
     write_files(
         cluster, {"/project/data/grown": b"third contents, which are the longest", "/other/file": b"data"}
     )
+    write_files(cluster, {"/project/data/shrunk": b"written after a truncation"})
     snapshots |= create_snapshot(cluster, "/other/.snap/undamaged")
     inodes = get_inodes(cluster, "/project/data")
     wait_for_stray_count(cluster, 1)

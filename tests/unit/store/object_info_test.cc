@@ -23,5 +23,13 @@ TEST(ObjectInfoTest, DecodesARealRecordAndRejectsEveryPrefix) {
     EXPECT_FALSE(decode_object_info(record.substr(0, size))) << size;
 }
 
+TEST(ObjectInfoTest, CloneHasASnapshotListInPlaceOfTheLockHolder) {
+  std::string record = boost::algorithm::unhex(std::string(kRecordHex));
+  record.replace(record.find("\xfe\xff"), 8, boost::algorithm::unhex(std::string("0200000000000000")));
+  record.resize(record.rfind("\x02\x02\x15"));
+  record += boost::algorithm::unhex(std::string("000000000700000000000000"));
+  EXPECT_EQ(decode_object_info(record).value_or(ObjectInfo{}).truncate_sequence, 7);
+}
+
 }  // namespace
 }  // namespace nsrebuild::store
