@@ -31,7 +31,7 @@ constexpr auto kFindings = std::to_array<FindingInfo>({
      "The inode belongs to root with owner-only permissions, unless --infer-owners is given."},
     {kNameCollision, "name-collision", kLostFound, "Another inode has a stronger claim to the same name.",
      "The inode goes to lost+found."},
-    {kUnlinked, "unlinked", kLostFound, "A journal removed the inode's newest name and gives no other.",
+    {kUnlinked, "unlinked", kLostFound, "The inode's newest name was removed, and no evidence gives another.",
      "The inode goes to lost+found."},
     {kCycle, "cycle", kLostFound, "The directory has the weakest link of a cycle.",
      "It goes to lost+found with its subtree."},

@@ -111,15 +111,16 @@ class InodePlacer {
 
   void add_note(Finding finding, std::string detail = {}) { notes_.push_back({finding, std::move(detail)}); }
 
-  // For a stray without a surviving hard link: whether its nlink counts one. Attributes from before it became
-  // a stray also count the removed name.
-  bool has_lost_links() const {
+  // For a stray without a surviving hard link. Attributes from before it became a stray also count the
+  // removed name.
+  Finding classify_stray() const {
     const std::optional<InodeSummary>& summary = resolution_.summary;
-    if (!summary || resolution_.is_directory() || resolution_.is_unlinked_everywhere) return false;
+    if (resolution_.is_directory() || resolution_.is_unlinked_everywhere) return Finding::kDeleted;
+    if (!summary) return resolution_.location ? Finding::kUnlinked : Finding::kDeleted;
     const bool counts_removed_name = absl::c_any_of(resolution_.claims, [&](const Claim& claim) {
       return claim.version == summary->version && !cephfs::is_stray_directory(claim.parent);
     });
-    return summary->link_count > (counts_removed_name ? 1 : 0);
+    return summary->link_count > (counts_removed_name ? 1 : 0) ? Finding::kLinksLost : Finding::kDeleted;
   }
 
   void choose_location() {
@@ -134,7 +135,7 @@ class InodePlacer {
       return;
     }
     if (primary_verdict_ != nullptr) lost_reason = primary_verdict_->reason;
-    if (lost_reason == Finding::kDeleted && has_lost_links()) lost_reason = Finding::kLinksLost;
+    if (lost_reason == Finding::kDeleted) lost_reason = classify_stray();
     if (lost_reason) {
       add_note(*lost_reason);
     } else {

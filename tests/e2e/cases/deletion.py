@@ -68,7 +68,7 @@ def purge_queue_with_a_corrupt_header(cluster):
 
 @register_case()
 def purge_queue_with_a_corrupt_item(cluster):
-    """The item's file is still known to be deleted, since its backtrace names a stray directory."""
+    """The item's file is still known to be unlinked, since its backtrace names a stray directory."""
     tree, deleted = queue_deleted_files(cluster)
     name = objects.format_object_name(0x500, 1)
     queue = objects.read_object(cluster.open_pool(cluster.metadata_pool), name)

@@ -156,6 +156,13 @@ TEST_F(FileRulesTest, StrayWithALinkCountIsNotCalledDeleted) {
   EXPECT_EQ(find_inode(format_lost_path("links-lost", file, "file")), file);
 }
 
+TEST_F(FileRulesTest, StrayWithALostLinkCountIsNotCalledDeleted) {
+  const InodeNumber inode = fs.allocate_inode();
+  fs.write_backtrace(kDataPool, inode, {{kStray, cephfs::format_stray_dentry_name(inode), 200}});
+  recover_and_verify();
+  EXPECT_EQ(find_inode(format_lost_path("unlinked", inode, "")), inode);
+}
+
 TEST_F(FileRulesTest, NameThatANewerDirfragLacksIsLeakedIfNothingIsLost) {
   write_complete_journal();
   store_dirfrag_without_file();
