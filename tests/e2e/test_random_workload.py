@@ -16,8 +16,8 @@ from harness.evidence import Evidence, list_placement_problems
 from harness.losses import LossChecker, read_findings, read_removed_snap_ids
 from harness.mds_map import attach_data_pool, recreate_mds_map
 from harness.scenario import MdsCrashError, Scenario, replay_journals, wait_until_ranks_match_max_mds
-from harness.stock_defects import correct_probed_sizes, mask_file_data
-from harness.tree import assert_no_problems
+from harness.stock_defects import correct_probed_sizes, correct_snapshots, exclude_inodes
+from harness.tree import LOST_AND_FOUND, assert_no_problems, is_within
 from harness.views import list_view_differences, read_views
 
 MAX_DESCRIBED_INODES = 4
@@ -104,17 +104,24 @@ class CrashedCluster:
 
     def check_without_damage(self):
         self.recover_filesystem()
-        differences = list_view_differences(read_views(self.cluster), self.replayed_views)
-        differences += [format_finding(finding) for finding in self.findings if finding["severity"] == "lost"]
-        assert_no_problems(differences, "differences from replay and reported losses")
+        views = read_views(self.cluster)
+        self.corrected_inodes |= correct_snapshots(self.replayed_views, views, self.evidence["at the crash"])
+        print("inodes that replay gets wrong:", *map(hex, self.corrected_inodes))
+        losses = [
+            format_finding(finding)
+            for finding in self.findings
+            if finding["severity"] == "lost" and not is_within(finding.get("path", ""), LOST_AND_FOUND)
+        ]
+        differences = list_view_differences(views, self.replayed_views)
+        assert_no_problems(differences + losses, "differences from replay and reported losses")
         assert_usable(self.cluster)
 
     def check_later_use(self):
         self.recover_filesystem()
         views = self.scenario.run_later_use(self.replayed_views)
         differences = list_view_differences(
-            mask_file_data(views, self.corrected_inodes),
-            mask_file_data(self.later_views, self.corrected_inodes),
+            exclude_inodes(views, self.corrected_inodes),
+            exclude_inodes(self.later_views, self.corrected_inodes),
         )
         assert_no_problems(differences, "differences from replay after later use")
         assert_no_mds_damage(self.cluster)

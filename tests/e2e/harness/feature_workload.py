@@ -10,7 +10,6 @@ import posixpath
 import stat
 import time
 
-from harness import times
 from harness.workload import Workload
 
 MAX_SNAPSHOT_COUNT = 6
@@ -20,7 +19,7 @@ STRIPINGS = [(4 << 20, 1, 4 << 20), (1 << 16, 1, 1 << 16), (1 << 16, 3, 1 << 17)
 RADOS_NAMESPACES = ["", "", "first", "second"]
 RECORDED_CALLS = {
     *("write_file", "truncate", "mkdir", "rmdir", "rename", "link", "unlink", "symlink"),
-    *("chown", "chmod", "setxattr", "set_times", "sync_fs", "open_handle", "write_handle", "close_handle"),
+    *("chown", "chmod", "setxattr", "utime", "sync_fs", "open_handle", "write_handle", "close_handle"),
 }
 
 
@@ -81,8 +80,6 @@ class RecordingFilesystem:
             self.filesystem.write(self.descriptors[arguments[0]], *arguments[1:])
         elif name == "close_handle":
             self.filesystem.close(self.descriptors.pop(arguments[0]))
-        elif name == "set_times":
-            times.set_times(self.filesystem, *arguments)
         else:
             getattr(self.filesystem, name)(*arguments)
 
@@ -113,9 +110,16 @@ class FeatureWorkload(Workload):
         if self.filesystem.path_exists(path):
             self.filesystem.write_file(path, *self.choose_extent())
 
+    def truncate_file(self):
+        path = self.choose_regular_file()
+        self.filesystem.truncate(path, self.random.choice([0, 20, 2000]))
+        if self.options.is_repeatable:
+            # libcephfs 16.2.15 stores an uninitialized mtime when it extends a file.
+            self.filesystem.utime(path, (2**30, 2**30))
+
     def set_times(self):
         seconds = self.random.randrange(10**9, 15 * 10**8)
-        self.filesystem.set_times(self.choose_regular_file(), seconds)
+        self.filesystem.utime(self.choose_regular_file(), (seconds, seconds))
 
     def create_snapshot(self):
         if len(self.list_snapshots()) >= MAX_SNAPSHOT_COUNT:

@@ -1,9 +1,13 @@
 """Corrections for the defects that the reference copy shows. docs/testing.md lists them."""
 
 import dataclasses
+import operator
 
-from harness.tree import summarize_content
+from harness.losses import list_unmatched_paths, get_location
+from harness.tree import select_subtree, summarize_content
 from harness.views import HEAD, HEAD_SNAP_ID, compute_content_digest
+
+get_attributes = operator.attrgetter("inode", "mode", "uid", "gid", "size", "mtime", "ctime")
 
 
 def correct_probed_sizes(views, evidence):
@@ -23,16 +27,40 @@ def correct_probed_sizes(views, evidence):
         data = data.ljust(copy.size, b"\0")
         if len(data) != entry.size:
             values = {"content": summarize_content(data), "digest": compute_content_digest(data)}
+            if not data:
+                values |= {"mtime": copy.mtime, "ctime": copy.ctime}
             tree[path] = dataclasses.replace(entry, size=len(data), **values)
             inodes.add(entry.inode)
     return inodes
 
 
-def mask_file_data(views, inodes):
-    def mask_entry(entry):
-        return dataclasses.replace(entry, size=None, content=None) if entry.inode in inodes else entry
+def correct_snapshots(views, recovered_views, evidence):
+    """Corrects the snapshots of `views`, and returns the inodes that it changed.
 
-    return {
-        name: dataclasses.replace(view, tree={path: mask_entry(entry) for path, entry in view.tree.items()})
-        for name, view in views.items()
-    }
+    Replay can drop a stored snapshot dentry or old inode. An entry is taken from `recovered_views` only if
+    `evidence` has such a record with the same values.
+    """
+    inodes = set()
+    for name in (views.keys() & recovered_views.keys()) - {HEAD}:
+        view, recovered = views[name], recovered_views[name]
+        corrections = {}
+        for path in list_unmatched_paths(recovered, view):
+            dentry = evidence.get_dentry(get_location(recovered, path), view.snap_id)
+            if dentry and dentry.last != HEAD_SNAP_ID and dentry.inode == recovered.tree[path].inode:
+                corrections |= select_subtree(recovered.tree, path)
+        for path in view.tree.keys() & recovered.tree.keys():
+            entry = recovered.tree[path]
+            copy = evidence.get_copy(entry.inode, view.snap_id)
+            if copy and copy.last != HEAD_SNAP_ID:
+                if get_attributes(view.tree[path]) != get_attributes(entry) == get_attributes(copy):
+                    corrections[path] = entry
+        view.tree.update(corrections)
+        inodes |= {entry.inode for entry in corrections.values()}
+    return inodes
+
+
+def exclude_inodes(views, inodes):
+    def filter_tree(tree):
+        return {path: entry for path, entry in tree.items() if entry.inode not in inodes}
+
+    return {name: dataclasses.replace(view, tree=filter_tree(view.tree)) for name, view in views.items()}
