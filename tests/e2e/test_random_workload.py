@@ -10,13 +10,12 @@ import traceback
 
 import pytest
 
-from harness import random_damage
+from harness import random_damage, stock_defects
 from harness.checks import assert_no_mds_damage, assert_usable
 from harness.evidence import Evidence, list_placement_problems
 from harness.losses import LossChecker, read_findings, read_removed_snap_ids
 from harness.mds_map import attach_data_pool, recreate_mds_map
 from harness.scenario import MdsCrashError, Scenario, replay_journals, wait_until_ranks_match_max_mds
-from harness.stock_defects import correct_probed_sizes, correct_snapshots, exclude_inodes
 from harness.tree import LOST_AND_FOUND, assert_no_problems, is_within
 from harness.views import list_view_differences, read_views
 
@@ -49,11 +48,13 @@ class CrashedCluster:
         scenario.log_event("replay")
         replay_without_dentry_check(self.cluster)
         self.replayed_views = read_views(self.cluster)
+        if len(self.replayed_views) > 1:
+            stock_defects.correct_snapshot_listings(self.replayed_views, self.cluster)
         self.later_views = scenario.run_later_use(self.replayed_views)
         self.cluster.restore_checkpoint()
         self.is_at_checkpoint = True
         evidence = self.read_evidence("at the crash", self.cluster.get_mds_map()["in"])
-        self.corrected_inodes = correct_probed_sizes(self.replayed_views, evidence)
+        self.corrected_inodes = stock_defects.correct_probed_sizes(self.replayed_views, evidence)
 
     def run_check(self, check):
         """Returns a description of the failure, or None."""
@@ -105,7 +106,9 @@ class CrashedCluster:
     def check_without_damage(self):
         self.recover_filesystem()
         views = read_views(self.cluster)
-        self.corrected_inodes |= correct_snapshots(self.replayed_views, views, self.evidence["at the crash"])
+        self.corrected_inodes |= stock_defects.correct_snapshots(
+            self.replayed_views, views, self.evidence["at the crash"]
+        )
         print("inodes that replay gets wrong:", *map(hex, self.corrected_inodes))
         losses = [
             format_finding(finding)
@@ -119,9 +122,10 @@ class CrashedCluster:
     def check_later_use(self):
         self.recover_filesystem()
         views = self.scenario.run_later_use(self.replayed_views)
+        stock_defects.restore_unchanged_snapshots(self.later_views, self.replayed_views, views)
         differences = list_view_differences(
-            exclude_inodes(views, self.corrected_inodes),
-            exclude_inodes(self.later_views, self.corrected_inodes),
+            stock_defects.exclude_inodes(views, self.corrected_inodes),
+            stock_defects.exclude_inodes(self.later_views, self.corrected_inodes),
         )
         assert_no_problems(differences, "differences from replay after later use")
         assert_no_mds_damage(self.cluster)

@@ -4,6 +4,7 @@ import dataclasses
 import operator
 
 from harness.losses import list_unmatched_paths, get_location
+from harness.scenario import replay_journals
 from harness.tree import select_subtree, summarize_content
 from harness.views import HEAD, HEAD_SNAP_ID, compute_content_digest
 
@@ -34,6 +35,17 @@ def correct_probed_sizes(views, evidence):
     return inodes
 
 
+def correct_snapshot_listings(views, cluster):
+    """After replay, a rank can cache a directory under the wrong snap realm until it restarts."""
+    cluster.flush_journals()
+    replay_journals(cluster)
+    tree = views[HEAD].tree
+    with cluster.mount_client() as client:
+        for path, entry in tree.items():
+            if entry.is_directory:
+                tree[path] = dataclasses.replace(entry, snapshot_names=client.list_directory(f"{path}/.snap"))
+
+
 def correct_snapshots(views, recovered_views, evidence):
     """Corrects the snapshots of `views`, and returns the inodes that it changed.
 
@@ -57,6 +69,18 @@ def correct_snapshots(views, recovered_views, evidence):
         view.tree.update(corrections)
         inodes |= {entry.inode for entry in corrections.values()}
     return inodes
+
+
+def restore_unchanged_snapshots(later_views, old_views, recovered_views):
+    """Corrects `later_views`. Later use can alter an old snapshot, which the recovered copy need not repeat."""
+    for name in (later_views.keys() & old_views.keys() & recovered_views.keys()) - {HEAD}:
+        tree, old_tree = later_views[name].tree, old_views[name].tree
+        for path in tree.keys() | recovered_views[name].tree.keys():
+            old_entry = old_tree.get(old_views[name].root + path.partition(name)[2])
+            if recovered_views[name].tree.get(path) == old_entry:
+                tree[path] = old_entry
+                if old_entry is None:
+                    del tree[path]
 
 
 def exclude_inodes(views, inodes):
