@@ -71,7 +71,7 @@ def test_plan_that_missed_a_pool_or_a_rank_is_refused(cluster, states):
         message = cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
         assert omission in message and "--restart" in message
 
-    import_state(cluster, states / "mounted")
+    golden.import_state(cluster, states / "mounted")
     cluster.run_monitor_command("osd pool create", pool="second", pg_num=1)
     for verb in ("add_data_pool", "rm_data_pool"):
         cluster.run_monitor_command(f"fs {verb}", fs_name=cluster.filesystem_name, pool="second")

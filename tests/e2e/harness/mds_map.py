@@ -12,7 +12,7 @@ def set_rank_count(cluster, rank_count):
 
 
 def recreate_mds_map(cluster, first_data_pool=None):
-    """Follows Ceph's procedure for a lost monitor store. The failed filesystem keeps one rank and data pool."""
+    """Follows Ceph's procedure for a lost monitor store. The filesystem must be failed."""
     cluster.run_monitor_command("fs rm", fs_name=cluster.filesystem_name, yes_i_really_mean_it=True)
     cluster.run_monitor_command(
         "fs new",
