@@ -6,6 +6,7 @@ from cases import create_files, flush_changes, stop_flushed, stop_unflushed
 from cases.data import MIB, add_data_pool, create_directory
 from harness import damage, objects
 from harness.checks import assert_scrub_clean, assert_usable
+from test_runbook import run_section
 
 OBJECT_SIZE = 65536
 SMALL_OBJECTS = f"stripe_unit={OBJECT_SIZE} object_size={OBJECT_SIZE}"
@@ -51,6 +52,8 @@ def test_files_of_a_lost_pg_are_named(cluster, is_journal_lost):
     missing = read_findings(cluster, "data-missing")
     assert {path: record["lost_bytes"] for path, record in missing.items()} == lost_bytes
     assert read_findings(cluster, "data-uncertain").keys() == uncertain_paths
+    listing = run_section(cluster, "After a lost data PG").stdout
+    assert len(listing.splitlines()) == len(lost_bytes) + len(uncertain_paths)
     assert_scrub_clean(cluster)
 
     # A later recovery names the files that nobody has restored since.
