@@ -294,7 +294,8 @@ struct JournalNull {
   std::string name;
   uint64_t version = 0;
   uint32_t rank = 0;
-  NSREBUILD_FIELDS(name, version, rank)
+  bool is_replacement = false;  // A primary dentry took the name. Its inode may have moved on since.
+  NSREBUILD_FIELDS(name, version, rank, is_replacement)
 };
 
 // Key: the directory. A journal's dirty fullbit or remotebit with last != HEAD.

@@ -38,7 +38,11 @@ std::vector<std::pair<InodeNumber, Verdict>> settle_name(NameContest contest) {
   for (const Contender& contender : contest.contenders) {
     const uint64_t version = contender.claim.version;
     const bool is_superseded = contender.is_journal_only && version <= contest.stored_fnode_version;
-    const bool is_cancelled = (contest.null_dentry && version < contest.null_dentry->version) ||
+    // A replaced primary dentry has a later claim in a stray directory, but a replaced hard link has none.
+    const bool is_replaced = winner == nullptr && contender.is_remote && contest.replacement &&
+                             version < contest.replacement->version;
+    const bool is_cancelled = is_replaced ||
+                              (contest.null_dentry && version < contest.null_dentry->version) ||
                               (contest.is_parent_deleted && contender.is_remote);
     if (winner == nullptr && !is_superseded && !is_cancelled && !contest.is_parent_closed) {
       const bool has_left = contender.is_backtrace_only && !contest.is_parent_deleted &&
@@ -53,7 +57,7 @@ std::vector<std::pair<InodeNumber, Verdict>> settle_name(NameContest contest) {
     if (is_superseded || is_cancelled) {
       verdict.reason = Finding::kUnlinked;
       verdict.rule = Rule::kHighestVersion;
-      if (is_cancelled) verdict.winner = contest.null_dentry;
+      if (is_cancelled) verdict.winner = is_replaced ? contest.replacement : contest.null_dentry;
     } else if (contest.is_parent_closed) {
       verdict.reason = Finding::kParentNotDirectory;
     } else {

@@ -44,6 +44,7 @@ struct Contender {
 struct NameContest {
   std::vector<Contender> contenders;  // At most one per inode.
   std::optional<Claim> null_dentry;   // The newest.
+  std::optional<Claim> replacement;   // The newest journaled primary dentry, wherever its inode is now.
   uint64_t stored_fnode_version = 0;  // Of the name's leaf; 0 if damage may have removed the name from it.
   bool is_parent_closed = false;      // The parent cannot have entries.
   // The parent was removed, so it was empty. The MDS does not store the last changes of a removed directory.

@@ -151,8 +151,8 @@ class InodeResolver {
   // These records are about a directory's entries, of which there can be too many to collect.
   void forward_entry_evidence(InodeNumber directory, const merge::Evidence& record) {
     if (const auto* null_dentry = std::get_if<merge::JournalNull>(&record)) {
-      emit_name(directory,
-                {null_dentry->name, merge::JournalNull{"", null_dentry->version, null_dentry->rank}});
+      emit_name(directory, {null_dentry->name, merge::JournalNull{"", null_dentry->version, null_dentry->rank,
+                                                                  null_dentry->is_replacement}});
     } else if (const auto* snapshot = std::get_if<merge::JournalSnapshotDentry>(&record)) {
       emit_name(directory, {snapshot->name, *snapshot});
     } else if (const auto* corrupt = std::get_if<merge::CorruptEntry>(&record)) {

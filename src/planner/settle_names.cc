@@ -40,8 +40,8 @@ struct NameState {
   std::shared_ptr<const Renumbering> renumbering;
 
   bool is_contested() const {
-    return !contest.contenders.empty() || contest.null_dentry || contest.is_parent_deleted ||
-           !misplaced.empty() || renumbering;
+    return !contest.contenders.empty() || contest.null_dentry || contest.replacement ||
+           contest.is_parent_deleted || !misplaced.empty() || renumbering;
   }
 
   void add_snapshot_dentry(merge::JournalSnapshotDentry dentry) {
@@ -63,8 +63,8 @@ struct NameState {
     } else if (const auto* null_dentry = std::get_if<merge::JournalNull>(&record.value)) {
       const merge::Claim claim{parent, name, null_dentry->version, merge::Source::kJournal,
                                null_dentry->rank};
-      if (!contest.null_dentry || merge::is_stronger_claim(claim, *contest.null_dentry))
-        contest.null_dentry = claim;
+      auto& newest = null_dentry->is_replacement ? contest.replacement : contest.null_dentry;
+      if (!newest || merge::is_stronger_claim(claim, *newest)) newest = claim;
     } else if (auto* snapshot = std::get_if<merge::JournalSnapshotDentry>(&record.value)) {
       add_snapshot_dentry(std::move(*snapshot));
     }

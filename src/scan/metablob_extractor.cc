@@ -126,6 +126,8 @@ void MetablobExtractor::defer_primary(cephfs::InodeNumber parent, const cephfs::
 void MetablobExtractor::flush_evidence() {
   for (const auto& [key, deferred] : primaries_) {
     const auto& [inode, parent, name, is_dirty] = key;
+    if (is_dirty && parent != 0)
+      writer_.write_record(parent, merge::JournalNull{name, deferred->bit.version, rank_, true});
     const cephfs::Dentry dentry = cephfs::make_dentry(deferred->bit);
     writer_.write_record(inode,
                          merge::JournalPrimary{parent, name, merge::summarize_inode(dentry), is_dirty, rank_,

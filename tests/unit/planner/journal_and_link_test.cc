@@ -31,6 +31,20 @@ TEST_F(FindingTest, NullDentryCancelsOnlyLowerVersions) {
   EXPECT_EQ(find_inode("/a/b/nested"), nested);
 }
 
+TEST_F(FindingTest, ReplacedHardLinkStaysRemovedAfterALostRename) {
+  fs.add_link(directory_c, "link", nested);
+  fs.recover();
+  cephfs::MetaBlob blob;
+  blob.add_lump({directory_c}).full_bits.push_back(make_full_bit(directory_a, "file", "link", 200));
+  blob.add_lump({directory_a}).null_bits.push_back({.name = "file", .version = 200});
+  fs.write_journal(blob);
+  fs.write_backtrace(kDataPool, file, {{kRoot, "moved", 300}});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/moved"), file);
+  EXPECT_EQ(find_inode("/c/link"), 0);
+  EXPECT_EQ(get_inode("/a/b/nested").nlink, 1);
+}
+
 TEST_F(FindingTest, JournalOnlyFileExistsUnlessItsDirfragIsNewer) {
   cephfs::MetaBlob blob;
   for (const auto& [name, version] : {std::pair{"stale", 50}, std::pair{"new", 500}}) {
