@@ -50,9 +50,10 @@ std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const 
 void require_resumable(const PreviousJob& previous, const JobOptions& options) {
   const uint64_t number = previous.job.get_number();
   if (previous.phase == Phase::kUndoing) {
-    throw Error(
-        fmt::format("job {} is partly undone; finish with `nsrebuild undo`, or add --restart", number),
-        ExitCode::kRefused);
+    throw Error(fmt::format("job {} is partly undone; `nsrebuild recover --restart` replaces it, or "
+                            "`nsrebuild undo` finishes the undo, or add --restart",
+                            number),
+                ExitCode::kRefused);
   }
   const merge::Settings& settings = previous.job.get_parameters().settings;
   const auto require_option = [&](bool is_given, bool is_stored, std::string_view name) {
