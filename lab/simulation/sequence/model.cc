@@ -39,9 +39,24 @@ void Model::add_successors(const State& state, uint64_t id, const Operation& ope
   if (!successor.tree.apply_operation(operation)) return;
   successor.effects[id] = Effect::kComplete;
   add_state(successor);
-  if (operation.kind != OperationKind::kWrite) return;
-  // As on any filesystem, an interrupted fsync may store the size without the data.
-  successor.tree.inodes.at(operation.inode).words = state.tree.inodes.at(operation.inode).words;
+  if (operation.kind == OperationKind::kWrite) {
+    // As on any filesystem, an interrupted fsync may store the size without the data.
+    ModelInode& file = successor.tree.inodes.at(operation.inode);
+    file.words = state.tree.inodes.at(operation.inode).words;
+    file.residual_words = state.tree.inodes.at(operation.inode).residual_words;
+  } else if (operation.kind == OperationKind::kTruncate) {
+    ModelInode& file = successor.tree.inodes.at(operation.inode);
+    const ModelInode& prior = state.tree.inodes.at(operation.inode);
+    file.residual_size = std::max(prior.size, prior.residual_size);
+    file.residual_words = prior.residual_words;
+    file.residual_words.insert(prior.words.lower_bound(operation.offset), prior.words.end());
+    successor.requires_outside_access = true;
+  } else if (operation.kind == OperationKind::kCreate) {
+    successor.tree.inodes.at(operation.inode) = {.type = operation.values.type};
+    successor.requires_outside_access = true;
+  } else {
+    return;
+  }
   successor.effects[id] = Effect::kPartial;
   add_state(std::move(successor));
 }
@@ -71,10 +86,15 @@ void Model::end_operation(uint64_t id, Reply reply, InodeNumber created_inode) {
   }
 }
 
+void Model::record_outside_access() {
+  for (State& state : states_) state.requires_outside_access = false;
+}
+
 void Model::check_tree(const ModelTree& actual) {
   std::vector<std::string> fewest_differences;
   std::vector<State> matches;
   for (const State& state : states_) {
+    if (state.requires_outside_access) continue;
     std::vector<std::string> differences = list_differences(state.tree, actual);
     if (differences.empty()) {
       matches.push_back({actual, state.effects});

@@ -15,7 +15,7 @@ namespace {
 using std::chrono::milliseconds;
 
 // Each operation with an unknown outcome multiplies the number of possible trees.
-constexpr size_t kMaxTreeCount = 32;
+constexpr size_t kMaxTreeCount = 64;
 // Most of the tree may be fenced.
 constexpr int kMaxDrawCount = 4;
 

@@ -1,5 +1,7 @@
 #include "lab/simulation/sequence/scrub.h"
 
+#include <absl/algorithm/container.h>
+
 #include <cstring>
 
 #include "cephfs/backtrace.h"
@@ -10,6 +12,13 @@
 namespace nsrebuild::lab {
 namespace {
 
+bool has_dentries(const cephfs::MetaBlob* metablob) {
+  return metablob != nullptr && absl::c_any_of(metablob->lumps, [](const auto& entry) {
+           const cephfs::Dirlump& lump = entry.second;
+           return !lump.full_bits.empty() || !lump.remote_bits.empty() || !lump.null_bits.empty();
+         });
+}
+
 // An MDS would replay a remaining event over the repaired tree.
 void scrub_journal(MemoryStore& store) {
   const auto read_journal_object = [&](uint64_t index) {
@@ -17,7 +26,7 @@ void scrub_journal(MemoryStore& store) {
   };
   const cephfs::JournalHeader header = cephfs::decode_journal_header(read_journal_object(0));
   cephfs::JournalParser parser(header.expire_position, [](uint64_t position, std::string_view payload) {
-    if (cephfs::decode_journal_event(payload).get_metablob() != nullptr)
+    if (has_dentries(cephfs::decode_journal_event(payload).get_metablob()))
       throw Violation("the journal has an update at position {}", position);
   });
   const uint64_t index = header.expire_position / cephfs::kJournalObjectSize;
