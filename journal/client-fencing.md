@@ -47,3 +47,6 @@ as long as something retries.
 | `mgr fail` at the fence | Rejected: the new manager's modules would wait for an MDS during the whole job. |
 | `mgr fail` only if a record names the manager | Rejected: that record may be lost, or reset by an earlier job. |
 | `mgr fail GID` just before the ranks are released | Chosen. The monitors blocklist its connections, and the id makes a repeated or late command harmless. |
+
+Wrong guess: the `ceph` command waits for the new manager, so nsrebuild need not. A manager is available before its modules
+have started, and answered `fs subvolume create` with ENOTSUP. The coordinator now polls `fs volume ls`.

@@ -71,10 +71,10 @@ std::string format_ambiguous_clients(const job::RecoveryJob& job) {
 }
 
 std::string format_manager_advice(const job::RecoveryJob& job) {
-  if (!recovery::find_outdated_manager(job)) return "";
-  return "If `ceph fs subvolume` fails once the ranks are active, run `ceph mgr fail`: the manager's session "
-         "has "
-         "ended.\n";
+  const std::optional<uint64_t> manager_id = recovery::find_outdated_manager(job);
+  if (!manager_id) return "";
+  return fmt::format("Once the ranks are active, run `ceph mgr fail {}`, or `ceph fs subvolume` may fail.\n",
+                     *manager_id);
 }
 
 Json make_clients_json(const job::RecoveryJob& job) {

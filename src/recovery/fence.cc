@@ -99,7 +99,9 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
   const scan::RecordedClients recorded =
       scan::survey_recorded_clients(coordinator, cluster, job.get_parameters().settings);
   const auto is_former_client = [&](const store::MonitorSession& session) {
-    return session.is_confined || recorded.contains(session.client.global_id);
+    // Global ids start again in a rebuilt monitor store, so an id decides only if its address is unknown.
+    const auto record = recorded.find(session.client.global_id);
+    return session.is_confined || (record != recorded.end() && record->second.empty());
   };
   classify_clients(recorded, query_sessions(job, spdlog::level::warn), is_former_client, fence);
   fence.manager_id = cluster.query_active_manager();
@@ -118,6 +120,9 @@ void fence_scanned_writers(engine::Coordinator& coordinator, const job::Recovery
   std::unique_ptr<engine::Table> writers;
   // A confined key proves nothing now: its client may have started since, and be waiting for an MDS.
   const auto is_writer = [&](const store::MonitorSession& session) {
+    if (std::ranges::count(fence.blocklisted, session.client.global_id, &store::ClientInstance::global_id) >
+        0)
+      return false;  // That id is on record with another address.
     if (!writers) writers = coordinator.open_table(scan::kWritersDataset);
     bool is_found = false;
     writers->lookup_keys({&session.client.global_id, 1},
@@ -135,15 +140,31 @@ std::optional<uint64_t> find_outdated_manager(const job::RecoveryJob& job) {
   return fence.manager_id;
 }
 
-void restart_outdated_manager(const job::RecoveryJob& job) {
+bool restart_outdated_manager(const job::RecoveryJob& job) {
   const std::optional<uint64_t> manager_id = find_outdated_manager(job);
-  if (!manager_id) return;
+  if (!manager_id) return false;
   try {
     job.get_backend().cluster.fail_manager(*manager_id);
     spdlog::info("failed the active manager over, so that its modules mount the filesystem again");
+    return true;
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != EPERM) throw;
-    spdlog::warn("run `ceph mgr fail`, or `ceph fs subvolume` may fail ({})", error.what());
+    spdlog::warn("run `ceph mgr fail {}`, or `ceph fs subvolume` may fail ({})", *manager_id, error.what());
+    return false;
+  }
+}
+
+void wait_for_manager(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  constexpr std::chrono::seconds kTimeout{60};
+  constexpr std::chrono::milliseconds kPollInterval{250};
+  const job::Backend& backend = job.get_backend();
+  const engine::Duration deadline = backend.runtime.get_monotonic_time() + kTimeout;
+  while (!backend.cluster.is_manager_ready()) {
+    if (backend.runtime.get_monotonic_time() > deadline) {
+      spdlog::warn("no manager has started its modules within {} s; check `ceph status`", kTimeout.count());
+      return;
+    }
+    coordinator.wait_with_reason("the manager to restart; all MDS ranks are active", kPollInterval);
   }
 }
 

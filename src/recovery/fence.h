@@ -43,7 +43,10 @@ void fence_scanned_writers(engine::Coordinator& coordinator, const job::Recovery
 // Returns the global id of the active manager if it was already active at the fence. Its modules never
 // replace a CephFS connection that has lost its session.
 std::optional<uint64_t> find_outdated_manager(const job::RecoveryJob& job);
-// Fails that manager over, which also blocklists its connections. Only warns if this client may not.
-void restart_outdated_manager(const job::RecoveryJob& job);
+// Fails that manager over, which also blocklists its connections. Returns whether it did; it only
+// warns if this client may not.
+bool restart_outdated_manager(const job::RecoveryJob& job);
+// Waits until `ceph fs subvolume` works again, or warns after a timeout.
+void wait_for_manager(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::recovery

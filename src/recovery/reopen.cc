@@ -104,7 +104,7 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
     return filesystem;
   });
   registration.limit_max_mds();
-  restart_outdated_manager(job);
+  const bool is_manager_restarting = restart_outdated_manager(job);
   for (bool is_first_poll = true;; is_first_poll = false) {
     const store::FilesystemInfo filesystem =
         backend.cluster.get_filesystem(job.get_parameters().filesystem_name);
@@ -119,6 +119,7 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
     if (is_first_poll) coordinator.delete_unsealed_datasets();
   }
   registration.register_ranks();
+  if (is_manager_restarting) wait_for_manager(coordinator, job);
   control.advance_phase(Phase::kActivating, Phase::kFinished);
   registration.require_no_allocation();
 }

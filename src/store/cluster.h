@@ -159,6 +159,8 @@ class Cluster {
   virtual uint64_t query_active_manager() = 0;
   // `ceph mgr fail`. Does nothing if no manager has `global_id` any more.
   virtual void fail_manager(uint64_t global_id) = 0;
+  // False while no manager is available, or it has yet to start its module `volumes`.
+  virtual bool is_manager_ready() { return true; }
 
   virtual std::set<std::string> list_blocklisted_addresses() = 0;
   // Blocklists each of `addresses` ("ip:port/nonce") for `duration`, then calls wait_for_latest_osd_map.

@@ -65,7 +65,9 @@ std::vector<Json> query_monitor_sessions(RadosClient& client) {
                  "mon." + name);
     Json::array_t sessions = parse_ceph_json(std::string(output, size));
     std::erase_if(sessions, [&](const Json& session) {
-      return session.at("global_id") == rados_get_instance_id(connection);
+      // The command has a session of its own, with another global id.
+      const uint64_t own_id = rados_get_instance_id(connection);
+      return session.at("global_id") == own_id || session.at("name") == fmt::format("client.{}", own_id);
     });
     session_lists.emplace_back(std::move(sessions));
   }

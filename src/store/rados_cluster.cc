@@ -238,6 +238,19 @@ class RadosCluster : public Cluster {
     run_command({{"prefix", "mgr fail"}, {"who", std::to_string(global_id)}});
   }
 
+  // A manager is available before its modules have started. Without a manager capability, the command times
+  // out.
+  bool is_manager_ready() override {
+    const Json map = run_query({{"prefix", "mgr dump"}});
+    if (!map.at("available").get<bool>()) return false;
+    const Json volumes = find_element(map.at("available_modules"), "name", "volumes");
+    if (volumes.is_null() || !volumes.at("can_run").get<bool>()) return true;
+    librados::bufferlist output;
+    std::string status;
+    librados::Rados& rados = clients_->get_first_client().get_rados();
+    return rados.mgr_command(R"({"prefix": "fs volume ls"})", {}, &output, &status) != -EOPNOTSUPP;
+  }
+
   std::set<std::string> list_blocklisted_addresses() override {
     // A second JSON document, of address ranges, may follow the first.
     std::istringstream output(run_command({{"prefix", "osd blocklist ls"}, {"format", "json"}}));

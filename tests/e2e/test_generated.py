@@ -159,8 +159,8 @@ def test_recovery_is_correct_with_spill_and_independent_of_the_agent_count(start
     assert count_spilled_bytes(status) > 0 and single_digest == digest
 
     # After an outside write, the next job keeps the repair instead of rolling it back.
-    cluster.open_pool(cluster.data_pool).write_full("outside_write", b"")
-    cluster.open_pool(cluster.data_pool).remove_object("outside_write")
+    cluster.open_pool(cluster.metadata_pool).set_xattr("1.00000000", "tag", b"value")
+    cluster.open_pool(cluster.metadata_pool).rm_xattr("1.00000000", "tag")
     second_digest, status = recover_with_agents(cluster, 0)
     assert status["plan"]["object_change_count"] == 0 and second_digest == digest
 

@@ -144,7 +144,7 @@ def test_report_shows_hostile_names_as_text(planned_cluster, browser, tmp_path):
         == total
         == sum(len(objects.read_object_versions(planned_cluster, pool)) for pool in pools)
     )
-    assert read_column(browser, "timeline", 1)[:2] == ["scan", "resolve"]
+    assert read_column(browser, "timeline", 1)[:3] == ["fence", "scan", "resolve"]
 
 
 def test_documented_findings_are_those_of_the_program():
