@@ -11,15 +11,16 @@ import traceback
 import pytest
 
 from harness import random_damage, stock_defects
-from harness.checks import assert_no_mds_damage, assert_usable
+from harness.checks import assert_usable
 from harness.evidence import Evidence, list_placement_problems
 from harness.losses import LossChecker, read_findings, read_removed_snap_ids
 from harness.mds_map import attach_data_pool, recreate_mds_map
-from harness.scenario import MdsCrashError, Scenario, replay_journals, wait_until_ranks_match_max_mds
+from harness.scenario import CEPH_FAILURES, Scenario, replay_journals, wait_until_ranks_match_max_mds
 from harness.tree import LOST_AND_FOUND, assert_no_problems, is_within
 from harness.views import list_view_differences, read_views
 
 MAX_DESCRIBED_INODES = 4
+MAX_HISTORY_COUNT = 4
 REFUSED = 3
 
 
@@ -65,7 +66,7 @@ class CrashedCluster:
         self.cluster.fail_filesystem()
         try:
             return check()
-        except (AssertionError, MdsCrashError, OSError) as error:
+        except (AssertionError, OSError, *CEPH_FAILURES) as error:
             message = str(error).partition("\nassert ")[0]
             functions = " > ".join(frame.name for frame in traceback.extract_tb(error.__traceback__)[1:])
             inodes = list(dict.fromkeys(re.findall(r"(?:\b|0x)([1-9]000[0-9a-f]{7})\b", message)))
@@ -128,7 +129,12 @@ class CrashedCluster:
             stock_defects.exclude_inodes(self.later_views, self.corrected_inodes),
         )
         assert_no_problems(differences, "differences from replay after later use")
-        assert_no_mds_damage(self.cluster)
+        assert_no_problems(self.cluster.list_mds_problems(), "MDS daemons logged problems")
+        # With snapshots, the MDS itself leaves stale backtraces.
+        expected_types = {"backtrace"} if self.scenario.options.has_snapshots else set()
+        for rank in range(self.cluster.rank_count):
+            entries = self.cluster.run_mds_command(rank, "damage ls")
+            assert {entry["damage_type"] for entry in entries} <= expected_types, f"rank {rank}: {entries}"
 
     def check_with_damage(self):
         cluster, generator = self.cluster, self.scenario.generator
@@ -155,12 +161,23 @@ class CrashedCluster:
         assert_usable(cluster)
 
 
+def create_crashed_cluster(start_cluster, generator):
+    """Draws another history if Ceph fails to give a reference. nsrebuild has not run at that point."""
+    for _ in range(MAX_HISTORY_COUNT):
+        scenario = Scenario(start_cluster, generator)
+        scenario.run_until_crash()
+        scenario.cluster.save_checkpoint()
+        try:
+            return CrashedCluster(scenario)
+        except (OSError, *CEPH_FAILURES) as error:
+            print(f"Ceph itself failed on the reference copy: {error!r:.600}")
+            scenario.cluster.stop_daemons()
+    pytest.fail(f"Ceph itself failed on {MAX_HISTORY_COUNT} histories")
+
+
 @pytest.mark.timeout(900)
 def test_recovery_after_random_crash(start_cluster, workload_seed):
-    scenario = Scenario(start_cluster, random.Random(workload_seed))
-    scenario.run_until_crash()
-    scenario.cluster.save_checkpoint()
-    crashed = CrashedCluster(scenario)
+    crashed = create_crashed_cluster(start_cluster, random.Random(workload_seed))
     checks = (crashed.check_without_damage, crashed.check_later_use, crashed.check_with_damage)
     if failures := list(filter(None, map(crashed.run_check, checks))):
         pytest.fail("\n\n".join(failures), pytrace=False)

@@ -28,6 +28,10 @@ class MdsCrashError(Exception):
     pass
 
 
+# An MDS crashed, a request never ended, or a client crashed.
+CEPH_FAILURES = (MdsCrashError, TimeoutError, BrokenPipeError, EOFError)
+
+
 def raise_if_mds_crashed(cluster, mds_map):
     for info in mds_map["info"].values():
         process_directory = Path("/proc", str(cluster.get_daemon_pid(f"mds.{info['name']}")))
@@ -115,8 +119,8 @@ class Scenario:
         create_pinned_roots(cluster, client)
         try:
             self.run_rounds(client)
-        except (MdsCrashError, TimeoutError) as error:
-            self.log_event(f"Ceph itself ended the history: {error}")
+        except CEPH_FAILURES as error:
+            self.log_event(f"Ceph itself ended the history: {error!r:.300}")
         cluster.crash_mds_daemons()
         self.log_event("crash")
         cluster.fail_filesystem()
