@@ -6,6 +6,7 @@ operations and the damage, but not the instant of the crash: use --keep-failed t
 
 import random
 import re
+import time
 import traceback
 
 import pytest
@@ -17,7 +18,7 @@ from harness.losses import LossChecker, read_findings, read_removed_snap_ids
 from harness.mds_map import attach_data_pool, recreate_mds_map
 from harness.scenario import CEPH_FAILURES, Scenario, replay_journals, wait_until_ranks_match_max_mds
 from harness.tree import LOST_AND_FOUND, assert_no_problems, is_within
-from harness.views import list_view_differences, read_views
+from harness.views import list_view_differences, mask_new_values, read_views
 
 MAX_DESCRIBED_INODES = 4
 MAX_HISTORY_COUNT = 4
@@ -47,15 +48,16 @@ class CrashedCluster:
         self.findings = []
         self.evidence = {}  # By title.
         scenario.log_event("replay")
+        self.replay_time = time.time_ns()
         replay_without_dentry_check(self.cluster)
         self.replayed_views = read_views(self.cluster)
         if len(self.replayed_views) > 1:
             stock_defects.correct_snapshot_listings(self.replayed_views, self.cluster)
-        self.later_views = scenario.run_later_use(self.replayed_views)
+        self.later_views = scenario.run_later_use()
         self.cluster.restore_checkpoint()
         self.is_at_checkpoint = True
-        evidence = self.read_evidence("at the crash", self.cluster.get_mds_map()["in"])
-        self.corrected_inodes = stock_defects.correct_probed_sizes(self.replayed_views, evidence)
+        self.original = self.read_evidence("at the crash", self.cluster.get_mds_map()["in"])
+        self.corrected_inodes = stock_defects.correct_probed_sizes(self.replayed_views, self.original)
 
     def run_check(self, check):
         """Returns a description of the failure, or None."""
@@ -66,7 +68,7 @@ class CrashedCluster:
         self.cluster.fail_filesystem()
         try:
             return check()
-        except (AssertionError, OSError, *CEPH_FAILURES) as error:
+        except (AssertionError, *CEPH_FAILURES) as error:
             message = str(error).partition("\nassert ")[0]
             functions = " > ".join(frame.name for frame in traceback.extract_tb(error.__traceback__)[1:])
             inodes = list(dict.fromkeys(re.findall(r"(?:\b|0x)([1-9]000[0-9a-f]{7})\b", message)))
@@ -107,9 +109,8 @@ class CrashedCluster:
     def check_without_damage(self):
         self.recover_filesystem()
         views = read_views(self.cluster)
-        self.corrected_inodes |= stock_defects.correct_snapshots(
-            self.replayed_views, views, self.evidence["at the crash"]
-        )
+        self.corrected_inodes |= stock_defects.correct_snapshots(self.replayed_views, views, self.original)
+        stock_defects.correct_reintegration_times(self.replayed_views, views, self.original, self.replay_time)
         print("inodes that replay gets wrong:", *map(hex, self.corrected_inodes))
         losses = [
             format_finding(finding)
@@ -122,12 +123,17 @@ class CrashedCluster:
 
     def check_later_use(self):
         self.recover_filesystem()
-        views = self.scenario.run_later_use(self.replayed_views)
-        stock_defects.restore_unchanged_snapshots(self.later_views, self.replayed_views, views)
-        differences = list_view_differences(
-            stock_defects.exclude_inodes(views, self.corrected_inodes),
-            stock_defects.exclude_inodes(self.later_views, self.corrected_inodes),
-        )
+        views = self.scenario.run_later_use()
+        stock_defects.correct_reintegration_times(self.later_views, views, self.original, self.replay_time)
+
+        def normalize_views(later_views):
+            snapshots = self.replayed_views | self.scenario.later_snapshots
+            remainder = stock_defects.exclude_verified_entries(
+                later_views, views, snapshots, self.corrected_inodes
+            )
+            return mask_new_values(remainder, self.replayed_views, self.replay_time)
+
+        differences = list_view_differences(normalize_views(views), normalize_views(self.later_views))
         assert_no_problems(differences, "differences from replay after later use")
         assert_no_problems(self.cluster.list_mds_problems(), "MDS daemons logged problems")
         # With snapshots, the MDS itself leaves stale backtraces.
@@ -169,7 +175,7 @@ def create_crashed_cluster(start_cluster, generator):
         scenario.cluster.save_checkpoint()
         try:
             return CrashedCluster(scenario)
-        except (OSError, *CEPH_FAILURES) as error:
+        except CEPH_FAILURES as error:
             print(f"Ceph itself failed on the reference copy: {error!r:.600}")
             scenario.cluster.stop_daemons()
     pytest.fail(f"Ceph itself failed on {MAX_HISTORY_COUNT} histories")

@@ -10,6 +10,7 @@ import posixpath
 import stat
 import time
 
+from harness.views import ViewReader
 from harness.workload import Workload
 
 MAX_SNAPSHOT_COUNT = 6
@@ -195,12 +196,19 @@ def run_feature_workload(filesystem, options, seed, operation_count):
 
 
 def repeat_calls(filesystem, history_path, calls):
-    """Raises AssertionError at the first call whose errno differs from the recorded one."""
-    recorder = RecordingFilesystem(filesystem, history_path)
+    """Returns for each new snapshot's name the View of its directory just before its creation.
+
+    Raises AssertionError at the first call whose errno differs from the recorded one.
+    """
+    recorder, snapshots = RecordingFilesystem(filesystem, history_path), {}
     for name, arguments, expected_errno in calls:
+        if name == "mkdir" and "/.snap/" in arguments[0]:
+            directory, snapshot_name = arguments[0].split("/.snap/")
+            snapshots[snapshot_name] = ViewReader(filesystem).read_view(f"{directory}/.")
         try:
             getattr(recorder, name)(*arguments)
             actual_errno = 0
         except OSError as error:
             actual_errno = error.errno
         assert actual_errno == expected_errno, f"{name}{arguments!r:.200}: {actual_errno=}, {expected_errno=}"
+    return snapshots

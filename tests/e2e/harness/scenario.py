@@ -8,7 +8,7 @@ from harness.feature_workload import WorkloadOptions, append_history, repeat_cal
 from harness.mds_map import attach_data_pool
 from harness.process import wait_until
 from harness.tree import LOST_AND_FOUND
-from harness.views import mask_new_values, read_views
+from harness.views import read_views
 from harness.workload import FRAGMENTING_CONF, create_pinned_roots
 
 MAX_RANK_COUNT = 4
@@ -28,8 +28,8 @@ class MdsCrashError(Exception):
     pass
 
 
-# An MDS crashed, a request never ended, or a client crashed.
-CEPH_FAILURES = (MdsCrashError, TimeoutError, BrokenPipeError, EOFError)
+# An MDS crashed, a valid request failed or timed out, or a client crashed.
+CEPH_FAILURES = (MdsCrashError, OSError, EOFError)
 
 
 def raise_if_mds_crashed(cluster, mds_map):
@@ -105,6 +105,7 @@ class Scenario:
         generator.shuffle(self.later_actions)
         self.later_seeds = [generator.random() for _ in self.later_actions]
         self.later_calls = {}  # By seed.
+        self.later_snapshots = {}  # As from repeat_calls.
         self.log_event(f"{rank_count} ranks with {', '.join(self.features)}")
 
     def log_event(self, text):
@@ -190,21 +191,22 @@ class Scenario:
             client.remove_tree(LOST_AND_FOUND)
         wait_until_purge_queues_are_empty(self.cluster)
 
-    def run_later_use(self, old_views):
-        """Returns the views afterwards, masked for comparison. A second run repeats the first's calls."""
-        start_time = time.time_ns()
+    def run_later_use(self):
+        """Returns the views afterwards. A second run repeats the first's calls, and fills later_snapshots."""
         for action, seed in zip(self.later_actions, self.later_seeds):
             action()
             self.run_later_calls(seed)
         self.log_event("reading the views after later use")
-        return mask_new_values(read_views(self.cluster), old_views, start_time)
+        return read_views(self.cluster)
 
     def run_later_calls(self, seed):
         self.log_event("later calls")
         history_path = self.options.history_path.with_name("later-history.log")
         with self.cluster.mount_client() as client:
             if seed in self.later_calls:
-                client.call_function(repeat_calls, history_path, self.later_calls[seed])
+                self.later_snapshots |= client.call_function(
+                    repeat_calls, history_path, self.later_calls[seed]
+                )
             else:
                 options = dataclasses.replace(self.options, history_path=history_path, is_repeatable=True)
                 self.later_calls[seed] = client.call_function(run_feature_workload, options, seed, 50)

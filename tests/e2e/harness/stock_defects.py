@@ -49,8 +49,8 @@ def correct_snapshot_listings(views, cluster):
 def correct_snapshots(views, recovered_views, evidence):
     """Corrects the snapshots of `views`, and returns the inodes that it changed.
 
-    Replay can drop a stored snapshot dentry or old inode. An entry is taken from `recovered_views` only if
-    `evidence` has such a record with the same values.
+    Replay can drop a stored snapshot dentry or old inode, and purge a snapshot's data. A value is taken from
+    `recovered_views` only if the records or objects in `evidence` have it.
     """
     inodes = set()
     for name in (views.keys() & recovered_views.keys()) - {HEAD}:
@@ -66,25 +66,50 @@ def correct_snapshots(views, recovered_views, evidence):
             if copy and copy.last != HEAD_SNAP_ID:
                 if get_attributes(view.tree[path]) != get_attributes(entry) == get_attributes(copy):
                     corrections[path] = entry
+            if entry.digest != view.tree[path].digest and entry.layout:
+                data = evidence.assemble_content(entry.inode, view.snap_id, entry.layout)
+                if entry.digest == compute_content_digest(data[: view.tree[path].size]):
+                    values = {"content": entry.content, "digest": entry.digest}
+                    corrections.setdefault(path, dataclasses.replace(view.tree[path], **values))
         view.tree.update(corrections)
         inodes |= {entry.inode for entry in corrections.values()}
     return inodes
 
 
-def restore_unchanged_snapshots(later_views, old_views, recovered_views):
-    """Corrects `later_views`. Later use can alter an old snapshot, which the recovered copy need not repeat."""
-    for name in (later_views.keys() & old_views.keys() & recovered_views.keys()) - {HEAD}:
-        tree, old_tree = later_views[name].tree, old_views[name].tree
-        for path in tree.keys() | recovered_views[name].tree.keys():
-            old_entry = old_tree.get(old_views[name].root + path.partition(name)[2])
-            if recovered_views[name].tree.get(path) == old_entry:
-                tree[path] = old_entry
-                if old_entry is None:
-                    del tree[path]
+def correct_reintegration_times(views, recovered_views, evidence, start_time):
+    """Corrects the head of `views`, where either copy has a directory time after `start_time`.
+
+    Whenever an MDS gets to move a stray to its remaining hard link, it sets that directory's times.
+    """
+    directories = {
+        location[0] for location, inodes in evidence.occupants.items() if inodes & evidence.linked_inodes
+    }
+    tree, recovered_tree = views[HEAD].tree, recovered_views[HEAD].tree
+    for path in tree.keys() & recovered_tree.keys():
+        entry = recovered_tree[path]
+        if entry.inode in directories and max(tree[path].mtime, entry.mtime) >= start_time:
+            tree[path] = dataclasses.replace(tree[path], mtime=entry.mtime, ctime=entry.ctime)
 
 
-def exclude_inodes(views, inodes):
-    def filter_tree(tree):
-        return {path: entry for path, entry in tree.items() if entry.inode not in inodes}
+def exclude_verified_entries(views, recovered_views, original_snapshots, corrected_inodes):
+    """Returns `views` without `corrected_inodes`, and without what is unchanged in the recovered snapshots.
 
-    return {name: dataclasses.replace(view, tree=filter_tree(view.tree)) for name, view in views.items()}
+    Later use of a hard link can alter a snapshot, which the recovered copy need not repeat.
+    """
+
+    def is_unchanged(name, path):
+        if name == HEAD or name not in original_snapshots.keys() & recovered_views.keys():
+            return False
+        original = original_snapshots[name]
+        return recovered_views[name].tree.get(path) == original.tree.get(original.root + path.split(name)[1])
+
+    def filter_tree(name, tree):
+        return {
+            path: entry
+            for path, entry in tree.items()
+            if entry.inode not in corrected_inodes and not is_unchanged(name, path)
+        }
+
+    return {
+        name: dataclasses.replace(view, tree=filter_tree(name, view.tree)) for name, view in views.items()
+    }

@@ -80,8 +80,7 @@ class ViewReader:
         )
         return ViewEntry(*vars(entry).values(), ctime, btime, layout, export_pin, snapshot_names, digest)
 
-    def read_view(self, root):
-        is_head = root == "/"
+    def read_view(self, root, is_head=False):
         entries = self.filesystem.walk_tree(root)
         tree = {path: self.read_entry(path, status, is_head) for path, status in entries}
         # libcephfs reports the snapshot id as the device number.
@@ -90,7 +89,7 @@ class ViewReader:
 
 def read_client_views(filesystem):
     reader = ViewReader(filesystem)
-    views = {HEAD: reader.read_view("/")}
+    views = {HEAD: reader.read_view("/", is_head=True)}
     for path, entry in views[HEAD].tree.items():
         for name in entry.snapshot_names or ():
             if not name.startswith("_"):
