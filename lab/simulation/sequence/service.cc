@@ -41,11 +41,16 @@ SurvivingMetadata find_surviving_metadata(const MemoryStore& store,
   return surviving;
 }
 
-// Before Ceph 17 a symlink's object equals that of an empty file. A trailing hole has no object.
-void forget_attributes(const MemoryStore& store, const cephfs::Inode& stored, ModelInode& inode) {
+// Without the `symlink` xattr, a symlink's object equals that of an empty file. A trailing hole has no
+// object.
+void forget_attributes(MemoryStore& store, const cephfs::Inode& stored, ModelInode& inode) {
   spdlog::info("damage: the attributes of inode {:#x} are lost", stored.number);
-  inode = {
-      .type = S_ISLNK(inode.type) ? S_IFREG : inode.type, .words = inode.words, .entries = inode.entries};
+  inode = {.type = inode.type,
+           .symlink_target = inode.symlink_target,
+           .words = inode.words,
+           .entries = inode.entries};
+  const auto xattrs = store.read_object({.object = get_backtrace_object(stored), .xattrs = true}).xattrs;
+  if (S_ISLNK(inode.type) && !xattrs.contains(cephfs::kSymlinkXattr)) inode = {.type = S_IFREG};
   for (const auto& [id, object] : dump_inode_objects(store, kSequenceDataPool)) {
     if (id.inode != stored.number) continue;
     inode.size =
@@ -53,7 +58,7 @@ void forget_attributes(const MemoryStore& store, const cephfs::Inode& stored, Mo
   }
 }
 
-void forget_lost_metadata(const MemoryStore& store, const SimulatedMds& mds, ModelTree& tree) {
+void forget_lost_metadata(MemoryStore& store, const SimulatedMds& mds, ModelTree& tree) {
   const SurvivingMetadata surviving = find_surviving_metadata(store, mds.get_stored_events());
   for (const auto& [id, dirfrag] : mds.get_cache().dirfrags) {
     for (const auto& [name, dentry] : dirfrag.dentries) {
