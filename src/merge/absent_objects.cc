@@ -71,9 +71,7 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
                                                    absl::FunctionRef<bool(uint64_t)> is_in_damaged_pg) {
   if (file.size == 0) return std::nullopt;
   const cephfs::FileLayout layout = expand_layout(file.layout);
-  // In a RADOS namespace, the data has an object 0 of its own, which a hole does not create.
-  const BacktraceObject first =
-      layout.pool_namespace.empty() ? file.backtrace_object : BacktraceObject::kPresent;
+  const BacktraceObject first = file.backtrace_object;
   const uint64_t examined_count =
       std::min(cephfs::get_object_count(layout, file.size), kMaxExaminedObjectCount);
   uint64_t object_count = 0;
@@ -89,7 +87,10 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
   std::string detail = fmt::format("{} bytes in object {}", byte_count, fmt::join(listed_indexes, ", "));
   if (object_count > kMaxListedIndexCount)
     detail += fmt::format(" and {} more", object_count - kMaxListedIndexCount);
-  if (first == BacktraceObject::kLost || (first == BacktraceObject::kAbsent && is_in_damaged_pg(0)))
+  const bool is_lost =
+      first == BacktraceObject::kLost || (first == BacktraceObject::kAbsent && is_in_damaged_pg(0));
+  // In a RADOS namespace, the data has an object 0 of its own, which a hole does not create.
+  if (is_lost && layout.pool_namespace.empty())
     return FindingNote{Finding::kDataMissing, std::move(detail), byte_count};
   return FindingNote{Finding::kDataUncertain, std::move(detail)};
 }

@@ -149,6 +149,14 @@ TEST(AbsentObjectsTest, CountsTheBytesOfAbsentObjectsInDamagedPgs) {
   EXPECT_FALSE(classify_objects({0, 3}).has_value());
 }
 
+TEST(AbsentObjectsTest, FileInANamespaceThatLacksBothFirstObjectsIsUncertain) {
+  const merge::IncompleteFile file{.layout = merge::compact_layout({65536, 1, 65536, kDataPool, "tenant"}),
+                                   .size = 540,
+                                   .backtrace_object = merge::BacktraceObject::kLost};
+  EXPECT_EQ(merge::classify_absent_objects(file, [](uint64_t) { return false; }).value().finding,
+            Finding::kDataUncertain);
+}
+
 TEST_F(FileRulesTest, StrayWithALinkCountIsNotCalledDeleted) {
   fs.write_dentry(kStray, cephfs::format_stray_dentry_name(file),
                   cephfs::make_dentry(make_full_bit(directory_a, "file", "", 200)));
