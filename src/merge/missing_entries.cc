@@ -26,19 +26,24 @@ Usage count_found_entries(const FragmentSummary* stored, Usage change) {
 }  // namespace
 
 // A leaf is counted by its newest fnode. The leaves without one share what the inode's dirstat counts beyond
-// the others.
+// the others. If the journal of the dirfrags' rank is lost and that of the inode's rank is not, the dirstat
+// can be newer than every fnode.
 MissingEntries count_missing_entries(const Resolution& resolution,
-                                     const std::map<cephfs::Frag, Usage>& entry_changes) {
+                                     const std::map<cephfs::Frag, Usage>& entry_changes,
+                                     bool has_incomplete_journal) {
   const DirectoryState& directory = resolution.directory;
   MissingEntries missing;
   Usage shared_expected = resolution.summary ? make_usage(resolution.summary->directory->dirstat,
                                                           resolution.summary->directory->rstat)
                                              : Usage{};
+  const Usage inode_expected = shared_expected;
+  Usage total_found;
   std::optional<Usage> shared_found;
   for (const cephfs::Frag leaf : directory.frag_tree.get_leaves()) {
     const FragmentSummary* stored = find_fragment(directory, leaf);
     const auto change = entry_changes.find(leaf);
     const Usage found = count_found_entries(stored, change != entry_changes.end() ? change->second : Usage{});
+    total_found += found;
     const FragmentSummary::Fnode* fnode = stored != nullptr && stored->fnode ? &*stored->fnode : nullptr;
     if (const auto journaled = directory.journal_fnodes.find(leaf);
         journaled != directory.journal_fnodes.end() &&
@@ -58,6 +63,12 @@ MissingEntries count_missing_entries(const Resolution& resolution,
     if (!is_complete) add_deficit(missing, make_usage(fnode->fragstat, fnode->rstat), found);
   }
   if (shared_found && resolution.summary) add_deficit(missing, shared_expected, *shared_found);
+  if (has_incomplete_journal && resolution.summary &&
+      resolution.summary->directory->dirstat.mtime >= find_newest_fragment_mtime(directory)) {
+    MissingEntries by_dirstat;
+    add_deficit(by_dirstat, inode_expected, total_found);
+    if (by_dirstat.entry_count > missing.entry_count) missing = by_dirstat;
+  }
   missing.is_count_lost = shared_found && !resolution.summary;
   return missing;
 }

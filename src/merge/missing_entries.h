@@ -16,6 +16,7 @@ struct MissingEntries {
 
 // `entry_changes` has the net effect of the repairs on each fragment.
 MissingEntries count_missing_entries(const Resolution& resolution,
-                                     const std::map<cephfs::Frag, Usage>& entry_changes);
+                                     const std::map<cephfs::Frag, Usage>& entry_changes,
+                                     bool has_incomplete_journal);
 
 }  // namespace nsrebuild::merge

@@ -115,7 +115,9 @@ class PathTracer {
     });
     if (!resolution) return;
 
-    report_missing_entries(merge::count_missing_entries(*resolution, totals.fragment_changes), chain);
+    const bool has_incomplete_journal = !emitter_.get_settings().incomplete_journal_ranks.empty();
+    report_missing_entries(
+        merge::count_missing_entries(*resolution, totals.fragment_changes, has_incomplete_journal), chain);
     Usage delta = totals.usage;
     if (resolution->summary) delta -= merge::get_summary_usage(*resolution->summary);
     for (const Ancestor& ancestor : chain) deltas_[ancestor.inode] += delta;

@@ -237,7 +237,9 @@ class LossChecker:
         if difference.view.snap_id != HEAD_SNAP_ID:
             return True
         copy = self.surviving.get_copy(directory, HEAD_SNAP_ID)
-        if copy is None or copy.entry_count != len(list_locations(difference.view, directory)):
+        mtime = difference.view.tree[posixpath.dirname(difference.path)].mtime
+        entry_count = len(list_locations(difference.view, directory))
+        if copy is None or (copy.entry_count, copy.mtime) != (entry_count, mtime):
             return True
         known_locations = list_locations(self.actual_views[HEAD], directory)
         return len(known_locations | self.surviving.stored_locations[directory]) >= copy.entry_count

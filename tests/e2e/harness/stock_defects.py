@@ -49,8 +49,8 @@ def correct_snapshot_listings(views, cluster):
 def correct_snapshots(views, recovered_views, evidence):
     """Corrects the snapshots of `views`, and returns the inodes that it changed.
 
-    Replay can drop a stored snapshot dentry or old inode, and purge a snapshot's data. A value is taken from
-    `recovered_views` only if the records or objects in `evidence` have it.
+    Replay can drop a stored snapshot dentry or old inode, and purge or truncate a snapshot's file. A value
+    is taken from `recovered_views` only if the records or objects in `evidence` have it.
     """
     inodes = set()
     for name in (views.keys() & recovered_views.keys()) - {HEAD}:
@@ -63,7 +63,7 @@ def correct_snapshots(views, recovered_views, evidence):
         for path in view.tree.keys() & recovered.tree.keys():
             entry = recovered.tree[path]
             copy = evidence.get_copy(entry.inode, view.snap_id)
-            if copy and copy.last != HEAD_SNAP_ID:
+            if copy and (copy.last != HEAD_SNAP_ID or copy.nlink == 0):
                 if get_attributes(view.tree[path]) != get_attributes(entry) == get_attributes(copy):
                     corrections[path] = entry
             if entry.digest != view.tree[path].digest and entry.layout:

@@ -124,8 +124,8 @@ def mask_new_values(views, old_views, start_time):
         if entry.inode not in old_inodes:
             values["inode"] = new_inodes.setdefault(entry.inode, -len(new_inodes) - 1)
         if entry.snapshot_names:
-            # An ancestor's snapshot is listed as _<name>_<inode number>.
-            values["snapshot_names"] = [name.rsplit("_", 1)[0] for name in entry.snapshot_names]
+            # Which of the ancestors' snapshots are listed depends on the MDS's cache.
+            values["snapshot_names"] = [name for name in entry.snapshot_names if not name.startswith("_")]
         return dataclasses.replace(entry, **values)
 
     def mask_view(name, view):

@@ -94,6 +94,16 @@ TEST_F(LossTest, JournaledFnodeOverridesAnOlderCount) {
   EXPECT_EQ(list_losses(LossKind::kMissing), Losses{});
 }
 
+TEST_F(LossTest, NewerDirstatRevealsTheEntriesOfALostJournal) {
+  edit_inode(directory_a, "b", [](cephfs::Inode& inode) {
+    inode.dirstat.file_count += 2;
+    ++inode.dirstat.mtime.seconds;
+  });
+  fs.write_log(cephfs::get_journal_inode(0), {"not an event"});
+  recover_and_verify();
+  EXPECT_EQ(list_losses(LossKind::kMissing), (Losses{{"/a/b", {2, 0}}}));
+}
+
 TEST_F(LossTest, EncryptedFileWithoutAttributesHasLostItsData) {
   encrypt_inode(kRoot, "a");
   remove_dirfrag(directory_b);
