@@ -19,6 +19,7 @@ FEATURE_PROBABILITY = 0.75
 SHORT_INTERVAL_CONF = {
     "mds_tick_interval": 0.1,
     "mds_beacon_interval": 0.25,
+    "mds_freeze_tree_timeout": 4,
     "mon_client_hunt_interval": 0.5,
     "osd_heartbeat_interval": 1,
 }
@@ -114,6 +115,10 @@ class Scenario:
 
     def run_until_crash(self):
         cluster = self.cluster
+        # A stalled request resumes when the client renews its caps, after a third of this timeout.
+        cluster.run_monitor_command(
+            "fs set", fs_name=cluster.filesystem_name, var="session_timeout", val="30"
+        )
         for pool in self.options.data_pools[1:]:
             attach_data_pool(cluster, pool)
         client = cluster.mount_client()
