@@ -1,6 +1,7 @@
 """The loss checker accepts the findings of a real recovery, and fails without any one of them."""
 
 import dataclasses
+import time
 
 from harness import damage
 from harness.evidence import Evidence
@@ -47,8 +48,9 @@ def damage_and_recover(cluster):
     damage.delete_objects(cluster, names, cluster.data_pool)
     damage.delete_backtrace(cluster, tree["/unnamed/file"].inode)
     surviving = Evidence(cluster, [0], snap_ids)
+    crash_time = time.time_ns()
     cluster.recover_filesystem()
-    return LossChecker(read_views(cluster), expected, original, surviving, set())
+    return LossChecker(read_views(cluster), expected, original, surviving, set(), crash_time)
 
 
 def assert_unexplained(checker, findings, kind, path):

@@ -57,7 +57,7 @@ class CrashedCluster:
         self.cluster.restore_checkpoint()
         self.is_at_checkpoint = True
         self.original = self.read_evidence("at the crash", self.cluster.get_mds_map()["in"])
-        self.corrected_inodes = stock_defects.correct_probed_sizes(self.replayed_views, self.original)
+        self.misprobed_inodes = stock_defects.correct_probed_sizes(self.replayed_views, self.original)
 
     def run_check(self, check):
         """Returns a description of the failure, or None."""
@@ -109,9 +109,9 @@ class CrashedCluster:
     def check_without_damage(self):
         self.recover_filesystem()
         views = read_views(self.cluster)
-        self.corrected_inodes |= stock_defects.correct_snapshots(self.replayed_views, views, self.original)
+        corrected_paths = stock_defects.correct_snapshots(self.replayed_views, views, self.original)
         stock_defects.correct_reintegration_times(self.replayed_views, views, self.original, self.replay_time)
-        print("inodes that replay gets wrong:", *map(hex, self.corrected_inodes))
+        print("replay gets wrong:", *map(hex, self.misprobed_inodes), *corrected_paths)
         losses = [
             format_finding(finding)
             for finding in self.findings
@@ -129,7 +129,7 @@ class CrashedCluster:
         def normalize_views(later_views):
             snapshots = self.replayed_views | self.scenario.later_snapshots
             remainder = stock_defects.exclude_verified_entries(
-                later_views, views, snapshots, self.corrected_inodes
+                later_views, views, snapshots, self.misprobed_inodes
             )
             return mask_new_values(remainder, self.replayed_views, self.replay_time)
 
@@ -154,7 +154,9 @@ class CrashedCluster:
             self.lose_mds_map()
         self.recover_filesystem()
         views = read_views(cluster)
-        checker = LossChecker(views, self.replayed_views, *self.evidence.values(), removed_snap_ids)
+        checker = LossChecker(
+            views, self.replayed_views, *self.evidence.values(), removed_snap_ids, self.replay_time
+        )
         classes = checker.classify_differences(self.findings)
         print("differences:", {name: len(differences) for name, differences in classes.items()})
         has_snapshots = self.scenario.options.has_snapshots

@@ -148,6 +148,7 @@ class LossChecker:
     original: Evidence  # Before the damage.
     surviving: Evidence
     removed_snap_ids: set
+    crash_time: int  # In nanoseconds.
 
     def classify_differences(self, findings):
         """Returns the differences by finding code or kind without a trace. None has the unexplained ones."""
@@ -262,9 +263,8 @@ class LossChecker:
         if field in ("mtime", "ctime"):
             # A directory's times also follow its fnodes, and an open file's mtime follows its objects.
             is_source_lost = self.list_lost_objects(difference) or self.has_lost_fnode(inode)
-            return (
-                is_source_lost or self.is_newest_copy_lost(difference)
-            ) and actual_value >= surviving_value
+            is_in_range = surviving_value <= actual_value <= max(surviving_value, self.crash_time)
+            return (is_source_lost or self.is_newest_copy_lost(difference)) and is_in_range
         if field == "xattrs":
             surviving_value = dict(surviving_value)
         elif field == "layout":
@@ -318,15 +318,22 @@ class LossChecker:
         return is_realm_stale and difference.view.snap_id not in self.removed_snap_ids
 
     def list_wrong_contents(self):
-        """No finding excuses a file in the head whose bytes are neither its old ones nor its objects'."""
+        """No finding excuses a file whose bytes are neither its old ones nor its objects'."""
         return [
             difference
-            for difference in compare_view(self.actual_views[HEAD], self.expected_views[HEAD])
+            for difference in compare_views(self.actual_views, self.expected_views)
             if difference.kind == "content"
             and difference.entry.digest != difference.expected.digest
             and not self.has_content_of_objects(difference)
+            and not self.is_shortened_in_snapshot(difference)
             and self.is_striping_known(difference.expected)
         ]
+
+    def is_shortened_in_snapshot(self, difference):
+        """A snapshot's size may be less than its objects' extent, so a finding can explain this."""
+        entry, snap_id = difference.entry, difference.view.snap_id
+        content = self.surviving.assemble_content(entry.inode, snap_id, difference.expected.layout)
+        return snap_id != HEAD_SNAP_ID and entry.digest == compute_content_digest(content[: entry.size])
 
     def is_striping_known(self, entry):
         layouts = [copy.layout for copy in self.surviving.copies[entry.inode]]

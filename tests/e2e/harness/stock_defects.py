@@ -1,14 +1,14 @@
 """Corrections for the defects that the reference copy shows. docs/testing.md lists them."""
 
 import dataclasses
-import operator
+import posixpath
 
-from harness.losses import list_unmatched_paths, get_location
+from harness.losses import get_location
 from harness.scenario import replay_journals
-from harness.tree import select_subtree, summarize_content
+from harness.tree import summarize_content
 from harness.views import HEAD, HEAD_SNAP_ID, compute_content_digest
 
-get_attributes = operator.attrgetter("inode", "mode", "uid", "gid", "size", "mtime", "ctime")
+RECORDED_FIELDS = ("mode", "uid", "gid", "nlink", "size", "mtime", "ctime")
 
 
 def correct_probed_sizes(views, evidence):
@@ -46,34 +46,40 @@ def correct_snapshot_listings(views, cluster):
                 tree[path] = dataclasses.replace(entry, snapshot_names=client.list_directory(f"{path}/.snap"))
 
 
+def select_proven_values(entry, snap_id, evidence):
+    """Returns the fields of a snapshot's `entry` that equal the records and objects in `evidence`."""
+    copy = evidence.get_copy(entry.inode, snap_id)
+    values = {field: getattr(copy, field) for field in RECORDED_FIELDS} | {"xattrs": dict(copy.xattrs)}
+    if entry.layout:
+        data = bytes(evidence.assemble_content(entry.inode, snap_id, entry.layout)[: copy.size])
+        values["content"] = summarize_content(data.ljust(copy.size, b"\0"))
+        values["digest"] = compute_content_digest(data)
+    return {field: value for field, value in values.items() if getattr(entry, field) == value}
+
+
 def correct_snapshots(views, recovered_views, evidence):
-    """Corrects the snapshots of `views`, and returns the inodes that it changed.
+    """Corrects the snapshots of `views`, and returns the paths that it changed.
 
     Replay can drop a stored snapshot dentry or old inode, and purge or truncate a snapshot's file. A value
     is taken from `recovered_views` only if the records or objects in `evidence` have it.
     """
-    inodes = set()
+    paths = []
     for name in (views.keys() & recovered_views.keys()) - {HEAD}:
-        view, recovered = views[name], recovered_views[name]
-        corrections = {}
-        for path in list_unmatched_paths(recovered, view):
-            dentry = evidence.get_dentry(get_location(recovered, path), view.snap_id)
-            if dentry and dentry.last != HEAD_SNAP_ID and dentry.inode == recovered.tree[path].inode:
-                corrections |= select_subtree(recovered.tree, path)
-        for path in view.tree.keys() & recovered.tree.keys():
-            entry = recovered.tree[path]
-            copy = evidence.get_copy(entry.inode, view.snap_id)
-            if copy and (copy.last != HEAD_SNAP_ID or copy.nlink == 0):
-                if get_attributes(view.tree[path]) != get_attributes(entry) == get_attributes(copy):
-                    corrections[path] = entry
-            if entry.digest != view.tree[path].digest and entry.layout:
-                data = evidence.assemble_content(entry.inode, view.snap_id, entry.layout)
-                if entry.digest == compute_content_digest(data[: view.tree[path].size]):
-                    values = {"content": entry.content, "digest": entry.digest}
-                    corrections.setdefault(path, dataclasses.replace(view.tree[path], **values))
-        view.tree.update(corrections)
-        inodes |= {entry.inode for entry in corrections.values()}
-    return inodes
+        tree, recovered = views[name].tree, recovered_views[name]
+        for path, entry in recovered.tree.items():
+            if entry == tree.get(path) or not evidence.get_copy(entry.inode, recovered.snap_id):
+                continue
+            values = select_proven_values(entry, recovered.snap_id, evidence)
+            dentry = evidence.get_dentry(get_location(recovered, path), recovered.snap_id)
+            if path in tree:
+                tree[path] = dataclasses.replace(tree[path], **values)
+            elif posixpath.dirname(path) in tree and dentry and dentry.inode == entry.inode:
+                if values.keys() >= {*RECORDED_FIELDS, "xattrs"} and (
+                    not entry.layout or "content" in values
+                ):
+                    tree[path] = entry
+            paths += [path] * (entry == tree.get(path))
+    return paths
 
 
 def correct_reintegration_times(views, recovered_views, evidence, start_time):
@@ -87,15 +93,20 @@ def correct_reintegration_times(views, recovered_views, evidence, start_time):
     tree, recovered_tree = views[HEAD].tree, recovered_views[HEAD].tree
     for path in tree.keys() & recovered_tree.keys():
         entry = recovered_tree[path]
-        if entry.inode in directories and max(tree[path].mtime, entry.mtime) >= start_time:
+        if entry.inode not in directories or max(tree[path].mtime, entry.mtime) < start_time:
+            continue
+        copy = evidence.get_copy(entry.inode, HEAD_SNAP_ID)
+        if copy.mtime <= entry.mtime and copy.ctime <= entry.ctime:
             tree[path] = dataclasses.replace(tree[path], mtime=entry.mtime, ctime=entry.ctime)
 
 
-def exclude_verified_entries(views, recovered_views, original_snapshots, corrected_inodes):
-    """Returns `views` without `corrected_inodes`, and without what is unchanged in the recovered snapshots.
+def exclude_verified_entries(views, recovered_views, original_snapshots, misprobed_inodes):
+    """Returns `views` without what is unchanged in the recovered snapshots.
 
-    Later use of a hard link can alter a snapshot, which the recovered copy need not repeat.
+    Later use of a hard link can alter a snapshot, which the recovered copy need not repeat. The fields that
+    correct_probed_sizes corrects are masked for `misprobed_inodes`.
     """
+    masked_values = dict.fromkeys(("size", "content", "mtime", "ctime"), 0)
 
     def is_unchanged(name, path):
         if name == HEAD or name not in original_snapshots.keys() & recovered_views.keys():
@@ -105,9 +116,9 @@ def exclude_verified_entries(views, recovered_views, original_snapshots, correct
 
     def filter_tree(name, tree):
         return {
-            path: entry
+            path: dataclasses.replace(entry, **masked_values) if entry.inode in misprobed_inodes else entry
             for path, entry in tree.items()
-            if entry.inode not in corrected_inodes and not is_unchanged(name, path)
+            if not is_unchanged(name, path)
         }
 
     return {
