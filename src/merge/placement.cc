@@ -206,14 +206,16 @@ class InodePlacer {
       return summary && claim.version == summary->version && claim.source <= Source::kDentry &&
              claim.name == name;
     });
-    PutPrimary dentry{.name = name,
-                      .inode = resolution_.inode,
-                      .file_type = resolution_.file_type,
-                      .is_repair = is_repair,
-                      .source = resolution_.source,
-                      .version = resolution_.max_version + 1,
-                      .link_count = get_link_count(),
-                      .is_renamed = source_claim == resolution_.claims.end() || location_ == nullptr};
+    PutPrimary dentry{
+        .name = name,
+        .inode = resolution_.inode,
+        .file_type = resolution_.file_type,
+        .is_repair = is_repair,
+        .source = resolution_.source,
+        // An earlier unlink of a promoted link's name must not cancel it in a later job.
+        .version = std::max(resolution_.max_version, promoted_ != nullptr ? promoted_->claim.version : 0) + 1,
+        .link_count = get_link_count(),
+        .is_renamed = source_claim == resolution_.claims.end() || location_ == nullptr};
     if (resolution_.is_directory()) {
       dentry.usage = summary ? get_summary_usage(*summary) : Usage{.entry_directories = 1};
       dentry.dir_hash = resolution_.directory.dir_hash;

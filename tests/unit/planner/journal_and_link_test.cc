@@ -45,6 +45,22 @@ TEST_F(FindingTest, ReplacedHardLinkStaysRemovedAfterALostRename) {
   EXPECT_EQ(get_inode("/a/b/nested").nlink, 1);
 }
 
+TEST_F(FindingTest, PromotedLinkSurvivesASecondReadingOfTheJournal) {
+  cephfs::MetaBlob blob;
+  blob.add_lump({directory_c}).null_bits.push_back({.name = "link", .version = 500});
+  blob.add_lump({directory_c})
+      .remote_bits.push_back(
+          {.name = "link", .version = 501, .inode = file, .dentry_type = cephfs::get_dentry_type(S_IFREG)});
+  blob.add_lump({directory_a}).null_bits.push_back({.name = "file", .version = 200});
+  blob.add_lump({kStray}).full_bits.push_back(
+      make_full_bit(directory_a, "file", cephfs::format_stray_dentry_name(file), 200));
+  for (int job_index = 0; job_index < 2; ++job_index) {
+    fs.write_journal(blob);
+    recover_and_verify();
+    EXPECT_EQ(find_inode("/c/link"), file) << job_index;
+  }
+}
+
 TEST_F(FindingTest, JournalOnlyFileExistsUnlessItsDirfragIsNewer) {
   cephfs::MetaBlob blob;
   for (const auto& [name, version] : {std::pair{"stale", 50}, std::pair{"new", 500}}) {
