@@ -17,8 +17,8 @@ using testing::IsEmpty;
 
 constexpr uint64_t kSeedCount = 500;
 
-CampaignResult run_seeds(const WorkloadFactory& factory) {
-  return run_campaign(factory, 1, kSeedCount, std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
+CampaignResult run_seeds(const auto& workload) {
+  return run_campaign(workload, 1, kSeedCount, std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
 }
 
 void expect_violation(Defect defect, const std::string& message) {
@@ -43,6 +43,21 @@ TEST(SimulationTest, SeedDeterminesTheSchedule) {
   const auto get_digest = [&](uint64_t seed) { return run_scenario(*factory(seed), seed).schedule_digest; };
   for (uint64_t seed = 1; seed <= 10; ++seed) EXPECT_EQ(get_digest(seed), get_digest(seed));
   EXPECT_NE(get_digest(1), get_digest(2));
+}
+
+TEST(SimulationTest, NoSequenceOfCommandsDestroysData) {
+  const CampaignResult campaign = run_seeds(run_sequence);
+  EXPECT_THAT(campaign.violations, IsEmpty());
+  EXPECT_THAT(campaign.fault_counts, Each(testing::Gt(0)));
+  for (const char* event :
+       {"plan --restart succeeded", "publish succeeded", "publish --subtree succeeded",
+        "publish --keep-offline succeeded", "recover --restart succeeded", "undo succeeded",
+        "cleanup succeeded", "mount create acknowledged", "mount unlink acknowledged",
+        "mount rename acknowledged", "mount write acknowledged", "mount truncate acknowledged",
+        "mount setattr acknowledged", "mount operation interrupted", "MDS started on an incomplete repair",
+        "file injected from outside"}) {
+    EXPECT_THAT(campaign.event_counts, Contains(testing::Pair(event, testing::Ge(20))));
+  }
 }
 
 TEST(SimulationTest, SeedDeterminesTheSequence) {
