@@ -57,6 +57,10 @@ session, so an unchanged journal of rank 0 proves that there was no client, and 
 
 ## Found on the way
 
+A step of the mount's log was guarded by its dirfrag's version. The simulation injected another file into that dirfrag
+during an unlink. The orphan was written and the dentry stayed, so reopening would have had a linked file purged. The
+log now has the prior entries, and a step is applied if its own keys are unchanged.
+
 Rollback tasks required the phase `abandoned`, which a job never left. A paused one could have reverted the next
 job's writes, since those are the same bytes. The phase after it closes that gate, and shows `cleanup` that the
 rollback is complete. Both print as `abandoned`.

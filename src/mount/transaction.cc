@@ -2,6 +2,7 @@
 
 #include "cephfs/backtrace.h"
 #include "mount/errno_error.h"
+#include "scan/plausibility.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -58,6 +59,32 @@ bool apply_step(const job::FilesystemWriter& writer, const WriteStep& step) {
   return is_applied;
 }
 
+// Applies `step` to a dirfrag in which another program has changed other entries. Otherwise that program
+// could leave an inode both linked and orphaned. Returns whether the step's entries are stored afterwards.
+bool rebase_step(const job::FilesystemWriter& writer, const WriteStep& step,
+                 const std::map<std::string, std::string>& prior_entries) {
+  bool is_applied = false;
+  const auto make_change = [&](size_t /*index*/,
+                               const store::ReadResult& object) -> std::optional<store::WriteRequest> {
+    const std::map stored_entries(object.omap.begin(), object.omap.end());
+    std::optional<cephfs::Fnode> fnode = scan::try_decode_fnode(object.omap_header);
+    is_applied = fnode && (stored_entries == step.set_omap || stored_entries == prior_entries);
+    if (!is_applied || stored_entries == step.set_omap) return std::nullopt;
+    for (const auto& [key, value] : prior_entries) count_dentry(*fnode, cephfs::decode_dentry(value), -1);
+    for (const auto& [key, value] : step.set_omap) count_dentry(*fnode, cephfs::decode_dentry(value), 1);
+    const cephfs::Fnode planned = cephfs::decode_fnode(step.omap_header.value());
+    fnode->version = std::max(fnode->version + 1, planned.version);
+    fnode->fragstat.mtime = std::max(fnode->fragstat.mtime, planned.fragstat.mtime);
+    fnode->rstat.ctime = std::max(fnode->rstat.ctime, planned.rstat.ctime);
+    return store::WriteRequest{.omap_header = cephfs::encode_fnode(*fnode),
+                               .remove_omap_keys = step.remove_omap_keys,
+                               .set_omap = step.set_omap,
+                               .ignores_full_flag = true};
+  };
+  writer.update_objects({make_read_request(step)}, make_change);
+  return is_applied;
+}
+
 }  // namespace
 
 void add_statistics(cephfs::NestStat& total, const cephfs::NestStat& delta, int64_t sign) {
@@ -70,7 +97,9 @@ void add_statistics(cephfs::NestStat& total, const cephfs::NestStat& delta, int6
 
 bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record) {
   for (const WriteStep& step : record.steps) {
-    if (!apply_step(writer, step)) return false;
+    if (apply_step(writer, step)) continue;
+    const auto prior = record.prior_entries.find(step.object);
+    if (prior == record.prior_entries.end() || !rebase_step(writer, step, prior->second)) return false;
   }
   if (record.truncation) truncate_file_objects(writer, *record.truncation);
   return true;
@@ -101,7 +130,9 @@ uint64_t Transaction::set_dentry(const Node& directory, const std::string& name,
   ++fnode.version;
   if (stored && stored->is_primary()) {
     cephfs::Inode& inode = stored->store.inode;
-    fnode.version = inode.version = std::max(fnode.version, inode.version + 1);
+    // If an unlink is interrupted, any later change to the inode must be as new as its orphan.
+    inode.version = std::max(is_orphan_directory(directory.inode) ? 0 : fnode.version, inode.version + 1);
+    fnode.version = std::max(fnode.version, inode.version);
     account_inode(inode);
   }
   if (stored) {
@@ -183,6 +214,11 @@ TransactionRecord Transaction::finish_record() {
   for (auto& [object, fragment] : fragments_) {
     if (!fragment.step_index) continue;
     fragment.step.omap_header = cephfs::encode_fnode(fragment.fnode);
+    std::erase_if(fragment.stored_entries, [&step = fragment.step](const auto& entry) {
+      return !step.set_omap.contains(entry.first) &&
+             std::ranges::count(step.remove_omap_keys, entry.first) == 0;
+    });
+    record_.prior_entries[object] = std::move(fragment.stored_entries);
     record_.steps[*fragment.step_index] = std::move(fragment.step);
   }
   return std::move(record_);
@@ -207,6 +243,7 @@ Transaction::Fragment& Transaction::load_fragment(const Node& directory, const s
       fragment.fnode = cephfs::decode_fnode(result.omap_header);
     }
   }
+  fragment.stored_entries.insert(result.omap.begin(), result.omap.end());
   std::optional<cephfs::Dentry>& dentry = fragment.dentries[key];
   if (!result.omap.empty()) dentry = cephfs::decode_dentry(result.omap[0].second);
   return fragment;

@@ -28,11 +28,14 @@ struct TransactionRecord {
   std::vector<WriteStep> steps;
   std::optional<Truncation> truncation;        // Follows the steps.
   std::set<InodeNumber> modified_directories;  // Those whose dirfrags or base inode the steps write.
-  NSREBUILD_FIELDS(steps, truncation, modified_directories)
+  // By dirfrag: the stored values of the omap keys that its step changes. Format 1 lacks them.
+  std::map<store::ObjectId, std::map<std::string, std::string>> prior_entries;
+  static constexpr size_t kRequiredFieldCount = 3;
+  NSREBUILD_FIELDS(steps, truncation, modified_directories, prior_entries)
 };
 
 // Applies the steps in order, except those that are already applied. Stops and returns false at a step whose
-// object has been changed otherwise, because a later step may remove the only other copy of an inode.
+// contents have been changed otherwise, because a later step may remove the only other copy of an inode.
 bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record);
 
 class Transaction {
@@ -67,7 +70,8 @@ class Transaction {
     WriteStep step;
     cephfs::Fnode fnode;
     std::map<std::string, std::optional<cephfs::Dentry>> dentries;  // By key.
-    std::optional<size_t> step_index;                               // Set once the fragment is modified.
+    std::map<std::string, std::string> stored_entries;
+    std::optional<size_t> step_index;  // Set once the fragment is modified.
   };
 
   Fragment& load_fragment(const Node& directory, const std::string& name);

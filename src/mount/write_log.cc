@@ -9,7 +9,7 @@
 namespace nsrebuild::mount {
 namespace {
 
-constexpr uint32_t kLogFormatVersion = 1;
+constexpr uint32_t kLogFormatVersion = 2;
 constexpr std::string_view kSlotPrefix = "log/";
 constexpr std::string_view kModifiedPrefix = "modified/";
 constexpr char kReservedInodeCountKey[] = "reserved_inode_count";
@@ -25,13 +25,14 @@ std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, b
   store::for_each_omap_entry(
       job.get_store(), job.get_control_object().get_object_id(), kSlotPrefix,
       [&](const std::string& key, std::string_view value) {
-        if (const uint64_t version = consume_varint(value); version != kLogFormatVersion) {
-          throw Error(
-              fmt::format("the mount's log has format version {}; expected {}", version, kLogFormatVersion));
+        if (const uint64_t version = consume_varint(value); version == 0 || version > kLogFormatVersion) {
+          throw Error(fmt::format("the mount's log has format version {}; expected 1 to {}", version,
+                                  kLogFormatVersion));
         }
         auto record = deserialize<TransactionRecord>(value);
         if (has_mds_run) {
           record.truncation.reset();
+          record.prior_entries.clear();
           std::erase_if(record.steps, [&](const WriteStep& step) {
             return !step.require_version && step.object.pool != job.get_location().pool;
           });

@@ -128,10 +128,10 @@ TEST_F(LateWriteTest, AMountWhoseWriteTimedOutIsBlocklistedAfterUnmounting) {
   EXPECT_THAT(cluster_.get_state().blocklist, testing::Contains(cluster_.get_state().client_address));
 }
 
-TEST_F(LateWriteTest, ARenameKeepsItsSourceIfAnotherProgramChangedTheTargetDirfrag) {
+TEST_F(LateWriteTest, ARenameKeepsItsSourceIfAnotherProgramTookTheTargetName) {
   HookedStore store(store_);
   const std::unique_ptr<Filesystem> filesystem = start_mount(store, true);
-  const Listings listings = list_tree(*filesystem);
+  Listings listings = list_tree(*filesystem);
   const auto largest = std::max_element(
       listings.begin(), listings.end(),
       [](const auto& left, const auto& right) { return left.second->size() < right.second->size(); });
@@ -141,8 +141,13 @@ TEST_F(LateWriteTest, ARenameKeepsItsSourceIfAnotherProgramChangedTheTargetDirfr
   const View view{.frag_tree = stored.frag_tree, .dir_hash = stored.inode.dir_hash};
   std::string target = "target";
   while (view.find_frag(target) == view.find_frag(source)) target += "x";
-  store.before_write = [this, key = cephfs::format_dentry_key(target)](const store::WriteRequest& request) {
-    if (request.set_omap.contains(key)) store_.write_object({.object = request.object});
+  const InodeNumber other_inode = (*largest->second)[target] =
+      cephfs::kFirstRegularInode + (uint64_t{1} << 36);
+  const std::string value = cephfs::encode_dentry(cephfs::make_primary_dentry({cephfs::make_inode(
+      other_inode, S_IFREG | 0644, {}, cephfs::make_default_layout(parameters_.data_pool))}));
+  store.before_write = [&, key = cephfs::format_dentry_key(target)](const store::WriteRequest& request) {
+    if (request.set_omap.contains(key))
+      store_.write_object({.object = request.object, .set_omap = {{key, value}}});
   };
   EXPECT_THROW(filesystem->rename_entry(directory, source, target, false), LeaseLostError);
   EXPECT_EQ(list_tree(*start_mount(store_)), listings);

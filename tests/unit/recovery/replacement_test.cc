@@ -375,6 +375,24 @@ TEST_F(ReplacementTest, InterruptedMountOperationIsCompletedOrAbsent) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
+TEST_F(ReplacementTest, InterruptedUnlinkIsCompletedBesideAnOutsideWrite) {
+  make_plan();
+  check_each_crash(
+      [&] {
+        mount::Filesystem mount = start_mount();
+        mount.lookup_entry(kRootInode, "healthy");
+        mount.remove_entry(healthy_, "removed", false);
+      },
+      [&] {
+        filesystem_.edit_dentry(healthy_, "first",
+                                [](cephfs::Dentry& dentry) { dentry.store.inode.uid = 7; });
+        recover_filesystem();
+        EXPECT_EQ(filesystem_.read_dentry(healthy_, "first").store.inode.uid, 7);
+        EXPECT_THAT(filesystem_.verify_tree().violation_counts, IsEmpty());
+      });
+  EXPECT_FALSE(has_dentry(healthy_, "removed"));
+}
+
 TEST_F(ReplacementTest, PartlyResetJournalDoesNotRestoreAnUnlinkedFile) {
   write_journal(cephfs::kJournalObjectSize);
   make_plan();
