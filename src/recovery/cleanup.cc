@@ -4,6 +4,7 @@
 
 #include "publish/mount_lease.h"
 #include "recovery/inherited_evidence.h"
+#include "recovery/rank_registration.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -51,6 +52,12 @@ void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
   const bool is_stale = job.query_stale_reason().has_value();
   const bool is_superseded = has_finished_successor(job);
   const job::Control checked = control_object.update_control([&](job::Control& control) {
+    if (control.phase == Phase::kActivating && RankRegistration::is_pending(job)) {
+      throw Error(fmt::format("job {} has not registered all ranks that the MDS map lacked; finish it with "
+                              "`nsrebuild recover`",
+                              job.get_number()),
+                  ExitCode::kRefused);
+    }
     if (is_stale && (control.phase == Phase::kRepaired || control.phase == Phase::kActivating))
       control.phase = Phase::kFinished;
     const bool is_unfinished = control.has_writes() && !job::is_final_phase(control.phase);

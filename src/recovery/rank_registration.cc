@@ -47,6 +47,12 @@ RankRegistration::RankRegistration(engine::Coordinator& coordinator, const job::
   }));
 }
 
+bool RankRegistration::is_pending(const job::RecoveryJob& job) {
+  const std::optional<std::string> bytes = job.get_engine_job().get_value(kProgressValue);
+  const Progress progress = bytes ? deserialize<Progress>(*bytes) : Progress{};
+  return progress.next_rank < progress.end_rank;
+}
+
 void RankRegistration::limit_max_mds() {
   if (progress_.next_rank >= progress_.end_rank) return;
   const store::FilesystemInfo filesystem = read_mds_map_();

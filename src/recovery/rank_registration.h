@@ -20,6 +20,9 @@ class RankRegistration {
   RankRegistration(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                    std::function<store::FilesystemInfo()> read_mds_map);
 
+  // Whether the job has begun a registration that has ranks left.
+  static bool is_pending(const job::RecoveryJob& job);
+
   // Lowers max_mds below the unregistered ranks. Call it before the filesystem becomes joinable.
   void limit_max_mds();
   // Registers the ranks, and restores max_mds. Call it when all ranks that are in are active.

@@ -80,6 +80,7 @@ def test_rank_registration_waits_for_a_daemon_and_resumes_after_a_kill(start_clu
     )
     command.kill()
     assert cluster.get_mds_map()["max_mds"] == 1
+    assert "not registered all ranks" in cluster.run_nsrebuild("cleanup", expected_code=REFUSED).stderr
 
     cluster.start_daemons("mds")
     faults.start_until_logged(cluster, "restoring the inode table of rank 1", "recover", "--yes").kill()
