@@ -54,4 +54,8 @@ unchanged tree has none either.
 - That a clone proves that the file existed. The first file that a mount writes gets an empty clone for every earlier
   snapshot, since the client's pool permission check creates object 0 without a snapshot context. Two tests showed later files
   in a snapshot. An empty clone without a backtrace now means the opposite.
+- That a whiteout of object 0 proves a purge. `rados rm` leaves one too, and in the random workload that rule removed two live
+  files as "repaired". The dentry now stays, and the absent data is reported.
+- That a clone's `object_info_t` is encoded like a head's. It differs just before `truncate_seq`, which went unnoticed until the
+  random workload cloned a truncated file.
 - That a deleted file's clone has its old name. If the journal is flushed between the unlink and the purge, it has the stray's.

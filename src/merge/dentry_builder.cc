@@ -194,8 +194,15 @@ void set_statistics(const Usage& usage, cephfs::FragStat& fragstat, cephfs::Nest
   rstat.ctime = std::max(rstat.ctime, cephfs::Time{usage.ctime_ceiling, 0});
 }
 
-void apply_statistics(const UpdateStatistics& change, cephfs::InodeStore& store) {
+void apply_statistics(const UpdateStatistics& change, cephfs::Dentry& dentry) {
+  cephfs::InodeStore& store = dentry.store;
   cephfs::Inode& inode = store.inode;
+  const SnapId first =
+      std::max(dentry.first, store.old_inodes.empty() ? 0 : store.old_inodes.rbegin()->first + 1);
+  if (first <= change.last_snap_id && inode.ctime != cephfs::Time{} &&
+      change.newest_fragment_mtime > inode.dirstat.mtime) {
+    copy_old_inodes({.old_inodes = {{{first, change.last_snap_id}}}, .oldest_snap_id = first}, dentry);
+  }
   store.frag_tree = change.frag_tree;
   set_statistics(change.usage, inode.dirstat, inode.rstat);
   inode.accounted_rstat = inode.rstat;

@@ -18,7 +18,7 @@ cephfs::Dentry build_snapshot_dentry(const SnapshotCopy& copy, std::optional<cep
                                      const Settings& settings);
 
 void apply_ownership(const Ownership& ownership, cephfs::Inode& inode);
-void apply_statistics(const UpdateStatistics& change, cephfs::InodeStore& store);
+void apply_statistics(const UpdateStatistics& change, cephfs::Dentry& dentry);
 
 // Sets the counts from `usage`, and raises the recursive time to its ctime_ceiling.
 void set_statistics(const Usage& usage, cephfs::FragStat& fragstat, cephfs::NestStat& rstat);

@@ -106,7 +106,8 @@ struct UpdateStatistics {
   Usage usage;  // Its direct entry counts and its recursive totals.
   cephfs::Time newest_fragment_mtime;
   cephfs::FragTree frag_tree;
-  NSREBUILD_FIELDS(name, usage, newest_fragment_mtime, frag_tree)
+  SnapId last_snap_id = 0;  // The snapshots up to this id keep the directory's recorded times.
+  NSREBUILD_FIELDS(name, usage, newest_fragment_mtime, frag_tree, last_snap_id)
 };
 
 }  // namespace nsrebuild::merge

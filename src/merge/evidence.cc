@@ -32,7 +32,10 @@ uint32_t get_inode_flags(const cephfs::Inode& inode) {
   if (!have_same_counts(inode.rstat, inode.accounted_rstat)) flags |= InodeSummary::kPendingStatistics;
   if (inode.is_directory() && cephfs::has_name_encoding(inode)) flags |= InodeSummary::kNameEncoding;
   if (inode.is_directory() && !inode.fscrypt_auth.empty()) flags |= InodeSummary::kEncrypted;
-  if (!inode.is_directory() && !have_same_counts(inode.rstat, make_file_rstat(inode.size))) {
+  // The MDS empties a stray that only snapshots use without updating its rstat.
+  const bool is_emptied_stray = inode.nlink == 0 && inode.size == 0;
+  if (!inode.is_directory() && !is_emptied_stray &&
+      !have_same_counts(inode.rstat, make_file_rstat(inode.size))) {
     flags |= InodeSummary::kWrongStatistics;
   }
   return flags;
@@ -118,6 +121,14 @@ CompactLayout compact_layout(const cephfs::FileLayout& layout) {
 cephfs::FileLayout expand_layout(const CompactLayout& layout) {
   if (layout.custom) return *layout.custom;
   return layout.pool < 0 ? cephfs::FileLayout{} : cephfs::make_default_layout(layout.pool);
+}
+
+SnapshotReference make_snapshot_reference(InodeNumber parent, std::string_view name, SnapId last,
+                                          const cephfs::Dentry& dentry) {
+  const cephfs::Inode& inode = dentry.store.inode;
+  const bool has_data = dentry.is_primary() && inode.is_regular_file() && inode.size > 0 &&
+                        inode.inline_version == cephfs::kNoInlineData;
+  return {parent, std::string(name), {dentry.first, last}, dentry.remote_type, has_data};
 }
 
 InodeSummary summarize_inode(const cephfs::Dentry& dentry) {

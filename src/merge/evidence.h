@@ -227,7 +227,7 @@ struct AncestorClaim {
 // Key: the parent. A journal's dirlump, or the parent in the last entry of a backtrace.
 struct ParentReference {
   uint64_t fnode_version = 0;  // Of a dirlump, otherwise 0.
-  bool is_complete = false;    // A dirlump has all entries of its dirfrag, as after a mkdir or an import.
+  bool is_complete = false;    // A dirlump has the whole directory, which was not stored yet.
   NSREBUILD_FIELDS(fnode_version, is_complete)
 };
 
@@ -298,7 +298,7 @@ struct JournalNull {
   NSREBUILD_FIELDS(name, version, rank, is_replacement)
 };
 
-// Key: the directory. A journal's dirty fullbit or remotebit with last != HEAD.
+// Key: the directory. A journal's fullbit or remotebit with last != HEAD.
 struct JournalSnapshotDentry {
   std::string name;
   cephfs::SnapId last = 0;
@@ -313,9 +313,13 @@ struct SnapshotReference {
   std::string name;
   SnapRange range;
   uint8_t remote_type = 0;  // The d_type of a remote dentry; 0 for a primary one.
-  NSREBUILD_FIELDS(parent, name, range, remote_type)
+  bool has_data = false;    // It embeds a file whose contents are in objects, unless they are a hole.
+  NSREBUILD_FIELDS(parent, name, range, remote_type, has_data)
   bool operator==(const SnapshotReference&) const = default;
 };
+
+SnapshotReference make_snapshot_reference(InodeNumber parent, std::string_view name, SnapId last,
+                                          const cephfs::Dentry& dentry);
 
 // Key: the inode that the entry names. An entry of the backtrace on a clone of a file's first object. Emitted
 // unless the head object has a backtrace with the same first entry.

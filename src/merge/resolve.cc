@@ -281,7 +281,7 @@ Resolution resolve_inode(const InodeEvidence& evidence, const Settings& settings
     if (!evidence.fragments.empty()) resolution.findings.push_back({Finding::kFragmentLeftover});
     resolution.directory.restored_snapshots = evidence.table_snapshots;
   }
-  resolve_snapshot_state(evidence, resolution);
+  resolve_snapshot_state(evidence, settings, resolution);
   if (resolution.summary && resolution.summary->version < resolution.max_version) {
     resolution.findings.push_back({Finding::kVersionBehind});
   }
@@ -318,7 +318,7 @@ Resolution resolve_intact_file(const InodeEvidence& evidence, const Settings& se
   resolve_location(evidence, settings, resolution);
   if (summary.layout.pool != settings.data_pools.front())
     resolution.file.old_pools = {settings.data_pools.front()};
-  resolve_snapshot_state(evidence, resolution);
+  resolve_snapshot_state(evidence, settings, resolution);
   return resolution;
 }
 

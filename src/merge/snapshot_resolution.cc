@@ -24,15 +24,22 @@ std::vector<std::pair<uint64_t, uint64_t>> list_object_ranges(const InodeEvidenc
 }
 
 // A dirfrag that an MDS has not stored yet is missing too, but a journal has all of its entries.
-bool has_lost_entries(const InodeEvidence& evidence, const DirectoryState& directory) {
+bool has_lost_entries(const InodeEvidence& evidence, const Settings& settings,
+                      const DirectoryState& directory) {
+  const bool is_journaled = evidence.is_complete_in_journal && settings.incomplete_journal_ranks.empty();
   const auto is_incomplete = [&](cephfs::Frag leaf) {
     const FragmentSummary* fragment = find_fragment(directory, leaf);
     const bool is_stored = fragment != nullptr && (fragment->fnode || fragment->key_count > 0);
-    return is_stored ? fragment->fnode && lacks_counted_entries(*fragment) : !evidence.is_complete_in_journal;
+    return is_stored ? fragment->fnode && lacks_counted_entries(*fragment) : !is_journaled;
   };
   if (evidence.corrupt_entry_count > 0) return true;
   return directory.frag_tree.splits.empty() ? is_incomplete({})
                                             : absl::c_any_of(directory.frag_tree.get_leaves(), is_incomplete);
+}
+
+bool lacks_objects(const InodeEvidence& evidence) {
+  return evidence.data_objects.empty() && evidence.whiteouts.empty() &&
+         absl::c_any_of(evidence.snapshot_references, std::mem_fn(&SnapshotReference::has_data));
 }
 
 void resolve_source(const InodeEvidence& evidence, Resolution& resolution) {
@@ -87,19 +94,13 @@ void add_inferred_links(const Resolution& resolution, std::vector<RealmLink>& li
 
 }  // namespace
 
-bool is_purged(const InodeEvidence& evidence) {
-  return evidence.backtraces.empty() && absl::c_any_of(evidence.whiteouts, [](const DataObject& object) {
-           return object.index == 0 && object.rados_namespace.empty();
-         });
-}
-
 bool may_affect_snapshots(const InodeEvidence& evidence) {
-  return !evidence.table_snapshots.empty() || !evidence.clone_backtraces.empty() ||
+  return !evidence.table_snapshots.empty() || !evidence.clone_backtraces.empty() || lacks_objects(evidence) ||
          absl::c_any_of(evidence.snapshot_references,
                         [](const SnapshotReference& reference) { return reference.remote_type != 0; });
 }
 
-void resolve_snapshot_state(const InodeEvidence& evidence, Resolution& resolution) {
+void resolve_snapshot_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
   SnapshotState& state = resolution.snapshots;
   state.references = evidence.snapshot_references;
   state.clone_backtraces = evidence.clone_backtraces;
@@ -107,9 +108,10 @@ void resolve_snapshot_state(const InodeEvidence& evidence, Resolution& resolutio
     return left.version > right.version;
   });
   state.purge_context = evidence.purge_context;
+  state.lacks_objects = lacks_objects(evidence);
   if (resolution.summary) resolve_source(evidence, resolution);
   if (resolution.is_directory()) {
-    state.has_lost_entries = has_lost_entries(evidence, resolution.directory);
+    state.has_lost_entries = has_lost_entries(evidence, settings, resolution.directory);
     return;
   }
   if (resolution.location) state.replaced_link_first = find_link_first(evidence, *resolution.location);

@@ -3,17 +3,15 @@
 
 #include "merge/inode_evidence.h"
 #include "merge/resolution.h"
+#include "merge/settings.h"
 
 namespace nsrebuild::merge {
-
-// Only a purge removes the object with a file's backtrace. Its whiteout thus proves a deletion.
-bool is_purged(const InodeEvidence& evidence);
 
 // Whether an inode that is absent from the head still needs a decision about snapshots.
 bool may_affect_snapshots(const InodeEvidence& evidence);
 
 // Sets resolution.snapshots. The other members of `resolution` are set.
-void resolve_snapshot_state(const InodeEvidence& evidence, Resolution& resolution);
+void resolve_snapshot_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution);
 
 // Takes the snapshots that `history` lists as removed out of a directory's resolution, and returns them.
 std::vector<cephfs::SnapInfo> drop_removed_snapshots(const SnapshotHistory& history, Resolution& resolution);

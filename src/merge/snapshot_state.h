@@ -54,8 +54,10 @@ struct SnapshotState {
   SnapId oldest_snap_id = 0;       // The attributes show that the inode existed from here on; 0 without them.
   SnapIds removed_snapshots;       // Removed snapshots that the directory's realm still lists.
   bool has_lost_entries = false;   // Dentries of the directory are lost, and no journal replaces them.
+  bool lacks_objects =
+      false;  // A snapshot dentry has data, and the file has neither an object nor a whiteout.
   NSREBUILD_FIELDS(references, clone_backtraces, purge_context, object_ranges, source_location,
-                   replaced_link_first, oldest_snap_id, removed_snapshots, has_lost_entries)
+                   replaced_link_first, oldest_snap_id, removed_snapshots, has_lost_entries, lacks_objects)
 };
 
 // The snapshots in `range` of `parent` include the directory.

@@ -69,8 +69,10 @@ class ViewPlanner {
 
   DataExtent get_extent(SnapId id) const {
     // When an MDS recovers a file that was open for writing, every snapshot keeps the recorded attributes.
-    if (keeps_location_ && has_recorded_first() && !context_.history.has_damaged_journal &&
-        (summary_->flags & InodeSummary::kOpenForWriting) != 0 && id >= summary_->first) {
+    // After a journal loss, that holds only if the data agrees with them.
+    if (keeps_location_ && has_recorded_first() && id >= summary_->first &&
+        ((!context_.history.has_damaged_journal && (summary_->flags & InodeSummary::kOpenForWriting) != 0) ||
+         (resolution_.file.size == summary_->size && resolution_.file.truncate_sequence == 0))) {
       return {.is_head = false};
     }
     const auto found = extents_.find(id);
@@ -279,6 +281,11 @@ class ViewPlanner {
         edit_.old_inodes.push_back(version);
       }
     }
+    if (head_ && changes_data(resolution_)) {
+      for (const SnapId id : select_snap_ids(shown_ids_, {first_id})) {
+        if (choose_version(id, true).file) insert_snap_ids(inferred_ids_[*head_], {&id, 1});
+      }
+    }
     const SnapId last_old_inode_id = get_last_old_inode_id();
     for (const auto& [location, views] : views_) {
       add_snapshot_dentries(location, views, [&](SnapId id, const View& view) {
@@ -384,10 +391,19 @@ class ViewPlanner {
                                 {{finding, fmt::format("snapshots {}", fmt::join(ids, ", "))}}});
   }
 
+  // The rules for absent objects see only the files of the head.
+  void report_absent_clones() {
+    for (const SnapshotReference& reference : state_.references) {
+      if (!state_.lacks_objects || !reference.has_data) continue;
+      add_finding(get_location(reference), Finding::kDataUncertain,
+                  list_snapshots(context_, reference.parent, reference.range), result_.uncertain_snap_ids);
+    }
+  }
+
   void report_losses() {
     for (const auto& [location, ids] : inferred_ids_)
       add_finding(location, Finding::kSnapshotEntryInferred, ids, result_.uncertain_snap_ids);
-    if (!placement_.exists) return;
+    if (!placement_.exists) return report_absent_clones();
     if (state_.has_lost_entries) {
       const SnapId oldest_id = has_recorded_first() ? state_.oldest_snap_id : 0;
       add_finding({resolution_.inode, ""}, Finding::kSnapshotEntriesLost,

@@ -109,7 +109,7 @@ class ObjectBuilder {
     if (edit.layout) inode.layout = merge::expand_layout(*edit.layout);
   }
   void operator()(const merge::UpdateStatistics& edit) {
-    merge::apply_statistics(edit, open_head(edit.name).store);
+    merge::apply_statistics(edit, open_head(edit.name));
   }
 
   std::vector<ObjectChange> finish_change() {

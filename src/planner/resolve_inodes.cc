@@ -121,7 +121,6 @@ class InodeResolver {
       });
     }
     merge::adopt_inherited_dentries(evidence_);
-    evidence_.is_deleted |= merge::is_purged(evidence_);
     if (const auto displaced = merge::split_reused_number(evidence_, settings_))
       emitter_.emit_record(kDisplacedInodesDataset, evidence_.inode, *displaced);
     resolve_or_wait(evidence_);

@@ -40,6 +40,9 @@ void sum_statistics(engine::TaskContext& context) {
       update.usage.entry_files = entries.usage.entry_files;
       update.usage.entry_directories = entries.usage.entry_directories;
       update.frag_tree = std::move(entries.frag_tree);
+      if (const merge::SnapshotHistory& history = emitter.get_parameters().snapshot_history;
+          history.has_snapshots)
+        update.last_snap_id = history.last_snap_id;
       update.newest_fragment_mtime = merge::find_newest_fragment_mtime(resolution.directory);
       emitter.emit_inode_change(resolution.inode, link.parent, std::move(update));
     }

@@ -47,10 +47,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     if (!key->is_head()) {
       summary_.newest_snap_id = std::max(summary_.newest_snap_id, key->last);
       if (!dentry.is_primary() && !dentry.is_remote()) return;
-      owner_.writer_.write_record(
-          dentry.get_inode_number(),
-          merge::SnapshotReference{
-              directory_, std::string(key->name), {dentry.first, key->last}, dentry.remote_type});
+      owner_.writer_.write_record(dentry.get_inode_number(),
+                                  merge::make_snapshot_reference(directory_, key->name, key->last, dentry));
     } else if (dentry.is_primary()) {
       extract_primary(key->name, dentry);
     } else if (dentry.is_remote()) {

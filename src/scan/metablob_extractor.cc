@@ -23,6 +23,13 @@ void check_lump(const cephfs::Dirlump& lump) {
   for (const cephfs::NullBit& bit : lump.null_bits) check_version(bit.version);
 }
 
+// A clean head dentry was stored before, and is not restored from a journal.
+bool has_whole_directory(cephfs::Frag frag, const cephfs::Dirlump& lump) {
+  return frag.is_root() && (lump.state & cephfs::kDirlumpComplete) != 0 &&
+         absl::c_all_of(lump.full_bits, std::mem_fn(&cephfs::FullBit::is_dirty)) &&
+         absl::c_all_of(lump.remote_bits, std::mem_fn(&cephfs::RemoteBit::dirty));
+}
+
 }  // namespace
 
 void check_metablob(const cephfs::MetaBlob& metablob) {
@@ -42,6 +49,7 @@ void MetablobExtractor::extract_metablob(const cephfs::MetaBlob& metablob, uint6
       std::max(metablob.allocated_inode, metablob.used_preallocated_inode);
   for (const auto& [dirfrag, lump] : metablob.lumps) {
     extract_lump(dirfrag.inode, lump, position, created_inode);
+    if (has_whole_directory(dirfrag.frag, lump)) parents_[dirfrag.inode].is_complete = true;
     merge::FragmentSummary::Fnode& newest = fnodes_[dirfrag];
     if (lump.fnode.version >= newest.version) newest = merge::summarize_fnode(lump.fnode);
   }
@@ -75,26 +83,24 @@ void MetablobExtractor::write_snapshot_dentry(cephfs::InodeNumber directory, con
   const cephfs::Dentry dentry = cephfs::make_dentry(bit);
   writer_.write_record(directory, merge::JournalSnapshotDentry{bit.name, bit.last, bit.version,
                                                                cephfs::encode_dentry(dentry)});
-  writer_.write_record(
-      dentry.get_inode_number(),
-      merge::SnapshotReference{directory, bit.name, {bit.first, bit.last}, dentry.remote_type});
+  writer_.write_record(dentry.get_inode_number(),
+                       merge::make_snapshot_reference(directory, bit.name, bit.last, dentry));
 }
 
 void MetablobExtractor::extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump,
                                      uint64_t position, cephfs::InodeNumber created_inode) {
   merge::ParentReference& parent = parents_[directory];
   parent.fnode_version = std::max(parent.fnode_version, lump.fnode.version);
-  parent.is_complete |= (lump.state & cephfs::kDirlumpComplete) != 0;
   for (const cephfs::FullBit& bit : lump.full_bits) {
     if (bit.last == cephfs::kHeadSnapId) {
       defer_primary(directory, bit, position, bit.store.inode.number == created_inode);
-    } else if (bit.is_dirty()) {
+    } else {
       write_snapshot_dentry(directory, bit);
     }
   }
   for (const cephfs::RemoteBit& bit : lump.remote_bits) {
-    if (!bit.dirty) continue;
     if (bit.last == cephfs::kHeadSnapId) {
+      if (!bit.dirty) continue;
       writer_.write_record(bit.inode,
                            merge::JournalRemote{directory, bit.name, bit.version, bit.dentry_type, rank_,
                                                 cephfs::encode_dentry(cephfs::make_dentry(bit)), bit.first});

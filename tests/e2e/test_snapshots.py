@@ -8,7 +8,7 @@ from cases import flush_changes
 from harness import damage, objects
 from harness.checks import assert_recovery_changes_nothing, assert_scrub_clean
 from harness.process import wait_until
-from harness.tree import ALL_FIELDS, DATA_FIELDS, LOST_AND_FOUND, assert_trees_equal
+from harness.tree import ALL_FIELDS, DATA_FIELDS, LOST_AND_FOUND, assert_trees_equal, exclude_subtree
 from test_scan_paths import CLASS_CONF, IS_CLASS_SUPPORTED, run_plan
 
 MIB = 1 << 20
@@ -164,6 +164,8 @@ def test_promoted_hard_link_stays_in_its_snapshot(cluster):
     assert list_finding_paths(cluster, "link-promoted") == ["/project/link"]
     assert_no_snapshot_warning(cluster)
     assert_snapshots_preserved(cluster, snapshots)
+    # The inode is now a stray that the MDS has emptied.
+    assert_recovery_changes_nothing(cluster)
 
 
 def test_hard_link_that_was_recreated_after_a_snapshot_is_not_in_it(cluster):
@@ -228,7 +230,10 @@ def test_renames_and_deletions_in_a_lost_journal_do_not_change_a_snapshot(cluste
 
     cluster.recover_filesystem()
 
-    assert_trees_equal(cluster.snapshot_tree(), head, DATA_FIELDS)
+    # Only a whiteout shows the deletion, and damage can leave one too.
+    assert "/project/deleted" in list_finding_paths(cluster, "data-uncertain")
+    tree = exclude_subtree(exclude_subtree(cluster.snapshot_tree()), "/project/deleted")
+    assert_trees_equal(tree, head, DATA_FIELDS)
     assert list_finding_paths(cluster, "snapshot-uncertain") == sorted(snapshots)
     assert_snapshots_preserved(cluster, snapshots)
 

@@ -65,7 +65,6 @@ class SnapshotViewTest : public ::testing::Test {
                                   .max_first = kNextId};
     const auto get_realm = [&](InodeNumber directory) -> const Realm& { return realms[directory]; };
     const SnapshotContext context{history, get_realm, {}, journaled_removals};
-    evidence.is_deleted |= is_purged(evidence);
     Resolution resolution = resolve_inode(evidence, settings);
     require_snapshot_repairs(context, resolution);
     Placement placement = place_inode(resolution, {}, false);
@@ -164,6 +163,14 @@ TEST_F(SnapshotViewTest, MovedDirectoryLeavesARemoteDentry) {
   EXPECT_THAT(realm.past_parent_snapshots, ElementsAre(2, 4, 6));
 }
 
+TEST_F(SnapshotViewTest, DirectoryKeepsItsRecordedMtimeInSnapshots) {
+  cephfs::Dentry dentry = make_dentry(S_IFDIR);
+  apply_statistics({.newest_fragment_mtime = {20, 0}, .last_snap_id = 6}, dentry);
+  EXPECT_EQ(dentry.store.inode.mtime.seconds, 20);
+  ASSERT_THAT(dentry.store.old_inodes, ElementsAre(Key(6)));
+  EXPECT_EQ(dentry.store.old_inodes.at(6), (cephfs::OldInode{2, make_dentry(S_IFDIR).store.inode}));
+}
+
 TEST_F(SnapshotViewTest, ObsoleteDentryServesTheSnapshotsBeforeItsSuccessor) {
   cephfs::Dentry newer = make_dentry(S_IFREG, 5);
   newer.store.inode.version = 20;
@@ -235,6 +242,17 @@ TEST_F(SnapshotViewTest, PurgedFileReturnsOnlyToTheSnapshotsOfADamagedDirectory)
   ASSERT_THAT(copies, ElementsAre(Key(DentryKey{"deleted", {2, 4}})));
   EXPECT_EQ(copies.begin()->second.store.inode.size, 7);
   EXPECT_EQ(head.store.inode.number, 0);
+}
+
+TEST_F(SnapshotViewTest, SnapshotOfADeletedFileWithoutAnyObjectIsUncertain) {
+  evidence.add_record(make_snapshot_reference(kParent, "deleted", 4, make_dentry()));
+  EXPECT_TRUE(may_affect_snapshots(evidence));
+  plan_inode();
+  EXPECT_THAT(views.uncertain_snap_ids, ElementsAre(2, 4));
+
+  evidence.add_record(Whiteout{kDataPool, "isolated"});
+  plan_inode();
+  EXPECT_THAT(views.uncertain_snap_ids, IsEmpty());
 }
 
 TEST_F(SnapshotViewTest, LaterOwnerAndModeDoNotApplyToARebuiltSnapshotDentry) {
