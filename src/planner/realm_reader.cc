@@ -45,9 +45,9 @@ void RealmReader::load_realms(std::vector<InodeNumber> directories) {
 }
 
 const merge::Realm& RealmReader::get_realm(InodeNumber directory) const {
-  static const merge::Realm kEmpty;
+  static const merge::Realm empty_realm;
   const auto found = nodes_.find(directory);
-  return found == nodes_.end() ? kEmpty : found->second.realm;
+  return found == nodes_.end() ? empty_realm : found->second.realm;
 }
 
 void RealmReader::read_nodes(std::span<const InodeNumber> directories) {
