@@ -1,6 +1,7 @@
 """Replacing, abandoning and deleting a job that is half done loses nothing."""
 
 import json
+import signal
 import tarfile
 
 import pytest
@@ -11,7 +12,7 @@ from harness.cluster import Cluster
 from harness.golden import STATE_POOL
 from harness.interrupted_jobs import create_lost_renames, describe_tree, publish_source, write_through_mount
 from harness.mount import is_fuse_accessible
-from harness.process import E2E_DIRECTORY
+from harness.process import E2E_DIRECTORY, wait_until
 from harness.tree import assert_trees_equal, select_subtree
 
 requires_fuse = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
@@ -102,6 +103,23 @@ def test_interrupted_job_of_format_1_is_replaced_without_loss(cluster, state):
     # In the last two states, the operator has already asked for a new job.
     cluster.recover_filesystem(*(["--restart"] if state in ("publishing", "reopening") else []))
     assert describe_tree(assert_usable(cluster)) == json.loads((directory / "answers.json").read_text())
+
+
+def test_agent_that_was_paused_in_a_write_serves_the_next_job(cluster, tree):
+    environment = {**faults.SHIM_ENVIRONMENT, "FAULT_STOP_AT": faults.WRITE_LOG_LINE, "SPDLOG_LEVEL": "debug"}
+    agent = cluster.start_nsrebuild("agent", *faults.WORKER_OPTIONS, environment=environment)
+    faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["publish"], "publish", "--yes").kill()
+    wait_until(lambda: faults.WRITE_LOG_LINE in agent.log_path.read_text(), "the agent begins a write")
+    assert "interrupted during a write" in cluster.run_nsrebuild("plan", "--restart").stderr
+    agent.send_signal(signal.SIGCONT)
+    faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["publish"], "publish", "--yes").kill()
+
+    def is_finished():
+        assert agent.poll() is None, agent.log_path.read_text()[-1000:]
+        return cluster.query_nsrebuild("status")["phase"] == "finished"
+
+    wait_until(is_finished, "the agent finishes job 2", interval=0.2)
+    assert_trees_equal(cluster.snapshot_tree(), tree)
 
 
 def test_cleanup_refuses_during_a_rollback(cluster, tree):
