@@ -41,6 +41,13 @@ void Plan::read_changes(InodeNumber inode, uint64_t index,
   });
 }
 
+std::optional<publish::DentryPosition> Plan::find_move_source(InodeNumber inode) {
+  if (auto cached = move_sources_.find_value(inode)) return std::move(*cached);
+  std::optional<publish::DentryPosition> source = publish::find_move_source(job_, inode);
+  move_sources_.insert_value(inode, source, source ? source->omap_key.size() : 0);
+  return source;
+}
+
 bool Plan::may_be_unpublished(InodeNumber directory) {
   return find_directory(directory) && !published_directories_.find_value(directory);
 }

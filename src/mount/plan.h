@@ -10,6 +10,7 @@
 #include "job/recovery_job.h"
 #include "mount/bounded_cache.h"
 #include "publish/commit_table.h"
+#include "publish/move_log.h"
 
 namespace nsrebuild::mount {
 
@@ -30,6 +31,8 @@ class Plan {
   // `<inode>.<index>.inode`.
   void read_changes(InodeNumber inode, uint64_t index,
                     const std::function<void(planner::ObjectChange&)>& consume);
+  // Returns where the primary dentry of `inode` was, if it moves. Requires a published directory.
+  std::optional<publish::DentryPosition> find_move_source(InodeNumber inode);
 
   // Whether `directory` is planned and no commit of it has been seen.
   bool may_be_unpublished(InodeNumber directory);
@@ -47,6 +50,7 @@ class Plan {
   std::unique_ptr<engine::Table> changes_;
   std::set<InodeNumber> snapshot_directories_;
   BoundedCache<InodeNumber, std::shared_ptr<const planner::PlannedDirectory>> cached_directories_{32 << 20};
+  BoundedCache<InodeNumber, std::optional<publish::DentryPosition>> move_sources_{8 << 20};
   BoundedCache<InodeNumber, bool> published_directories_{8 << 20};
 };
 

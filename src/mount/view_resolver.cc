@@ -1,6 +1,7 @@
 #include "mount/view_resolver.h"
 
 #include "planner/dirfrag_reader.h"
+#include "scan/plausibility.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -70,25 +71,36 @@ store::ObjectId ViewResolver::get_object(InodeNumber directory, cephfs::Frag fra
   return get_orphan_directory_object(monitor_->get_plan()->get_job().get_location(), directory);
 }
 
+std::optional<cephfs::FragTree> ViewResolver::find_overwritten_frag_tree(
+    InodeNumber directory, const publish::DentryPosition& position) {
+  const auto values = find_prior_values(ViewKind::kPrior, get_object(position.directory, position.frag),
+                                        position.directory, position.frag.value);
+  if (!values) return std::nullopt;
+  const auto found = values->omap.find(position.omap_key);
+  cephfs::Dentry prior;
+  if (found == values->omap.end() || !found->second ||
+      !scan::try_decode_dentry(*found->second, cephfs::kHeadSnapId, prior) || !prior.is_primary() ||
+      prior.store.inode.number != directory) {
+    return std::nullopt;
+  }
+  return std::move(prior.store.frag_tree);
+}
+
 // The repaired fragtree is in the parent's dirfrag, which is written early if the mount writes to a healthy
 // parent, or if the parent is published for the sake of another subtree.
 cephfs::FragTree ViewResolver::get_prior_frag_tree(const Node& directory) {
   const Node* parent = directory.parent.get();
   if (parent == nullptr) return directory.directory->frag_tree;
-  const cephfs::Frag frag = get_view(*parent).find_frag(directory.name);
-  if (const auto values =
-          find_prior_values(ViewKind::kPrior, get_object(parent->inode, frag), parent->inode, frag.value)) {
-    const auto found = values->omap.find(cephfs::format_dentry_key(directory.name));
-    if (found != values->omap.end() && found->second) {
-      try {
-        const cephfs::Dentry prior = cephfs::decode_dentry(*found->second);
-        if (prior.is_primary() && prior.store.inode.number == directory.inode) return prior.store.frag_tree;
-      } catch (const cephfs::DecodeError&) {
-        // Only the repaired dentry leads to the directory.
-      }
-    }
+  const View parent_view = get_view(*parent);
+  std::optional<cephfs::FragTree> prior = find_overwritten_frag_tree(
+      directory.inode,
+      {parent->inode, parent_view.find_frag(directory.name), cephfs::format_dentry_key(directory.name)});
+  const std::shared_ptr<Plan> plan = monitor_->get_plan();
+  if (!prior && parent_view.kind == ViewKind::kCurrent && plan->find_directory(parent->inode)) {
+    if (const auto source = plan->find_move_source(directory.inode))
+      prior = find_overwritten_frag_tree(directory.inode, *source);
   }
-  return directory.directory->frag_tree;
+  return prior.value_or(directory.directory->frag_tree);
 }
 
 }  // namespace nsrebuild::mount

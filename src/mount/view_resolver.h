@@ -58,6 +58,9 @@ class ViewResolver {
   bool has_plan() { return monitor_ != nullptr && monitor_->get_plan() != nullptr; }
 
  private:
+  // Returns the fragtree in the dentry of `directory` at `position`, if the plan changes or removes it.
+  std::optional<cephfs::FragTree> find_overwritten_frag_tree(InodeNumber directory,
+                                                             const publish::DentryPosition& position);
   cephfs::FragTree get_prior_frag_tree(const Node& directory);
 
   JobMonitor* monitor_;

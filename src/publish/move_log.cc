@@ -34,6 +34,18 @@ constexpr uint64_t kNewDirectoryVersion = 1;
 // A primary head dentry is identified by its inode. Any other is identified by its directory and omap key.
 using DentryIdentity = std::pair<cephfs::InodeNumber, std::string>;
 
+uint64_t hash_identity(const DentryIdentity& identity) {
+  return XXH3_64bits_withSeed(identity.second.data(), identity.second.size(), identity.first);
+}
+
+std::string format_move_key(const DentryIdentity& identity) {
+  return fmt::format("{:x}/{}", identity.first, identity.second);
+}
+
+store::ObjectId select_shard(const std::vector<store::ObjectId>& shards, uint64_t identity_hash) {
+  return shards[((identity_hash >> 32) * shards.size()) >> 32];
+}
+
 struct DentryChange {
   enum Kind : uint8_t { kRemoval, kInsertion, kNewBacktrace };
   DentryIdentity identity;
@@ -58,8 +70,7 @@ std::optional<DentryChange> identify_dentry(const DentryPosition& position, std:
 
 void emit_dentry_changes(const ObjectChange& change, bool is_plan_damaged, engine::Output& output) {
   const auto emit_change = [&](const DentryChange& record) {
-    const auto& [inode, omap_key] = record.identity;
-    output.append_record(XXH3_64bits_withSeed(omap_key.data(), omap_key.size(), inode), record);
+    output.append_record(hash_identity(record.identity), record);
   };
   const auto backtrace = change.xattrs.find(cephfs::kBacktraceXattr);
   if (backtrace != change.xattrs.end() && !backtrace->second.prior)
@@ -159,14 +170,14 @@ void write_move_log_range(engine::TaskContext& context) {
         Move& move = moves[change.identity];
         add_dentry_change(std::move(change), move);
       });
-      const store::ObjectId& shard = stage.shards[((key >> 32) * stage.shards.size()) >> 32];
+      const store::ObjectId shard = select_shard(stage.shards, key);
       for (const auto& [identity, move] : moves) {
         if (!needs_log_entry(move, stage.is_plan_damaged)) continue;
         if (request.object != shard || request_bytes >= kMaxBatchBytes) flush_request();
         request.object = shard;
         std::string value = engine::encode_record(move);
         request_bytes += value.size();
-        request.set_omap.emplace(fmt::format("{:x}/{}", identity.first, identity.second), std::move(value));
+        request.set_omap.emplace(format_move_key(identity), std::move(value));
       }
     }
     flush_request();
@@ -234,6 +245,15 @@ std::vector<store::ObjectId> list_move_log_shards(const job::RecoveryJob& job) {
     shards[index] = {job.get_location().pool, job.get_location().rados_namespace,
                      fmt::format("moves.{}", index)};
   return shards;
+}
+
+std::optional<DentryPosition> find_move_source(const job::RecoveryJob& job, cephfs::InodeNumber inode) {
+  const DentryIdentity identity{inode, ""};
+  const store::ReadResult stored =
+      job.get_store().read_object({.object = select_shard(list_move_log_shards(job), hash_identity(identity)),
+                                   .omap_keys = {format_move_key(identity)}});
+  if (stored.omap.empty()) return std::nullopt;
+  return engine::decode_record<Move>(stored.omap.front().second).value_or(Move{}).source;
 }
 
 void for_each_unfinished_move(store::ObjectReader& reader, store::PoolId metadata_pool,

@@ -43,6 +43,9 @@ void write_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
 // The objects of the move log. An object without moves does not exist.
 std::vector<store::ObjectId> list_move_log_shards(const job::RecoveryJob& job);
 
+// Returns where the primary head dentry of `inode` was, if the move log of `job` has it.
+std::optional<DentryPosition> find_move_source(const job::RecoveryJob& job, cephfs::InodeNumber inode);
+
 // Calls `consume` for each move in `shard` whose dentry is now at neither its source nor its target. A client
 // may have renamed or removed a primary dentry after its move.
 void for_each_unfinished_move(store::ObjectReader& reader, store::PoolId metadata_pool,
