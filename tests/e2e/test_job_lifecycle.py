@@ -2,6 +2,7 @@
 
 import signal
 import time
+from posixpath import dirname
 
 import pytest
 import rados
@@ -88,7 +89,11 @@ def test_subtree_is_published_first_without_reopening(damaged_cluster):
     assert "Published" in outcome and f" {path}." in outcome
     remaining = [entry["path"] for entry in cluster.query_nsrebuild("status")["fenced"]]
     assert remaining and set(remaining) <= set(fenced) - {path}
-    assert all(is_within(path, other) for other in set(fenced) - set(remaining))
+    # A rebuilt or moved ancestor becomes visible only with its parent.
+    fencing = [entry["path"] for entry in entries if entry["includes_descendants"]]
+    top_path = min([path, *(dirname(above) for above in fencing if is_within(path, above))], key=len)
+    expected = {other for other in fenced if is_within(path, other) and is_within(other, top_path)}
+    assert set(fenced) - set(remaining) == expected
     assert not cluster.get_mds_map()["up"]
     cluster.run_nsrebuild("publish", "--yes", "--keep-offline")
     assert_recovered(cluster)
@@ -162,8 +167,9 @@ def test_mds_in_mid_job_is_detected(damaged_cluster, phase):
     log_line = faults.PHASE_LOG_LINES.get(phase, faults.WRITE_LOG_LINE)
     command = faults.start_until_logged(cluster, log_line, "recover", "--yes")
     start_mds(cluster)
-    # A publisher's MDS map expires after a second, so it stops after the batch that it has begun.
-    time.sleep(1)
+    if phase == "write":
+        # A publisher's MDS map expires after a second, so it stops after the batch that it has begun.
+        time.sleep(1)
     assert "is stale" in faults.resume_until_exit(command, faults.EXIT_REFUSED)
     status = cluster.query_nsrebuild("status")
     assert status["stale_reason"] and (status["plan"] is None) == (phase in ("scan", "plan"))
