@@ -195,7 +195,9 @@ void collect_links(const InodeEvidence& evidence, Resolution& resolution) {
 BacktraceState get_backtrace_state(const InodeEvidence& evidence, int64_t own_pool, int64_t first_pool) {
   BacktraceState state{.lacks_first_pool_copy = own_pool != first_pool};
   for (const OwnBacktrace& backtrace : evidence.backtraces) {
-    if (backtrace.object_pool == first_pool && !backtrace.is_corrupt) state.lacks_first_pool_copy = false;
+    // The MDS follows a copy that names another pool, so only that name must be current.
+    if (backtrace.object_pool == first_pool && backtrace.inode_pool == own_pool)
+      state.lacks_first_pool_copy = false;
     if (backtrace.object_pool != own_pool) continue;
     state.status = backtrace.is_corrupt ? BacktraceState::kCorrupt : BacktraceState::kReadable;
     state.parent = backtrace.parent;
@@ -226,8 +228,11 @@ void resolve_directory_state(const InodeEvidence& evidence, const Settings& sett
   }
   if (!directory.restored_snapshots.empty()) resolution.findings.push_back({Finding::kSnapshotRestored});
   if (has_file_data(evidence)) resolution.findings.push_back({Finding::kDataUnreferenced});
-  if (!summary && absl::c_any_of(evidence.fragments, std::mem_fn(&FragmentSummary::has_alternate_names))) {
-    resolution.findings.push_back({Finding::kNameEncodingLost, "its entries have alternate names"});
+  if (!summary && absl::c_any_of(evidence.fragments, [](const FragmentSummary& fragment) {
+        return fragment.has_alternate_names || fragment.has_encrypted_files;
+      })) {
+    resolution.findings.push_back(
+        {Finding::kNameEncodingLost, "its entries have alternate names or are encrypted"});
   }
   resolve_fragments(evidence, resolution);
 }

@@ -33,8 +33,7 @@ void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor
   if (record.file_type == DT_DIR) {
     if (!has_finding(findings, Finding::kNameEncodingLost) &&
         has_ancestor(chain, &DirectoryRow::has_name_encoding)) {
-      findings.notes.push_back(
-          {Finding::kNameEncodingLost, "an ancestor or its entries have a name encoding"});
+      findings.notes.push_back({Finding::kNameEncodingLost, "an ancestor has a name encoding"});
     }
     return;
   }

@@ -38,6 +38,19 @@ TEST_F(FindingTest, NewerBacktraceMovesTheFileWithItsAttributes) {
   EXPECT_EQ(get_inode("/c/renamed").version, 102);
 }
 
+TEST_F(FindingTest, BacktraceInTheFirstPoolLeadsToTheFilesOwnPool) {
+  const InodeNumber empty_file = fs.add_file(directory_c, "empty", "");
+  fs.edit_dentry(directory_c, "empty", [](cephfs::Dentry& dentry) {
+    dentry.store.inode.layout.pool = kSecondDataPool;
+    ++dentry.store.inode.version;
+  });
+  recover_and_verify();
+  EXPECT_EQ(
+      cephfs::decode_backtrace(fs.read_object(get_data_object(empty_file)).xattrs.at(cephfs::kBacktraceXattr))
+          .pool,
+      kSecondDataPool);
+}
+
 TEST_F(FindingTest, DentryBeatsBacktraceOnATie) {
   fs.write_backtrace(kDataPool, file, {{kRoot, "other", 100}});
   recover_and_verify();
