@@ -31,6 +31,7 @@ The remaining risk is a coordinator that dies between raising and lowering `max_
 a client creates files in a directory pinned to that rank. The resumed command detects such an allocation and fails.
 
 Strays that snapshots need move to rank 0 in the plan, as they do when an MDS stops a rank.
+The new stray directories get the old versions, which stale backtraces still record.
 
 Wrong guess: that `fs set max_mds` changes only that number. It also makes the filesystem joinable, so in the first
 version of the test an MDS took rank 0 before `recover` ran.
@@ -42,6 +43,8 @@ version of the test an MDS took rank 0 before `recover` ran.
 | Scan each pool that is tagged with the filesystem's name | The tag survives `fs rm`, so it may be that of an older filesystem, with the same inode numbers. It now gives a warning. |
 | Keep such layouts, and scan nothing | A rename rewrites only the backtrace in the file's own pool, so rebuilt names would be stale, and sizes 0. |
 | Refuse, naming `fs add_data_pool`, if a current layout or backtrace names the pool | Chosen. It costs a second scan if the warning is ignored. |
+
+Ceph 18.2.7 refuses to add a pool that still has the tag, so the refusal also names the command that removes it.
 
 A corrupt pool id must not force a foreign pool into the filesystem. So a pool of another application never counts,
 nor does the layout of a file that has data in a scanned pool, or of an empty one whose backtrace contradicts it.

@@ -51,7 +51,8 @@ merge::Settings query_job_scope(const job::Backend& backend, const store::Filesy
     spdlog::warn(
         "pool '{0}' is tagged as a data pool of '{1}', but is not in its MDS map and is not scanned; if "
         "files "
-        "use it, run `ceph fs add_data_pool {1} {0}` first",
+        "use it, run `ceph osd pool application rm {0} cephfs data` and `ceph fs add_data_pool {1} {0}` "
+        "first",
         pool.name, filesystem.name);
   }
   return settings;

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "cephfs/dirfrag.h"
 #include "cephfs/inode_table.h"
-#include "job/filesystem_writer.h"
 #include "recovery/preconditions.h"
 
 namespace nsrebuild::recovery {
@@ -23,6 +23,13 @@ cephfs::InodeTable restrict_free_ranges(cephfs::InodeTable table,
   }
   table.mark_used({used_start, UINT64_MAX});
   return table;
+}
+
+store::ReadRequest make_mdsdir_request(const job::RecoveryJob& job, store::Rank rank) {
+  return {.object = {job.get_parameters().settings.metadata_pool, "",
+                     cephfs::format_object_name(cephfs::get_mdsdir_inode(rank), 0)},
+          .omap_header = true,
+          .omap_range = store::OmapRange{}};
 }
 
 }  // namespace
@@ -64,9 +71,11 @@ void RankRegistration::register_ranks() {
   const int32_t original_max_mds = *progress_.original_max_mds;
   while (progress_.next_rank < progress_.end_rank) {
     spdlog::info("the MDS map lacks rank {}; starting and stopping it", progress_.next_rank);
+    const uint64_t mdsdir_version = save_mdsdir_version(progress_.next_rank);
     create_and_stop_rank(progress_.next_rank);
     spdlog::info("restoring the inode table of rank {}", progress_.next_rank);
     restore_inode_table(progress_.next_rank);
+    restore_stray_versions(progress_.next_rank, mdsdir_version);
     ++progress_.next_rank;
     save_progress();
   }
@@ -109,9 +118,8 @@ void RankRegistration::create_and_stop_rank(store::Rank rank) {
   }
 }
 
-void RankRegistration::restore_inode_table(store::Rank rank) {
-  const std::vector<cephfs::InodeRange> free_ranges = job_.read_plan_summary().value().free_inodes.at(rank);
-  const job::FilesystemWriter writer(job_, [&](const job::Control& control) {
+job::FilesystemWriter RankRegistration::make_writer(store::Rank rank) {
+  return job::FilesystemWriter(job_, [this, rank](const job::Control& control) {
     coordinator_.confirm_lease();
     job::require_phase(control, job::Phase::kActivating, job::Phase::kActivating);
     if (!read_mds_map_().stopped_ranks.contains(rank)) {
@@ -121,6 +129,20 @@ void RankRegistration::restore_inode_table(store::Rank rank) {
                       rank));
     }
   });
+}
+
+// Returns the version of the repaired mdsdir's fnode, which is at least that of each stray directory.
+uint64_t RankRegistration::save_mdsdir_version(store::Rank rank) {
+  return deserialize<uint64_t>(coordinator_.memoize_value(fmt::format("mdsdir_version.{}", rank), [&] {
+    const std::string header =
+        coordinator_.get_store().read_object(make_mdsdir_request(job_, rank)).omap_header;
+    return serialize(header.empty() ? uint64_t{0} : cephfs::decode_fnode(header).version);
+  }));
+}
+
+void RankRegistration::restore_inode_table(store::Rank rank) {
+  const std::vector<cephfs::InodeRange> free_ranges = job_.read_plan_summary().value().free_inodes.at(rank);
+  const job::FilesystemWriter writer = make_writer(rank);
   const store::ReadRequest request{
       {job_.get_parameters().settings.metadata_pool, "", cephfs::format_inode_table_object_name(rank)},
       store::ByteRange{}};
@@ -138,6 +160,26 @@ void RankRegistration::restore_inode_table(store::Rank rank) {
                                    .replace_data = cephfs::encode_inode_table(restored)};
       });
   writer.check_precondition();
+}
+
+// Old backtraces record the versions that the stray directories had before the MDS created them anew.
+void RankRegistration::restore_stray_versions(store::Rank rank, uint64_t version) {
+  const store::ReadRequest request = make_mdsdir_request(job_, rank);
+  make_writer(rank).update_objects(
+      {request},
+      [&](size_t /*index*/, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
+        if (!object.exists) return std::nullopt;
+        cephfs::Fnode fnode = cephfs::decode_fnode(object.omap_header);
+        fnode.version = std::max(fnode.version, version);
+        store::WriteRequest write{.object = request.object};
+        write.omap_header = cephfs::encode_fnode(fnode);
+        for (const auto& [key, value] : object.omap) {
+          cephfs::Dentry dentry = cephfs::decode_dentry(value);
+          dentry.store.inode.version = fnode.version;
+          write.set_omap[key] = cephfs::encode_dentry(dentry);
+        }
+        return write;
+      });
 }
 
 void RankRegistration::restore_max_mds(int32_t max_mds) {

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "engine/job.h"
-#include "job/recovery_job.h"
+#include "job/filesystem_writer.h"
 
 namespace nsrebuild::recovery {
 
@@ -41,7 +41,10 @@ class RankRegistration {
 
   void set_max_mds(const store::FilesystemInfo& filesystem, int32_t max_mds);
   void create_and_stop_rank(store::Rank rank);
+  job::FilesystemWriter make_writer(store::Rank rank);
+  uint64_t save_mdsdir_version(store::Rank rank);
   void restore_inode_table(store::Rank rank);
+  void restore_stray_versions(store::Rank rank, uint64_t version);
   void restore_max_mds(int32_t max_mds);
   void save_progress();
 

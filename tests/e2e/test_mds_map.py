@@ -3,7 +3,13 @@
 import pytest
 
 from harness import damage, faults
-from harness.checks import assert_no_inode_reuse, assert_no_mds_damage, assert_scrub_clean, assert_usable
+from harness.checks import (
+    assert_no_inode_reuse,
+    assert_no_mds_damage,
+    assert_recovery_changes_nothing,
+    assert_scrub_clean,
+    assert_usable,
+)
 from harness.mds_map import attach_data_pool, recreate_mds_map, set_rank_count
 from harness.objects import parse_inode, read_namespace_versions
 from harness.process import wait_until
@@ -109,6 +115,7 @@ def test_snapshot_keeps_the_stray_directory_of_a_rank_that_the_mds_map_lacks(sta
         with cluster.mount_client() as client:
             assert client.read_file("/rank1/.snap/first/removed/file") == b"snapshot data"
     assert_scrub_clean(cluster)
+    assert_recovery_changes_nothing(cluster)
 
 
 @pytest.mark.parametrize(

@@ -171,7 +171,7 @@ def test_keys_permit_nothing_else(prepared_cluster):
     for key, command in [
         ("nsrebuild", "ceph osd pool set unrelated min_size 1"),
         ("nsrebuild", "ceph auth ls"),
-        ("nsrebuild-agent", "ceph fs set cephfs max_mds 2"),
+        ("nsrebuild-agent", "ceph fs set cephfs session_timeout 90"),
         ("nsrebuild-agent", "ceph osd set noout"),
         ("nsrebuild-agent", "rados --pool unrelated ls"),
         ("nsrebuild-mount", "ceph fs set cephfs joinable true"),

@@ -28,4 +28,7 @@ def recreate_mds_map(cluster, first_data_pool=None):
 def attach_data_pool(cluster, pool_name):
     """Creates the pool if it does not exist."""
     cluster.run_monitor_command("osd pool create", pool=pool_name, pg_num=4)
+    # Ceph 18 refuses a pool that is tagged as a data pool, even of this filesystem.
+    if "cephfs" in cluster.run_monitor_command("osd pool application get", pool=pool_name):
+        cluster.run_monitor_command("osd pool application rm", pool=pool_name, app="cephfs", key="data")
     cluster.run_monitor_command("fs add_data_pool", fs_name=cluster.filesystem_name, pool=pool_name)
