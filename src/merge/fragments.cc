@@ -214,8 +214,9 @@ bool lacks_counted_entries(const FragmentSummary& fragment) {
 bool has_settled_fnode(const FragmentSummary& fragment) {
   if (!fragment.fnode || !matches_entries(fragment)) return false;
   const FragmentSummary::Fnode& fnode = *fragment.fnode;
-  return make_usage(fnode.fragstat, fnode.rstat) ==
-         make_usage(fnode.accounted_fragstat, fnode.accounted_rstat);
+  // A split leaves the whole directory's rctime in the first leaf's accounted_rstat.
+  return covers_usage(make_usage(fnode.accounted_fragstat, fnode.accounted_rstat),
+                      make_usage(fnode.fragstat, fnode.rstat));
 }
 
 Usage sum_stored_usage(const Resolution& resolution) {

@@ -1,6 +1,7 @@
 // The rules for file data, backtraces and fragments.
 #include "cephfs/journal.h"
 #include "finding_fixture.h"
+#include "merge/fragments.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -238,6 +239,14 @@ TEST_F(FindingTest, AlternateNameSurvivesUnlessTheNameChanges) {
   recover_and_verify();
   EXPECT_EQ(tree.at("/c/file").alternate_name, "long ciphertext");
   EXPECT_EQ(tree.at("/c/other").alternate_name, "");
+}
+
+TEST(FnodeTest, OnlyAnOlderAccountedRctimeIsPending) {
+  cephfs::Fnode fnode;
+  fnode.accounted_rstat.ctime.seconds = 2;
+  EXPECT_TRUE(merge::has_settled_fnode({.fnode = merge::summarize_fnode(fnode)}));
+  fnode.rstat.ctime.seconds = 3;
+  EXPECT_FALSE(merge::has_settled_fnode({.fnode = merge::summarize_fnode(fnode)}));
 }
 
 TEST_F(FindingTest, RebuiltDirectoryIsSplitIntoBoundedFragments) {
