@@ -12,6 +12,7 @@ from harness.tree import ALL_FIELDS, LOST_AND_FOUND, Entry, exclude_subtree, lis
 
 HEAD = "head"
 HEAD_SNAP_ID = 2**64 - 2
+ROOT_INODE = 1
 TIME_FIELDS = ("mtime", "ctime", "btime")
 INODE_FIELDS = (*ALL_FIELDS, *TIME_FIELDS, "layout", "export_pin")
 VIEW_FIELDS = (*INODE_FIELDS, "snapshot_names")
@@ -113,7 +114,8 @@ def mask_new_values(views, old_views, start_time):
     """Returns `views` without what differs between two runs of the same operations on copies of `old_views`.
 
     That is the times after `start_time`, new inode numbers, and lost+found in new snapshots of the root.
-    It is also a directory's times in a new snapshot, which depend on when the MDS last gathered its fnodes.
+    It is also a directory's times in a new snapshot and the root's ctime in any, which depend on when the MDS
+    last gathered the fnodes.
     """
     old_inodes = {entry.inode for entry in merge_views(old_views).values()}
     new_inodes = {}
@@ -121,6 +123,8 @@ def mask_new_values(views, old_views, start_time):
     def mask_entry(entry, is_in_new_snapshot):
         threshold = 0 if is_in_new_snapshot and entry.is_directory else start_time
         values = {field: "new" for field in TIME_FIELDS if getattr(entry, field) >= threshold}
+        if entry.inode == ROOT_INODE:
+            values["ctime"] = "new"
         if entry.inode not in old_inodes:
             values["inode"] = new_inodes.setdefault(entry.inode, -len(new_inodes) - 1)
         if entry.snapshot_names:
