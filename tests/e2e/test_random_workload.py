@@ -51,8 +51,14 @@ class CrashedCluster:
         self.replay_time = time.time_ns()
         replay_without_dentry_check(self.cluster)
         self.replayed_views = read_views(self.cluster)
+        self.restarted_views, self.purged_inodes = {}, set()
         if len(self.replayed_views) > 1:
-            stock_defects.correct_snapshot_listings(self.replayed_views, self.cluster)
+            self.cluster.flush_journals()
+            replay_journals(self.cluster)
+            self.restarted_views = read_views(self.cluster)
+            self.purged_inodes = {
+                entry["ino"] for _, entry in stock_defects.list_damage_entries(self.cluster)
+            }
         self.later_views = scenario.run_later_use()
         self.cluster.restore_checkpoint()
         self.is_at_checkpoint = True
@@ -97,6 +103,10 @@ class CrashedCluster:
         self.findings = read_findings(self.cluster)
         self.scenario.log_event("all ranks are active")
 
+    def assert_usable(self):
+        stock_defects.remove_damage_entries(self.cluster, self.purged_inodes)
+        assert_usable(self.cluster)
+
     def lose_mds_map(self):
         """Adds the data pools that the new map lacks only when `plan` names them."""
         self.scenario.log_event("the MDS map is recreated")
@@ -109,6 +119,7 @@ class CrashedCluster:
     def check_without_damage(self):
         self.recover_filesystem()
         views = read_views(self.cluster)
+        stock_defects.adopt_restarted_entries(self.replayed_views, self.restarted_views, views)
         corrected_paths = stock_defects.correct_snapshots(self.replayed_views, views, self.original)
         stock_defects.correct_reintegration_times(self.replayed_views, views, self.original, self.replay_time)
         print("replay gets wrong:", *map(hex, self.misprobed_inodes), *corrected_paths)
@@ -119,7 +130,7 @@ class CrashedCluster:
         ]
         differences = list_view_differences(views, self.replayed_views)
         assert_no_problems(differences + losses, "differences from replay and reported losses")
-        assert_usable(self.cluster)
+        self.assert_usable()
 
     def check_later_use(self):
         self.recover_filesystem()
@@ -138,9 +149,8 @@ class CrashedCluster:
         assert_no_problems(self.cluster.list_mds_problems(), "MDS daemons logged problems")
         # With snapshots, the MDS itself leaves stale backtraces.
         expected_types = {"backtrace"} if self.scenario.options.has_snapshots else set()
-        for rank in range(self.cluster.rank_count):
-            entries = self.cluster.run_mds_command(rank, "damage ls")
-            assert {entry["damage_type"] for entry in entries} <= expected_types, f"rank {rank}: {entries}"
+        entries = stock_defects.list_damage_entries(self.cluster)
+        assert {entry["damage_type"] for _, entry in entries} <= expected_types, f"damage entries: {entries}"
 
     def check_with_damage(self):
         cluster, generator = self.cluster, self.scenario.generator
@@ -166,7 +176,7 @@ class CrashedCluster:
             + [f"unreported {difference}" for difference in classes[None]],
             "problems after damage",
         )
-        assert_usable(cluster)
+        self.assert_usable()
 
 
 def create_crashed_cluster(start_cluster, generator):

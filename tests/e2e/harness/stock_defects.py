@@ -4,7 +4,6 @@ import dataclasses
 import posixpath
 
 from harness.losses import get_location
-from harness.scenario import replay_journals
 from harness.tree import summarize_content
 from harness.views import HEAD, HEAD_SNAP_ID, compute_content_digest
 
@@ -35,15 +34,34 @@ def correct_probed_sizes(views, evidence):
     return inodes
 
 
-def correct_snapshot_listings(views, cluster):
-    """After replay, a rank can cache a directory under the wrong snap realm until it restarts."""
-    cluster.flush_journals()
-    replay_journals(cluster)
-    tree = views[HEAD].tree
-    with cluster.mount_client() as client:
-        for path, entry in tree.items():
-            if entry.is_directory:
-                tree[path] = dataclasses.replace(entry, snapshot_names=client.list_directory(f"{path}/.snap"))
+def adopt_restarted_entries(views, restarted_views, recovered_views):
+    """Gives `views` each entry that the recovered copy has in common with the reference after a restart.
+
+    After replay, a rank can cache a directory under the wrong snap realm, and has yet to evaluate its strays.
+    """
+    for name in views.keys() & restarted_views.keys() & recovered_views.keys():
+        tree = views[name].tree
+        for path in list(tree):
+            entry = restarted_views[name].tree.get(path)
+            if entry != recovered_views[name].tree.get(path):
+                continue
+            if entry:
+                tree[path] = entry
+            else:
+                del tree[path]
+
+
+def list_damage_entries(cluster):
+    """Returns (rank, entry of `damage ls`)."""
+    ranks = range(cluster.rank_count)
+    return [(rank, entry) for rank in ranks for entry in cluster.run_mds_command(rank, "damage ls")]
+
+
+def remove_damage_entries(cluster, inodes):
+    """An MDS can purge a stray that a snapshot's remote dentry needs. Reading that records damage."""
+    for rank, entry in list_damage_entries(cluster):
+        if entry["damage_type"] == "backtrace" and entry["ino"] in inodes:
+            cluster.run_mds_command(rank, "damage rm", damage_id=entry["id"])
 
 
 def select_proven_values(entry, snap_id, evidence):
