@@ -13,7 +13,7 @@ from harness.checks import (
 from harness.mds_map import attach_data_pool, recreate_mds_map, set_rank_count
 from harness.objects import parse_inode, read_namespace_versions
 from harness.process import wait_until
-from harness.tree import assert_trees_equal
+from harness.tree import assert_trees_equal, exclude_subtree
 
 REFUSED = 3
 INCONSISTENT = 4
@@ -104,6 +104,7 @@ def test_snapshot_keeps_the_stray_directory_of_a_rank_that_the_mds_map_lacks(sta
         client.write_file("/rank1/removed/file", b"snapshot data")
         client.sync_fs()
         client.mkdir("/rank1/.snap/first", 0o755)
+        removed_inode = client.get_inode("/rank1/removed")
         client.remove_tree("/rank1/removed")
     expected = cluster.snapshot_tree()
     cluster.fail_flushed_filesystem()
@@ -111,7 +112,10 @@ def test_snapshot_keeps_the_stray_directory_of_a_rank_that_the_mds_map_lacks(sta
     cluster.recover_filesystem()
     for rank_count in (1, 2):
         set_rank_count(cluster, rank_count)
-        assert_trees_equal(cluster.snapshot_tree(), expected)
+        tree = cluster.snapshot_tree()
+        # The removed file is in lost+found if its purge was still queued.
+        assert_trees_equal(exclude_subtree(tree, "/lost+found"), expected)
+        assert removed_inode not in {entry.inode for entry in tree.values()}
         with cluster.mount_client() as client:
             assert client.read_file("/rank1/.snap/first/removed/file") == b"snapshot data"
     assert_scrub_clean(cluster)
