@@ -371,7 +371,8 @@ struct InheritedDentry {
   uint64_t source_version = 0;    // Unless it is 0, a copy of the inode that is as new outdates this record.
   bool proves_existence = false;  // The inode may have no object, although nobody has deleted it.
   std::string encoded_dentry;
-  NSREBUILD_FIELDS(kind, parent, name, version, source_version, proves_existence, encoded_dentry)
+  uint64_t job_number = 0;  // Set for kMoved.
+  NSREBUILD_FIELDS(kind, parent, name, version, source_version, proves_existence, encoded_dentry, job_number)
 };
 
 // Key: the renamed inode. A rename that `rank` journaled as a peer. `version` is that of its replica of the
