@@ -50,10 +50,7 @@ void Model::add_successors(const State& state, uint64_t id, const Operation& ope
     file.residual_size = std::max(prior.size, prior.residual_size);
     file.residual_words = prior.residual_words;
     file.residual_words.insert(prior.words.lower_bound(operation.offset), prior.words.end());
-    successor.requires_outside_access = true;
-  } else if (operation.kind == OperationKind::kCreate) {
-    successor.tree.inodes.at(operation.inode) = {.type = operation.values.type};
-    successor.requires_outside_access = true;
+    successor.requires_early_mds_start = true;
   } else {
     return;
   }
@@ -86,15 +83,15 @@ void Model::end_operation(uint64_t id, Reply reply, InodeNumber created_inode) {
   }
 }
 
-void Model::record_outside_access() {
-  for (State& state : states_) state.requires_outside_access = false;
+void Model::record_early_mds_start() {
+  for (State& state : states_) state.requires_early_mds_start = false;
 }
 
 void Model::check_tree(const ModelTree& actual) {
   std::vector<std::string> fewest_differences;
   std::vector<State> matches;
   for (const State& state : states_) {
-    if (state.requires_outside_access) continue;
+    if (state.requires_early_mds_start) continue;
     std::vector<std::string> differences = list_differences(state.tree, actual);
     if (differences.empty()) {
       matches.push_back({actual, state.effects});

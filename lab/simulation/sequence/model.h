@@ -29,10 +29,9 @@ class Model {
   // `created_inode` is the number that an acknowledged creation returned.
   void end_operation(uint64_t id, Reply reply, InodeNumber created_inode = 0);
 
-  // An MDS or another program has had access to the filesystem. nsrebuild can then no longer complete the
-  // unacknowledged creations and truncations so far without overwriting that program's data, so they may stay
-  // partial.
-  void record_outside_access();
+  // An MDS has started before the repair was complete. The unacknowledged truncations so far may stay
+  // partial, since completing one could cut the data of its clients.
+  void record_early_mds_start();
 
   // Requires `actual` to be a possible tree, and makes it the only one. The operations in progress may take
   // no further effect.
@@ -44,7 +43,7 @@ class Model {
   struct State {
     ModelTree tree;
     std::map<uint64_t, Effect> effects;  // Of the operations in progress that `tree` includes, by id.
-    bool requires_outside_access = false;
+    bool requires_early_mds_start = false;
 
     bool operator==(const State&) const = default;
   };

@@ -222,7 +222,6 @@ class Sequence {
   void inject_file() {
     if (!outside_writer_.inject_file()) return;
     site_.count_event("file injected from outside");
-    model_.record_outside_access();
     // A job must notice a write during its scan. After that it need only notice one that it would overwrite.
     if (const JobState job = read_job_state(); job.is_scanned) job_with_unscanned_write_ = job.number;
   }
@@ -262,7 +261,7 @@ class Sequence {
   void run_mds_on_damaged_tree() {
     spdlog::info("an MDS starts before the repair is complete, and fails");
     site_.count_event("MDS started on an incomplete repair");
-    model_.record_outside_access();
+    model_.record_early_mds_start();
     for (int count = simulator_.draw_one_of({0, 0, 1, 3}); count > 0; --count) inject_file();
     site_.get_cluster().fail_filesystem(kFilesystemName);
     if (simulator_.draw_chance(70)) return;
