@@ -4,6 +4,7 @@
 
 #include "job/fence_check.h"
 #include "job/writer_registry.h"
+#include "publish/mds_interlock.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -72,6 +73,7 @@ void MountLease::record_client_writes() {
     require_holder(control, lease_id_);
     control.has_client_writes = true;
   });
+  set_mds_interlock(writer_);
 }
 
 void MountLease::release() {

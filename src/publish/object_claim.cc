@@ -30,8 +30,12 @@ void claim_object(const MountLease& lease, std::span<const planner::ObjectChange
                 [&](std::span<const planner::ObjectChange* const> changes) {
                   return read_object_claims(store, location, changes);
                 });
-  const auto [shard, key] = locate_claim(location, parts.front().object);
-  store.write_object({.object = shard, .set_omap = {{key, ""}}});
+  store_object_claim(lease.get_job(), parts.front().object);
+}
+
+void store_object_claim(const job::RecoveryJob& job, const store::ObjectId& object) {
+  const auto [shard, key] = locate_claim(job.get_location(), object);
+  job.get_store().write_object({.object = shard, .set_omap = {{key, ""}}});
 }
 
 std::vector<bool> read_object_claims(store::ObjectReader& store, const engine::JobLocation& location,

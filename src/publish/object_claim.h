@@ -15,6 +15,9 @@ namespace nsrebuild::publish {
 // first.
 void claim_object(const MountLease& lease, std::span<const planner::ObjectChange> parts);
 
+// Makes publishers skip `object`, without applying its change.
+void store_object_claim(const job::RecoveryJob& job, const store::ObjectId& object);
+
 // Returns, for each change, whether a mount has claimed its object.
 std::vector<bool> read_object_claims(store::ObjectReader& store, const engine::JobLocation& location,
                                      std::span<const planner::ObjectChange* const> changes);

@@ -4,6 +4,7 @@
 
 #include "job/fence_check.h"
 #include "mount/settlement.h"
+#include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
 #include "publish/object_stage.h"
 #include "recovery/concurrency.h"
@@ -89,6 +90,7 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
   });
   mount::settle_mount_writes(writer, job::require_not_stale(job));
   update_root_journal(coordinator, writer);
+  if (control.read_control().has_client_writes) publish::clear_mds_interlock(writer);
   if (stays_offline) record_repaired_pools(coordinator, job);
   job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kReopening, Phase::kRepaired);
