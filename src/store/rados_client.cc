@@ -258,7 +258,7 @@ void RadosClient::throw_osd_error(int error_number, std::string_view action, std
     case ETIMEDOUT:
       cause = fmt::format("{} did not answer within {} s", describe_pg(pool, position),
                           operation_timeout_.count());
-      if (is_osd_access_unknown_) cause += fmt::format(", or {} has no OSD capability", client_name_);
+      if (is_osd_access_unknown_) cause += fmt::format(", or {} lacks an OSD capability", client_name_);
       break;
     case EPERM:
     case EACCES:
