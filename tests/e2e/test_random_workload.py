@@ -105,7 +105,8 @@ class CrashedCluster:
 
     def assert_usable(self):
         stock_defects.remove_damage_entries(self.cluster, self.purged_inodes)
-        assert_usable(self.cluster)
+        # A second recovery would relink an inode that the MDS has purged although a snapshot needs it.
+        assert_usable(self.cluster, recover_again=not self.purged_inodes)
 
     def lose_mds_map(self):
         """Adds the data pools that the new map lacks only when `plan` names them."""

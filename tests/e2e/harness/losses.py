@@ -250,7 +250,9 @@ class LossChecker:
         is_record_lost = (
             self.original.dentries[location] - self.surviving.dentries[location]
             or self.original.versions[inode] != self.surviving.versions[inode]
+            # A complete dirfrag records a removal by lacking the name.
             or self.is_visibly_damaged(location[0])
+            or self.original.stored_locations[location[0]] != self.surviving.stored_locations[location[0]]
         )
         return is_record_lost and self.is_linked(difference)
 
