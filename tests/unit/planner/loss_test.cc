@@ -98,6 +98,7 @@ TEST_F(LossTest, NewerDirstatRevealsTheEntriesOfALostJournal) {
   edit_inode(directory_a, "b", [](cephfs::Inode& inode) {
     inode.dirstat.file_count += 2;
     ++inode.dirstat.mtime.seconds;
+    ++inode.dirstat.version;
   });
   fs.write_log(cephfs::get_journal_inode(0), {"not an event"});
   recover_and_verify();
