@@ -118,7 +118,7 @@ void run_mount_user(Site& site, Model& model, const job::Backend& backend,
   mount::Filesystem filesystem(backend, {kFilesystemName}, info, true);
   MountUser user(site, model, filesystem);
 
-  bool is_unmounted = false;
+  std::atomic<bool> is_unmounted = false;
   const auto unmount_event = backend.runtime.create_event();
   const auto renewer = backend.runtime.start_thread([&] {
     for (; !is_unmounted; unmount_event->wait_for(publish::kMountRenewalInterval))
