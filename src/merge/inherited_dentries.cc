@@ -14,6 +14,26 @@ bool is_outdated(const InheritedDentry& inherited, const AttributeChoice& newest
   return inherited.source_version > 0 && newest.summary->version >= inherited.source_version;
 }
 
+// Each job has its own directories in lost+found, and only the latest one may have begun the move.
+void remove_superseded_moves(std::vector<InheritedDentry>& records) {
+  const auto is_primary_move = [](const InheritedDentry& record) {
+    return record.kind == InheritedDentry::kMoved &&
+           cephfs::decode_dentry(record.encoded_dentry).is_primary();
+  };
+  std::pair<uint64_t, uint64_t> latest;  // The version and the job number.
+  bool proves_existence = false;
+  for (const InheritedDentry& record : records) {
+    if (!is_primary_move(record)) continue;
+    latest = std::max(latest, {record.version, record.job_number});
+    proves_existence |= record.proves_existence;
+  }
+  std::erase_if(records, [&](const InheritedDentry& record) {
+    return is_primary_move(record) && std::pair(record.version, record.job_number) < latest;
+  });
+  for (InheritedDentry& record : records)
+    record.proves_existence |= proves_existence && is_primary_move(record);
+}
+
 }  // namespace
 
 void adopt_inherited_dentries(InodeEvidence& evidence) {
@@ -23,6 +43,7 @@ void adopt_inherited_dentries(InodeEvidence& evidence) {
     evidence.is_unlinked_by_mount |= record.kind == InheritedDentry::kUnlinkedByMount;
   const AttributeChoice newest = choose_attributes(evidence);
   std::erase_if(records, [&](const InheritedDentry& record) { return is_outdated(record, newest); });
+  if (records.size() > 1) remove_superseded_moves(records);
 
   for (InheritedDentry& record : records) {
     const cephfs::Dentry dentry = cephfs::decode_dentry(record.encoded_dentry);

@@ -45,8 +45,14 @@ uint64_t read_next_fnode_version(store::ObjectReader& reader, store::PoolId pool
   return version + 1;
 }
 
-// The task's parameter is a shard of a move log.
+struct MoveLogTask {
+  uint64_t job_number = 0;
+  store::ObjectId shard;
+  NSREBUILD_FIELDS(job_number, shard)
+};
+
 void scan_unfinished_moves(engine::TaskContext& context) {
+  const auto task = deserialize<MoveLogTask>(context.get_task_parameters());
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
   const auto inherit_move = [&](const publish::Move& move) {
     const cephfs::DentryKey key = cephfs::parse_dentry_key(move.target.omap_key).value();
@@ -68,11 +74,11 @@ void scan_unfinished_moves(engine::TaskContext& context) {
                                           : read_next_fnode_version(context.get_store(), pool, move),
            .source_version = is_lost ? dentry.store.inode.version : move.source_version,
            .proves_existence = is_lost || (move.source && move.lacks_backtrace),
-           .encoded_dentry = move.planned_dentry});
+           .encoded_dentry = move.planned_dentry,
+           .job_number = task.job_number});
     }
   };
-  publish::for_each_unfinished_move(
-      context.get_store(), pool, deserialize<store::ObjectId>(context.get_task_parameters()), inherit_move);
+  publish::for_each_unfinished_move(context.get_store(), pool, task.shard, inherit_move);
 }
 
 // The task's parameters are orphan directories. Each orphan gets the location that reopening gives it.
@@ -210,8 +216,10 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec orphans{.name = kOrphansStage};
   std::set<uint64_t> directory_keys;
   for (const job::RecoveryJob& predecessor : list_required_predecessors(job)) {
-    for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor))
-      moves.tasks.push_back({serialize(shard), {0, 0}, "", fmt::format("job {}", predecessor.get_number())});
+    for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor)) {
+      const MoveLogTask task{predecessor.get_number(), shard};
+      moves.tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", task.job_number)});
+    }
     bool has_orphans = false;
     for (const InodeNumber directory : mount::read_modified_directories(
              job.get_backend().store, predecessor.get_control_object().get_object_id(), has_orphans)) {

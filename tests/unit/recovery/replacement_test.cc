@@ -286,6 +286,27 @@ TEST_F(ReplacementTest, PublicationThatAnMdsInterruptsLosesNothing) {
                    });
 }
 
+// Both move logs have the inodes that the second job leaves in transit, with different buckets of lost+found.
+TEST_F(ReplacementTest, LaterJobsMoveSupersedesThatOfAnEarlierJob) {
+  filesystem_.add_file(source_, "occupied");
+  filesystem_.write_backtrace(kDataPool, filesystem_.add_file(target_, "winner"),
+                              {{source_, "occupied", 500}});
+  const State damaged = save_state();
+  recover_filesystem();
+  expected_ = read_tree();
+  restore_state(damaged);
+
+  make_plan();
+  run_request(RequestKind::kPublishSubtree, "/healthy/empty");
+  start_and_stop_mds();
+  make_plan();
+  check_each_crash([&] { run_request(RequestKind::kPublishSubtree, "/"); },
+                   [&] {
+                     start_and_stop_mds();
+                     restart_and_compare();
+                   });
+}
+
 // Once /target is written, its fnode is newer than the journal's only record of the inode.
 TEST_F(ReplacementTest, JournaledInodeThatLosesItsNameReachesLostAndFound) {
   cephfs::FullBit bit{
