@@ -222,7 +222,11 @@ class LossChecker:
         dentry = self.surviving.get_dentry(location, snap_id)
         if snap_id != HEAD_SNAP_ID or (dentry and dentry.inode == inode and not dentry.copies):
             return bool(dentry) and dentry.inode == inode
-        if location not in self.surviving.get_newest_locations(inode):
+        # The backtraces below a directory still name it after its removal.
+        is_known = inode in self.surviving.named_inodes | self.surviving.existing_inodes
+        if location not in self.surviving.get_newest_locations(inode) or (
+            difference.kind == MISSING_NAME and not is_known
+        ):
             return False
         return (
             not dentry or dentry.inode == inode or dentry.version < self.surviving.versions[inode][location]

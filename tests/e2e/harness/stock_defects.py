@@ -68,8 +68,8 @@ def select_proven_values(entry, snap_id, evidence):
     """Returns the fields of a snapshot's `entry` that equal the records and objects in `evidence`."""
     copy = evidence.get_copy(entry.inode, snap_id)
     values = {field: getattr(copy, field) for field in RECORDED_FIELDS} | {"xattrs": dict(copy.xattrs)}
-    if entry.is_directory:
-        values["nlink"] = 0  # As in every Entry.
+    # A stray that was moved to lost+found has one link.
+    values["nlink"] = 0 if entry.is_directory else max(copy.nlink, min(entry.nlink, 1))
     if entry.layout:
         data = bytes(evidence.assemble_content(entry.inode, snap_id, entry.layout)[: copy.size])
         values["content"] = summarize_content(data.ljust(copy.size, b"\0"))
