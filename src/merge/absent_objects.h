@@ -27,7 +27,7 @@ enum class BacktraceObject : uint8_t {
   kPresent,
   kUnwritten,  // Absent, and a journal shows that the MDS may not have created it yet.
   kAbsent,     // Absent, and a lost journal entry may have shown that.
-  kLost,       // It existed. An earlier recovery may have created an empty one instead.
+  kLost,       // It existed.
 };
 
 // A non-directory that lacks its backtrace object or an object within its size.
@@ -37,7 +37,8 @@ struct IncompleteFile {
   std::vector<uint64_t> object_indexes;  // Of the objects in `layout` that exist, ascending.
   BacktraceObject backtrace_object = BacktraceObject::kPresent;
   std::optional<StoredPrimary> dentry;  // Set for a file that is otherwise intact: see Verdict.
-  NSREBUILD_FIELDS(layout, size, object_indexes, backtrace_object, dentry)
+  bool has_loss_marker = false;         // If set, object_indexes omits an empty backtrace object.
+  NSREBUILD_FIELDS(layout, size, object_indexes, backtrace_object, dentry, has_loss_marker)
 };
 
 // Returns nullopt if the inode has all of its objects, or is a directory or a deleted file.
@@ -45,8 +46,13 @@ std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence
                                                    const Resolution& resolution, const Settings& settings);
 
 // `is_in_damaged_pg` tells whether the PG of the data object with an index is known to have lost objects.
+// `stored_marker` is the value of kLossMarkerXattr, if the file has it.
 // Returns nullopt if nothing suggests that an absent object is not a hole.
 std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
-                                                   absl::FunctionRef<bool(uint64_t)> is_in_damaged_pg);
+                                                   absl::FunctionRef<bool(uint64_t)> is_in_damaged_pg,
+                                                   std::string_view stored_marker = {});
+
+// Returns the value of kLossMarkerXattr for a file that has lost all of its objects.
+std::string format_total_loss_marker();
 
 }  // namespace nsrebuild::merge

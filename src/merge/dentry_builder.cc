@@ -76,6 +76,16 @@ void restore_snapshots(const std::vector<cephfs::SnapInfo>& snapshots, cephfs::I
   store.snap_blob = cephfs::encode_snap_realm(realm);
 }
 
+// See merge/reused_numbers.h.
+void renumber_inode(InodeNumber new_number, cephfs::InodeStore& store) {
+  store.inode.number = new_number;
+  for (auto& [last, old_inode] : store.old_inodes) old_inode.inode.number = new_number;
+  if (store.snap_blob.empty()) return;
+  cephfs::SnapRealm realm = cephfs::decode_snap_realm(store.snap_blob);
+  for (auto& [id, snapshot] : realm.snapshots) snapshot.inode = new_number;
+  store.snap_blob = cephfs::encode_snap_realm(realm);
+}
+
 void apply_version(const InodeVersion& version, cephfs::InodeStore& store) {
   cephfs::Inode& inode = store.inode;
   inode.client_ranges.clear();
@@ -137,7 +147,7 @@ cephfs::Dentry build_primary_dentry(const PutPrimary& change, std::optional<ceph
   if (change.snapshots) copy_old_inodes(*change.snapshots, dentry);
 
   cephfs::Inode& inode = dentry.store.inode;
-  inode.number = change.inode;
+  if (inode.number != change.inode) renumber_inode(change.inode, dentry.store);
   inode.version = change.version;
   inode.nlink = change.link_count;
   if (change.link_count > 0) inode.stray_prior_path.clear();

@@ -45,16 +45,14 @@ const DataObject* find_data_elsewhere(const InodeEvidence& evidence, const cephf
   return elsewhere;
 }
 
-// Whether `largest_size` is that of an object which a write filled before it continued in the next object. A
-// sparse file can imitate that, so a size that is not a power of two must be that of all objects but the
-// last.
+// Whether `largest_size` counts as that of a full object. In a file of several objects a power of two does,
+// as in cephfs-data-scan. Any other size must be that of all objects but the last.
 bool is_full_object_size(const std::vector<const DataObject*>& objects, uint64_t largest_size) {
-  size_t full_count = 0;
-  for (size_t position = 0; position + 1 < objects.size(); ++position) {
-    const DataObject& object = *objects[position];
-    if (object.stat->size == largest_size && objects[position + 1]->index == object.index + 1) ++full_count;
-  }
-  return full_count > 0 && (std::has_single_bit(largest_size) || full_count == objects.back()->index);
+  const uint64_t last_index = objects.back()->index;
+  const uint64_t full_count = absl::c_count_if(objects, [&](const DataObject* object) {
+    return object->index < last_index && object->stat->size == largest_size;
+  });
+  return last_index > 0 && (std::has_single_bit(largest_size) || full_count == last_index);
 }
 
 // A recorded object size is replaced only if an object exceeds it.
@@ -69,7 +67,7 @@ LayoutChoice infer_object_size(const InodeEvidence& evidence, const cephfs::File
     largest_size = std::max(largest_size, std::min(object.stat->size, kMaxObjectSize));
   }
   const bool is_exceeded = largest_size > layout.object_size;
-  if (largest_size == layout.object_size || (is_recorded && !is_exceeded)) return {layout};
+  if (objects.empty() || largest_size == layout.object_size || (is_recorded && !is_exceeded)) return {layout};
   cephfs::FileLayout inferred = layout;
   inferred.stripe_count = 1;
   inferred.stripe_unit = inferred.object_size = largest_size;

@@ -1,9 +1,12 @@
 #include "merge/location.h"
 
 #include <absl/algorithm/container.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <tuple>
+
+#include "base/text.h"
 
 namespace nsrebuild::merge {
 namespace {
@@ -84,6 +87,51 @@ std::optional<Claim> follow_peer_renames(std::vector<PeerRename> renames, const 
   return have_same_location(location, winner) ? std::nullopt : std::optional(location);
 }
 
+// Whether a lost journal entry may have renamed the directory away from `winner` while a peer rank had a
+// replica.
+bool may_have_lost_peer_rename(const InodeEvidence& evidence, const Claim& winner, const Settings& settings) {
+  return settings.ranks.size() > 1 && !settings.incomplete_journal_ranks.empty() &&
+         evidence.peer_renames.empty() && !evidence.has_pending_backtrace &&
+         !cephfs::is_stray_directory(winner.parent) &&
+         absl::c_none_of(evidence.claims, [&](const Claim& claim) {
+           return claim.source == Source::kJournal && have_same_location(claim, winner) &&
+                  !absl::c_linear_search(settings.incomplete_journal_ranks, claim.source_object);
+         });
+}
+
+// A rename does not raise the version of a peer rank's replica, so the backtraces that the peer writes have
+// the new location at an old version. Each rename also rewrites the directory's own backtrace with a version
+// above all earlier claims, so a claim that is as new as that backtrace is of a later location.
+void resolve_stale_replica_rename(const InodeEvidence& evidence, const Settings& settings,
+                                  Resolution& resolution) {
+  const Claim winner = *resolution.location;
+  if (!may_have_lost_peer_rename(evidence, winner, settings)) return;
+  const auto find_claim = [&](Source source, bool is_at_winner) {
+    const auto found = absl::c_find_if(resolution.claims, [&](const Claim& claim) {
+      return claim.source == source && have_same_location(claim, winner) == is_at_winner &&
+             is_valid_location(claim) && !cephfs::is_stray_directory(claim.parent);
+    });
+    return found == resolution.claims.end() ? nullptr : &*found;
+  };
+  const Claim* backtrace = find_claim(Source::kOwnBacktrace, true);
+  const Claim* agreeing = find_claim(Source::kDescendantBacktrace, true);
+  const Claim* contradicting = find_claim(Source::kDescendantBacktrace, false);
+  if (backtrace == nullptr || contradicting == nullptr) return;
+  if (contradicting->version >= backtrace->version) {
+    resolution.findings.push_back(
+        {Finding::kDescendantOverride, "a peer rank recorded a rename at a stale version"});
+    resolution.rule = settings.prefer_dentries ? Rule::kPreferDentries : Rule::kPeerRename;
+    if (settings.prefer_dentries) return;
+    resolution.location = *contradicting;
+    resolution.location->version = winner.version + 1;
+  } else if (agreeing != nullptr && contradicting->version >= agreeing->version) {
+    // One replica had both locations, in an unknown order.
+    resolution.findings.push_back(
+        {Finding::kDescendantOverride, fmt::format("it may have been renamed to '{}' in directory {:#x}",
+                                                   escape_name(contradicting->name), contradicting->parent)});
+  }
+}
+
 }  // namespace
 
 bool is_valid_location(const Claim& claim) {
@@ -122,6 +170,8 @@ void resolve_location(const InodeEvidence& evidence, const Settings& settings, R
       resolution.location = *dentry;
       resolution.rule = Rule::kPreferDentries;
     }
+  } else {
+    resolve_stale_replica_rename(evidence, settings, resolution);
   }
 }
 

@@ -175,9 +175,11 @@ class InodePlacer {
     PrimaryLink& link = placement_.link;
     const bool is_stale = location_ == nullptr || backtrace.has_stale_layout ||
                           Location(backtrace.parent, backtrace.name) != get_location(*location_);
-    link.writes_backtrace = is_stale || backtrace.status != BacktraceState::kReadable;
-    link.marks_data_loss =
-        absl::c_any_of(notes_, [](const FindingNote& note) { return note.finding == Finding::kDataMissing; });
+    for (const FindingNote& note : notes_) {
+      if (!note.loss_marker.empty()) link.loss_marker = note.loss_marker;
+    }
+    link.writes_backtrace =
+        is_stale || backtrace.status != BacktraceState::kReadable || !link.loss_marker.empty();
     if (resolution_.is_directory() && resolution_.summary)
       link.directory_layout = resolution_.summary->layout;
     link.writes_first_pool_backtrace = backtrace.lacks_first_pool_copy;
@@ -247,6 +249,7 @@ class InodePlacer {
       widest = std::max(widest, scope);
       placement_.repairs_objects |= scope == Scope::kFragments || scope == Scope::kBacktrace;
     }
+    if (!placement_.link.loss_marker.empty()) widest = Scope::kDentry;
     placement_.updates_statistics = is_directory ? widest != Scope::kNothing : placement_.repairs_objects;
 
     const Claim* shown = location_ != nullptr ? location_ : find_last_known_location();

@@ -26,9 +26,9 @@ struct PrimaryLink {
   bool writes_backtrace = false;
   bool writes_first_pool_backtrace = false;
   FindingGroup findings;
-  bool marks_data_loss = false;  // These two go with the backtrace: see kLossMarkerXattr.
+  std::string loss_marker;  // These two go with the backtrace: see kLossMarkerXattr.
   CompactLayout directory_layout;
-  NSREBUILD_FIELDS(dentry, writes_backtrace, writes_first_pool_backtrace, findings, marks_data_loss,
+  NSREBUILD_FIELDS(dentry, writes_backtrace, writes_first_pool_backtrace, findings, loss_marker,
                    directory_layout)
 };
 

@@ -19,7 +19,8 @@ struct FindingNote {
   Finding finding = Finding::kStatistics;
   std::string detail;
   uint64_t lost_bytes = 0;  // See AuditRecord.
-  NSREBUILD_FIELDS(finding, detail, lost_bytes)
+  std::string loss_marker;  // The new value of kLossMarkerXattr, or empty to keep it.
+  NSREBUILD_FIELDS(finding, detail, lost_bytes, loss_marker)
 };
 
 // Where the bytes of a dentry are. If both members are empty, the dentry is built from defaults.

@@ -5,6 +5,8 @@
 
 #include <tuple>
 
+#include "merge/absent_objects.h"
+
 namespace nsrebuild::merge {
 namespace {
 
@@ -54,7 +56,8 @@ bool has_distinct_copies(const InodeEvidence& evidence) {
       })) {
     return false;  // The journal connects a stored dentry with its own newest copy.
   }
-  if (evidence.is_created_in_journal && !is_same_inode(first.summary, evidence.journal_primary->summary) &&
+  if (evidence.is_created_in_journal && evidence.journal_primary &&
+      !is_same_inode(first.summary, evidence.journal_primary->summary) &&
       !is_at_first(evidence.journal_primary->parent, evidence.journal_primary->name)) {
     return true;
   }
@@ -144,26 +147,78 @@ DisplacedInode extract_other_copies(InodeEvidence& evidence) {
   return displaced;
 }
 
-}  // namespace
+bool lists_snapshot(const InodeSummary& summary, SnapId id) {
+  return summary.directory &&
+         absl::c_any_of(summary.directory->snapshots,
+                        [&](const cephfs::SnapInfo& snapshot) { return snapshot.id == id; });
+}
 
-std::optional<DisplacedInode> split_reused_number(InodeEvidence& evidence, const Settings& settings) {
-  if (!cephfs::is_regular_inode(evidence.inode)) return std::nullopt;
+bool owns_snapshot(const DisplacedInode& displaced, SnapId id) {
+  if (!displaced.later_directory) return displaced.is_directory;
+  return (displaced.journal_primary && lists_snapshot(displaced.journal_primary->summary, id)) ||
+         absl::c_any_of(displaced.stored_primaries,
+                        [&](const StoredPrimary& stored) { return lists_snapshot(stored.summary, id); });
+}
+
+// Splits `evidence` in two. Each part may still be about several inodes.
+std::optional<DisplacedInode> split_evidence(InodeEvidence& evidence, const Settings& settings) {
   const bool has_both_types = has_file_and_directory(evidence, settings);
   if (!has_both_types && !has_distinct_copies(evidence)) return std::nullopt;
-  evidence.reuse = {evidence.inode};
+  if (!evidence.reuse) evidence.reuse = {evidence.inode};
   for (const Claim& claim : evidence.claims)
     evidence.reuse->max_version = std::max(evidence.reuse->max_version, claim.version);
   DisplacedInode displaced =
       has_both_types ? extract_directory(evidence, settings) : extract_other_copies(evidence);
+  displaced.table_snapshots = extract_elements(
+      evidence.table_snapshots,
+      [&](const cephfs::SnapInfo& snapshot) { return owns_snapshot(displaced, snapshot.id); });
   if (has_stray_claim(displaced.claims) && !has_stray_claim(evidence.claims)) evidence.is_deleted = false;
   return displaced;
 }
 
+void swap_records(DisplacedInode& displaced, InodeEvidence& evidence) {
+  std::swap(displaced.stored_primaries, evidence.stored_primaries);
+  std::swap(displaced.journal_primary, evidence.journal_primary);
+  std::swap(displaced.claims, evidence.claims);
+  std::swap(displaced.table_snapshots, evidence.table_snapshots);
+}
+
+void set_snapshot_directory(std::vector<cephfs::SnapInfo>& snapshots, InodeNumber directory) {
+  for (cephfs::SnapInfo& snapshot : snapshots) snapshot.inode = directory;
+}
+
+}  // namespace
+
+std::vector<DisplacedInode> split_reused_number(InodeEvidence& evidence, const Settings& settings) {
+  std::vector<DisplacedInode> inodes;
+  if (!cephfs::is_regular_inode(evidence.inode)) return inodes;
+  const auto extract_inodes = [&](InodeEvidence& source) {
+    while (auto displaced = split_evidence(source, settings)) inodes.push_back(std::move(*displaced));
+  };
+  extract_inodes(evidence);
+  for (uint32_t index = 0; index < inodes.size(); ++index) {
+    InodeEvidence part{
+        .inode = evidence.inode,
+        .has_pending_backtrace = evidence.has_pending_backtrace && inodes[index].journal_primary,
+        .is_created_in_journal = evidence.is_created_in_journal};
+    swap_records(inodes[index], part);
+    extract_inodes(part);
+    swap_records(inodes[index], part);
+    inodes[index].index = index;
+  }
+  return inodes;
+}
+
 InodeEvidence make_renumbered_evidence(DisplacedInode displaced, InodeNumber former_number,
                                        InodeNumber new_number) {
-  InodeEvidence evidence{new_number, std::move(displaced.stored_primaries),
-                         std::move(displaced.journal_primary)};
-  evidence.claims = std::move(displaced.claims);
+  InodeEvidence evidence{new_number};
+  swap_records(displaced, evidence);
+  const auto renumber_snapshots = [&](InodeSummary& summary) {
+    if (summary.directory) set_snapshot_directory(summary.directory->snapshots, new_number);
+  };
+  for (StoredPrimary& stored : evidence.stored_primaries) renumber_snapshots(stored.summary);
+  if (evidence.journal_primary) renumber_snapshots(evidence.journal_primary->summary);
+  set_snapshot_directory(evidence.table_snapshots, new_number);
   evidence.is_parent = displaced.is_directory;
   evidence.reuse = {former_number};
   return evidence;
@@ -181,7 +236,7 @@ void add_reuse_findings(const InodeEvidence& evidence, Resolution& resolution) {
       (resolution.summary->flags & InodeSummary::kInlineData) == 0) {
     resolution.findings.push_back({Finding::kDataMissing,
                                    fmt::format("its objects belong to inode {:#x}", former_number),
-                                   resolution.file.size});
+                                   resolution.file.size, format_total_loss_marker()});
   }
 }
 
@@ -191,6 +246,13 @@ bool apply_new_parents(Resolution& resolution, std::vector<Verdict>& verdicts) {
   for (const Verdict& verdict : extract_elements(verdicts, is_reparented)) {
     if (!verdict.is_remote) resolution.location->parent = verdict.winner_inode;
     is_moved |= !verdict.is_remote;
+    // The claims decide which snap realms are loaded for the inode.
+    for (Claim& claim : resolution.claims) {
+      if (claim.parent == verdict.parent && claim.name == verdict.name) claim.parent = verdict.winner_inode;
+    }
+    for (SnapshotReference& reference : resolution.snapshots.references) {
+      if (reference.parent == verdict.parent) reference.parent = verdict.winner_inode;
+    }
     for (RemoteLink& link : resolution.remote_links) {
       if (link.claim.parent == verdict.parent && link.claim.name == verdict.name)
         link.claim.parent = verdict.winner_inode;

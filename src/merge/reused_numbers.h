@@ -1,6 +1,6 @@
-// The rules for two inodes that have one number, as after a reset of the inode table.
+// The rules for inodes that have one number, as after a reset of the inode table.
 //
-// An MDS can load only one of them, so the other gets a new number. Data objects are never copied: a
+// An MDS can load only one of them, so the others get new numbers. Data objects are never copied: a
 // directory takes its entries along, and a file leaves its objects to the inode that keeps the number.
 #pragma once
 
@@ -16,13 +16,16 @@ struct DisplacedInode {
   std::vector<StoredPrimary> stored_primaries;
   std::optional<JournalPrimary> journal_primary;
   std::vector<Claim> claims;
-  // Set if a later directory keeps the number, and the dirfrags hold the entries of both.
+  // Set if a later directory has the number too, and the dirfrags hold the entries of both.
   std::optional<StoredPrimary> later_directory;
-  NSREBUILD_FIELDS(is_directory, stored_primaries, journal_primary, claims, later_directory)
+  std::vector<cephfs::SnapInfo> table_snapshots;
+  uint32_t index = 0;  // Among the displaced inodes of its number. An earlier directory has a higher one.
+  NSREBUILD_FIELDS(is_directory, stored_primaries, journal_primary, claims, later_directory, table_snapshots,
+                   index)
 };
 
-// If `evidence` is about two inodes, removes and returns the part about the one that needs a new number.
-std::optional<DisplacedInode> split_reused_number(InodeEvidence& evidence, const Settings& settings);
+// If `evidence` is about several inodes, removes and returns the parts about those that need new numbers.
+std::vector<DisplacedInode> split_reused_number(InodeEvidence& evidence, const Settings& settings);
 InodeEvidence make_renumbered_evidence(DisplacedInode displaced, InodeNumber former_number,
                                        InodeNumber new_number);
 void add_reuse_findings(const InodeEvidence& evidence, Resolution& resolution);

@@ -17,6 +17,7 @@ namespace {
 using merge::BacktraceObject;
 
 constexpr std::string_view kAbsentFirstObjectCounter = "absent_first_objects";
+constexpr std::string_view kMarkedFileCounter = "files_with_loss_marker";
 // A lost backtrace object has this weight. One that may be unwritten has weight 1, if its PG is empty.
 constexpr uint64_t kDamagedPgWeight = 2;
 
@@ -35,6 +36,14 @@ bool expects_no_empty_pg(const merge::PoolOccupancy& pool) {
   return pool.object_count / pool.pg_count >= 6 + uint64_t(std::bit_width(pool.pg_count));
 }
 
+std::string read_loss_marker(InodeNumber inode, const merge::IncompleteFile& file,
+                             store::ObjectReader& reader) {
+  if (!file.has_loss_marker) return {};
+  store::ReadResult object = reader.read_object(
+      {.object = {file.layout.pool, "", cephfs::format_object_name(inode, 0)}, .xattrs = true});
+  return object.xattrs[merge::kLossMarkerXattr];
+}
+
 }  // namespace
 
 void emit_incomplete_file(const merge::InodeEvidence& evidence, const merge::Resolution& resolution,
@@ -47,6 +56,7 @@ void emit_incomplete_file(const merge::InodeEvidence& evidence, const merge::Res
   if (pool == pools.end()) return;
   if (merge::is_intact_file(resolution)) file->dentry = evidence.stored_primaries.front();
   if (file->size > 0) emitter.emit_record(kIncompleteFilesDataset, evidence.inode, *file);
+  if (file->has_loss_marker) context.add_counter(kMarkedFileCounter, 1);
 
   if (file->backtrace_object == BacktraceObject::kPresent) return;
   if (file->size > 0) context.add_counter(kAbsentFirstObjectCounter, 1);
@@ -68,7 +78,8 @@ bool find_damaged_pgs(const engine::StageResult& resolved, StageParameters& para
       }
     }
   }
-  return !parameters.damaged_pgs.empty() || get_count(resolved.counters, kAbsentFirstObjectCounter) > 0;
+  return !parameters.damaged_pgs.empty() || get_count(resolved.counters, kAbsentFirstObjectCounter) > 0 ||
+         get_count(resolved.counters, kMarkedFileCounter) > 0;
 }
 
 void check_objects(engine::TaskContext& context) {
@@ -82,12 +93,14 @@ void check_objects(engine::TaskContext& context) {
       const cephfs::FileLayout layout = merge::expand_layout(file.layout);
       const merge::PoolOccupancy& pool = parameters.pool_occupancies.at(layout.pool);
       const auto damaged = parameters.damaged_pgs.find(layout.pool);
-      const std::optional<merge::FindingNote> note =
-          merge::classify_absent_objects(file, [&](uint64_t index) {
+      const std::optional<merge::FindingNote> note = merge::classify_absent_objects(
+          file,
+          [&](uint64_t index) {
             return damaged != parameters.damaged_pgs.end() &&
                    absl::c_binary_search(damaged->second,
                                          compute_object_pg(pool, layout.pool_namespace, inode, index));
-          });
+          },
+          read_loss_marker(inode, file, context.get_store()));
       if (!note) continue;
       emitter.emit_record(
           kVerdictsDataset, inode,

@@ -33,8 +33,8 @@ void Emitter::emit_primary_link(InodeNumber inode, InodeNumber parent, const std
   const std::optional<merge::FileState> file = link.dentry ? link.dentry->file : std::nullopt;
   if (link.writes_backtrace) {
     const int64_t pool = file ? file->layout.pool : get_settings().metadata_pool;
-    emit_path_request(parent, BacktraceRequest{inode, name, version, pool, file, link.marks_data_loss,
-                                               link.directory_layout});
+    emit_path_request(
+        parent, BacktraceRequest{inode, name, version, pool, file, link.loss_marker, link.directory_layout});
   }
   if (link.writes_first_pool_backtrace) {
     emit_path_request(parent,

@@ -151,7 +151,8 @@ void require_no_detached_pool(const engine::StageResult& resolved, const merge::
     const uint64_t inode_count = get_count(resolved.counters, get_detached_pool_counter(pool));
     if (inode_count == 0) continue;
     message += fmt::format(
-        "{0} inodes use pool '{1}', which the MDS map lacks: run `ceph fs add_data_pool {2} {1}`; ",
+        "{0} inodes use pool '{1}', which the MDS map lacks: run `ceph osd pool application rm {1} cephfs "
+        "data` and `ceph fs add_data_pool {2} {1}`; ",
         inode_count, name, settings.filesystem_name);
   }
   if (!message.empty()) throw Error(message + "then repeat this command", ExitCode::kRefused);
@@ -177,9 +178,12 @@ class StageSequence {
     engine::StageResult result = runner_.run_stage(spec);
     for (const auto& [name, count] : result.counters) totals_.counters[name] += count;
     for (const auto& [name, count] : result.record_counts) totals_.record_counts[name] += count;
+    for (const auto& [name, value] : result.maxima)
+      totals_.maxima[name] = std::max(totals_.maxima[name], value);
     return result;
   }
 
+  const engine::StageResult& get_totals() const { return totals_; }
   uint64_t get_counter(std::string_view name) const { return get_count(totals_.counters, name); }
   uint64_t get_record_count(std::string_view dataset) const {
     return get_count(totals_.record_counts, dataset);
@@ -211,11 +215,13 @@ PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& setti
 
   const engine::StageResult resolved = stages.run_stage(kResolveInodes);
   require_no_detached_pool(resolved, settings);
-  plan_snap_table(runner, resolved, summary, parameters);
   if (stages.get_record_count(kDisplacedInodesDataset) > 0) {
-    parameters.renumbering_mask = choose_renumbering_mask(runner);
+    parameters.renumbering_masks =
+        choose_renumbering_masks(runner, get_count(resolved.maxima, kDisplacedInodeMaximum));
     stages.run_stage(kRenumberInodes);
   }
+  // Renumbered directories have snapshots too.
+  plan_snap_table(runner, stages.get_totals(), summary, parameters);
   if (find_damaged_pgs(resolved, parameters)) stages.run_stage(kCheckObjects);
   parameters.may_have_lost_renames = !parameters.settings.incomplete_journal_ranks.empty() ||
                                      stages.get_counter(kIncompleteDirectoryCounter) > 0;

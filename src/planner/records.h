@@ -52,7 +52,8 @@ struct InspectFragments {
 struct Renumbering {
   InodeNumber new_number = 0;
   std::optional<merge::StoredPrimary> later_directory;
-  NSREBUILD_FIELDS(new_number, later_directory)
+  uint32_t index = 0;
+  NSREBUILD_FIELDS(new_number, later_directory, index)
 };
 struct NameRecord {
   std::string name;
@@ -91,9 +92,9 @@ struct BacktraceRequest {
   uint64_t version = 0;
   int64_t object_pool = -1;
   std::optional<merge::FileState> file;
-  bool marks_data_loss = false;
+  std::string loss_marker;
   merge::CompactLayout directory_layout;
-  NSREBUILD_FIELDS(inode, name, version, object_pool, file, marks_data_loss, directory_layout)
+  NSREBUILD_FIELDS(inode, name, version, object_pool, file, loss_marker, directory_layout)
 };
 using PathRequest = std::variant<AuditRequest, BacktraceRequest>;
 
@@ -189,11 +190,11 @@ struct StageParameters {
   std::vector<merge::FindingNote> system_findings;
   merge::PoolOccupancies pool_occupancies;
   std::map<int64_t, std::vector<uint32_t>>
-      damaged_pgs;                    // By data pool, the PGs that lost objects, ascending.
-  bool may_have_lost_renames = true;  // See merge::NameContest.
-  InodeNumber renumbering_mask = 0;
+      damaged_pgs;                             // By data pool, the PGs that lost objects, ascending.
+  bool may_have_lost_renames = true;           // See merge::NameContest.
+  std::vector<InodeNumber> renumbering_masks;  // By merge::DisplacedInode::index.
   NSREBUILD_FIELDS(settings, settles_statistics, has_custom_layouts, snapshot_history, new_directory_inodes,
-                   system_findings, pool_occupancies, damaged_pgs, may_have_lost_renames, renumbering_mask)
+                   system_findings, pool_occupancies, damaged_pgs, may_have_lost_renames, renumbering_masks)
 
   bool infers_attributes() const { return settings.infer_owners || has_custom_layouts; }
 };

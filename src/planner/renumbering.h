@@ -8,12 +8,16 @@ namespace nsrebuild::planner {
 
 // Key: the reused number. merge::DisplacedInode.
 constexpr std::string_view kDisplacedInodesDataset = "displaced_inodes";
+// The highest count of displaced inodes of one number.
+constexpr std::string_view kDisplacedInodeMaximum = "displaced_inodes_per_number";
 
-// Returns a mask whose XOR with any inode number in use is an unused number of the same rank.
-InodeNumber choose_renumbering_mask(engine::DatasetReader& reader);
+// Returns masks whose XORs with the inode numbers in use are distinct, unused numbers of the same ranks.
+std::vector<InodeNumber> choose_renumbering_masks(engine::DatasetReader& reader, size_t mask_count);
 
-// Whether `entry`, which has its name in a dirfrag of the reused number, belongs to the renumbered directory.
-bool follows_renumbering(const merge::Contender& entry, const Renumbering& renumbering,
-                         const merge::Settings& settings, store::ObjectReader& reader);
+// Returns the new number of the directory that `entry` belongs to, or 0 if that directory keeps its number.
+// `renumberings` are those of entry.claim.parent, by ascending index. `last` is that of the entry's dentry.
+InodeNumber find_new_parent(const merge::Contender& entry, cephfs::SnapId last,
+                            std::span<const Renumbering> renumberings, const merge::Settings& settings,
+                            store::ObjectReader& reader);
 
 }  // namespace nsrebuild::planner

@@ -86,10 +86,11 @@ class InodeResolver {
     for (const auto cursor = context_.open_cursor(kDisplacedInodesDataset, context_.get_range());
          cursor->is_valid(); cursor->advance()) {
       const InodeNumber former_number = get_key_inode(cursor->get_key());
-      const InodeNumber new_number = former_number ^ emitter_.get_parameters().renumbering_mask;
       auto displaced = deserialize<merge::DisplacedInode>(cursor->get_payload());
+      const InodeNumber new_number =
+          former_number ^ emitter_.get_parameters().renumbering_masks.at(displaced.index);
       if (displaced.is_directory)
-        emit_name(former_number, {"", Renumbering{new_number, displaced.later_directory}});
+        emit_name(former_number, {"", Renumbering{new_number, displaced.later_directory, displaced.index}});
       emit_resolution(merge::make_renumbered_evidence(std::move(displaced), former_number, new_number));
     }
     finish_batch();
@@ -121,8 +122,10 @@ class InodeResolver {
       });
     }
     merge::adopt_inherited_dentries(evidence_);
-    if (const auto displaced = merge::split_reused_number(evidence_, settings_))
-      emitter_.emit_record(kDisplacedInodesDataset, evidence_.inode, *displaced);
+    for (const merge::DisplacedInode& displaced : merge::split_reused_number(evidence_, settings_)) {
+      emitter_.emit_record(kDisplacedInodesDataset, evidence_.inode, displaced);
+      context_.raise_maximum(kDisplacedInodeMaximum, displaced.index + 1);
+    }
     resolve_or_wait(evidence_);
   }
 

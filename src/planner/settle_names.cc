@@ -37,11 +37,11 @@ struct NameState {
   std::map<cephfs::SnapId, merge::JournalSnapshotDentry> snapshot_dentries;  // The newest for each `last`.
   std::optional<cephfs::Frag> stored_leaf;  // Absent if there is nothing to read.
   bool is_leaf_incomplete = false;
-  std::shared_ptr<const Renumbering> renumbering;
+  std::shared_ptr<const std::vector<Renumbering>> renumberings;  // Null if the parent has none.
 
   bool is_contested() const {
     return !contest.contenders.empty() || contest.null_dentry || contest.replacement ||
-           contest.is_parent_deleted || !misplaced.empty() || renumbering;
+           contest.is_parent_deleted || !misplaced.empty() || renumberings;
   }
 
   void add_snapshot_dentry(merge::JournalSnapshotDentry dentry) {
@@ -107,6 +107,16 @@ class NameSettler {
     return get_dirfrag_object(emitter_.get_settings().metadata_pool, {directory, frag});
   }
 
+  // Returns the number that the directory of the snapshot dentry `value` has after the repair.
+  InodeNumber find_snapshot_parent(const NameState& state, cephfs::SnapId last, const std::string& value) {
+    if (!state.renumberings) return state.parent;
+    if (cephfs::Dentry dentry; !scan::try_decode_dentry(value, last, dentry)) return state.parent;
+    const InodeNumber new_parent =
+        find_new_parent(make_stored_contender(state, {.value = value}), last, *state.renumberings,
+                        emitter_.get_settings(), context_.get_store());
+    return new_parent != 0 ? new_parent : state.parent;
+  }
+
   // Collects the entries that are outside their leaf, and all head entries of a parent that can have none.
   // With `lists_all_names`, every other name gets a state too.
   NameStates read_misplaced_entries(InodeNumber parent, const merge::DirectoryState& directory,
@@ -123,7 +133,9 @@ class NameSettler {
         if (is_well_placed && !lists_all_names) return;
         const std::string name(key->name);
         NameState& state = states.try_emplace(name, NameState{parent, name}).first->second;
-        if (is_well_placed) return;
+        state.renumberings = renumberings_;
+        if (is_well_placed && (key->is_head() || find_snapshot_parent(state, key->last, value) == parent))
+          return;
         if (key->is_head()) {
           state.misplaced.push_back(
               {fragment.frag, fragment.fnode ? fragment.fnode->version : 0, std::move(value)});
@@ -142,13 +154,17 @@ class NameSettler {
     const DirectoryRow row = rows_.read_last(key).value_or(DirectoryRow{});
     const merge::DirectoryState directory =
         resolutions_.read_last(key).value_or(merge::Resolution{}).directory;
+    renumberings_.reset();
     NameStates misplaced = read_misplaced_entries(parent, directory, row, row.is_deleted);
-    renumbering_.reset();
     std::optional<NameState> current;
     names_.read_group(key, [&](NameRecord&& record) {
       // Its empty name sorts before those of the entries.
       if (auto* renumbering = std::get_if<Renumbering>(&record.value)) {
-        renumbering_ = std::make_shared<Renumbering>(std::move(*renumbering));
+        if (!renumberings_) renumberings_ = std::make_shared<std::vector<Renumbering>>();
+        renumberings_->push_back(std::move(*renumbering));
+        absl::c_sort(*renumberings_, [](const Renumbering& left, const Renumbering& right) {
+          return left.index < right.index;
+        });
         misplaced = read_misplaced_entries(parent, directory, row, true);
       }
       if (current && current->name != record.name) enqueue_name(*std::exchange(current, {}), directory, row);
@@ -163,9 +179,13 @@ class NameSettler {
   }
 
   void enqueue_name(NameState state, const merge::DirectoryState& directory, const DirectoryRow& row) {
-    if (!row.is_in_tree()) state.snapshot_dentries.clear();
+    state.renumberings = renumberings_;
+    if (!row.is_in_tree()) {
+      std::erase_if(state.snapshot_dentries, [&](const auto& entry) {
+        return find_snapshot_parent(state, entry.first, entry.second.encoded_dentry) == state.parent;
+      });
+    }
     state.contest.is_parent_deleted = row.is_deleted;
-    state.renumbering = renumbering_;
     if (!state.is_contested() && state.snapshot_dentries.empty()) return;
     state.contest.is_parent_closed = !row.accepts_entries();
     const FragmentSummary* leaf =
@@ -216,13 +236,13 @@ class NameSettler {
   std::vector<std::pair<InodeNumber, Verdict>> settle_renumbered_name(const NameState& state) {
     auto verdicts = merge::settle_name({state.contest.contenders, state.contest.null_dentry});
     for (const Contender& contender : state.contest.contenders) {
-      if (absl::c_any_of(verdicts, [&](const auto& entry) { return entry.first == contender.inode; }) ||
-          !follows_renumbering(contender, *state.renumbering, emitter_.get_settings(),
-                               context_.get_store())) {
+      if (absl::c_any_of(verdicts, [&](const auto& entry) { return entry.first == contender.inode; }))
         continue;
-      }
+      const InodeNumber new_parent = find_new_parent(contender, cephfs::kHeadSnapId, *state.renumberings,
+                                                     emitter_.get_settings(), context_.get_store());
+      if (new_parent == 0) continue;
       verdicts.emplace_back(contender.inode, merge::make_verdict(Verdict::kReparented, contender));
-      verdicts.back().second.winner_inode = state.renumbering->new_number;
+      verdicts.back().second.winner_inode = new_parent;
     }
     return verdicts;
   }
@@ -249,7 +269,7 @@ class NameSettler {
       contest.stored_fnode_version = 0;
     contest.may_have_lost_renames = emitter_.get_parameters().may_have_lost_renames;
     for (const auto& [inode, verdict] :
-         state.renumbering ? settle_renumbered_name(state) : merge::settle_name(std::move(contest))) {
+         state.renumberings ? settle_renumbered_name(state) : merge::settle_name(std::move(contest))) {
       emit_verdict(inode, verdict);
       if (verdict.kind == Verdict::kNoted || verdict.kind == Verdict::kReparented) continue;
       // The cycle check must not follow the lost link. fill_lost_found revises the row again.
@@ -282,7 +302,8 @@ class NameSettler {
 
   void restore_snapshot_dentries(NameState& state) {
     for (auto& [last, candidate] : state.snapshot_dentries) {
-      const std::string* value = find_stored_value(state, last);
+      const InodeNumber parent = find_snapshot_parent(state, last, candidate.encoded_dentry);
+      const std::string* value = parent == state.parent ? find_stored_value(state, last) : nullptr;
       cephfs::Dentry stored;
       if (value != nullptr && scan::try_decode_dentry(*value, last, stored) &&
           (!stored.is_primary() || stored.store.inode.version >=
@@ -291,12 +312,12 @@ class NameSettler {
       }
       if (!cephfs::is_valid_dentry_name(state.name)) continue;
       emitter_.emit_entry_change(
-          state.parent, merge::PutSnapshotDentry{state.name, last, std::move(candidate.encoded_dentry)});
+          parent, merge::PutSnapshotDentry{state.name, last, std::move(candidate.encoded_dentry)});
       const Finding finding =
           candidate.version == 0 ? Finding::kDentryMisplaced : Finding::kSnapshotDentryRestored;
-      emitter_.emit_findings({{state.parent,
+      emitter_.emit_findings({{parent,
                                state.name,
-                               {.inode = state.parent, .file_type = DT_DIR},
+                               {.inode = parent, .file_type = DT_DIR},
                                {{finding, "last snapshot " + std::to_string(last)}}}});
     }
   }
@@ -306,7 +327,7 @@ class NameSettler {
   engine::GroupReader<NameRecord> names_;
   engine::GroupReader<merge::Resolution> resolutions_;
   engine::GroupReader<DirectoryRow> rows_;
-  std::shared_ptr<const Renumbering> renumbering_;  // Of the directory that is being collected.
+  std::shared_ptr<std::vector<Renumbering>> renumberings_;  // Of the directory that is being collected.
   std::deque<NameState> waiting_;
   ReadBatch reads_;
 };

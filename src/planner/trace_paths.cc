@@ -185,7 +185,7 @@ class PathTracer {
         edit.xattrs[cephfs::kLayoutXattr] = cephfs::encode_layout(merge::expand_layout(request.file->layout));
         if (request.file->symlink_target)
           edit.xattrs[cephfs::kSymlinkXattr] = cephfs::encode_symlink_target(*request.file->symlink_target);
-        if (request.marks_data_loss) edit.xattrs[merge::kLossMarkerXattr] = "1";
+        if (!request.loss_marker.empty()) edit.xattrs[merge::kLossMarkerXattr] = request.loss_marker;
       }
     } else if (request.directory_layout.pool >= 0) {
       edit.xattrs[cephfs::kLayoutXattr] =

@@ -62,6 +62,7 @@ def test_files_of_a_lost_pg_are_named(cluster, is_journal_lost):
     cluster.fail_flushed_filesystem()
     cluster.recover_filesystem()
     assert read_findings(cluster, "data-missing").keys() == lost_bytes.keys() - {"/small/f0"}
+    assert read_findings(cluster, "data-uncertain").keys() == uncertain_paths
     assert_usable(cluster)
 
 

@@ -102,3 +102,28 @@ def renames_that_only_a_peer_journal_records(cluster):
     cluster.fail_filesystem()
     damage.delete_journal(cluster, 0)
     return Expectation(tree, {"moved"})
+
+
+@register_case(ranks=2)
+def rename_that_only_backtraces_of_a_peer_record(cluster):
+    client = cluster.mount_client()
+    create_files(client, "/parent/project/pinned", 1)
+    flush_changes(cluster, client)
+    cluster.pin_directory(client, "/parent/project/pinned", 1)
+    client.chdir("/parent/project/pinned")
+    tree = {path.replace("project", "renamed"): entry for path, entry in client.snapshot_tree().items()}
+    tree["/parent/renamed/pinned/f1"] = tree.pop("/parent/renamed/pinned/f0")
+    # These raise the stored version above that of rank 1's replica.
+    for _ in range(4):
+        client.setxattr("/parent/project", "user.label", b"private", 0)
+        client.removexattr("/parent/project", "user.label")
+    flush_changes(cluster, client)
+    client.rename("/parent/project", "/parent/renamed")
+    client.rename("f0", "f1")
+    client.sync_fs()
+    cluster.flush_journals([1])
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    for rank in range(2):
+        damage.delete_journal(cluster, rank)
+    return Expectation(tree, {"moved", "descendant-override"})

@@ -1,6 +1,7 @@
 // The rules for times, object sizes, absent objects, leaked objects, peer renames and reused inode numbers.
 #include "finding_fixture.h"
 #include "merge/absent_objects.h"
+#include "merge/resolve.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -33,15 +34,55 @@ class FileRulesTest : public FindingTest {
     fs.write_object({.object = get_dirfrag(directory_a), .omap_header = cephfs::encode_fnode(fnode)});
   }
 
-  // Stores a later inode with `number` as /c/later.
-  void reuse_number(InodeNumber number, uint32_t mode, uint64_t size = 0) {
+  // Stores a later inode with `number` as `name` in /c.
+  void reuse_number(InodeNumber number, uint32_t mode, uint64_t size = 0, const std::string& name = "later",
+                    uint32_t birth_seconds = 5000) {
     cephfs::Inode inode =
-        cephfs::make_inode(number, mode, {5000, 0},
+        cephfs::make_inode(number, mode, {birth_seconds, 0},
                            S_ISDIR(mode) ? cephfs::FileLayout{} : cephfs::make_default_layout(kDataPool));
     inode.size = size;
-    fs.write_dentry(directory_c, "later", cephfs::make_primary_dentry({inode}));
+    fs.write_dentry(directory_c, name, cephfs::make_primary_dentry({inode}));
     fs.write_backtrace(S_ISDIR(mode) ? kMetadataPool : kDataPool, number,
-                       {{directory_c, "later", 1}, {kRoot, "c", 1}});
+                       {{directory_c, name, 1}, {kRoot, "c", 1}});
+  }
+
+  // Gives /a snapshot 2, which has the entry "old". Returns the omap key of that snapshot dentry.
+  std::string create_snapshot() {
+    const cephfs::SnapInfo snapshot{.id = 2, .inode = directory_a, .name = "backup"};
+    fs.edit_dentry(kRoot, "a", [&](cephfs::Dentry& dentry) {
+      dentry.store.snap_blob = cephfs::encode_snap_realm({.sequence = 2, .snapshots = {{2, snapshot}}});
+      dentry.store.old_inodes[2] = {2, dentry.store.inode};
+    });
+    fs.write_object({.object = {kMetadataPool, "", cephfs::kSnapTableObjectName},
+                     .replace_data = cephfs::encode_snap_table(
+                         {.last_snap = 2, .snapshots = {{2, snapshot}}, .last_created = 2})});
+    cephfs::Dentry dentry = fs.read_dentry(directory_a, "file");
+    dentry.store.inode.number = fs.allocate_inode();
+    dentry.store.inode.size = 0;
+    std::string omap_key = cephfs::format_dentry_key("old", 2);
+    fs.write_object(
+        {.object = get_dirfrag(directory_a), .set_omap = {{omap_key, cephfs::encode_dentry(dentry)}}});
+    fs.recover();
+    return omap_key;
+  }
+
+  void expect_snapshot_follows_renumbering(uint32_t later_mode) {
+    const std::string omap_key = create_snapshot();
+    reuse_number(directory_a, later_mode);
+    recover_and_verify();
+    const InodeNumber new_number = find_inode("/a");
+    EXPECT_NE(new_number, directory_a);
+    EXPECT_THAT(fs.read_object(get_dirfrag(new_number)).omap, Contains(::testing::Key(omap_key)));
+    EXPECT_THAT(fs.read_object(get_dirfrag(directory_a)).omap, Not(Contains(::testing::Key(omap_key))));
+    const cephfs::InodeStore& store = tree.at("/a").store;
+    EXPECT_EQ(cephfs::decode_snap_realm(store.snap_blob).snapshots.at(2).inode, new_number);
+    EXPECT_EQ(store.old_inodes.at(2).inode.number, new_number);
+    EXPECT_EQ(tree.at("/a/file").first, 2);
+    EXPECT_EQ(tree.at("/c/later").store.snap_blob, "");
+    const std::string table = fs.read_object({kMetadataPool, "", cephfs::kSnapTableObjectName}).data;
+    EXPECT_EQ(cephfs::decode_snap_table(table).snapshots.at(2).inode, new_number);
+    ASSERT_THAT(outcome.list_codes(new_number), Contains("snapshot-incomplete"));
+    EXPECT_EQ(outcome.get_record(new_number, Finding::kSnapshotIncomplete).path, "/a/.snap/backup");
   }
 };
 
@@ -74,7 +115,7 @@ TEST_F(FileRulesTest, DirectoryGetsTheMtimeOfAJournaledFnode) {
   EXPECT_EQ(get_inode("/c").ctime, fnode.fragstat.mtime);
 }
 
-TEST_F(FileRulesTest, ObjectSizeFollowsFullObjectsOnly) {
+TEST_F(FileRulesTest, ObjectSizeFollowsTheLargestObject) {
   struct Case {
     std::map<uint64_t, size_t> object_sizes;
     uint64_t expected_object_size = 0;
@@ -83,7 +124,11 @@ TEST_F(FileRulesTest, ObjectSizeFollowsFullObjectsOnly) {
                                             {{{0, 5 * kMebibyte}}, 8 * kMebibyte},
                                             {{{0, 65536}, {1, 9}, {5, 9}}, 65536},
                                             {{{0, 196608}, {1, 9}, {5, 9}}, 4 * kMebibyte},
-                                            {{{0, 65536}, {2, 9}}, 4 * kMebibyte},
+                                            {{{0, 65536}, {2, 9}}, 65536},
+                                            {{{0, kMebibyte}, {2, kMebibyte}, {7, 9}}, kMebibyte},
+                                            {{{0, 9}, {3, 65536}}, 65536},
+                                            {{{0, 65536}}, 4 * kMebibyte},
+                                            {{{0, 65537}, {2, 9}}, 4 * kMebibyte},
                                             {{{0, 4096}, {1, 9}}, 4 * kMebibyte}}) {
     const InodeNumber inode = fs.allocate_inode();
     for (const auto& [index, size] : test.object_sizes) write_data(inode, index, size);
@@ -129,6 +174,33 @@ TEST_F(FileRulesTest, FirstObjectThatMayBeUnwrittenIsUncertain) {
   fs.write_object({.object = get_data_object(nested), .remove = true});
   recover_and_verify();
   EXPECT_EQ(outcome.list_codes(nested), (Codes{"backtrace-missing", "data-uncertain"}));
+}
+
+TEST_F(FileRulesTest, UncertainFirstObjectIsReportedUntilTheFileIsWritten) {
+  fs.write_journal({});
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  EXPECT_THAT(fs.recover().list_codes(file), Contains("data-uncertain"));
+  outcome = fs.recover();
+  EXPECT_EQ(outcome.list_codes(file), Codes{"data-uncertain"});
+  EXPECT_EQ(outcome.summary.object_change_count, 0);
+  write_data(file, 0, 7);
+  EXPECT_EQ(fs.recover().list_codes(file), Codes{});
+}
+
+TEST_F(FileRulesTest, UncertainLaterObjectIsReportedAfterItsPgIsRepaired) {
+  constexpr uint64_t kObjectCount = 256;
+  fs.edit_dentry(directory_a, "file",
+                 [](cephfs::Dentry& dentry) { dentry.store.inode.size = kObjectCount * 4 * kMebibyte; });
+  EXPECT_THAT(fs.recover().list_codes(file), Not(Contains("data-uncertain")));
+  write_complete_journal();
+  fs.write_object({.object = get_data_object(nested), .remove = true});
+  const std::string detail = fs.recover().get_record(file, Finding::kDataUncertain).detail;
+  write_data(nested, 0, 7);
+  outcome = fs.recover();
+  EXPECT_EQ(outcome.get_record(file, Finding::kDataUncertain).detail, detail);
+  EXPECT_EQ(outcome.summary.object_change_count, 0);
+  for (uint64_t index = 1; index < kObjectCount; ++index) write_data(file, index, 1);
+  EXPECT_EQ(fs.recover().list_codes(file), Codes{});
 }
 
 TEST(AbsentObjectsTest, CountsTheBytesOfAbsentObjectsInDamagedPgs) {
@@ -217,6 +289,101 @@ TEST_F(FileRulesTest, PeerRenameAppliesOnlyFromTheWinningLocation) {
   EXPECT_EQ(find_inode("/y/b/nested"), nested);
   EXPECT_EQ(outcome.get_record(directory_a, Finding::kMoved).rule, merge::Rule::kPeerRename);
   EXPECT_EQ(find_inode("/c"), directory_c);
+}
+
+// A directory whose dentry is "stored" at version 100, and which a descendant calls "renamed" at version 50.
+class StaleReplicaTest : public ::testing::Test {
+ protected:
+  merge::Resolution resolve_directory(uint64_t backtrace_version,
+                                      uint64_t agreeing_descendant_version) const {
+    constexpr InodeNumber kInode = cephfs::kFirstRegularInode;
+    constexpr InodeNumber kRoot = cephfs::kRootInode;
+    cephfs::Inode inode = cephfs::make_inode(kInode, S_IFDIR | 0700, {1000, 0});
+    inode.version = 100;
+    merge::InodeEvidence evidence{kInode};
+    evidence.add_record(merge::StoredPrimary{{kRoot, {}, "stored"},
+                                             merge::summarize_inode(cephfs::make_primary_dentry({inode}))});
+    evidence.add_record(merge::OwnBacktrace{.object_pool = kMetadataPool,
+                                            .parent = kRoot,
+                                            .name = "stored",
+                                            .version = backtrace_version,
+                                            .depth = 1});
+    evidence.add_record(merge::AncestorClaim{kRoot, "renamed", 50, kInode + 1});
+    evidence.add_record(merge::AncestorClaim{kRoot, "stored", agreeing_descendant_version, kInode + 2});
+    return merge::resolve_inode(evidence, settings);
+  }
+
+  static bool needs_review(const merge::Resolution& resolution) {
+    return absl::c_any_of(resolution.findings, [](const merge::FindingNote& note) {
+      return note.finding == Finding::kDescendantOverride;
+    });
+  }
+
+  merge::Settings settings{.metadata_pool = kMetadataPool,
+                           .data_pools = {kDataPool},
+                           .ranks = {0, 1},
+                           .incomplete_journal_ranks = {0}};
+};
+
+TEST_F(StaleReplicaTest, RenameAfterTheOwnBacktraceApplies) {
+  for (const uint64_t backtrace_version : {40, 50}) {
+    const merge::Resolution resolution = resolve_directory(backtrace_version, 100);
+    EXPECT_EQ(resolution.location.value().name, "renamed");
+    EXPECT_TRUE(needs_review(resolution));
+  }
+  settings.prefer_dentries = true;
+  EXPECT_EQ(resolve_directory(40, 100).location.value().name, "stored");
+}
+
+TEST_F(StaleReplicaTest, RenameOfUnknownDirectionIsReported) {
+  const merge::Resolution resolution = resolve_directory(100, 50);
+  EXPECT_EQ(resolution.location.value().name, "stored");
+  EXPECT_TRUE(needs_review(resolution));
+}
+
+TEST_F(StaleReplicaTest, EarlierNameIsIgnored) {
+  EXPECT_FALSE(needs_review(resolve_directory(100, 100)));
+  settings.ranks = {0};
+  EXPECT_FALSE(needs_review(resolve_directory(40, 50)));
+  settings.ranks = {0, 1};
+  settings.incomplete_journal_ranks.clear();
+  EXPECT_EQ(resolve_directory(40, 50).location.value().name, "stored");
+}
+
+TEST_F(FileRulesTest, SnapshotFollowsADirectoryThatLosesItsNumberToAFile) {
+  expect_snapshot_follows_renumbering(S_IFREG | 0600);
+}
+
+TEST_F(FileRulesTest, SnapshotFollowsADirectoryThatLosesItsNumberToADirectory) {
+  expect_snapshot_follows_renumbering(S_IFDIR | 0700);
+}
+
+TEST_F(FileRulesTest, SnapshotThatNamesADirectoryByItsFormerNumberIsIncomplete) {
+  create_snapshot();
+  fs.write_object({.object = get_dirfrag(directory_a),
+                   .set_omap = {{cephfs::format_dentry_key("former", 2),
+                                 cephfs::encode_dentry(cephfs::make_remote_dentry(directory_b, DT_DIR))}}});
+  reuse_number(directory_b, S_IFREG | 0600);
+  EXPECT_EQ(fs.recover().get_record(directory_a, Finding::kSnapshotIncomplete).path, "/a/.snap/backup");
+}
+
+TEST_F(FileRulesTest, EachOfFiveInodesWithOneNumberKeepsItsPath) {
+  std::map<std::string, InodeNumber> expected_inodes = {{"/a/file", file}, {"/c/regular", directory_a}};
+  for (const uint32_t birth_seconds : {5000, 7000}) {
+    const std::string name = std::to_string(birth_seconds);
+    expected_inodes[fmt::format("/c/{0}/{0}", name)] = fs.add_file(directory_a, name);
+    fs.edit_dentry(directory_a, name, [&](cephfs::Dentry& dentry) {
+      dentry.store.inode.ctime = dentry.store.inode.btime = {birth_seconds + 1, 0};
+    });
+    reuse_number(directory_a, S_IFDIR | 0700, 0, name, birth_seconds);
+  }
+  reuse_number(directory_a, S_IFREG | 0600, 3, "regular", 8000);
+  reuse_number(directory_a, S_IFREG | 0600, 0, "empty", 9000);
+  write_data(directory_a, 0, 3);
+  recover_and_verify();
+  for (const auto& [path, inode] : expected_inodes) EXPECT_EQ(find_inode(path), inode) << path;
+  for (const char* path : {"/a", "/c/5000", "/c/7000", "/c/regular", "/c/empty"})
+    EXPECT_EQ(outcome.get_record(find_inode(path), Finding::kInodeReused).path, path);
 }
 
 TEST_F(FileRulesTest, DirectoryGetsANewNumberIfAFileHasIts) {

@@ -29,6 +29,9 @@ class FindingTest : public ::testing::Test {
     const RecoveryOutcome second = fs.recover(options);
     EXPECT_EQ(second.summary.object_change_count, 0);
     for (const merge::AuditRecord& record : second.audit_log) {
+      if (record.finding == Finding::kDataUncertain &&
+          outcome.list_codes(record.inode).contains("data-uncertain"))
+        continue;
       // No MDS has run, so a truncation is still unfinished.
       EXPECT_THAT(record.finding, ::testing::AnyOf(Finding::kDataUnreferenced, Finding::kTruncateInterrupted))
           << audit::get_finding_info(record.finding).code << " " << record.path;
