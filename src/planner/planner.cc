@@ -126,6 +126,7 @@ std::vector<ProjectSummary> summarize_projects(engine::DatasetReader& reader) {
       projects.push_back({partial.name});
     }
     projects.back().possible_symlink_count += partial.possible_symlink_count;
+    projects.back().missing_entry_count += partial.missing_entry_count;
     for (const auto& [finding, count] : partial.finding_counts)
       projects.back().finding_counts[finding] += count;
   }
