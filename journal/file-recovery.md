@@ -25,9 +25,11 @@ journal no longer asks for that.
 ## Object size
 
 `cephfs-data-scan` takes the largest object's size if it is a power of two. That also turns a sparse file of the default
-layout, with 1 MiB at offset 0 and 4 bytes at 12 MiB, into one of 3 MiB. nsrebuild also requires that an object of that size
-is followed by the next index. It gives up the reverse case, a file with small objects whose only full objects precede
-holes, since the default layout is far more common. It also finds sizes that are not powers of two. A stripe unit below the
+layout, with 1 MiB at offset 0 and 4 bytes at 12 MiB, into one of 3 MiB. The first rule therefore also required that an object of
+that size is followed by the next index. But a sparse file with 1 MiB objects has the very same objects, and that rule gave it
+wrong offsets without a finding, where the stock tool is right. Nothing tells the two apart: a file with no `layout` xattr has
+no backtrace that names its directory either. nsrebuild now chooses as the stock tool does, and reports each such file.
+It also finds sizes that are not powers of two. A stripe unit below the
 object size cannot be derived from sizes, so the finding asks for review.
 
 ## What a backtrace write contains

@@ -24,3 +24,8 @@ write pending, or may have had, an absent object 0 is now uncertain.
 Leaving object 0 absent would let a scrub find the file again. But the filesystem would not scrub clean, and the MDS
 finds the target of a hard link through its backtrace. So the backtrace is written with a marker xattr, and each recovery
 reports the file until object 0 has data again.
+
+The first marker was a flag, and only `data-missing` set it. An uncertain file was then forgotten once its object 0 existed
+or its PG had new objects. Setting the same flag would have turned "uncertain" into "lost" in the next recovery. The value
+now holds the certainty and up to 256 object indexes, beyond which it covers every absent object. The scan still reports
+only that the xattr exists, and `check-objects` reads the value.

@@ -25,3 +25,8 @@ Two directories share their dirfrags. An entry that is older than the later dire
 backtrace shows that it was moved into the later one.
 
 A new number is the old one XOR a mask that maps every used block to an unused one, so tasks need no coordination.
+A third inode was at first merged with the second as a duplicate dentry. Each part of the evidence is now split again, and
+each displaced inode of a number has a mask of its own.
+
+Snapshot dentries follow by the same rule as head dentries, or if they end before the later directory begins. Leaving them
+behind lost them with the dirfrags, and gave the snap table's snapshots to the wrong inode.
