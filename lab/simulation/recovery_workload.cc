@@ -92,7 +92,7 @@ class RecoveryWorkload : public Workload {
 
   void run_command(SimulatedNode& node, const engine::WorkerOptions& options) override {
     run_process(node, [&](const job::Backend& backend) {
-      recovery::run_request(recovery::start_job(backend, kSelector, {}), {}, options);
+      recovery::run_request(recovery::start_job(backend, kSelector, {.worker = options}), {}, options);
     });
   }
 
