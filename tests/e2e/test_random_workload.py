@@ -123,6 +123,7 @@ class CrashedCluster:
         stock_defects.adopt_restarted_entries(self.replayed_views, self.restarted_views, views)
         corrected_paths = stock_defects.correct_snapshots(self.replayed_views, views, self.original)
         stock_defects.correct_reintegration_times(self.replayed_views, views, self.original, self.replay_time)
+        stock_defects.correct_directory_times(self.replayed_views, views, self.original)
         print("replay gets wrong:", *map(hex, self.misprobed_inodes), *corrected_paths)
         losses = [
             format_finding(finding)

@@ -40,6 +40,7 @@ class Evidence:
         # (inode, snapshot id) -> (pool, RADOS namespace, object index) -> bytes.
         self.data_objects = collections.defaultdict(dict)
         self.snapshot_names = set()
+        self.journal_entry_counts = collections.Counter()  # By rank.
         self.pool_names = {
             pool["poolnum"]: pool["poolname"] for pool in cluster.run_monitor_command("osd lspools")
         }
@@ -122,6 +123,7 @@ class Evidence:
 
     def _add_journal(self, cluster, rank):
         for metablob in decoding.read_metablobs(cluster, rank):
+            self.journal_entry_counts[rank] += 1
             self._add_snapshot_names(metablob.data)
             for dentry in decoding.decode_metablob(metablob, f"journal {rank}"):
                 self._add_dentry(dentry)

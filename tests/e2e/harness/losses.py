@@ -198,7 +198,10 @@ class LossChecker:
         else:
             checks = {
                 MISSING_NAME: {"lost name": self.is_lost_name},
-                UNEXPECTED_NAME: {"lost removal": self.is_lost_removal},
+                UNEXPECTED_NAME: {
+                    "lost removal": self.is_lost_removal,
+                    "lost rollback": self.is_lost_rollback,
+                },
                 MISSING_SNAPSHOT: {"lost snapshot": self.is_lost_snapshot},
                 UNEXPECTED_SNAPSHOT: {"lost snapshot removal": self.is_lost_snapshot_removal},
             }.get(difference.kind, {})
@@ -259,6 +262,20 @@ class LossChecker:
             or self.original.stored_locations[location[0]] != self.surviving.stored_locations[location[0]]
         )
         return is_record_lost and self.is_linked(difference)
+
+    def is_lost_rollback(self, difference):
+        """A peer journals the destination of a rename with the dentry version 0."""
+        return (
+            self.surviving.journal_entry_counts != self.original.journal_entry_counts
+            and any(
+                dentry.inode == difference.entry.inode
+                and dentry.copies
+                and dentry.is_dirty
+                and not dentry.version
+                for dentry in self.surviving.dentries[difference.location]
+            )
+            and difference.location in self.surviving.get_newest_locations(difference.entry.inode)
+        )
 
     def is_lost_update(self, difference):
         inode, field = difference.entry.inode, difference.kind

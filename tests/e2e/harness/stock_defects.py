@@ -120,6 +120,32 @@ def correct_reintegration_times(views, recovered_views, evidence, start_time):
             tree[path] = dataclasses.replace(tree[path], mtime=entry.mtime, ctime=entry.ctime)
 
 
+def correct_directory_times(views, recovered_views, evidence):
+    """Corrects the head of `views` where `evidence` proves a directory's recovered times.
+
+    Replay can keep the time of a rename that it rolls back, and can lose that of a pinned directory's entry.
+    """
+    tree, recovered_tree = views[HEAD].tree, recovered_views[HEAD].tree
+    for path in tree.keys() & recovered_tree.keys():
+        entry = recovered_tree[path]
+        if not entry.is_directory or entry.mtime == tree[path].mtime:
+            continue
+        children = [child for name, child in tree.items() if posixpath.dirname(name) == path != name]
+        if entry.mtime > tree[path].mtime:
+            is_proven = any(
+                dentry.copies and entry.mtime == entry.ctime == dentry.copies[0].ctime
+                for (directory, _), dentries in evidence.dentries.items()
+                for dentry in dentries
+                if directory == entry.inode
+            )
+        else:
+            copies = [copy for copy in evidence.copies[entry.inode] if copy.entry_count == len(children)]
+            newest_times = max(((copy.mtime, copy.ctime) for copy in copies), default=None)
+            is_proven = (entry.mtime, entry.ctime) == newest_times
+        if is_proven:
+            tree[path] = dataclasses.replace(tree[path], mtime=entry.mtime, ctime=entry.ctime)
+
+
 def exclude_verified_entries(views, recovered_views, original_snapshots, misprobed_inodes):
     """Returns `views` without what is unchanged in the recovered snapshots.
 
