@@ -48,6 +48,13 @@ table, replayed from an intact journal, agrees with every realm, snapshot dentry
 The pool's `snap_epoch` leads to the old maps that had the ids. Dropping every snapshot without clones was rejected: an
 unchanged tree has none either.
 
+## Strays without an old_inode
+
+The random workload found a loss without damage. A cross-rank rename left the replaced file as a stray with `first` 12, a remote
+snapshot dentry for [6, 11], and `old_inodes` only up to 5. Snapshot 11 read the head attributes, so its 640 bytes became 0 when
+the MDS truncated the stray. A stock MDS does the same after replay, only later. The planner now adds the `old_inode`, also in
+lost+found. Files that stay linked are left as replay leaves them.
+
 ## Wrong guesses
 
 - That the MDS's recovery of an open file copies nothing. On 16.2.15 the snapshots kept the recorded size in 7 inodes of 7.

@@ -127,8 +127,10 @@ constexpr auto kFindings = std::to_array<FindingInfo>({
     {kSnapshotEntryInferred, "snapshot-entry-inferred", kReview,
      "No dentry or journal records whether the entry is in some snapshots.",
      "The clones decide. Otherwise a lost rename or unlink counts as later than the snapshots."},
-    {kSnapRealmStale, "snap-realm-stale", kRepaired, "The directory's metadata lists a removed snapshot.",
-     "The snapshot is taken out of its snap realm."},
+    {kSnapRealmStale, "snap-realm-stale", kRepaired,
+     "A directory lists a removed snapshot, or a deleted file has no old_inode for a snapshot that contains "
+     "it.",
+     "The snapshot is taken out of the directory's snap realm, or the file gets the old_inode."},
     {kEntriesMissing, "entries-missing", kLost,
      "A damaged directory's surviving counts exceed the entries that any evidence names.",
      "The directory is rebuilt without them. Hard links, and inodes that have no object, leave no other "

@@ -168,6 +168,24 @@ SnapId find_highest_first(const Resolution& resolution) {
   return first;
 }
 
+std::vector<SnapshotReference> list_uncopied_references(const Resolution& resolution) {
+  const std::optional<InodeSummary>& summary = resolution.summary;
+  if (!summary || resolution.is_directory()) return {};
+  const SnapId first_id = summary->versions ? summary->versions->last_old_inode_id + 1 : 0;
+  std::vector<SnapshotReference> uncopied;
+  for (const SnapshotReference& reference : resolution.snapshots.references) {
+    const SnapRange range{std::max(reference.range.first, first_id),
+                          std::min(reference.range.last, summary->first - 1)};
+    if (reference.remote_type != 0 && range.first <= range.last)
+      uncopied.emplace_back(reference).range = range;
+  }
+  return uncopied;
+}
+
+bool awaits_stray_truncation(const Resolution& resolution) {
+  return resolution.is_retained_stray() && resolution.file_type == DT_REG && resolution.file.size > 0;
+}
+
 EntryLocation get_source_location(const Resolution& resolution) {
   if (resolution.snapshots.source_location) return *resolution.snapshots.source_location;
   return {resolution.location->parent, resolution.location->name};

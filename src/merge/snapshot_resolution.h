@@ -22,6 +22,14 @@ std::optional<RealmRecord> make_realm_record(const InodeEvidence& evidence, cons
 // The highest `first` of the head dentries that may stay in the tree.
 SnapId find_highest_first(const Resolution& resolution);
 
+// The remote snapshot dentries of a file, limited to the ids that follow its last old_inode and precede the
+// `first` of its primary dentry. Those snapshots read the head attributes, and the MDS never copies these for
+// them. A cross-rank rename leaves the file that it replaces in this state.
+std::vector<SnapshotReference> list_uncopied_references(const Resolution& resolution);
+
+// Whether the inode is a retained stray that the MDS will truncate to size 0, without copy-on-write.
+bool awaits_stray_truncation(const Resolution& resolution);
+
 // The location of resolution.source. `resolution` has a summary.
 EntryLocation get_source_location(const Resolution& resolution);
 

@@ -20,6 +20,13 @@ std::span<const SnapId> list_snapshots(const SnapshotContext& context, InodeNumb
   return select_snap_ids(context.get_realm(directory).snap_ids, range);
 }
 
+SnapIds list_uncopied_snapshots(const SnapshotContext& context, const Resolution& resolution) {
+  SnapIds ids;
+  for (const SnapshotReference& reference : list_uncopied_references(resolution))
+    insert_snap_ids(ids, list_snapshots(context, reference.parent, reference.range));
+  return ids;
+}
+
 bool changes_data(const Resolution& resolution) {
   const std::optional<InodeSummary>& summary = resolution.summary;
   if (!summary || resolution.file_type != DT_REG) return false;
@@ -272,7 +279,7 @@ class ViewPlanner {
       insert_snap_ids(shown_ids_, linked_ids_);
       insert_snap_ids(shown_ids_, SnapIds(located_ids_.lower_bound(first_id), located_ids_.end()));
     }
-    for (const SnapId id : list_outdated_snapshots(first_id)) {
+    for (const SnapId id : list_outdated_snapshots(std::min(first_id, find_first_missing_old_inode()))) {
       if (!uses_old_inodes) {
         views_[*head_].emplace(id, View{summary_ ? &resolution_.source : nullptr});
         edit_.first = id + 1;
@@ -293,6 +300,14 @@ class ViewPlanner {
                                      id <= last_old_inode_id || (uses_old_inodes && id >= first_id));
       });
     }
+  }
+
+  // The MDS truncates a retained stray, and purges a file without old_inodes once it is removed from
+  // lost+found. Returns the first snapshot that would lose the file then, or kHeadSnapId.
+  SnapId find_first_missing_old_inode() const {
+    if (!placement_.lost_reason && !awaits_stray_truncation(resolution_)) return cephfs::kHeadSnapId;
+    const SnapIds ids = list_uncopied_snapshots(context_, resolution_);
+    return ids.empty() ? cephfs::kHeadSnapId : ids.front();
   }
 
   // Those of shown_ids_ from `first_id` on that the repaired head attributes cannot serve.
@@ -372,7 +387,11 @@ class ViewPlanner {
                       list_snapshots(context_, get_source_location(resolution_).parent, {parent_since}));
     }
     if (!required.empty() && (!summary_ || edit_.first != 0)) edit_.oldest_snap_id = required.front();
-    if (keeps_location_ && !edit_.joins_global_realm && !has_remote_copies_) return;
+    // The MDS discards an old_inode that serves no snapshot of the realm.
+    if (keeps_location_ && !edit_.joins_global_realm && !has_remote_copies_ &&
+        find_first_missing_old_inode() == cephfs::kHeadSnapId) {
+      return;
+    }
     const std::span<const SnapId> inherited =
         head_ ? list_snapshots(context_, head_->parent, {parent_since}) : std::span<const SnapId>();
     const bool is_inherited = resolution_.is_directory() ? absl::c_equal(inherited, required)
@@ -481,6 +500,12 @@ void require_snapshot_repairs(const SnapshotContext& context, Resolution& resolu
     resolution.findings.push_back({Finding::kFirstInvalid});
   for (RemoteLink& link : resolution.remote_links) {
     if (link.first > max_first) link.first = cephfs::kHeadSnapId;
+  }
+  if (awaits_stray_truncation(resolution)) {
+    if (const SnapIds ids = list_uncopied_snapshots(context, resolution); !ids.empty()) {
+      resolution.findings.push_back(
+          {Finding::kSnapRealmStale, fmt::format("no old_inode for snapshots {}", fmt::join(ids, ", "))});
+    }
   }
   if (resolution.presence <= Presence::kJournalOnly) return;
   const bool is_needed =

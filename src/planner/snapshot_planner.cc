@@ -53,6 +53,9 @@ void SnapshotResolver::resolve_snapshots(const merge::InodeEvidence& evidence,
     emit_snapshot_finding(emitter_, Finding::kSnapshotRemoved, snapshot.id,
                           {resolution.inode, snapshot.name});
   emit_directory_snapshots(evidence, resolution);
+  // place_inodes adds the old_inode, once the snapshots of each directory are known.
+  if (merge::awaits_stray_truncation(resolution) && !merge::list_uncopied_references(resolution).empty())
+    context_.add_counter(kChangedInodeCounter, 1);
   if (!resolution.is_directory()) return;
   if (const std::optional<merge::RealmRecord> record = merge::make_realm_record(evidence, resolution))
     emitter_.emit_record(kRealmRecordsDataset, resolution.inode, *record);

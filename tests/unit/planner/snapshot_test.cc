@@ -55,6 +55,21 @@ class SnapshotViewTest : public ::testing::Test {
     evidence.add_record(DataObject{.pool = kDataPool, .stat = ObjectStat{size, 1}});
   }
 
+  // The state of a file that a cross-rank rename has replaced. `last_old_inode_id` 0 means no old_inodes.
+  void add_replaced_file(SnapId last_old_inode_id) {
+    cephfs::Dentry dentry = make_dentry(S_IFREG, kNextId);
+    if (last_old_inode_id != 0) dentry.store.old_inodes[last_old_inode_id] = {2, dentry.store.inode};
+    dentry.store.inode.nlink = 0;
+    cephfs::SnapRealm stray_realm;
+    stray_realm.current_parent_since = kNextId;
+    stray_realm.past_parent_snapshots = {2};
+    dentry.store.snap_blob = cephfs::encode_snap_realm(stray_realm);
+    add_dentry(kStray, "stray", dentry);
+    add_backtrace(kStray, "stray", 10);
+    add_data();
+    evidence.add_record(SnapshotReference{kParent, "replaced", {2, 7}, DT_REG});
+  }
+
   static DataExtent make_clone(uint64_t size) { return {DataExtent::kPresent, false, size, 1}; }
 
   void plan_inode() {
@@ -195,6 +210,34 @@ TEST_F(SnapshotViewTest, PromotedLinkKeepsItsFirst) {
   EXPECT_EQ(head.first, 3);
   EXPECT_THAT(copies, IsEmpty());
   EXPECT_THAT(views.findings, IsEmpty());
+}
+
+TEST_F(SnapshotViewTest, RetainedStrayGetsTheOldInodeThatItsRemoteDentryNeeds) {
+  add_replaced_file(3);
+  plan_inode();
+  ASSERT_THAT(head.store.old_inodes, ElementsAre(Key(3), Key(6)));
+  EXPECT_EQ(head.store.old_inodes.at(6).first, 4);
+  EXPECT_EQ(head.store.old_inodes.at(6).inode.size, kSize);
+  EXPECT_EQ(head.store.old_inodes.at(6).inode.uid, 1000);
+  EXPECT_EQ(head.store.inode.nlink, 0);
+  EXPECT_EQ(head.first, kNextId);
+  EXPECT_THAT(realm.past_parent_snapshots, ElementsAre(2, 4, 6));
+  EXPECT_THAT(views.uncertain_snap_ids, IsEmpty());
+}
+
+TEST_F(SnapshotViewTest, StrayWithoutOldInodesGetsOneInLostFound) {
+  add_replaced_file(0);
+  plan_inode();
+  ASSERT_THAT(head.store.old_inodes, ElementsAre(Key(6)));
+  EXPECT_EQ(head.store.old_inodes.at(6).first, 2);
+  EXPECT_EQ(head.store.old_inodes.at(6).inode.size, kSize);
+  EXPECT_THAT(realm.past_parent_snapshots, ElementsAre(2, 4, 6));
+}
+
+TEST_F(SnapshotViewTest, RetainedStrayWithAnOldInodeForEverySnapshotIsNotRewritten) {
+  add_replaced_file(6);
+  plan_inode();
+  EXPECT_EQ(head.store.inode.number, 0);
 }
 
 TEST_F(SnapshotViewTest, QueuedPurgeGivesItsSnapshotsToTheRealm) {
