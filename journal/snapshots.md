@@ -55,6 +55,13 @@ snapshot dentry for [6, 11], and `old_inodes` only up to 5. Snapshot 11 read the
 the MDS truncated the stray. A stock MDS does the same after replay, only later. The planner now adds the `old_inode`, also in
 lost+found. Files that stay linked are left as replay leaves them.
 
+## Lost objects of deleted files
+
+A file that only snapshots have goes through the same damaged-PG rule as a head file, with whiteouts counted as objects. The
+evidence of a snapshot dentry has no size, so the rule examines one index beyond the last surviving object. That finds a lost
+tail of a dense file, at the price of a false `data-uncertain` whenever that index maps to a damaged PG. Recording the size and
+layout in `SnapshotReference` would remove both the false reports and the gap for sparse files.
+
 ## Wrong guesses
 
 - That the MDS's recovery of an open file copies nothing. On 16.2.15 the snapshots kept the recorded size in 7 inodes of 7.

@@ -7,16 +7,8 @@ namespace {
 
 std::vector<std::pair<uint64_t, uint64_t>> list_object_ranges(const InodeEvidence& evidence,
                                                               const cephfs::FileLayout& layout) {
-  std::vector<uint64_t> indexes;
-  for (const auto* objects : {&evidence.data_objects, &evidence.whiteouts}) {
-    for (const DataObject& object : *objects) {
-      if (object.pool == layout.pool && object.rados_namespace == layout.pool_namespace)
-        indexes.push_back(object.index);
-    }
-  }
-  absl::c_sort(indexes);
   std::vector<std::pair<uint64_t, uint64_t>> ranges;
-  for (const uint64_t index : indexes) {
+  for (const uint64_t index : list_object_indexes(evidence, layout)) {
     if (ranges.empty() || ranges.back().first + ranges.back().second != index) ranges.emplace_back(index, 0);
     ++ranges.back().second;
   }
@@ -37,9 +29,13 @@ bool has_lost_entries(const InodeEvidence& evidence, const Settings& settings,
                                             : absl::c_any_of(directory.frag_tree.get_leaves(), is_incomplete);
 }
 
-bool lacks_objects(const InodeEvidence& evidence) {
-  return evidence.data_objects.empty() && evidence.whiteouts.empty() &&
-         absl::c_any_of(evidence.snapshot_references, std::mem_fn(&SnapshotReference::has_data));
+bool lacks_first_object(const InodeEvidence& evidence) {
+  const auto is_first_object = [](const DataObject& object) { return object.index == 0; };
+  const bool has_data =
+      !evidence.data_objects.empty() || !evidence.whiteouts.empty() ||
+      absl::c_any_of(evidence.snapshot_references, std::mem_fn(&SnapshotReference::has_data));
+  return has_data && absl::c_none_of(evidence.data_objects, is_first_object) &&
+         absl::c_none_of(evidence.whiteouts, is_first_object);
 }
 
 void resolve_source(const InodeEvidence& evidence, Resolution& resolution) {
@@ -94,10 +90,27 @@ void add_inferred_links(const Resolution& resolution, std::vector<RealmLink>& li
 
 }  // namespace
 
+bool may_have_data(const SnapshotReference& reference) {
+  return reference.has_data || reference.remote_type == DT_REG;
+}
+
+std::vector<uint64_t> list_object_indexes(const InodeEvidence& evidence, const cephfs::FileLayout& layout) {
+  std::vector<uint64_t> indexes;
+  for (const auto* objects : {&evidence.data_objects, &evidence.whiteouts}) {
+    for (const DataObject& object : *objects) {
+      if (object.pool == layout.pool && object.rados_namespace == layout.pool_namespace)
+        indexes.push_back(object.index);
+    }
+  }
+  absl::c_sort(indexes);
+  return indexes;
+}
+
 bool may_affect_snapshots(const InodeEvidence& evidence) {
-  return !evidence.table_snapshots.empty() || !evidence.clone_backtraces.empty() || lacks_objects(evidence) ||
-         absl::c_any_of(evidence.snapshot_references,
-                        [](const SnapshotReference& reference) { return reference.remote_type != 0; });
+  return !evidence.table_snapshots.empty() || !evidence.clone_backtraces.empty() ||
+         absl::c_any_of(evidence.snapshot_references, [](const SnapshotReference& reference) {
+           return reference.remote_type != 0 || reference.has_data;
+         });
 }
 
 void resolve_snapshot_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
@@ -108,7 +121,7 @@ void resolve_snapshot_state(const InodeEvidence& evidence, const Settings& setti
     return left.version > right.version;
   });
   state.purge_context = evidence.purge_context;
-  state.lacks_objects = lacks_objects(evidence);
+  state.lacks_objects = lacks_first_object(evidence);
   if (resolution.summary) resolve_source(evidence, resolution);
   if (resolution.is_directory()) {
     state.has_lost_entries = has_lost_entries(evidence, settings, resolution.directory);

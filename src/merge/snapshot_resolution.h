@@ -7,6 +7,12 @@
 
 namespace nsrebuild::merge {
 
+// A remote dentry does not record the size of its file.
+bool may_have_data(const SnapshotReference& reference);
+
+// The indexes of the objects and whiteouts in the pool and RADOS namespace of `layout`, ascending.
+std::vector<uint64_t> list_object_indexes(const InodeEvidence& evidence, const cephfs::FileLayout& layout);
+
 // Whether an inode that is absent from the head still needs a decision about snapshots.
 bool may_affect_snapshots(const InodeEvidence& evidence);
 

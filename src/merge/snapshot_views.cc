@@ -410,10 +410,10 @@ class ViewPlanner {
                                 {{finding, fmt::format("snapshots {}", fmt::join(ids, ", "))}}});
   }
 
-  // The rules for absent objects see only the files of the head.
+  // Reports the absent objects of a deleted file at each of its snapshot dentries.
   void report_absent_clones() {
     for (const SnapshotReference& reference : state_.references) {
-      if (!state_.lacks_objects || !reference.has_data) continue;
+      if (!state_.lacks_objects || !may_have_data(reference)) continue;
       add_finding(get_location(reference), Finding::kDataUncertain,
                   list_snapshots(context_, reference.parent, reference.range), result_.uncertain_snap_ids);
     }
@@ -422,7 +422,8 @@ class ViewPlanner {
   void report_losses() {
     for (const auto& [location, ids] : inferred_ids_)
       add_finding(location, Finding::kSnapshotEntryInferred, ids, result_.uncertain_snap_ids);
-    if (!placement_.exists) return report_absent_clones();
+    if (!placement_.exists || resolution_.is_unlinked_everywhere) report_absent_clones();
+    if (!placement_.exists) return;
     if (state_.has_lost_entries) {
       const SnapId oldest_id = has_recorded_first() ? state_.oldest_snap_id : 0;
       add_finding({resolution_.inode, ""}, Finding::kSnapshotEntriesLost,

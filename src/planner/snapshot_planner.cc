@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
+#include "merge/absent_clones.h"
 #include "merge/snapshot_resolution.h"
+#include "planner/check_objects.h"
 #include "planner/snapshot_extents.h"
 #include "planner/stages.h"
 
@@ -56,6 +58,10 @@ void SnapshotResolver::resolve_snapshots(const merge::InodeEvidence& evidence,
   // place_inodes adds the old_inode, once the snapshots of each directory are known.
   if (merge::awaits_stray_truncation(resolution) && !merge::list_uncopied_references(resolution).empty())
     context_.add_counter(kChangedInodeCounter, 1);
+  if (const auto file = merge::find_snapshot_only_file(evidence, resolution, emitter_.get_settings());
+      file && emitter_.get_parameters().pool_occupancies.contains(file->layout.pool)) {
+    emitter_.emit_record(kIncompleteFilesDataset, resolution.inode, *file);
+  }
   if (!resolution.is_directory()) return;
   if (const std::optional<merge::RealmRecord> record = merge::make_realm_record(evidence, resolution))
     emitter_.emit_record(kRealmRecordsDataset, resolution.inode, *record);
@@ -131,6 +137,7 @@ void SnapshotPlacer::place_inodes(std::span<PlacedInode> inodes) {
     std::vector<ExtentRequest> requests;
     for (size_t extent_count = 0; requests.size() < inodes.size() && extent_count < kMaxExtentCount;) {
       PlacedInode& inode = inodes[requests.size()];
+      merge::apply_absent_clone_verdict(inode.resolution, inode.verdicts);
       merge::require_snapshot_repairs(make_context(inode), inode.resolution);
       inode.placement =
           merge::place_inode(inode.resolution, inode.verdicts, emitter_.get_parameters().settles_statistics);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "merge/absent_clones.h"
 #include "merge/dentry_builder.h"
 #include "merge/dentry_ranges.h"
 #include "merge/resolve.h"
@@ -81,6 +82,13 @@ class SnapshotViewTest : public ::testing::Test {
     const auto get_realm = [&](InodeNumber directory) -> const Realm& { return realms[directory]; };
     const SnapshotContext context{history, get_realm, {}, journaled_removals};
     Resolution resolution = resolve_inode(evidence, settings);
+    std::vector<Verdict> verdicts;
+    if (const auto file = find_snapshot_only_file(evidence, resolution, settings)) {
+      if (const auto note =
+              classify_absent_objects(*file, [&](uint64_t index) { return index == damaged_object_index; }))
+        verdicts.push_back({.kind = Verdict::kNoted, .note = *note});
+    }
+    apply_absent_clone_verdict(resolution, verdicts);
     require_snapshot_repairs(context, resolution);
     Placement placement = place_inode(resolution, {}, false);
     if (list_needed_extents(context, resolution, placement).empty()) extents.clear();
@@ -100,6 +108,7 @@ class SnapshotViewTest : public ::testing::Test {
   DataExtents extents;
   std::vector<EntryLocation> journaled_removals;
   bool has_damaged_journal = true;
+  std::optional<uint64_t> damaged_object_index;  // Its PG has lost objects.
 
   SnapshotViews views;
   cephfs::Dentry head;
@@ -296,6 +305,41 @@ TEST_F(SnapshotViewTest, SnapshotOfADeletedFileWithoutAnyObjectIsUncertain) {
   evidence.add_record(Whiteout{kDataPool, "isolated"});
   plan_inode();
   EXPECT_THAT(views.uncertain_snap_ids, IsEmpty());
+}
+
+TEST_F(SnapshotViewTest, DeletedFileThatLacksOnlyItsFirstObjectIsUncertain) {
+  evidence.add_record(make_snapshot_reference(kParent, "deleted", 4, make_dentry()));
+  evidence.whiteouts.push_back({.pool = kDataPool, .index = 1});
+  plan_inode();
+  ASSERT_EQ(views.findings.size(), 1);
+  EXPECT_EQ(views.findings.front().name, "deleted");
+  EXPECT_EQ(views.findings.front().notes.front().finding, Finding::kDataUncertain);
+  EXPECT_THAT(views.uncertain_snap_ids, ElementsAre(2, 4));
+}
+
+TEST_F(SnapshotViewTest, AbsentObjectOfADeletedFileIsUncertainOnlyInADamagedPg) {
+  evidence.add_record(make_snapshot_reference(kParent, "deleted", 4, make_dentry()));
+  for (const uint64_t index : {0, 2})
+    evidence.whiteouts.push_back({.pool = kDataPool, .rados_namespace = "isolated", .index = index});
+  EXPECT_TRUE(may_affect_snapshots(evidence));
+  for (const uint64_t index : {0, 1, 2, 3, 4}) {
+    damaged_object_index = index;
+    plan_inode();
+    const SnapIds expected_ids = index == 1 || index == 3 ? SnapIds{2, 4} : SnapIds{};
+    EXPECT_EQ(views.uncertain_snap_ids, expected_ids) << "damaged_object_index " << index;
+  }
+}
+
+TEST_F(SnapshotViewTest, AbsentObjectOfATruncatedStrayIsReportedAtItsSnapshotDentry) {
+  add_replaced_file(6);
+  evidence.stored_primaries.front().summary.size = 0;
+  evidence.data_objects.front().stat->size = 0;
+  evidence.whiteouts.push_back({.pool = kDataPool, .index = 2});
+  damaged_object_index = 1;
+  plan_inode();
+  ASSERT_EQ(views.findings.size(), 1);
+  EXPECT_EQ(views.findings.front().name, "replaced");
+  EXPECT_THAT(views.uncertain_snap_ids, ElementsAre(2, 4, 6));
 }
 
 TEST_F(SnapshotViewTest, LaterOwnerAndModeDoNotApplyToARebuiltSnapshotDentry) {
