@@ -55,6 +55,9 @@ snapshot dentry for [6, 11], and `old_inodes` only up to 5. Snapshot 11 read the
 the MDS truncated the stray. A stock MDS does the same after replay, only later. The planner now adds the `old_inode`, also in
 lost+found. Files that stay linked are left as replay leaves them.
 
+The ranks were a wrong guess. A cross-rank rename followed by a flush loses nothing, and a rename on one rank without a flush
+reproduces the loss: only the journal event lacks the `old_inode`.
+
 ## Lost objects of deleted files
 
 A file that only snapshots have goes through the same damaged-PG rule as a head file, with whiteouts counted as objects. The

@@ -30,7 +30,7 @@ SnapId find_highest_first(const Resolution& resolution);
 
 // The remote snapshot dentries of a file, limited to the ids that follow its last old_inode and precede the
 // `first` of its primary dentry. Those snapshots read the head attributes, and the MDS never copies these for
-// them. A cross-rank rename leaves the file that it replaces in this state.
+// them. A rename's journal event has the file that it replaces in this state.
 std::vector<SnapshotReference> list_uncopied_references(const Resolution& resolution);
 
 // Whether the inode is a retained stray that the MDS will truncate to size 0, without copy-on-write.

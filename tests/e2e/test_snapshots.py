@@ -1,5 +1,6 @@
 """What snapshots show after a recovery, and after the filesystem has been used again."""
 
+import os
 import struct
 
 import pytest
@@ -144,6 +145,52 @@ def test_file_in_a_purge_backlog_keeps_its_snapshot_data(cluster):
     assert len(list_finding_paths(cluster, "deleted")) == 1
     assert_no_snapshot_warning(cluster)
     assert_snapshots_preserved(cluster, snapshots)
+
+
+@pytest.mark.parametrize("has_old_inode", [False, True])
+def test_file_that_a_journaled_rename_replaced_stays_in_its_snapshot(cluster, has_old_inode):
+    """The rename's journal event has the stray as it was before its copy-on-write."""
+    write_files(cluster, {"/other/file": b"data", "/project/new": b"replacement"})
+    create_snapshot(cluster, "/other/.snap/first")
+    with cluster.mount_client() as client:
+        # The file gets a snap realm, so that its snapshot dentries are remote.
+        client.rename("/other/file", "/project/file")
+    if has_old_inode:
+        create_snapshot(cluster, "/project/.snap/second")
+        write_files(cluster, {"/project/file": b"snapshot data"})
+    snapshots = create_snapshot(cluster, BACKUP)
+    client = cluster.mount_client()
+    # The MDS does not truncate a stray that is open.
+    client.open("/project/file", os.O_RDONLY)
+    client.rename("/project/new", "/project/file")
+    client.sync_fs()
+    crash_filesystem(cluster)
+
+    cluster.recover_filesystem()
+
+    assert_no_snapshot_warning(cluster)
+    assert_snapshots_preserved(cluster, snapshots, DATA_FIELDS)
+
+
+def test_absent_object_of_a_file_that_only_a_snapshot_contains_is_reported(start_cluster):
+    cluster = start_cluster(pgs=1)
+    write_files(cluster, {"/project/partial": b"x" * (9 * MIB), "/other/file": b"data"})
+    partial_inode, other_inode = get_inodes(cluster, "/project/partial", "/other/file")
+    # librados cannot delete a clone, so the objects are deleted first. An absent object 0 marks the PG.
+    pool = cluster.open_pool(cluster.data_pool)
+    pool.remove_object(objects.format_object_name(partial_inode, 1))
+    pool.remove_object(objects.format_object_name(other_inode))
+    snapshots = create_snapshot(cluster, BACKUP)
+    with cluster.mount_client() as client:
+        client.unlink("/project/partial")
+    wait_for_whiteouts(cluster, snapshots[BACKUP], "partial")
+    cluster.wait_until_purged()
+    cluster.fail_flushed_filesystem()
+
+    cluster.recover_filesystem()
+
+    assert list_finding_paths(cluster, "data-uncertain") == ["/project/partial"]
+    assert list_finding_paths(cluster, "snapshot-uncertain") == [BACKUP]
 
 
 def test_promoted_hard_link_stays_in_its_snapshot(cluster):
