@@ -38,7 +38,6 @@ MissingEntries count_missing_entries(const Resolution& resolution,
                                              : Usage{};
   const Usage inode_expected = shared_expected;
   Usage total_found;
-  bool has_stale_fnode = false;
   std::optional<Usage> shared_found;
   for (const cephfs::Frag leaf : directory.frag_tree.get_leaves()) {
     const FragmentSummary* stored = find_fragment(directory, leaf);
@@ -51,8 +50,6 @@ MissingEntries count_missing_entries(const Resolution& resolution,
         (fnode == nullptr || journaled->second.version > fnode->version)) {
       fnode = &journaled->second;
     }
-    has_stale_fnode |= resolution.summary && fnode != nullptr &&
-                       fnode->accounted_fragstat.version < resolution.summary->directory->dirstat.version;
     if (fnode == nullptr) {
       shared_found = shared_found.value_or(Usage{}) += found;
       continue;
@@ -66,7 +63,7 @@ MissingEntries count_missing_entries(const Resolution& resolution,
     if (!is_complete) add_deficit(missing, make_usage(fnode->fragstat, fnode->rstat), found);
   }
   if (shared_found && resolution.summary) add_deficit(missing, shared_expected, *shared_found);
-  if (has_incomplete_journal && has_stale_fnode &&
+  if (has_incomplete_journal && resolution.summary &&
       resolution.summary->directory->dirstat.mtime >= find_newest_fragment_mtime(directory)) {
     MissingEntries by_dirstat;
     add_deficit(by_dirstat, inode_expected, total_found);

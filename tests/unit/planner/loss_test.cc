@@ -86,7 +86,9 @@ TEST_F(LossTest, FnodeRevealsARemovedKey) {
 
 TEST_F(LossTest, JournaledFnodeOverridesAnOlderCount) {
   cephfs::MetaBlob metablob;
-  metablob.add_lump({directory_b}).fnode.version = 300;
+  cephfs::Fnode& fnode = metablob.add_lump({directory_b}).fnode;
+  fnode.version = 300;
+  fnode.fragstat.mtime = {2000, 0};
   fs.write_journal(metablob);
   remove_dirfrag(directory_b);
   fs.write_object({.object = get_data_object(nested), .remove = true});
@@ -98,7 +100,6 @@ TEST_F(LossTest, NewerDirstatRevealsTheEntriesOfALostJournal) {
   edit_inode(directory_a, "b", [](cephfs::Inode& inode) {
     inode.dirstat.file_count += 2;
     ++inode.dirstat.mtime.seconds;
-    ++inode.dirstat.version;
   });
   fs.write_log(cephfs::get_journal_inode(0), {"not an event"});
   recover_and_verify();
