@@ -286,7 +286,7 @@ class LossChecker:
         if field in ("mtime", "ctime"):
             # A directory's times also follow its fnodes, and an open file's mtime follows its objects.
             is_source_lost = self.list_lost_objects(difference) or self.has_lost_fnode(inode)
-            is_in_range = surviving_value <= actual_value <= max(surviving_value, self.crash_time)
+            is_in_range = surviving_value <= actual_value <= max(copy.mtime, self.crash_time)
             return (is_source_lost or self.is_newest_copy_lost(difference)) and is_in_range
         if field == "xattrs":
             surviving_value = dict(surviving_value)
@@ -310,8 +310,15 @@ class LossChecker:
     def is_lost_size(self, difference):
         if not difference.expected.layout or not self.is_newest_copy_lost(difference):
             return False
-        return difference.entry.digest == difference.expected.digest or (
-            not self.list_lost_objects(difference) and self.has_content_of_objects(difference)
+        entry = difference.entry
+        if entry.digest == difference.expected.digest:
+            return True
+        # No lost object may have held any of the remaining bytes.
+        content = self.original.assemble_content(
+            entry.inode, difference.view.snap_id, difference.expected.layout
+        )
+        return entry.digest == compute_content_digest(content[: entry.size]) and self.has_content_of_objects(
+            difference
         )
 
     def is_lost_object(self, difference):
