@@ -133,13 +133,9 @@ bool may_have_lost_entries(const Resolution& resolution) {
     return false;
   }
   const DirectoryState& directory = resolution.directory;
-  return absl::c_any_of(resolution.findings,
-                        [](const FindingNote& note) {
-                          return note.finding == Finding::kFragmentMissing ||
-                                 note.finding == Finding::kDentryCorrupt;
-                        }) ||
+  return resolution.snapshots.has_lost_entries ||
          absl::c_any_of(directory.fragments, [&](const FragmentSummary& fragment) {
-           return is_leaf(directory.frag_tree, fragment.frag) && lacks_counted_entries(fragment);
+           return is_leaf(directory.frag_tree, fragment.frag) && !fragment.fnode && fragment.key_count > 0;
          });
 }
 

@@ -318,9 +318,11 @@ class InodePlacer {
     }
     // A link that only a journal holds has no dentry to remove, but losing its name is a decision too.
     for (const RemoteLink& link : resolution_.remote_links) {
+      if (count_stored_links(resolution_, link.claim, false) > 0) continue;
       const auto verdict = remote_verdicts_.find(get_location(link.claim));
-      if (verdict != remote_verdicts_.end() && verdict->second->reason != Finding::kUnlinked &&
-          count_stored_links(resolution_, link.claim, false) == 0) {
+      if (verdict == remote_verdicts_.end()) {
+        if (!placement_.exists) add_link_finding(get_location(link.claim), Finding::kLinkRemoved, nullptr);
+      } else if (verdict->second->reason != Finding::kUnlinked) {
         add_link_finding(verdict->first, Finding::kLinkRemoved, verdict->second);
       }
     }

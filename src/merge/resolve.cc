@@ -142,7 +142,7 @@ Presence resolve_presence(const InodeEvidence& evidence, const Settings& setting
   return resolution.is_directory() ? Presence::kReferenced : Presence::kAbsent;
 }
 
-void collect_links(const InodeEvidence& evidence, Resolution& resolution) {
+void collect_links(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
   for (const StoredPrimary& primary : evidence.stored_primaries) {
     resolution.stored_links.push_back(
         {primary.address, get_summary_usage(primary.summary), true, primary.summary.first});
@@ -183,11 +183,17 @@ void collect_links(const InodeEvidence& evidence, Resolution& resolution) {
                             return get_location(left.claim) == get_location(right.claim);
                           }),
               links.end());
-  const bool is_linkable = !resolution.is_directory() && !resolution.is_unlinked_everywhere &&
-                           resolution.presence != Presence::kAbsent;
+  const auto is_linkable = [&](const RemoteLink& link) {
+    if (resolution.is_directory() || resolution.is_unlinked_everywhere) return false;
+    // A journaled link to a lost inode competes for its name, so that it is reported only if it is current.
+    return resolution.presence != Presence::kAbsent ||
+           (!settings.incomplete_journal_ranks.empty() &&
+            count_stored_links(resolution, link.claim, false) == 0);
+  };
   // When the MDS reintegrates a stray, the primary dentry replaces one of the inode's own links.
   std::erase_if(links, [&](const RemoteLink& link) {
-    return !is_linkable || !is_valid_location(link.claim) || cephfs::is_stray_directory(link.claim.parent) ||
+    return !is_linkable(link) || !is_valid_location(link.claim) ||
+           cephfs::is_stray_directory(link.claim.parent) ||
            (resolution.location && get_location(link.claim) == get_location(*resolution.location));
   });
 }
@@ -265,7 +271,7 @@ Resolution resolve_inode(const InodeEvidence& evidence, const Settings& settings
     resolution.lost_reason = Finding::kDeleted;
   }
   migrate_retained_stray(settings, resolution);
-  collect_links(evidence, resolution);
+  collect_links(evidence, settings, resolution);
 
   resolution.directory.fragments = evidence.fragments;
   absl::c_sort(resolution.directory.fragments, [](const FragmentSummary& left, const FragmentSummary& right) {

@@ -254,7 +254,7 @@ class InodeResolver {
       return;
     }
     if (resolution.presence == Presence::kAbsent && resolution.stored_links.empty() &&
-        !merge::may_affect_snapshots(evidence)) {
+        resolution.remote_links.empty() && !merge::may_affect_snapshots(evidence)) {
       return;
     }
     emitter_.emit_record(kResolutionsDataset, resolution.inode, resolution);

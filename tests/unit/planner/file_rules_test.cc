@@ -265,6 +265,31 @@ TEST_F(FileRulesTest, NameThatANewerDirfragLacksIsKeptIfAnotherDirfragIsLost) {
   EXPECT_EQ(outcome.get_record(file, Finding::kPossiblyDeleted).path, "/a/file");
 }
 
+TEST_F(FileRulesTest, NameThatANewerDirfragLacksIsLeakedIfAJournalHasAnUnstoredDirfrag) {
+  cephfs::MetaBlob blob;
+  blob.add_lump({directory_c}).state |= cephfs::kDirlumpComplete;
+  write_complete_journal(blob);
+  store_dirfrag_without_file();
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  recover_and_verify();
+  EXPECT_EQ(find_inode(format_lost_path("leaked", file, "file")), file);
+}
+
+TEST_F(FileRulesTest, JournaledHardLinkToALostInodeIsReportedUnlessItWasUnlinked) {
+  const InodeNumber linked = fs.allocate_inode();
+  const InodeNumber unlinked = fs.allocate_inode();
+  cephfs::MetaBlob blob;
+  cephfs::Dirlump& lump = blob.add_lump({directory_c});
+  lump.remote_bits.push_back({.name = "linked", .version = 500, .inode = linked, .dentry_type = DT_REG});
+  lump.remote_bits.push_back({.name = "unlinked", .version = 501, .inode = unlinked, .dentry_type = DT_REG});
+  lump.null_bits.push_back({.name = "unlinked", .version = 502});
+  fs.write_journal(blob);
+  recover_and_verify();
+  EXPECT_EQ(outcome.get_record(linked, Finding::kLinkRemoved).path, "/c/linked");
+  EXPECT_EQ(outcome.list_codes(unlinked), Codes{});
+  EXPECT_EQ(find_inode("/c/linked"), 0);
+}
+
 TEST_F(FileRulesTest, PeerRenameAppliesOnlyFromTheWinningLocation) {
   std::vector<std::string> payloads;
   for (const auto& [name, source, destination] :
