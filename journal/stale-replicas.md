@@ -11,3 +11,6 @@ trimmed its own, only the peer's backtraces have the new name, at a version that
 
 The second option is wrong if the directory was renamed back and only that backtrace write is lost, so it asks for review too.
 Both apply only with several ranks and an incomplete journal. Any other such rename cannot be told from an earlier name.
+
+The first version also moved a directory whose claims all had one version, and one whose other dentry had lost. The generated
+namespaces have both cases, and showed that this overrode the rule for ties.

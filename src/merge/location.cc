@@ -117,15 +117,23 @@ void resolve_stale_replica_rename(const InodeEvidence& evidence, const Settings&
   const Claim* agreeing = find_claim(Source::kDescendantBacktrace, true);
   const Claim* contradicting = find_claim(Source::kDescendantBacktrace, false);
   if (backtrace == nullptr || contradicting == nullptr) return;
-  if (contradicting->version >= backtrace->version) {
+  // A stronger source at that location has the authoritative version, which has lost.
+  if (absl::c_any_of(resolution.claims, [&](const Claim& claim) {
+        return (claim.source == Source::kDentry || claim.source == Source::kOwnBacktrace) &&
+               have_same_location(claim, *contradicting);
+      })) {
+    return;
+  }
+  const bool is_as_new_as_backtrace = contradicting->version >= backtrace->version;
+  if (is_as_new_as_backtrace && backtrace->version < winner.version) {
     resolution.findings.push_back(
         {Finding::kDescendantOverride, "a peer rank recorded a rename at a stale version"});
     resolution.rule = settings.prefer_dentries ? Rule::kPreferDentries : Rule::kPeerRename;
     if (settings.prefer_dentries) return;
     resolution.location = *contradicting;
     resolution.location->version = winner.version + 1;
-  } else if (agreeing != nullptr && contradicting->version >= agreeing->version) {
-    // One replica had both locations, in an unknown order.
+  } else if (is_as_new_as_backtrace || (agreeing != nullptr && contradicting->version >= agreeing->version)) {
+    // Both locations have one version, which does not order them.
     resolution.findings.push_back(
         {Finding::kDescendantOverride, fmt::format("it may have been renamed to '{}' in directory {:#x}",
                                                    escape_name(contradicting->name), contradicting->parent)});

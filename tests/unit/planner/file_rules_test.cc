@@ -316,7 +316,7 @@ TEST_F(FileRulesTest, PeerRenameAppliesOnlyFromTheWinningLocation) {
   EXPECT_EQ(find_inode("/c"), directory_c);
 }
 
-// A directory whose dentry is "stored" at version 100, and which a descendant calls "renamed" at version 50.
+// A directory whose dentry is "stored", and which a descendant calls "renamed" at version 50.
 class StaleReplicaTest : public ::testing::Test {
  protected:
   merge::Resolution resolve_directory(uint64_t backtrace_version,
@@ -324,7 +324,7 @@ class StaleReplicaTest : public ::testing::Test {
     constexpr InodeNumber kInode = cephfs::kFirstRegularInode;
     constexpr InodeNumber kRoot = cephfs::kRootInode;
     cephfs::Inode inode = cephfs::make_inode(kInode, S_IFDIR | 0700, {1000, 0});
-    inode.version = 100;
+    inode.version = dentry_version;
     merge::InodeEvidence evidence{kInode};
     evidence.add_record(merge::StoredPrimary{{kRoot, {}, "stored"},
                                              merge::summarize_inode(cephfs::make_primary_dentry({inode}))});
@@ -344,6 +344,7 @@ class StaleReplicaTest : public ::testing::Test {
     });
   }
 
+  uint64_t dentry_version = 100;
   merge::Settings settings{.metadata_pool = kMetadataPool,
                            .data_pools = {kDataPool},
                            .ranks = {0, 1},
@@ -362,6 +363,13 @@ TEST_F(StaleReplicaTest, RenameAfterTheOwnBacktraceApplies) {
 
 TEST_F(StaleReplicaTest, RenameOfUnknownDirectionIsReported) {
   const merge::Resolution resolution = resolve_directory(100, 50);
+  EXPECT_EQ(resolution.location.value().name, "stored");
+  EXPECT_TRUE(needs_review(resolution));
+}
+
+TEST_F(StaleReplicaTest, TieWithTheDentryAndTheOwnBacktraceIsReported) {
+  dentry_version = 50;
+  const merge::Resolution resolution = resolve_directory(50, 50);
   EXPECT_EQ(resolution.location.value().name, "stored");
   EXPECT_TRUE(needs_review(resolution));
 }
