@@ -63,8 +63,14 @@ const Claim* find_overridden_dentry(const std::vector<Claim>& claims, const Clai
 
 // Returns where the renames that only peers recorded lead from the winning claim, or nullopt if none applies.
 // Their versions do not order them, but each names the location that it ends.
-std::optional<Claim> follow_peer_renames(std::vector<PeerRename> renames, const std::vector<Claim>& claims,
+std::optional<Claim> follow_peer_renames(const InodeEvidence& evidence, const std::vector<Claim>& claims,
                                          const Claim& winner, const Settings& settings) {
+  std::vector<PeerRename> renames = evidence.peer_renames;
+  // The inode was renamed back if the peer's journal has it at the source again.
+  std::erase_if(renames, [&newest = evidence.journal_primary](const PeerRename& rename) {
+    return newest && newest->rank == rename.rank && newest->journal_offset > rename.journal_offset &&
+           newest->parent == rename.source_parent && newest->name == rename.source_name;
+  });
   if (renames.empty()) return std::nullopt;
   absl::c_sort(renames, [](const PeerRename& left, const PeerRename& right) {
     return std::tie(left.rank, left.journal_offset) < std::tie(right.rank, right.journal_offset);
@@ -160,7 +166,7 @@ void resolve_location(const InodeEvidence& evidence, const Settings& settings, R
 
   const auto winner = std::find_if(claims.begin(), claims.end(), is_valid_location);
   if (winner == claims.end()) return;
-  if (const auto renamed = follow_peer_renames(evidence.peer_renames, claims, *winner, settings)) {
+  if (const auto renamed = follow_peer_renames(evidence, claims, *winner, settings)) {
     resolution.location = *claims.insert(claims.begin(), *renamed);
     resolution.rule = Rule::kPeerRename;
     return;

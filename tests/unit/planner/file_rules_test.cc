@@ -316,6 +316,23 @@ TEST_F(FileRulesTest, PeerRenameAppliesOnlyFromTheWinningLocation) {
   EXPECT_EQ(find_inode("/c"), directory_c);
 }
 
+TEST(PeerRenameTest, IsNotRepeatedAfterTheRenameBack) {
+  constexpr InodeNumber kRoot = cephfs::kRootInode;
+  cephfs::Inode inode = cephfs::make_inode(cephfs::kFirstRegularInode, S_IFDIR | 0700, {1000, 0});
+  inode.version = 520;
+  const cephfs::Dentry dentry = cephfs::make_primary_dentry({inode});
+  merge::Settings settings;
+  settings.data_pools = {kDataPool};
+  settings.incomplete_journal_ranks = {1};
+  for (const auto& [rename_offset, expected_name] : {std::pair{100U, "source"}, {300U, "destination"}}) {
+    merge::InodeEvidence evidence{inode.number};
+    evidence.add_record(merge::JournalPrimary{kRoot, "source", merge::summarize_inode(dentry), true, 0, 200,
+                                              cephfs::encode_dentry(dentry)});
+    evidence.add_record(merge::PeerRename{0, rename_offset, 1, kRoot, "source", kRoot, "destination", 443});
+    EXPECT_EQ(merge::resolve_inode(evidence, settings).location.value_or(merge::Claim{}).name, expected_name);
+  }
+}
+
 // A directory whose dentry is "stored", and which a descendant calls "renamed" at version 50.
 class StaleReplicaTest : public ::testing::Test {
  protected:
