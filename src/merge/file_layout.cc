@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "merge/attributes.h"
+#include "merge/snapshot_layout.h"
 
 namespace nsrebuild::merge {
 namespace {
@@ -24,7 +25,9 @@ std::optional<cephfs::FileLayout> find_recorded_layout(const InodeEvidence& evid
   if (has_usable_summary && (with_layout == nullptr || with_layout->version <= summary->version)) {
     return expand_layout(summary->layout);
   }
-  return with_layout != nullptr ? std::optional(expand_layout(*with_layout->layout)) : std::nullopt;
+  if (with_layout != nullptr) return expand_layout(*with_layout->layout);
+  const std::optional<cephfs::FileLayout> layout = find_snapshot_layout(evidence);
+  return layout && is_data_pool(layout->pool) ? layout : std::nullopt;
 }
 
 int64_t choose_backtrace_pool(const InodeEvidence& evidence, const Settings& settings) {

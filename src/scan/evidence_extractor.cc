@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "merge/snapshot_layout.h"
 #include "scan/manifest.h"
 #include "scan/plausibility.h"
 
@@ -49,6 +50,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
       if (!dentry.is_primary() && !dentry.is_remote()) return;
       owner_.writer_.write_record(dentry.get_inode_number(),
                                   merge::make_snapshot_reference(directory_, key->name, key->last, dentry));
+      if (const auto record = merge::make_snapshot_layout_record(key->last, dentry))
+        owner_.writer_.write_record(dentry.get_inode_number(), *record);
     } else if (dentry.is_primary()) {
       extract_primary(key->name, dentry);
     } else if (dentry.is_remote()) {

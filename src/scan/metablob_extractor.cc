@@ -1,5 +1,6 @@
 #include "scan/metablob_extractor.h"
 
+#include "merge/snapshot_layout.h"
 #include "scan/plausibility.h"
 
 namespace nsrebuild::scan {
@@ -85,6 +86,8 @@ void MetablobExtractor::write_snapshot_dentry(cephfs::InodeNumber directory, con
                                                                cephfs::encode_dentry(dentry)});
   writer_.write_record(dentry.get_inode_number(),
                        merge::make_snapshot_reference(directory, bit.name, bit.last, dentry));
+  if (const auto record = merge::make_snapshot_layout_record(bit.last, dentry))
+    writer_.write_record(dentry.get_inode_number(), *record);
 }
 
 void MetablobExtractor::extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump,
