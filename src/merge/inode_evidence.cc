@@ -43,8 +43,11 @@ void insert_in_sort_order(std::vector<Record>& records, Record record) {
   records.insert(position, std::move(record));
 }
 
+// Both ranks of a rename journal the same version, but only one of them may have the new old_inode.
 auto get_journal_order(const JournalPrimary& record) {
-  return std::tie(record.summary.version, record.is_dirty, record.rank, record.journal_offset);
+  const SnapId last_old_inode_id = record.summary.versions ? record.summary.versions->last_old_inode_id : 0;
+  return std::tuple(record.summary.version, record.is_dirty, last_old_inode_id, record.rank,
+                    record.journal_offset);
 }
 
 struct RecordCollector {

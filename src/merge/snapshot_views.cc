@@ -77,7 +77,7 @@ class ViewPlanner {
   DataExtent get_extent(SnapId id) const {
     // When an MDS recovers a file that was open for writing, every snapshot keeps the recorded attributes.
     // After a journal loss, that holds only if the data agrees with them.
-    if (keeps_location_ && has_recorded_first() && id >= summary_->first &&
+    if ((keeps_location_ || is_link_promoted_) && has_recorded_first() && id >= summary_->first &&
         ((!context_.history.has_damaged_journal && (summary_->flags & InodeSummary::kOpenForWriting) != 0) ||
          (resolution_.file.size == summary_->size && resolution_.file.truncate_sequence == 0))) {
       return {.is_head = false};
@@ -129,6 +129,7 @@ class ViewPlanner {
     const SnapId uncopied = find_first_uncopied(summary_ ? get_source_location(resolution_) : *head_, false);
     if (link_first != 0 && is_valid_first(link_first)) {
       edit_.first = link_first;
+      is_link_promoted_ = true;
     } else if (link_first == 0 && has_recorded_first() && uncopied <= summary_->first) {
       // The snapshots survive and the rename's event does not, so the rename is most likely the later one.
       edit_.first = next_id;
@@ -190,6 +191,13 @@ class ViewPlanner {
     }
   }
 
+  // A primary snapshot dentry locates the inode at every id in its range, also those of other realms.
+  bool has_primary_copy(SnapId id) const {
+    return absl::c_any_of(state_.references, [&](const SnapshotReference& reference) {
+      return reference.remote_type == 0 && reference.range.contains(id);
+    });
+  }
+
   // Rebuilds the snapshot dentries of lost dirfrags from backtraces. An intact dirfrag proves their absence.
   void restore_lost_dentries() {
     const auto restore_dentry = [&](const EntryLocation& location, SnapRange range) {
@@ -199,8 +207,9 @@ class ViewPlanner {
       }
       if (has_recorded_first()) range.last = std::min(range.last, summary_->first - 1);
       for (const SnapId id : list_snapshots(context_, location.parent, range)) {
-        if (absl::c_binary_search(referenced_ids_, id) || get_extent(id).presence == DataExtent::kAbsent ||
-            !may_exist_in(id) || !located_ids_.insert(id).second) {
+        if (absl::c_binary_search(referenced_ids_, id) || has_primary_copy(id) ||
+            get_extent(id).presence == DataExtent::kAbsent || !may_exist_in(id) ||
+            !located_ids_.insert(id).second) {
           continue;
         }
         views_[location].emplace(id, View{});
@@ -462,6 +471,7 @@ class ViewPlanner {
 
   std::optional<EntryLocation> head_;  // Absent if the inode is in lost+found or does not exist.
   bool keeps_location_ = false;        // head_ is where the attributes were.
+  bool is_link_promoted_ = false;      // head_ was a hard link of the inode.
   // The highest `last` of the surviving snapshot dentries: by location, and of copies of the primary dentry.
   std::map<EntryLocation, SnapId> copied_until_;
   SnapId primary_copied_until_ = 0;

@@ -356,6 +356,45 @@ TEST_F(SnapshotViewTest, LaterOwnerAndModeDoNotApplyToARebuiltSnapshotDentry) {
   EXPECT_EQ(inode.mode, S_IFREG | 0600);
 }
 
+TEST_F(SnapshotViewTest, PrimarySnapshotDentryExcludesOtherLocationsFromItsWholeRange) {
+  cephfs::Dentry dentry = make_dentry(S_IFREG, 6);
+  dentry.store.oldest_snap = 2;
+  dentry.store.snap_blob = cephfs::encode_snap_realm({});
+  add_dentry(kOtherParent, "new", dentry);
+  add_backtrace(kOtherParent, "new", 10);
+  add_data();
+  evidence.add_record(make_snapshot_reference(kParent, "old", 5, make_dentry()));
+  realms[kOtherParent].has_lost_entries = true;
+  plan_inode();
+  EXPECT_THAT(copies, IsEmpty());
+}
+
+TEST_F(SnapshotViewTest, JournaledCopyWithMoreOldInodesWinsAtAnEqualVersion) {
+  cephfs::Dentry dentry = make_dentry(S_IFREG, kNextId);
+  const auto add_journaled_copy = [&](uint32_t rank) {
+    evidence.add_record(JournalPrimary{kParent, "file", summarize_inode(dentry), true, rank, 0,
+                                       cephfs::encode_dentry(dentry)});
+  };
+  add_journaled_copy(1);
+  dentry.store.old_inodes[6] = {2, dentry.store.inode};
+  add_journaled_copy(0);
+  EXPECT_THAT(cephfs::decode_dentry(evidence.journal_primary.value().encoded_dentry).store.old_inodes,
+              ElementsAre(Key(6)));
+}
+
+TEST_F(SnapshotViewTest, PromotedLinkOfAnOpenFileKeepsItsRecordedAttributesInSnapshots) {
+  has_damaged_journal = false;
+  add_dentry(kStray, "stray", make_dentry(S_IFREG, 3));
+  evidence.stored_primaries.front().summary.flags |= InodeSummary::kOpenForWriting;
+  add_dentry(kParent, "link", cephfs::make_remote_dentry(kInode, DT_REG, 3));
+  add_data(300);
+  plan_inode();
+  EXPECT_EQ(head.store.inode.size, 300);
+  ASSERT_THAT(head.store.old_inodes, ElementsAre(Key(6)));
+  EXPECT_EQ(head.store.old_inodes.at(6).inode, make_dentry().store.inode);
+  EXPECT_THAT(views.uncertain_snap_ids, IsEmpty());
+}
+
 TEST_F(SnapshotViewTest, FirstAboveEverySnapshotIdFollowsTheSurvivingCopies) {
   add_dentry(kParent, "file", make_dentry(S_IFREG, 900));
   add_backtrace(kParent, "file", 10);
