@@ -76,6 +76,16 @@ class AttachedCluster(Cluster):
 
         return wait_until(run_once, f"{arguments} succeeds", timeout=COMMAND_TIMEOUT, interval=1).stdout
 
+    def start_and_fail_mds(self):
+        """Lets MDS daemons take the ranks, until one is damaged or all are active."""
+
+        def is_settled():
+            return self.get_mds_map()["damaged"] or len(self.get_active_daemons()) == self.rank_count
+
+        self.run_until_success("ceph", "fs", "set", self.filesystem_name, "joinable", "true")
+        wait_until(is_settled, "a rank is damaged or all are active", timeout=COMMAND_TIMEOUT)
+        self.run_until_success("ceph", "fs", "fail", self.filesystem_name)
+
     def add_damage(self, snapshot):
         """Adds what `nsrebuild-lab damage` lacks. The result depends only on `snapshot`.
 

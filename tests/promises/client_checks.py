@@ -6,10 +6,12 @@ objects of the reference round. Each check takes a Record and yields a descripti
 
 import collections
 import dataclasses
+import itertools
 import math
 import posixpath
 
-from harness.tree import is_within
+from harness.tree import LOST_AND_FOUND, is_within
+from promises.mount_client import WRITTEN_PREFIX
 from promises.snapshot import get_object_inode
 
 
@@ -143,6 +145,20 @@ def check_atomic_views(record):
                 yield f"neither view: {observation.event}"
 
 
+def find_early_subtrees(views, round_index, publications):
+    """Maps a parent to its first rebuilt or moved subtree that was requested while it had its old view."""
+    subtrees = {}
+    for command in views.record.select_events("command_start", round=round_index):
+        inode = (
+            "--subtree" in command["arguments"] and views.repaired.directory_paths[command["arguments"][-1]]
+        )
+        if inode and views.is_rebuilt_or_moved(inode):
+            parent = views.repaired.list_ancestors(inode)[1]
+            if publications.get((parent, "repaired"), command)["end"] >= command["end"]:
+                subtrees.setdefault(parent, inode)
+    return subtrees
+
+
 def check_publication_order(record):
     """P5: a directory is published once for all mounts, after those below it, and only on request.
 
@@ -154,27 +170,24 @@ def check_publication_order(record):
         observations = views.list_observations(round_index)
         publish_time = record.get_first_command_time(round_index, "publish", "recover")
         undo_time = record.get_first_command_time(round_index, "undo", "--restart")
-        publications = {}  # From directory to the first event that showed it published.
+        publications = {}  # From (directory, view) to the first event that showed it published.
         for observation in sorted(observations, key=lambda observation: observation.event["end"]):
             if observation.view in ("repaired", "subtree"):
-                publications.setdefault(observation.directory, observation.event)
+                publications.setdefault((observation.directory, observation.view), observation.event)
                 if observation.event["end"] < publish_time:
                     yield f"repaired before `publish`: {observation.event}"
-        early_parents = {
-            views.repaired.list_ancestors(inode)[1]
-            for command in record.select_events("command_start", round=round_index)
-            if "--subtree" in command["arguments"]
-            and (inode := views.repaired.directory_paths[command["arguments"][-1]])
-            and views.is_rebuilt_or_moved(inode)
-        }
+        early_subtrees = find_early_subtrees(views, round_index, publications)
         for observation in observations:
             if observation.view != "old" or observation.event["end"] > undo_time:
                 continue
-            for ancestor in views.repaired.list_ancestors(observation.directory):
-                if ancestor in early_parents and ancestor != observation.directory:
+            ancestors = views.repaired.list_ancestors(observation.directory)
+            for ancestor, view in itertools.product(ancestors, ("repaired", "subtree")):
+                is_sibling = early_subtrees.get(ancestor, ancestor) not in ancestors
+                if view == "repaired" and is_sibling and ancestor != observation.directory:
                     continue
-                if ancestor in publications and publications[ancestor]["end"] < observation.event["start"]:
-                    yield f"the old view {observation.event} follows {publications[ancestor]}"
+                publication = publications.get((ancestor, view))
+                if publication and publication["end"] < observation.event["start"]:
+                    yield f"the old view {observation.event} follows {publication}"
                     break
 
 
@@ -233,19 +246,36 @@ def list_possible_names(record, round_index):
     return outcomes
 
 
+def merge_buckets(entries, paths, original):
+    """Returns {location: inode} in which each bucket of lost+found is replaced by its reason's path.
+
+    A successor job allocates other inodes for lost+found, and a bucket's name is its inode number.
+    """
+    reasons = {
+        inode: "/".join(path.split("/")[:3])
+        for inode, path in paths.items()
+        if is_within(path, LOST_AND_FOUND) and inode not in original.paths and WRITTEN_PREFIX not in path
+    }
+    return {
+        (reasons.get(parent, parent), name): inode
+        for (parent, name), inode in entries.items()
+        if inode not in reasons
+    }
+
+
 def check_served_tree(record):
-    """A stock MDS serves the reference tree, with every acknowledged write and no refused one."""
+    """P7: a stock MDS serves the reference tree, with every acknowledged write and no refused one."""
     repaired = record.get_snapshot("repaired")
     for event in record.select_events("served_tree"):
         prefix, tree = f"round {event['round']}", record.blobs[event["blob"]]
+        for inode, count in collections.Counter(entry[0] for entry in tree.values()).items():
+            if count > 1:
+                yield f"{prefix}: inode {inode:x} has {count} names"
         served = {
             (tree[posixpath.dirname(path)][0], posixpath.basename(path)): entry
             for path, entry in tree.items()
             if path != "/"
         }
-        for inode, count in collections.Counter(entry[0] for entry in served.values()).items():
-            if count > 1:
-                yield f"{prefix}: inode {inode:x} has {count} names"
         expected = {dentry.location: dentry.inode for dentry in repaired.dentries}
         for location, (must_exist, call) in list_possible_names(record, event["round"]).items():
             entry = served.get(location)
@@ -258,6 +288,10 @@ def check_served_tree(record):
                 if "error" not in call and bytes.fromhex(entry[2]) != call["name"].encode():
                     yield f"{prefix}: the content is {bytes.fromhex(entry[2])} after {call}"
         actual = {location: entry[0] for location, entry in served.items()}
+        if record.select_events("replacement", round=event["round"]):
+            original = record.get_snapshot("original")
+            actual = merge_buckets(actual, {entry[0]: path for path, entry in tree.items()}, original)
+            expected = merge_buckets(expected, repaired.paths, original)
         for (parent, name), inode in sorted(actual.items() ^ expected.items(), key=repr):
             is_served = actual.get((parent, name)) == inode
-            yield f"{prefix}: {parent:x}/{name} ({inode}) is {'unexpected' if is_served else 'missing'}"
+            yield f"{prefix}: {parent}/{name} ({inode}) is {'unexpected' if is_served else 'missing'}"

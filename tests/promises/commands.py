@@ -14,9 +14,11 @@ from promises.attached_cluster import COMMAND_TIMEOUT, NO_MONITOR_MESSAGE, read_
 TRIGGER_LOG_LINES = {
     **faults.PHASE_LOG_LINES,
     "write": faults.WRITE_LOG_LINE,
+    "later write": faults.WRITE_LOG_LINE,  # The audit log is not that of the reference.
     "publish": "stage write_objects",  # The stage of a subtree has a suffix.
     "undo": "phase undo:",
     "rollback": "stage roll_back",
+    "invalidate": "stage invalidate",
 }
 # "hold" is shorter than the lease and "pause" is longer. "suspend" lasts until the end of the round.
 COMMAND_FAULTS = ("kill", "suspend", "cut-off", "kill-all", "pause", "interrupt", "hold")

@@ -4,11 +4,12 @@ import copy
 import dataclasses
 import json
 import stat
+import struct
 
 from harness.tree import LOST_AND_FOUND, is_within
-from promises import client_checks, job_checks, stored_checks
+from promises import client_checks, job_checks, loss_checks, stored_checks
 from promises.record import Record
-from promises.snapshot import DATA_PREFIX
+from promises.snapshot import DATA_PREFIX, ROOT_INODE
 
 FALSIFICATIONS = []
 
@@ -176,7 +177,7 @@ def write_after_waking(record):
 def count_object_twice(record):
     totals = copy.deepcopy(record.blobs[record.select_events("status")[0]["blob"]])
     totals["scan"]["listed_object_count"] += 1
-    set_fields(record, "status", {}, blob=store_blob(record, totals))
+    set_fields(record, "status", {"round": 1}, blob=store_blob(record, totals))
 
 
 @detected_by(job_checks.check_checkpoints)
@@ -245,7 +246,7 @@ def hang_in_last_round(record):
 # The clients of the mounts.
 
 
-def find_call(record, view, operation="list_directory"):
+def find_call(record, view, operation="list_directory", excluded_directory=None):
     """Returns a read of the writing round that showed `view`."""
     round_index = record.select_events("served_tree")[0]["round"]
     return next(
@@ -253,6 +254,7 @@ def find_call(record, view, operation="list_directory"):
         for observation in client_checks.Views(record).list_observations(round_index)
         if (observation.view, observation.event.get("operation")) == (view, operation)
         and "error" not in observation.event
+        and observation.directory != excluded_directory
     )
 
 
@@ -273,6 +275,17 @@ def return_to_old_view(record):
     time = record.select_events("command_start", round=call["round"])[-1]["end"]
     record.events.append({**call, "start": time + 1, "end": time + 2, "blob": blob})
     record.events.append({**call, "start": time + 3, "end": time + 4})
+
+
+@detected_by(client_checks.check_publication_order)
+def keep_old_view_after_early_parent_and_full_publication(record):
+    call = find_call(record, "old", excluded_directory=ROOT_INODE)
+    event = {"round": record.events[-1]["round"] + 1, "exit_code": 0}
+    record.events += [
+        {**event, "kind": "command_start", "end": 1, "arguments": ["publish", "--subtree", LOST_AND_FOUND]},
+        {**event, "kind": "command", "end": 2, "arguments": ["publish"]},
+        {**call, **event, "start": 3, "end": 4},
+    ]
 
 
 @detected_by(client_checks.check_publication_order, client_checks.check_fence_before_plan)
@@ -316,3 +329,78 @@ def lose_acknowledged_data(record):
 @detected_by(client_checks.check_served_tree)
 def apply_refused_write(record):
     find_acknowledged_creation(record).update(error="EROFS", is_accepted=False)
+
+
+# Replaced jobs and reported losses.
+
+
+def change_owner(record, label, predicate, uid):
+    """Changes the first file of the snapshot with `label` that matches `predicate`."""
+    snapshot = record.get_snapshot(label)
+    dentry = next(dentry for dentry in snapshot.dentries if is_file(dentry) and predicate(dentry))
+    key = f"{dentry.location[1]}_head"
+    fields = [struct.pack("<3I", dentry.mode, value, dentry.gid) for value in (dentry.uid, uid)]
+    value = snapshot.objects[dentry.object_key].omap[key].replace(*fields)
+    change_snapshot(record, label, edit_omap(snapshot, dentry.object_key, {key: value}))
+
+
+@detected_by(loss_checks.check_surviving_attributes)
+def lose_owner_in_replacement(record):
+    change_owner(record, "replaced", lambda dentry: dentry.uid != 0, uid=0)
+
+
+@detected_by(loss_checks.check_losses_reported, loss_checks.check_surviving_attributes)
+def lose_owner_without_finding(record):
+    stored_inodes = record.get_snapshot("damaged").dentries_by_inode
+    change_owner(record, "repaired", lambda dentry: dentry.inode in stored_inodes, uid=0)
+
+
+@detected_by(loss_checks.check_inferred_owners)
+def infer_wrong_owner(record):
+    change_owner(record, "inferred", lambda dentry: dentry.uid == 0, uid=7)
+
+
+@detected_by(client_checks.check_served_tree)
+def lose_acknowledged_file_in_replacement(record):
+    round_index = record.select_events("replacement")[0]["round"]
+    record.events.append({**find_acknowledged_creation(record), "round": round_index})
+
+
+@detected_by(client_checks.check_served_tree)
+def restore_unlinked_file_in_replacement(record):
+    round_index = record.select_events("replacement")[0]["round"]
+    tree = record.blobs[record.select_events("served_tree", round=round_index)[0]["blob"]]
+    paths = record.get_snapshot("repaired").paths
+    directory, name = find_dentry(record, lambda dentry: is_file(dentry) and paths[dentry.inode] in tree)[
+        0
+    ].location
+    call = {"round": round_index, "operation": "unlink_file", "directory": directory, "name": name}
+    record.events.append({**find_acknowledged_creation(record), **call, "error": "EIO"})
+
+
+@detected_by(job_checks.check_refusals)
+def delete_required_job(record):
+    set_fields(record, "refusal", {"round": record.select_events("replacement")[0]["round"]}, exit_code=0)
+
+
+@detected_by(loss_checks.check_cleanup)
+def keep_objects_of_deleted_job(record):
+    set_fields(record, "cleanup", {}, remaining_objects=["job"])
+
+
+def lower_severity(record, severity):
+    findings = record.blobs[record.select_events("findings")[0]["blob"]]
+    lowered = [
+        {**entry, "severity": "repaired"} if entry["severity"] == severity else entry for entry in findings
+    ]
+    set_fields(record, "findings", {}, blob=store_blob(record, lowered))
+
+
+@detected_by(loss_checks.check_losses_reported)
+def report_loss_as_repaired(record):
+    lower_severity(record, "lost")
+
+
+@detected_by(loss_checks.check_losses_reported)
+def report_lost_and_found_as_repaired(record):
+    lower_severity(record, "lost-found")

@@ -88,7 +88,7 @@ def check_pauses(record):
 
 
 def check_refusals(record):
-    """Refused are: `undo` after a client's write, `cleanup` in mid-publication, `recover` under an MDS."""
+    """Refused are: `undo` after a client's write, `cleanup` of a required job, `recover` under an MDS."""
     for event in record.select_events("refusal"):
         if event["exit_code"] != EXIT_REFUSED:
             yield f"round {event['round']}: {event}"
@@ -112,6 +112,8 @@ def check_completion(record):
         ("call", {"is_accepted": True}),
         ("call", {"error": "EROFS"}),
         ("served_tree", {}),
+        ("snapshot", {"label": "replaced"}),
+        ("cleanup", {}),
     ]
     for kind, fields in required_events:
         if not record.select_events(kind, **fields):

@@ -7,7 +7,7 @@ import sys
 import traceback
 from pathlib import Path
 
-from promises import client_checks, job_checks, stored_checks
+from promises import client_checks, job_checks, loss_checks, stored_checks
 from promises.record import load_record
 from promises.rounds import Workload
 
@@ -15,7 +15,7 @@ EXIT_VIOLATION = 4
 MAX_PRINTED_VIOLATIONS = 10
 CHECKS = [
     function
-    for module in (stored_checks, job_checks, client_checks)
+    for module in (stored_checks, job_checks, client_checks, loss_checks)
     for name, function in vars(module).items()
     if name.startswith("check_")
 ]
@@ -37,7 +37,7 @@ def parse_options(arguments):
         "--max-ops", type=int, default=1500, help="slows this host's workers, to prolong phases"
     )
     parser.add_argument("--mean-gap", type=float, default=8, help="seconds between two faults of a process")
-    parser.add_argument("--rounds", type=int, default=3, help="the least number of rounds with faults")
+    parser.add_argument("--rounds", type=int, default=4, help="the least number of rounds with faults")
     parser.add_argument(
         "--seconds", type=float, default=0, help="further rounds start until this time is over"
     )

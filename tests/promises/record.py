@@ -66,11 +66,10 @@ class Record:
         """Returns the first snapshot with `label`, which is that of the reference round."""
         return self.snapshots[self.select_events("snapshot", label=label)[0]["blob"]]
 
-    def list_distinct_snapshots(self, label):
+    def list_distinct_snapshots(self, *labels):
         """Returns (the first round that saw it, Snapshot) for each distinct content."""
-        rounds = {
-            event["blob"]: event["round"] for event in reversed(self.select_events("snapshot", label=label))
-        }
+        events = reversed(self.select_events("snapshot"))
+        rounds = {event["blob"]: event["round"] for event in events if event["label"] in labels}
         return [(round_index, self.snapshots[blob]) for blob, round_index in rounds.items()]
 
 

@@ -12,7 +12,9 @@ import time
 import rados
 
 from harness import checks, faults
-from harness.objects import read_object_versions
+from harness.golden import STATE_POOL
+from harness.losses import read_findings
+from harness.objects import read_object_versions, read_omap
 from harness.process import BUILD_DIRECTORY, NSREBUILD_LAB, wait_until
 from harness.tree import LOST_AND_FOUND, is_within
 from promises.attached_cluster import COMMAND_TIMEOUT, AttachedCluster
@@ -25,6 +27,8 @@ from promises.fault_targets import Agent, MountWithClient, Osd, inject_random_fa
 REPAIR_COMMAND = ["recover", "--yes", "--keep-offline"]
 RESTART_COMMAND = ["plan", "--restart"]
 UNDO_COMMAND = ["undo", "--yes"]
+CLEANUP_COMMAND = ["cleanup", "--discard-audit-log"]
+PUBLISH_COMMAND = ["publish", "--yes", "--keep-offline"]
 PLANNING_TRIGGERS = ("fence", "scan", "resolve", "connect", "plan")
 PUBLISHING_TRIGGERS = ("write", "publish", "reopen")
 FRAGMENT_SIZE = 100
@@ -35,6 +39,8 @@ WATCHED_OBJECT_COUNT = 16
 OBSERVATION_SECONDS = 1.5
 # Makes the writes of one directory last long enough for a reader to overlap them.
 PUBLISHING_MAX_OPS = 80
+# Lets the OSDs apply what a process sent before it was paused.
+IN_FLIGHT_SECONDS = 0.3
 
 
 def read_served_tree(filesystem):
@@ -47,6 +53,16 @@ def read_served_tree(filesystem):
         ]
         for path, status in filesystem.walk_tree()
     }
+
+
+def make_worker_options(max_ops):
+    return "--threads", 2, "--max-ops", max_ops
+
+
+def retry_timeouts(function, *arguments):
+    while True:
+        with contextlib.suppress(rados.TimedOut):
+            return function(*arguments)
 
 
 def choose_targets(damaged, repaired, generator):
@@ -91,9 +107,17 @@ class Workload:
             for path in sorted(directory.glob("osd.*"))
         ]
         self._damaged_dump = {}
+        self._restart_choices = itertools.cycle([True, False])
 
     def run_rounds(self):
-        kinds = itertools.cycle([self._run_repair_round, self._run_writing_round, self._run_partial_round])
+        kinds = itertools.cycle(
+            [
+                self._run_repair_round,
+                self._run_writing_round,
+                self._run_partial_round,
+                self._run_replacement_round,
+            ]
+        )
         try:
             self._run_reference_round()
             deadline = time.monotonic() + self._options.seconds
@@ -115,7 +139,9 @@ class Workload:
         return {key: content for key, _, content in rows}, versions
 
     def _record_snapshot(self, label):
-        dump, versions = self._dump_pools()
+        return self._record_dump(label, *self._dump_pools())
+
+    def _record_dump(self, label, dump, versions=None):
         base = self._damaged_dump
         changes = {key: dump.get(key) for key in base.keys() | dump.keys() if dump.get(key) != base.get(key)}
         self._log.add_event("snapshot", label=label, blob=self._log.store_blob(changes), versions=versions)
@@ -123,9 +149,9 @@ class Workload:
 
     def _read_watched_versions(self):
         """Returns the versions of some objects that the reference round changed."""
-        while True:
-            with contextlib.suppress(rados.TimedOut):
-                return read_object_versions(self._cluster, self._cluster.metadata_pool, self._watched_objects)
+        return retry_timeouts(
+            read_object_versions, self._cluster, self._cluster.metadata_pool, self._watched_objects
+        )
 
     def _run_observers(self):
         initial_versions = self._read_watched_versions()
@@ -160,17 +186,23 @@ class Workload:
             *("generate", "--seed", self._options.seed, "--objects", count, "--chain-depth", 12),
             *("--largest-directory", count // 5, "--fragment-size", FRAGMENT_SIZE),
         )
+        original_dump = self._dump_pools()[0]
         self._inject_damage(
             *("--damage-seed", self._options.seed, "--lost-dirfrags", count // 500, "--corrupt-dirfrags", 4),
             *("--cycles", 3, "--collisions", 6, "--directory-renames", 8),
         )
         self._damaged_dump = self._record_snapshot("damaged")
+        self._record_dump("original", original_dump)
         self._damaged = parse_dump(self._damaged_dump)
         targets_path = self._write_targets([{"path": path} for path in self._damaged.directory_paths])
         MountWithClient(self._cluster, self._log, targets_path, "list-once").stop_process()
 
+        self._operator.complete_command([*REPAIR_COMMAND, "--infer-owners"])
+        self._record_snapshot("inferred")
+        self._undo_job()
         self._operator.complete_command(REPAIR_COMMAND)
         self._repaired = parse_dump(self._record_result())
+        self._log.add_event("findings", blob=self._log.store_blob(read_findings(self._cluster)))
         self._undo_job()
         changed_keys = [
             key
@@ -185,7 +217,7 @@ class Workload:
             metadata=[
                 pools[self._cluster.metadata_pool][name] for name in ("size", "min_size", "crush_rule")
             ],
-            state=[pools["nsrebuild.cephfs"][name] for name in ("size", "min_size", "crush_rule")],
+            state=[pools[STATE_POOL][name] for name in ("size", "min_size", "crush_rule")],
         )
 
     # The steps of a round.
@@ -202,10 +234,10 @@ class Workload:
             self._stop_agents()
 
     def _start_workers(self, max_ops):
-        """Replaces this host's agents. Every fourth round has none."""
+        """Replaces this host's agents. Every fifth round has none."""
         self._stop_agents()
-        options = self._operator.worker_options = ("--threads", 2, "--max-ops", max_ops)
-        agent_count = self._random.randint(1, self._options.agents) if self._log.round_index % 4 else 0
+        options = self._operator.worker_options = make_worker_options(max_ops)
+        agent_count = self._random.randint(1, self._options.agents) if self._log.round_index % 5 else 0
         for index in range(agent_count):
             self._operator.agents.append(Agent(self._cluster, self._log, f"agent{index}", options))
 
@@ -286,6 +318,61 @@ class Workload:
         exit_code = self._operator.run_query(*arguments).returncode
         self._log.add_event("refusal", arguments=arguments, exit_code=exit_code)
 
+    @contextlib.contextmanager
+    def _pause_writer_in_transaction(self, status):
+        """Pauses the writing mount while the write log of the job of `status` has a transaction."""
+        pool = self._cluster.open_pool(STATE_POOL, status["rados_namespace"])
+
+        def has_transaction():
+            return any(key.startswith("log/") for key in retry_timeouts(read_omap, pool, "recovery_control"))
+
+        mount = self._mounts.pop()
+        while True:
+            wait_until(has_transaction, "the mount logs a transaction", timeout=COMMAND_TIMEOUT, interval=0)
+            with mount.apply_fault("pause"):
+                time.sleep(IN_FLIGHT_SECONDS)
+                if has_transaction():
+                    self._log.add_event("fault", fault="replace", target=mount.name)
+                    yield
+                    break
+        mount.stop_process()
+
+    def _publish_half_of_a_move(self):
+        """Kills `publish` until a surviving dentry is in no dirfrag, or until remote agents have finished."""
+        transit_count, exit_code = 0, None
+        while transit_count == 0 and exit_code != 0:
+            exit_code = self._operator.attempt_command(
+                PUBLISH_COMMAND, CommandFault("later write", 1, "kill")
+            )
+            stored_inodes = parse_dump(self._dump_pools()[0]).dentries_by_inode
+            transit_count = len(self._damaged.dentries_by_inode.keys() - stored_inodes.keys())
+        self._log.add_event("half_done_moves", count=transit_count)
+
+    def _interrupt_cleanup(self, status):
+        """Kills `cleanup` as soon as it has marked the job of `status` as deleted."""
+        pool = self._cluster.open_pool(STATE_POOL, status["rados_namespace"])
+
+        def read_version():
+            with contextlib.suppress(rados.ObjectNotFound):
+                retry_timeouts(pool.stat, "job")
+                return pool.get_last_version()
+
+        version = read_version()
+        process = self._cluster.start_nsrebuild(*CLEANUP_COMMAND)
+        wait_until(
+            lambda: process.poll() is not None or read_version() != version,
+            "cleanup marks the job",
+            timeout=COMMAND_TIMEOUT,
+            interval=0,
+        )
+        process.kill()
+        self._log.add_event("fault", fault="kill", target="cleanup", exit_code=process.wait())
+
+    def _record_cleanup(self, status):
+        result = self._operator.run_query(*CLEANUP_COMMAND, "--job", status["job"])
+        names = retry_timeouts(self._cluster.list_objects, STATE_POOL, status["rados_namespace"])
+        self._log.add_event("cleanup", job=status["job"], message=result.stderr, remaining_objects=names[:5])
+
     # The kinds of rounds.
 
     def _run_repair_round(self):
@@ -317,11 +404,11 @@ class Workload:
             self._publish_subtree(self._repaired.paths[self._repaired.find_largest_directory()])
             self._record_refusal("cleanup")
             fault = self._choose_fault(["publish"], kind="interrupt")
-            self._operator.attempt_command(["publish", "--yes", "--keep-offline"], fault)
+            self._operator.attempt_command(PUBLISH_COMMAND, fault)
         # This mount is probably in mid-listing.
         paused_mount = self._mounts.pop()
         with paused_mount.apply_fault("pause"):
-            if self._log.round_index % 2:
+            if next(self._restart_choices):
                 self._restart_job()
             with self._inject_faults():
                 self._undo_job(self._choose_fault(["undo"]))
@@ -347,6 +434,48 @@ class Workload:
         self._operator.record_query("audit", moment="after the repair")
         self._record_refusal(*REPAIR_COMMAND)
         self._record_served_tree()
+        self._restore_damage()
+
+    def _run_replacement_round(self):
+        """A half-published job is replaced after a mount's writes, and its successor after an MDS start."""
+        operator = self._operator
+        self._start_mounts("read", "write")
+        with self._inject_faults():
+            operator.complete_command(["plan"])
+            self._publish_subtree(self._choose_path())
+        self._record_refused_undo()
+        self._mounts.pop(0).stop_process()
+        statuses = [operator.read_status()]
+        self._log.add_event("replacement", job=statuses[0]["job"])
+        with self._pause_writer_in_transaction(statuses[0]):
+            # Without agents, the command itself replays the write log, and nothing continues a killed one.
+            self._stop_agents()
+            operator.attempt_command(RESTART_COMMAND, CommandFault("later write", 0, "suspend"))
+            operator.attempt_command(RESTART_COMMAND, self._choose_fault(["invalidate"], kind="kill"))
+            self._record_refusal(*CLEANUP_COMMAND, "--job", statuses[0]["job"])
+            operator.complete_command(["plan"])
+            statuses.append(operator.read_status())
+            operator.worker_options = make_worker_options(PUBLISHING_MAX_OPS)
+            self._publish_half_of_a_move()
+            self._cluster.start_and_fail_mds()
+            self._record_refusal(*CLEANUP_COMMAND, "--job", statuses[0]["job"])
+            self._start_workers(self._options.max_ops)
+            with self._inject_faults():
+                fault = self._choose_fault(["invalidate", *PLANNING_TRIGGERS, "publish", "reopen"])
+                operator.complete_command(REPAIR_COMMAND, fault)
+            self._record_snapshot("before waking")
+            operator.resume_suspended_commands()
+        self._record_dump("replaced", self._record_snapshot("after waking"))
+        self._cluster.skip_mds_logs()
+        operator.complete_command(["recover", "--yes"])
+        statuses.append(operator.read_status())
+        self._interrupt_cleanup(statuses[-1])
+        for status in reversed(statuses):
+            self._record_cleanup(status)
+        self._record_served_tree()
+        self._restore_damage()
+
+    def _restore_damage(self):
         self._cluster.run_until_success("ceph", "fs", "fail", self._cluster.filesystem_name)
         self._resume_suspended_commands()
         self._inject_damage("--restore")

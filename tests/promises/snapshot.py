@@ -44,6 +44,9 @@ class Dentry:
     inode: int
     mode: int
     uid: int
+    gid: int
+    size: int
+    mtime: int
     version: int
 
 
@@ -72,7 +75,8 @@ def decode_dentry(object_key, omap_key, value):
     body.read_string()
     copy = decoding.decode_inode(body.read_envelope().read_envelope())
     location = get_object_inode(object_key), omap_key.removesuffix("_head")
-    return Dentry(object_key, location, copy.inode, copy.file_type | copy.mode, copy.uid, copy.version)
+    attributes = copy.file_type | copy.mode, copy.uid, copy.gid, copy.size, copy.mtime
+    return Dentry(object_key, location, copy.inode, *attributes, copy.version)
 
 
 def decode_backtrace(data):
@@ -179,6 +183,14 @@ class Snapshot:
         for inode, location, version in claims:
             result[inode][location] = max(version, result[inode].get(location, 0))
         return dict(result)
+
+    @functools.cached_property
+    def inodes_with_attributes(self):
+        return self.dentries_by_inode.keys() | {claim[0] for claim in self.journal_claims}
+
+    def find_dentry(self, inode):
+        """Returns None for the root, and for an inode that is unreachable."""
+        return self.tree.get(self.paths.get(inode))
 
     def find_largest_directory(self):
         return max(self.directories, key=lambda inode: len(self.directories[inode]))

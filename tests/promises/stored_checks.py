@@ -5,8 +5,10 @@ Each function takes a Record and yields a description of each violation.
 
 import collections
 import json
+import math
 import stat
 
+from harness.evidence import STRAY_DIRECTORIES
 from harness.objects import FIRST_USER_INODE
 from harness.tree import LOST_AND_FOUND, is_within
 from promises.snapshot import DATA_PREFIX, get_object_inode
@@ -76,7 +78,7 @@ def check_reachability(record):
 def check_data_kept(record):
     """P1: no data object is dropped or changed."""
     damaged = record.get_snapshot("damaged")
-    for round_index, repaired in record.list_distinct_snapshots("repaired"):
+    for round_index, repaired in record.list_distinct_snapshots("repaired", "replaced"):
         for key, expected in damaged.objects.items():
             actual = repaired.objects.get(key)
             if key.startswith(DATA_PREFIX) and not (actual and actual.data == expected.data):
@@ -84,12 +86,19 @@ def check_data_kept(record):
 
 
 def check_tree_shape(record):
-    """P2: no inode has two primary dentries, and every dentry is below the root, so none is on a cycle."""
-    for round_index, repaired in record.list_distinct_snapshots("repaired"):
+    """P2: no inode has two primary dentries, and every dentry is below the root, so none is on a cycle.
+
+    Only a file that a mount created and unlinked may be a stray.
+    """
+    original = record.get_snapshot("original")
+    for round_index, repaired in record.list_distinct_snapshots("repaired", "replaced"):
         for inode, dentries in repaired.dentries_by_inode.items():
             if len(dentries) > 1:
                 yield f"round {round_index}: inode {inode:x} has {len(dentries)} primary dentries"
-            if inode not in repaired.paths:
+            is_unlinked = inode not in original.paths and dentries[0].location[0] in STRAY_DIRECTORIES
+            if inode not in repaired.paths and not (
+                is_unlinked and record.select_events("replacement", round=round_index)
+            ):
                 yield f"round {round_index}: inode {inode:x} is on or below a cycle or an unlinked directory"
 
 
@@ -119,7 +128,13 @@ def check_counts(record):
         ),
         "files": sum(not stat.S_ISDIR(dentry.mode) for dentry in repaired.dentries),
     }
-    rounds = {event["blob"]: event["round"] for event in record.select_events("status")}
+    # The successors of a job whose writes stay scan other objects.
+    replaced_jobs = {event["round"]: event["job"] for event in record.select_events("replacement")}
+    rounds = {
+        event["blob"]: event["round"]
+        for event in record.select_events("status")
+        if event["job"] <= replaced_jobs.get(event["round"], math.inf)
+    }
     totals = [
         (index, record.blobs[blob]) for blob, index in rounds.items() if all(record.blobs[blob].values())
     ]
@@ -159,9 +174,8 @@ def check_audit_coverage(record):
 def check_no_exposure(record):
     """An inode whose attributes are lost, and every directory of lost+found itself, is root's alone."""
     damaged, repaired = record.get_snapshot("damaged"), record.get_snapshot("repaired")
-    inodes_with_attributes = damaged.dentries_by_inode.keys() | {claim[0] for claim in damaged.journal_claims}
     for path, dentry in repaired.tree.items():
-        if dentry.inode not in inodes_with_attributes and (dentry.uid != 0 or dentry.mode & 0o077):
+        if dentry.inode not in damaged.inodes_with_attributes and (dentry.uid != 0 or dentry.mode & 0o077):
             yield f"{path!r} has lost its attributes, and has uid {dentry.uid} and mode {dentry.mode:o}"
 
 
