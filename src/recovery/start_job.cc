@@ -75,6 +75,24 @@ void require_space(const Preflight& preflight, const std::string& state_pool_nam
       ExitCode::kRefused);
 }
 
+// Any other request fails at its next check of the phase. An agent may just have taken it over from a killed
+// command, so it is waited for.
+void retire_job(const job::RecoveryJob& job, const engine::WorkerOptions& worker) {
+  while (true) {
+    try {
+      run_request(job, {RequestKind::kAbandon}, worker);
+      return;
+    } catch (const Error& error) {
+      if (error.get_exit_code() != ExitCode::kRefused ||
+          job.get_control_object().read_control().phase != Phase::kAbandoned ||
+          job.get_engine_job().get_status().request == "abandon") {
+        throw;
+      }
+      spdlog::info("waiting for the running request of job {} to end", job.get_number());
+    }
+  }
+}
+
 void abandon_job(const PreviousJob& previous, const engine::WorkerOptions& worker) {
   const job::RecoveryJob& job = previous.job;
   if (previous.phase == Phase::kFinished || previous.phase == Phase::kUndone) return;
@@ -86,8 +104,7 @@ void abandon_job(const PreviousJob& previous, const engine::WorkerOptions& worke
     job.get_control_object().advance_phase(Phase::kRepaired, Phase::kFinished);
     return;
   }
-  if (mark_abandoned(job, previous.phase).phase == Phase::kAbandoned)
-    run_request(job, {RequestKind::kAbandon}, worker);
+  if (mark_abandoned(job, previous.phase).phase == Phase::kAbandoned) retire_job(job, worker);
 }
 
 // Format 1 left a replaced job in Phase::kAbandoned. Returns whether `previous` must be replaced too.

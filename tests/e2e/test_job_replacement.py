@@ -122,6 +122,14 @@ def test_agent_that_was_paused_in_a_write_serves_the_next_job(cluster, tree):
     assert_trees_equal(cluster.snapshot_tree(), tree)
 
 
+def test_restart_waits_for_the_request_of_the_job_that_it_has_abandoned(cluster, tree):
+    command = faults.start_until_logged(cluster, faults.WRITE_LOG_LINE, "publish", "--yes", "--max-ops", 2)
+    command.send_signal(signal.SIGCONT)
+    assert "waiting for the running request of job 1" in cluster.recover_filesystem("--restart").stderr
+    faults.resume_until_exit(command, faults.EXIT_REFUSED)
+    assert_trees_equal(cluster.snapshot_tree(), tree)
+
+
 def test_cleanup_refuses_during_a_rollback(cluster, tree):
     cluster.run_nsrebuild("publish", "--yes", "--keep-offline")
     faults.start_until_logged(
