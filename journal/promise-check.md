@@ -1,8 +1,8 @@
 # The independent promise check
 
 A model that wrote none of the product listed its promises, wrote `tests/promises`, and ran it.
-[docs/promise-check.md](../docs/promise-check.md) has the rounds, and maps P1 to P6 and the documents' promises to
-the 23 checks.
+[docs/promise-check.md](../docs/promise-check.md) has the rounds, and maps P1 to P8 and the documents' promises to
+the 27 checks. The last part of this entry is about 0.2.0; the rest is about 0.1.0, which had 23.
 
 ## Method
 
@@ -124,3 +124,54 @@ Each change was compared with what it replaced, by the same model.
 | `fail_flushed_filesystem`, bcbe0a8 and 5ac5482 | As strict. It establishes the precondition better, and no assertion changed. |
 | d034896 | As strict. It only waits until SIGSTOP has taken effect. |
 | The random workload accepts ENOTEMPTY, and Ceph's reference replay skips its dentry check, 995df86 | As strict. Both precede `nsrebuild`, and the check is on again for every MDS after it. |
+
+## P7 and P8, for 0.2.0
+
+A model that wrote none of the features of 0.2.0 added the replacement round and four checks. It did write the four
+fixes below, which nobody else has reviewed. There are now 42 falsifications, and each is detected.
+
+P8 is checked only on the fault-free job's audit log, and only in one direction: a finding that reports too much
+passes. The namespace has no snapshot, hard link or lost data object. In seed 1, `--infer-owners` gives an owner to
+7 of 174 inodes without attributes.
+
+### What it and a reading of the code found
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Seed 1, in both runs | After two replacements, one job's lost+found was inside the other's. Both move logs had an inode that only the second job had begun to move | The latest job's target wins |
+| Seed 2102 | `recover` abandoned a job and was then refused, because an agent had just taken over the killed command's request | It waits for that request |
+| Reading, then a test | P5: after `--subtree`, a moved and refragmented directory listed 1 of its 4 entries through its new link | The move log leads to its old fragtree |
+| Reading, then a test | An agent that was paused in a write was blocklisted by the next job, and exited | It reconnects |
+| Seed 2104 | **Open.** An inode has two dentries of one version, and the chosen one loses its name. If the job is replaced once that one is overwritten, the inode stays at the other instead of going to lost+found. Nothing is lost, but the tree differs from the reference, and `served_tree` fails | |
+| The logs of seeds 2101 to 2103 | **Open.** A successor reports 3 to 9 entries of lost+found as missing without a trace, although `served_tree` finds them all. Probably an earlier job's bucket counts entries that it never received | |
+
+The check was wrong twice. A file that the mount has unlinked is a stray, which `tree_shape` called unreachable. And a
+successor's buckets in lost+found have other names, so they are now compared by reason.
+
+### Results
+
+One host under a load average of 60 to 160, with 3 OSDs and 3 replicas.
+
+| Commit | Seed | Rounds | Faults | Calls on mounts | Half-done moves | Violations |
+|---|---|---|---|---|---|---|
+| 9ca20ef with the fix of 8abffd1 | 1 | 4 | 108 | 15,182 | 5 | 0 |
+| The same | 2101 | 4 | 137 | 15,998 | 1 | 0 |
+| 8abffd1 | 2102 | 4 | 110 | 9,188 | 4 | 1 of `exit_codes`, fixed since |
+| 8abffd1 | 2103 | 4 | 93 | 9,754 | 3 | 0 |
+| 4992598 with the fix of 222a8d9 | 2102 | Replacement only | 17 | 1,733 | Not counted | 0 |
+| The same | 2104 | Replacement only | 22 | 1,380 | Not counted | 2 of `served_tree`: the open tie |
+
+The last two also fail `completion`, which requires the other rounds.
+
+### Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| `check_publication_order` exempts a parent that `--subtree` publishes early | P5 holds per directory, so an exemption is right. It was too wide: it also covered the subtree itself, and the time after a complete `publish`. Narrowed, with a falsification. |
+| `SubtreeLiftsItsFenceAndLeavesOthers` | As strict. It now also forbids publishing any other subtree. |
+| `test_subtree_is_published_first_without_reopening` | Weaker: any ancestor could be published. It now requires the exact set. |
+| `test_mds_in_mid_job_is_detected` | Its four cases had gained a delay of 1 s. Only the new case keeps it. |
+| The random workload's corrections of the reference | They took whole subtrees and unverified fields from the recovered copy, excluded corrected inodes from the head, and left times unbounded. Their author has narrowed each. An entry that replay dropped still takes its layout and btime from the recovered copy. A seed now gives another history, with shorter MDS intervals. |
+| `mds_symlink_recovery` is off in two tests | As strict on Ceph 16. On 18 they do not exercise the default. |
+| The random planner histories, the simulation's network, the object writer's steps | The same seeds, draws and assertions in the existing cases. |
+| Expected findings, modes and snapshot ids; the test of `--infer-owners` | They follow the changed rules, and are as exact. |
