@@ -98,10 +98,11 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
   store::Cluster& cluster = job.get_backend().cluster;
   const scan::RecordedClients recorded =
       scan::survey_recorded_clients(coordinator, cluster, job.get_parameters().settings);
+  // Global ids start again in a rebuilt monitor store.
+  const bool are_ids_current = !job::require_not_stale(job).is_recreated;
   const auto is_former_client = [&](const store::MonitorSession& session) {
-    // Global ids start again in a rebuilt monitor store, so an id decides only if its address is unknown.
     const auto record = recorded.find(session.client.global_id);
-    return session.is_confined || (record != recorded.end() && record->second.empty());
+    return session.is_confined || (are_ids_current && record != recorded.end() && record->second.empty());
   };
   classify_clients(recorded, query_sessions(job, spdlog::level::warn), is_former_client, fence);
   fence.manager_id = cluster.query_active_manager();
@@ -118,8 +119,10 @@ void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& 
 void fence_scanned_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   ClientFence fence = decode_client_fence(coordinator.get_value(kClientFenceValue));
   std::unique_ptr<engine::Table> writers;
+  const bool are_ids_current = !job::require_not_stale(job).is_recreated;
   // A confined key proves nothing now: its client may have started since, and be waiting for an MDS.
   const auto is_writer = [&](const store::MonitorSession& session) {
+    if (!are_ids_current) return false;
     if (std::ranges::count(fence.blocklisted, session.client.global_id, &store::ClientInstance::global_id) >
         0)
       return false;  // That id is on record with another address.

@@ -46,6 +46,9 @@ struct FilesystemInfo {
   int32_t standby_count = 0;             // Standby daemons in the whole cluster.
   bool refuses_client_sessions = false;  // The flag refuse_client_session of Ceph 18.
 
+  // No MDS has run in the known history of this map, as after a lost monitor store. Set by get_filesystem.
+  bool is_recreated = false;
+
   // True if the filesystem has a rank and each rank in `in_ranks` is "up:active".
   bool are_all_ranks_active() const;
   // 1 + the highest rank that is in or stopped. An MDS that is given a higher rank creates its objects anew.

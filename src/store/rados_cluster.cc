@@ -119,10 +119,11 @@ class RadosCluster : public Cluster {
   FilesystemInfo get_filesystem(const std::string& name) override {
     FilesystemInfo info = Cluster::get_filesystem(name);
     if (info.last_failure_id != 0) return info;
-    const uint64_t failure_epoch = find_failure_epoch(info);
+    const auto [failure_epoch, is_history_start] = find_failure_epoch(info);
+    info.is_recreated = is_history_start;
     info.last_failure_id = (uint64_t{1} << 32) + failure_epoch;
     const std::lock_guard lock(failure_epochs_mutex_);
-    failure_epochs_[{info.id, info.epoch}] = failure_epoch;
+    failure_epochs_[{info.id, info.epoch}] = {failure_epoch, is_history_start};
     return info;
   }
 
@@ -325,15 +326,15 @@ class RadosCluster : public Cluster {
   }
 
   // Returns the newest epoch, up to that of `filesystem`, in which a rank lost its holder or the history
-  // starts.
-  uint64_t find_failure_epoch(FilesystemInfo filesystem) {
+  // starts, and whether it is the latter.
+  std::pair<uint64_t, bool> find_failure_epoch(FilesystemInfo filesystem) {
     while (true) {
       std::unique_lock lock(failure_epochs_mutex_);
       const auto cached = failure_epochs_.find({filesystem.id, filesystem.epoch});
       if (cached != failure_epochs_.end()) return cached->second;
       lock.unlock();
       std::optional<FilesystemInfo> older = query_past_filesystem(filesystem.id, filesystem.epoch - 1);
-      if (!older || has_lost_rank_holder(*older, filesystem)) return filesystem.epoch;
+      if (!older || has_lost_rank_holder(*older, filesystem)) return {filesystem.epoch, !older};
       filesystem = std::move(*older);
     }
   }
@@ -387,7 +388,8 @@ class RadosCluster : public Cluster {
 
   const std::shared_ptr<RadosClientPool> clients_;
   std::mutex failure_epochs_mutex_;
-  std::map<std::pair<int64_t, uint64_t>, uint64_t> failure_epochs_;  // By filesystem id and MDS map epoch.
+  std::map<std::pair<int64_t, uint64_t>, std::pair<uint64_t, bool>>
+      failure_epochs_;  // By filesystem id and MDS map epoch.
 };
 
 }  // namespace

@@ -9,7 +9,7 @@ import subprocess
 import pytest
 import rados
 
-from harness import damage, faults
+from harness import damage, faults, mds_map
 from harness.cluster import RADOS_CONF
 from harness.process import NSREBUILD, get_ceph_major_version, wait_until
 
@@ -100,6 +100,19 @@ def test_admin_client_with_dirty_data_cannot_overwrite_new_data(start_cluster, r
     with cluster.mount_client() as client:
         assert client.read_file("/directory/file") == b"fresh"
     assert old_client.address in read_blocklist(cluster)
+
+
+def test_global_id_alone_blocklists_nobody_after_the_mds_map_was_recreated(start_cluster):
+    cluster = start_cluster(cephx=True)
+    client = cluster.mount_client()
+    session_key = f"client.{client.get_instance_id()}"
+    stop_filesystem(cluster)
+    destroy_session_records(cluster)
+    damage.set_omap_value(cluster, "mds0_sessionmap", session_key, damage.make_garbage(64))
+    mds_map.recreate_mds_map(cluster)
+    cluster.run_nsrebuild("plan")
+    assert client.address not in read_blocklist(cluster)
+    assert client.address in list_addresses(cluster.query_nsrebuild("status"), "ambiguous")
 
 
 @pytest.mark.parametrize("monitor_capability", ["allow *", "allow rw, allow command sessions"])
