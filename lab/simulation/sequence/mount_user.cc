@@ -121,8 +121,10 @@ void run_mount_user(Site& site, Model& model, const job::Backend& backend,
   std::atomic<bool> is_unmounted = false;
   const auto unmount_event = backend.runtime.create_event();
   const auto renewer = backend.runtime.start_thread([&] {
-    for (; !is_unmounted; unmount_event->wait_for(publish::kMountRenewalInterval))
+    while (!is_unmounted) {
       user.call_filesystem(false, [&] { filesystem.renew_lease(); });
+      unmount_event->wait_for(publish::kMountRenewalInterval);
+    }
   });
   const absl::Cleanup unmount = [&] {
     is_unmounted = true;
