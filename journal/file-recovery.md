@@ -32,6 +32,10 @@ no backtrace that names its directory either. nsrebuild now chooses as the stock
 It also finds sizes that are not powers of two. A stripe unit below the
 object size cannot be derived from sizes, so the finding asks for review.
 
+That choice was reversed: it gave wrong contents for a sparse file of the default layout, which 13edded recovered correctly.
+The ambiguous case keeps the default and gets a finding to review. The layout that the file's directory passes on would decide
+most such cases, but it is not known in the stage that computes sizes.
+
 ## What a backtrace write contains
 
 The MDS writes `parent`, `layout` and, from Ceph 17, `symlink`. nsrebuild omitted `symlink` and a directory's `layout`, and

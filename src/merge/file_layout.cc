@@ -48,14 +48,16 @@ const DataObject* find_data_elsewhere(const InodeEvidence& evidence, const cephf
   return elsewhere;
 }
 
-// Whether `largest_size` counts as that of a full object. In a file of several objects a power of two does,
-// as in cephfs-data-scan. Any other size must be that of all objects but the last.
+// Whether `largest_size` is that of an object which a write filled before it continued in the next object. A
+// sparse file can imitate that, so a size that is not a power of two must be that of all objects but the
+// last.
 bool is_full_object_size(const std::vector<const DataObject*>& objects, uint64_t largest_size) {
-  const uint64_t last_index = objects.back()->index;
-  const uint64_t full_count = absl::c_count_if(objects, [&](const DataObject* object) {
-    return object->index < last_index && object->stat->size == largest_size;
-  });
-  return last_index > 0 && (std::has_single_bit(largest_size) || full_count == last_index);
+  size_t full_count = 0;
+  for (size_t position = 0; position + 1 < objects.size(); ++position) {
+    const DataObject& object = *objects[position];
+    if (object.stat->size == largest_size && objects[position + 1]->index == object.index + 1) ++full_count;
+  }
+  return full_count > 0 && (std::has_single_bit(largest_size) || full_count == objects.back()->index);
 }
 
 // A recorded object size is replaced only if an object exceeds it.
@@ -75,7 +77,11 @@ LayoutChoice infer_object_size(const InodeEvidence& evidence, const cephfs::File
   inferred.stripe_count = 1;
   inferred.stripe_unit = inferred.object_size = largest_size;
   if (!cephfs::is_valid_layout(inferred) || !is_full_object_size(objects, largest_size)) {
-    if (!is_exceeded) return {layout};
+    // A sparse file with objects of `largest_size` would look the same, so keeping the default is a guess
+    // too.
+    const bool is_ambiguous =
+        cephfs::is_valid_layout(inferred) && std::has_single_bit(largest_size) && objects.back()->index > 0;
+    if (!is_exceeded) return {.layout = layout, .is_inferred = is_ambiguous};
     inferred.stripe_unit = inferred.object_size = std::bit_ceil(largest_size);
   }
   return {.layout = std::move(inferred), .is_inferred = true};

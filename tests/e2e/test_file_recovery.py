@@ -98,17 +98,16 @@ def test_object_size_is_inferred_after_a_lost_journal(cluster):
         client.write_file(f"/{name}/file", random.Random(0).randbytes(size))
     client.setxattr("/flushed-empty", "ceph.file.layout.object_size", b"%d" % (8 * MIB), 0)
     client.write_file("/flushed-empty", random.Random(1).randbytes(9 * MIB))
-    for path, head_size in (("/sparse", 3 * MIB), ("/small/sparse", MIB)):
-        client.write_file(path, bytes([1]) * head_size)
-        client.write_file(path, b"tail", 12 * MIB)
+    client.write_file("/sparse", bytes([1]) * MIB)
+    client.write_file("/sparse", b"tail", 12 * MIB)
     expected = stop_unflushed(cluster, client)
     damage.delete_journal(cluster, 0)
 
     cluster.recover_filesystem()
 
-    inferred_paths = ["/flushed-empty", "/small/sparse", *(f"/{name}/file" for name in layouts)]
+    inferred_paths = ["/flushed-empty", "/sparse", *(f"/{name}/file" for name in layouts)]
     tree = cluster.snapshot_tree()
-    for path in (*inferred_paths, "/sparse"):
+    for path in inferred_paths:
         (entry,) = (tree[found] for found in find_paths(tree, expected[path].inode))
         assert (entry.size, entry.content) == (expected[path].size, expected[path].content), path
     assert {

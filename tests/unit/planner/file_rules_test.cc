@@ -124,9 +124,9 @@ TEST_F(FileRulesTest, ObjectSizeFollowsTheLargestObject) {
                                             {{{0, 5 * kMebibyte}}, 8 * kMebibyte},
                                             {{{0, 65536}, {1, 9}, {5, 9}}, 65536},
                                             {{{0, 196608}, {1, 9}, {5, 9}}, 4 * kMebibyte},
-                                            {{{0, 65536}, {2, 9}}, 65536},
-                                            {{{0, kMebibyte}, {2, kMebibyte}, {7, 9}}, kMebibyte},
-                                            {{{0, 9}, {3, 65536}}, 65536},
+                                            {{{0, 65536}, {2, 9}}, 4 * kMebibyte},
+                                            {{{0, kMebibyte}, {2, kMebibyte}, {7, 9}}, 4 * kMebibyte},
+                                            {{{0, 9}, {3, 65536}}, 4 * kMebibyte},
                                             {{{0, 65536}}, 4 * kMebibyte},
                                             {{{0, 65537}, {2, 9}}, 4 * kMebibyte},
                                             {{{0, 4096}, {1, 9}}, 4 * kMebibyte}}) {
