@@ -28,13 +28,11 @@ journal no longer asks for that.
 layout, with 1 MiB at offset 0 and 4 bytes at 12 MiB, into one of 3 MiB. The first rule therefore also required that an object of
 that size is followed by the next index. But a sparse file with 1 MiB objects has the very same objects, and that rule gave it
 wrong offsets without a finding, where the stock tool is right. Nothing tells the two apart: a file with no `layout` xattr has
-no backtrace that names its directory either. nsrebuild now chooses as the stock tool does, and reports each such file.
-It also finds sizes that are not powers of two. A stripe unit below the
+no backtrace that names its directory either. The second rule chose as the stock tool does. Both also find sizes that are not powers of two. A stripe unit below the
 object size cannot be derived from sizes, so the finding asks for review.
 
-That choice was reversed: it gave wrong contents for a sparse file of the default layout, which 13edded recovered correctly.
-The ambiguous case keeps the default and gets a finding to review. The layout that the file's directory passes on would decide
-most such cases, but it is not known in the stage that computes sizes.
+The second rule was reversed: it gave wrong contents for a sparse file of the default layout, which 13edded recovered correctly.
+The ambiguous case keeps the default and gets a finding to review.
 
 ## What a backtrace write contains
 

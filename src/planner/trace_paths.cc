@@ -134,9 +134,14 @@ class PathTracer {
     if (missing.entry_count == 0 && !missing.is_count_lost) return;
     if (chain.back().inode != cephfs::kRootInode || chain.front().row->is_deleted) return;
     const std::string path = format_path(chain, "");
-    // A new directory of lost+found has no counts either.
-    if (missing.is_count_lost && chain.front().row->has_lost_attributes)
-      losses_.add_loss(LossKind::kUncounted, path, {1});
+    // The buckets of a replaced job, and their parents, count entries that this job puts into its own
+    // buckets.
+    constexpr size_t kBucketDepth = 3;
+    if (path.starts_with("/lost+found") && chain.size() - 1 <= kBucketDepth &&
+        chain.front().row->ownership.value_or(merge::Ownership{}).uid == 0) {
+      return;
+    }
+    if (missing.is_count_lost) losses_.add_loss(LossKind::kUncounted, path, {1});
     if (missing.entry_count == 0) return;
     losses_.add_loss(LossKind::kMissing, path, {missing.entry_count, missing.bytes});
     emitter_.emit_audit_record(

@@ -76,6 +76,17 @@ TEST_F(LossTest, CountsEntriesThatLeftNoTrace) {
   EXPECT_EQ(list_losses(LossKind::kMissing), (Losses{{"/a/b", {2, 7}}}));
 }
 
+TEST_F(LossTest, UnwrittenDirectoryOfLostAndFoundLacksNoEntries) {
+  fs.write_object({.object = get_data_object(fs.allocate_inode()), .replace_data = "orphan"});
+  recover_and_verify();
+  const InodeNumber bucket = find_inode("/lost+found/no-backtrace/*");
+  edit_inode(find_inode("/lost+found/no-backtrace"), fmt::format("{:x}", bucket),
+             [](cephfs::Inode& inode) { ++inode.dirstat.file_count; });
+  remove_dirfrag(bucket);
+  recover_and_verify();
+  EXPECT_EQ(list_losses(LossKind::kMissing), Losses{});
+}
+
 TEST_F(LossTest, FnodeRevealsARemovedKey) {
   fs.add_link(directory_b, "link", file);
   fs.recover();
