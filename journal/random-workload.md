@@ -59,3 +59,31 @@ Four OSD starts take 3 to 4 s each. The short tick probably makes the abort of a
 
 ## Runs
 
+Each seed ran once, on a shared 32-core host with a load average of 50 to 140, where most took 80 to 190 s. The batches
+were stopped early, so they cover only a part of their ranges. The goal of 200 seeds on Ceph 16 and 50 on Ceph 18 without
+a failure was not reached. About 100 earlier seeds, run while the product and the test were being written, mostly failed.
+
+| Ceph | Seeds from | Programs | Tests | Passed | Failed | Interrupted |
+|---|---|---|---|---|---|---|
+| 16.2.15 | 10000:10040 | ec559c8 | ec559c8 | 27 | 13 | 0 |
+| 16.2.15 | 10040:10200 | 4c53c6f | 4c53c6f | 28 | 14 | 0 |
+| 16.2.15 | 10200:10340 | 7aa423d | 05f452c | 27 | 11 | 0 |
+| 16.2.15 | 10400:10560 | 3a940cf | 3a940cf | 42 | 8 | 1 |
+| 18.2.7 | 20000:20050 | 26e321e and 2cfe53c | 4c53c6f | 16 | 3 | 0 |
+| 18.2.7 | 20050:20090 | 26e321e and 2cfe53c | 05f452c | 26 | 8 | 0 |
+
+These batches also found the following, whose fixes no batch has confirmed on the same seeds: a directory that was
+renamed back returned to the other name when the leader's journal was lost (10210); a purged file returned without
+damage (10001); a journaled hard link to a lost inode had no finding (10057); two primary snapshot dentries overlapped
+(10025); a striped file ignored the layout in its snapshot dentry (406).
+
+## Open failures
+
+| Failure | Seeds | What is known |
+|---|---|---|
+| Without damage, a snapshot differs from replay | 10423, 10242, 20050 | In 10242 a stray that a snapshot links is gone, as the MDS also does by itself. In 10423 whole directories differ. Not diagnosed. |
+| After later use, a snapshot lacks an entry or has other times or contents | 10003, 10004, 10067, 10201, 10229, 10407, 10416, 10417 | The control showed such differences between two stock copies. It is not shown that these are of that kind. |
+| A second recovery writes dirfrags | 10032, 10215, 10231, 10232, 10410 | Two causes are fixed. These are not diagnosed. |
+| A snapshot lacks a restored dentry, with no finding | 10061 | Not diagnosed. |
+| Without damage, `entries-missing` and `snapshot-incomplete` | 10011 | A purged directory with a stale dentry goes to lost+found. |
+| A flush, request or failover never ends on the recovered copy | 10062, 10226, 20055, 20070 | Reference copies hang too. Not diagnosed. |
