@@ -89,3 +89,7 @@ damage (10001); a journaled hard link to a lost inode had no finding (10057); tw
 | A flush, request or failover never ends on the recovered copy | 10062, 10226, 20055, 20070 | Reference copies hang too. Not diagnosed. |
 | With damage, a file without a backtrace has wrong contents | 10425, 10453 | They resemble 406, whose fix that build lacked. |
 | With damage, a file's layout differs with no finding | 10434 | Not diagnosed. |
+
+Since the instant of the crash varies, no fixed seed passes reliably while these are open. The workload is therefore in
+`test_feature_workload.py` and runs on request. `make test` keeps the earlier workload, with its seeds and damage. Once the
+failures are fixed, the feature workload should replace it.

@@ -41,11 +41,18 @@ def pytest_addoption(parser):
         metavar="FIRST:END",
         help="the seeds of the randomized tests, excluding END (default: %(default)s)",
     )
+    parser.addoption(
+        "--feature-seeds",
+        default="0:0",
+        metavar="FIRST:END",
+        help="the seeds of test_feature_workload.py, which has known failures (default: none)",
+    )
 
 
 def pytest_generate_tests(metafunc):
-    if "workload_seed" in metafunc.fixturenames:
-        metafunc.parametrize("workload_seed", range(*map(int, metafunc.config.getoption("seeds").split(":"))))
+    for fixture, option in (("workload_seed", "seeds"), ("feature_seed", "feature_seeds")):
+        if fixture in metafunc.fixturenames:
+            metafunc.parametrize(fixture, range(*map(int, metafunc.config.getoption(option).split(":"))))
 
 
 @pytest.hookimpl(hookwrapper=True)

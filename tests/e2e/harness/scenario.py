@@ -63,6 +63,16 @@ def replay_journals(cluster):
     wait_until_ranks_match_max_mds(cluster)
 
 
+def replay_without_dentry_check(cluster):
+    """Ceph 16.2.15 checks a rollback's dentries before it has loaded the snap table, and rejects valid ones.
+
+    The options are in the monitor's store, so restore_checkpoint enables the check for every later MDS.
+    """
+    for option in ("mds_abort_on_newly_corrupt_dentry", "mds_go_bad_corrupt_dentry"):
+        cluster.run_monitor_command("config set", who="mds", name=option, value="false")
+    replay_journals(cluster)
+
+
 def wait_until_purge_queues_are_empty(cluster):
     """Strays that a snapshot or a hard link needs remain."""
 
