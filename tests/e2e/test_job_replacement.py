@@ -6,7 +6,7 @@ import tarfile
 
 import pytest
 
-from harness import faults, golden, objects
+from harness import damage, faults, golden, objects
 from harness.checks import assert_usable
 from harness.cluster import Cluster
 from harness.golden import STATE_POOL
@@ -84,6 +84,8 @@ def test_mount_operations_survive_with_no_damage_left(cluster, tree, starts_mds)
     cluster.run_nsrebuild("publish", "--yes", "--subtree", "/")
     write_through_mount(cluster, tree)
     if starts_mds:
+        # A mount of release 0.1.0 sets no interlock.
+        damage.set_omap_value(cluster, "mds0_sessionmap", "unfinished recovery: run nsrebuild recover", None)
         start_mds(cluster)
         cluster.fail_filesystem()
     cluster.recover_filesystem("--restart")
@@ -119,14 +121,6 @@ def test_agent_that_was_paused_in_a_write_serves_the_next_job(cluster, tree):
         return cluster.query_nsrebuild("status")["phase"] == "finished"
 
     wait_until(is_finished, "the agent finishes job 2", interval=0.2)
-    assert_trees_equal(cluster.snapshot_tree(), tree)
-
-
-def test_restart_waits_for_the_request_of_the_job_that_it_has_abandoned(cluster, tree):
-    command = faults.start_until_logged(cluster, faults.WRITE_LOG_LINE, "publish", "--yes", "--max-ops", 2)
-    command.send_signal(signal.SIGCONT)
-    assert "waiting for the running request of job 1" in cluster.recover_filesystem("--restart").stderr
-    faults.resume_until_exit(command, faults.EXIT_REFUSED)
     assert_trees_equal(cluster.snapshot_tree(), tree)
 
 

@@ -44,9 +44,9 @@ void run_command(const job::Backend& backend, const engine::WorkerOptions& optio
 }
 
 std::optional<Command> parse_next_step(const std::string& message) {
-  static const std::regex kPattern("`nsrebuild (recover|plan|publish|undo|cleanup)([^`]*)`");
+  static const std::regex pattern("`nsrebuild (recover|plan|publish|undo|cleanup)([^`]*)`");
   std::smatch match;
-  if (!std::regex_search(message, match, kPattern)) return std::nullopt;
+  if (!std::regex_search(message, match, pattern)) return std::nullopt;
   return Command{.name = match[1], .restarts = match[2].str().find("--restart") != std::string::npos};
 }
 

@@ -1,4 +1,6 @@
 // Starting, refusing, replacing, undoing and deleting jobs.
+#include <future>
+
 #include "cephfs/journal.h"
 #include "job_fixture.h"
 #include "recovery/cleanup.h"
@@ -42,6 +44,29 @@ TEST_F(LifecycleTest, RefusesAStatePoolWithFewerReplicas) {
   cluster_.create_pool_like("nsrebuild.cephfs", {.size = 2}, 8);
   cluster_.update_state([](lab::MemoryClusterState& state) { state.pools[0].size = 3; });
   expect_error(ExitCode::kRefused, "size 3 or more", [&] { start_job(); });
+}
+
+TEST_F(LifecycleTest, RestartWaitsForTheRunningRequestOfTheAbandonedJob) {
+  const job::RecoveryJob first = make_plan();
+  run_partly(first, RequestKind::kRecover, 20);
+  std::atomic<bool> is_running = false;
+  // The request renews its lease several times after the job is abandoned, as during a slow batch of writes.
+  const engine::Program program{.driver = [&](engine::Coordinator& coordinator, std::string_view) {
+    is_running = true;
+    is_running.notify_all();
+    for (int abandoned_poll_count = 0; abandoned_poll_count < 30;) {
+      coordinator.wait_with_reason("a slow batch", std::chrono::milliseconds(100));
+      if (first.get_control_object().read_control().phase > Phase::kPublishing) ++abandoned_poll_count;
+    }
+    return std::string();
+  }};
+  const auto request =
+      std::async(std::launch::async, [&] { first.get_engine_job().run_request(program, "repair", {}); });
+  is_running.wait(false);
+  const job::RecoveryJob second = start_job({.restart = true});
+  EXPECT_EQ(second.get_number(), 2);
+  run_request(second, RequestKind::kRecover);
+  expect_recovered();
 }
 
 TEST_F(LifecycleTest, NewOptionsNeedRestart) {
