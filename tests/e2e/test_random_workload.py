@@ -12,10 +12,9 @@ import pytest
 from harness import random_damage
 from harness.checks import assert_usable
 from harness.evidence import Evidence, list_placement_problems
-from harness.losses import LossChecker
 from harness.scenario import replay_without_dentry_check
 from harness.tree import assert_no_problems, assert_trees_equal, exclude_subtree
-from harness.views import HEAD, read_views
+from harness.views import HEAD, compute_content_digest, read_views
 from harness.workload import FRAGMENTING_CONF, create_pinned_roots, run_workload
 
 
@@ -38,7 +37,6 @@ def test_recovery_after_random_crash(start_cluster, workload_seed):
     cluster = start_cluster(ranks=generator.randint(2, 4), conf=FRAGMENTING_CONF)
     run_until_crash(cluster, generator)
     cluster.save_checkpoint()
-    replay_time = time.time_ns()
     replay_without_dentry_check(cluster)
     replayed_tree, replayed_views = cluster.snapshot_tree(), read_views(cluster)
 
@@ -54,13 +52,16 @@ def test_recovery_after_random_crash(start_cluster, workload_seed):
     cluster.fail_filesystem()
     ranks = range(cluster.rank_count)
     snap_ids = [replayed_views[HEAD].snap_id]
-    original = Evidence(cluster, ranks, snap_ids)
     journal_ranks = [rank for rank in ranks if random_damage.damage_journal(cluster, generator, rank)]
     random_damage.damage_dirfrags(cluster, generator)
     evidence = Evidence(cluster, journal_ranks, snap_ids)
     cluster.recover_filesystem()
     views = read_views(cluster)
     assert_no_problems(list_placement_problems(evidence, views, replayed_views, False), "misplaced inodes")
-    checker = LossChecker(views, replayed_views, original, evidence, set(), replay_time)
-    assert_no_problems(list(map(str, checker.list_wrong_contents())), "files with wrong content")
+    replayed_entries = {entry.inode: entry for entry in replayed_views[HEAD].tree.values() if entry.digest}
+    for path, entry in views[HEAD].tree.items():
+        if entry.digest and (expected := replayed_entries.get(entry.inode)):
+            # The objects differ from the replayed content if the crash interrupted a truncation.
+            content = evidence.assemble_content(entry.inode, views[HEAD].snap_id, expected.layout)
+            assert entry.digest in (expected.digest, compute_content_digest(content)), path
     assert_usable(cluster)

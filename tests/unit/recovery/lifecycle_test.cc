@@ -58,12 +58,13 @@ TEST_F(LifecycleTest, RestartWaitsForTheRunningRequestOfTheAbandonedJob) {
       coordinator.wait_with_reason("a slow batch", std::chrono::milliseconds(100));
       if (first.get_control_object().read_control().phase > Phase::kPublishing) ++abandoned_poll_count;
     }
-    return std::string();
+    return recovery::make_program(first).driver(coordinator, "repair");
   }};
-  const auto request =
+  auto request =
       std::async(std::launch::async, [&] { first.get_engine_job().run_request(program, "repair", {}); });
   is_running.wait(false);
   const job::RecoveryJob second = start_job({.restart = true});
+  expect_error(ExitCode::kRefused, "phase 'abandoned'", [&] { request.get(); });
   EXPECT_EQ(second.get_number(), 2);
   run_request(second, RequestKind::kRecover);
   expect_recovered();
