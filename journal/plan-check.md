@@ -32,3 +32,9 @@ The random histories now also run with readable and partly readable journals, 30
 would hit the history above. They did not, with the check in place and the fix absent: a directory almost always gains a
 file or a flush before its link matters. So the history has a test of its own, and `plan_check_test.cc` injects three
 planner defects to show that the check rejects them.
+
+## Cost
+
+The check was not timed by itself. With all of the other new checks and rules, `nsrebuild-lab synthetic --objects 2000000
+--seed 77` took 9.3, 9.0 and 8.3 s, against 7.6, 8.2 and 7.4 s for 13edded. The runs alternated, on the synthetic store of a
+32-core host that had some other load.
