@@ -90,8 +90,6 @@ void check_statistics(Resolution& resolution) {
     accounted += make_usage(fnode.accounted_fragstat, fnode.accounted_rstat);
     is_consistent &= matches_entries(fragment) && fnode.accounted_fragstat.mtime <= recorded.dirstat.mtime &&
                      fnode.accounted_rstat.ctime <= recorded.rstat.ctime;
-    // The MDS leaves its purges unaccounted in a stray directory.
-    if (cephfs::is_stray_directory(resolution.inode)) continue;
     resolution.has_pending_statistics |= !has_settled_fnode(fragment) || fnode.rstat.ctime > accounted_ctime;
   }
   if (!is_consistent || !covers_usage(make_usage(recorded.dirstat, recorded.rstat), accounted)) {
