@@ -83,7 +83,7 @@ damage (10001); a journaled hard link to a lost inode had no finding (10057); tw
 |---|---|---|
 | Without damage, a snapshot differs from replay | 10423, 10242, 20050, 20075, 20084 | In 10242 a stray that a snapshot links is gone, as the MDS also does by itself. In 10423 whole directories differ. Not diagnosed. |
 | After later use, a snapshot lacks an entry or has other times or contents | 10003, 10004, 10067, 10201, 10229, 10407, 10416, 10417 | The control showed such differences between two stock copies. It is not shown that these are of that kind. |
-| A second recovery writes dirfrags | 10032, 10215, 10231, 10232, 10410 | Two causes are fixed. These are not diagnosed. |
+| A second recovery writes dirfrags | 10032, 10215, 10231, 10232, 10410 | One cause is fixed. Leaving a stray directory's counts pending was reverted, since it gave wrong counts in the simulation. These are not diagnosed. |
 | A snapshot lacks a restored dentry, with no finding | 10061 | Not diagnosed. |
 | Without damage, `entries-missing` and `snapshot-incomplete` | 10011 | A purged directory with a stale dentry goes to lost+found. |
 | A flush, request or failover never ends on the recovered copy | 10062, 10226, 20055, 20070 | Reference copies hang too. Not diagnosed. |

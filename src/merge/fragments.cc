@@ -88,11 +88,16 @@ void check_statistics(Resolution& resolution) {
     if (!fragment.fnode || !is_leaf(resolution.directory.frag_tree, fragment.frag)) continue;
     const FragmentSummary::Fnode& fnode = *fragment.fnode;
     accounted += make_usage(fnode.accounted_fragstat, fnode.accounted_rstat);
+    gathered += make_usage(
+        fnode.accounted_fragstat.version < recorded.dirstat.version ? fnode.fragstat
+                                                                    : fnode.accounted_fragstat,
+        fnode.accounted_rstat.version < recorded.rstat.version ? fnode.rstat : fnode.accounted_rstat);
     is_consistent &= matches_entries(fragment) && fnode.accounted_fragstat.mtime <= recorded.dirstat.mtime &&
                      fnode.accounted_rstat.ctime <= recorded.rstat.ctime;
     resolution.has_pending_statistics |= !has_settled_fnode(fragment) || fnode.rstat.ctime > accounted_ctime;
   }
-  if (!is_consistent || !covers_usage(make_usage(recorded.dirstat, recorded.rstat), accounted)) {
+  const Usage inode_usage = make_usage(recorded.dirstat, recorded.rstat);
+  if (!is_consistent || !(covers_usage(inode_usage, accounted) || covers_usage(inode_usage, gathered))) {
     resolution.findings.push_back({Finding::kStatistics});
   }
 }

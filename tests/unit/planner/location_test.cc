@@ -51,6 +51,16 @@ TEST_F(FindingTest, BacktraceInTheFirstPoolLeadsToTheFilesOwnPool) {
       kSecondDataPool);
 }
 
+TEST_F(FindingTest, GatheredCountsThatTheFnodeHasNotAccountedAreValid) {
+  cephfs::Fnode fnode = cephfs::decode_fnode(fs.read_object(get_dirfrag(directory_b)).omap_header);
+  --fnode.accounted_rstat.byte_count;
+  fs.write_object({.object = get_dirfrag(directory_b), .omap_header = cephfs::encode_fnode(fnode)});
+  fs.edit_dentry(directory_a, "b", [](cephfs::Dentry& dentry) { ++dentry.store.inode.rstat.version; });
+  EXPECT_EQ(fs.recover().list_codes(directory_b), Codes{});
+  fs.edit_dentry(directory_a, "b", [](cephfs::Dentry& dentry) { --dentry.store.inode.rstat.version; });
+  EXPECT_EQ(fs.recover().list_codes(directory_b), Codes{"statistics"});
+}
+
 TEST_F(FindingTest, DentryBeatsBacktraceOnATie) {
   fs.write_backtrace(kDataPool, file, {{kRoot, "other", 100}});
   recover_and_verify();
