@@ -81,6 +81,8 @@ void check_statistics(Resolution& resolution) {
   const DirectorySummary& recorded = *resolution.summary->directory;
   const cephfs::Time accounted_ctime = resolution.summary->accounted_rstat->ctime;
   Usage accounted = get_own_usage(resolution);
+  // After a gather, the inode has a fragment's current counts before the fnode stores them as accounted.
+  Usage gathered = accounted;
   // With the journals reset, no MDS would pass a pending mtime on to the inode.
   bool is_consistent = cephfs::is_private_directory(resolution.inode) ||
                        find_newest_fragment_mtime(resolution.directory) <= recorded.dirstat.mtime;
