@@ -2,9 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/errno_error.h"
 #include "mount/acl.h"
-#include "mount/errno_error.h"
-#include "mount/fence.h"
+#include "mount/replaced_plans.h"
+#include "mount/write_checks.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -22,13 +23,13 @@ void require_creatable_name(std::string_view name) {
 }  // namespace
 
 Filesystem::Filesystem(const job::Backend& backend, const job::JobSelector& selector,
-                       const store::FilesystemInfo& info, bool is_writable)
+                       const store::FilesystemInfo& info, bool is_writable, job::WriteCheck check_first_write)
     : store_(backend.store),
       cluster_(backend.cluster),
       default_data_pool_(info.data_pools.front()),
       is_writable_(is_writable),
-      monitor_(backend, selector, info),
-      views_(&monitor_, info.metadata_pool),
+      monitor_(backend, selector, info, std::move(check_first_write)),
+      views_(monitor_, info.metadata_pool, load_replaced_plans(backend, selector, info)),
       tree_(store_, views_, info),
       writer_(store_, monitor_, views_, tree_, info),
       read_ahead_pool_(store_) {
@@ -44,7 +45,7 @@ int Filesystem::handle_exception(const std::exception& exception, bool is_write)
     throw;
   } catch (const ErrnoError& error) {
     error_number = error.code().value();
-  } catch (const LeaseLostError& error) {
+  } catch (const transaction::LeaseLostError& error) {
     monitor_.close_mount(error.what());
   } catch (const store::StoreError& error) {
     const int cause = error.get_error_number();
@@ -96,7 +97,7 @@ Entry Filesystem::get_entry(InodeNumber inode) {
   return std::move(*entry);
 }
 
-Listing Filesystem::list_directory(InodeNumber directory) {
+tree::Listing Filesystem::list_directory(InodeNumber directory) {
   return tree_.get_reader().list_directory(*get_directory(directory));
 }
 
@@ -142,7 +143,7 @@ void Filesystem::write_file(FileHandle& handle, uint64_t offset, std::string_vie
 
 Entry Filesystem::set_attributes(InodeNumber inode, const AttributeChange& change) {
   require_write_access();
-  const auto update = [&](cephfs::InodeStore& store, Transaction& transaction) {
+  const auto update = [&](cephfs::InodeStore& store, transaction::Transaction& transaction) {
     cephfs::Inode& attributes = store.inode;
     if (change.mode) set_permissions(store, *change.mode);
     if (change.uid) attributes.uid = *change.uid;

@@ -6,9 +6,13 @@
 #include <functional>
 #include <mutex>
 
-#include "mount/node.h"
+#include "tree/node.h"
 
 namespace nsrebuild::mount {
+
+using cephfs::InodeNumber;
+using tree::Node;
+using tree::NodePtr;
 
 class OpenFile;
 

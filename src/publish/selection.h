@@ -8,7 +8,7 @@
 #include <string>
 
 #include "engine/task.h"
-#include "planner/plan.h"
+#include "plan/plan.h"
 
 namespace nsrebuild::publish {
 

@@ -32,9 +32,9 @@ class LocateTest : public MountTest {
 
   // Returns the file's parent, or 0.
   InodeNumber locate_parent(InodeNumber file, const std::optional<cephfs::Backpointer>& known_link = {}) {
-    ViewResolver views(nullptr, parameters_.metadata_pool);
+    tree::ViewResolver views(parameters_.metadata_pool);
     const auto entry =
-        Tree(store_, views, cluster_.get_filesystem("cephfs")).locate_inode(file, false, known_link);
+        tree::Tree(store_, views, cluster_.get_filesystem("cephfs")).locate_inode(file, false, known_link);
     return entry ? entry->node->parent->inode : 0;
   }
 };

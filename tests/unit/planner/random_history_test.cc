@@ -14,7 +14,7 @@ class Model {
   explicit Model(const Disk& disk) {
     collect_claims(disk);
     find_existing_inodes(disk);
-    settle_names();
+    resolve_name_conflicts();
     cut_cycles();
     promote_links();
   }
@@ -77,7 +77,7 @@ class Model {
     }
   }
 
-  void settle_names() {
+  void resolve_name_conflicts() {
     std::map<Location, std::tuple<uint64_t, InodeNumber, bool>>
         holders;  // Version, inode, and whether it is a link.
     for (const auto& [inode, location] : tree.primaries) {
@@ -221,7 +221,8 @@ class RandomHistoryTest : public ::testing::TestWithParam<uint64_t> {
     EXPECT_EQ(fs.recover().summary.object_change_count, 0);
 
     fs.get_store() = damaged;
-    const RecoveryOutcome rerun = fs.recover({.worker = {.thread_count = 7, .memory_limit_bytes = 1 << 20}});
+    const RecoveryOutcome rerun =
+        fs.recover({.ignores_filters = true, .worker = {.thread_count = 7, .memory_limit_bytes = 1 << 20}});
     EXPECT_EQ(fs.verify_tree().digest, report.digest);
     EXPECT_EQ(serialize(rerun.audit_log), serialize(outcome.audit_log));
     return tree;

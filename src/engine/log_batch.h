@@ -1,0 +1,20 @@
+// The stored form of the log's entries, and the conversion of those of engine format 1.
+#pragma once
+
+#include "engine/catalog.h"
+
+namespace nsrebuild::engine {
+
+// The version of the engine's formats in docs/job-state.md. The release that wrote a job does not matter.
+constexpr std::string_view kEngineFormat = "engine format 2";
+// A job has this version until its log gets a batch of the current format.
+constexpr std::string_view kEarlierEngineFormat = "engine format 1";
+
+// `entries` is the concatenation of `entry_count` serialized LogEntry values.
+std::string encode_log_batch(uint64_t entry_count, std::string_view entries);
+
+// Calls `apply_entry` for each entry, which must add it to `catalog`. Returns false if `stored` is corrupt.
+bool decode_log_batch(std::string_view stored, const Catalog& catalog,
+                      const std::function<void(const LogEntry&)>& apply_entry);
+
+}  // namespace nsrebuild::engine

@@ -1,0 +1,65 @@
+#include "planner/missing_entry_report.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+namespace nsrebuild::planner {
+namespace {
+
+// The number of ancestors of a bucket of lost+found, the root included.
+constexpr size_t kBucketDepth = 3;
+
+// The buckets of a replaced job, and their parents, count entries that this job puts into its own buckets.
+bool is_lost_found_structure(std::span<const Ancestor> chain, std::string_view path) {
+  return path.starts_with("/lost+found") && chain.size() - 1 <= kBucketDepth &&
+         chain.front().row->ownership.value_or(evidence::Ownership{}).uid == 0;
+}
+
+// Returns the finding for which the first directory of `chain` or an ancestor is in lost+found.
+std::optional<Finding> find_lost_reason(std::span<const Ancestor> chain, std::string_view path) {
+  if (!path.starts_with("/lost+found") || chain.size() <= kBucketDepth) return std::nullopt;
+  return audit::parse_finding_code(chain[chain.size() - kBucketDepth].link.name);
+}
+
+}  // namespace
+
+void emit_entry_deficit(const rules::MissingEntries& missing, std::span<const Ancestor> chain,
+                        engine::TaskContext& context, Emitter& emitter) {
+  if (missing.entry_count + missing.uncounted_entry_count == 0 && !missing.is_count_lost) return;
+  if (chain.back().inode != cephfs::kRootInode) return;
+  EntryDeficit deficit{format_path(chain, ""), missing};
+  const std::optional<Finding> lost_reason = find_lost_reason(chain, deficit.path);
+  if (is_lost_found_structure(chain, deficit.path) || lost_reason == Finding::kDeleted ||
+      lost_reason == Finding::kLeaked) {
+    return;
+  }
+  context.add_counter(kUncountedEntryCounter, missing.uncounted_entry_count);
+  deficit.missing.may_be_deleted |= lost_reason == Finding::kUnlinked;
+  if (missing.entry_count > 0 || missing.is_count_lost)
+    emitter.emit_record(kTotalsDataset, chain.front().inode, TotalsRecord{std::move(deficit)});
+}
+
+void report_entry_deficit(InodeNumber directory, const EntryDeficit& deficit, engine::TaskContext& context,
+                          Emitter& emitter, LossCounter& losses) {
+  const auto& [path, missing] = deficit;
+  if (missing.is_count_lost) losses.add_loss(plan::LossKind::kUncounted, path, {1});
+  if (missing.entry_count == 0) return;
+  const bool is_shown = rules::shows_missing_entries(missing, emitter.get_parameters().uncounted_entry_count);
+  const Finding finding = is_shown ? Finding::kEntriesMissing : Finding::kEntriesUncertain;
+  losses.add_loss(is_shown ? plan::LossKind::kMissing : plan::LossKind::kUncertainEntries, path,
+                  {missing.entry_count, missing.bytes});
+  emitter.emit_audit_record(
+      {.finding = finding,
+       .inode = directory,
+       .file_type = DT_DIR,
+       .path = path,
+       .detail = fmt::format("{} entries {}, {} of them directories", missing.entry_count,
+                             is_shown ? "missing" : "moved, deleted or missing",
+                             missing.entry_count - missing.file_count)});
+  append_project_summary({.name = get_project_name(path, true),
+                          .finding_counts = {{finding, 1}},
+                          .missing_entry_count = is_shown ? missing.entry_count : 0},
+                         context);
+}
+
+}  // namespace nsrebuild::planner

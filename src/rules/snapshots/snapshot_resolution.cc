@@ -1,0 +1,293 @@
+#include "rules/snapshots/snapshot_resolution.h"
+
+#include "rules/fragments.h"
+
+namespace nsrebuild::rules {
+namespace {
+
+std::vector<std::pair<uint64_t, uint64_t>> list_object_ranges(const InodeEvidence& evidence,
+                                                              const cephfs::FileLayout& layout) {
+  std::vector<std::pair<uint64_t, uint64_t>> ranges;
+  for (const uint64_t index : list_object_indexes(evidence, layout)) {
+    if (ranges.empty() || ranges.back().first + ranges.back().second != index) ranges.emplace_back(index, 0);
+    ++ranges.back().second;
+  }
+  return ranges;
+}
+
+// A dirfrag that an MDS has not stored yet is missing too, but a journal has all of its entries.
+bool has_lost_entries(const InodeEvidence& evidence, const Settings& settings,
+                      const DirectoryState& directory) {
+  const bool is_journaled = evidence.is_complete_in_journal && settings.incomplete_journal_ranks.empty();
+  const auto is_incomplete = [&](cephfs::Frag leaf) {
+    const evidence::FragmentSummary* fragment = find_fragment(directory, leaf);
+    const bool is_stored = fragment != nullptr && (fragment->fnode || fragment->key_count > 0);
+    return is_stored ? fragment->fnode && lacks_counted_entries(*fragment) : !is_journaled;
+  };
+  if (evidence.corrupt_entry_count > 0) return true;
+  return directory.frag_tree.splits.empty() ? is_incomplete({})
+                                            : absl::c_any_of(directory.frag_tree.get_leaves(), is_incomplete);
+}
+
+// An MDS stores a directory's backtrace independently of its dentries. An absent object may have had both.
+bool is_unstored(const InodeEvidence& evidence, const DirectoryState& directory) {
+  const evidence::FragmentSummary* fragment = find_fragment(directory, {});
+  return evidence.is_complete_in_journal && evidence.corrupt_entry_count == 0 &&
+         directory.frag_tree.splits.empty() && fragment != nullptr && !fragment->fnode &&
+         fragment->key_count == 0;
+}
+
+bool lacks_first_object(const InodeEvidence& evidence) {
+  const auto is_first_object = [](const evidence::DataObject& object) { return object.index == 0; };
+  const bool has_data =
+      !evidence.data_objects.empty() || !evidence.whiteouts.empty() ||
+      absl::c_any_of(evidence.snapshot_references, std::mem_fn(&evidence::SnapshotReference::has_data));
+  return has_data && absl::c_none_of(evidence.data_objects, is_first_object) &&
+         absl::c_none_of(evidence.whiteouts, is_first_object);
+}
+
+void resolve_source(const InodeEvidence& evidence, Resolution& resolution) {
+  SnapshotState& state = resolution.snapshots;
+  const InodeSummary& summary = *resolution.summary;
+  state.oldest_snap_id = summary.versions ? summary.versions->oldest_snap_id : summary.first;
+  const std::optional<evidence::DentryAddress>& address = resolution.source.address;
+  if (!address && state.oldest_snap_id > cephfs::kFirstSnapId) {
+    state.oldest_snap_id = std::min(
+        state.oldest_snap_id, cephfs::decode_dentry(resolution.source.encoded_dentry).store.oldest_snap);
+  }
+  const InodeNumber parent = address ? address->parent : evidence.journal_primary->parent;
+  const std::string& name = address ? address->name : evidence.journal_primary->name;
+  if (!resolution.location || resolution.location->parent != parent || resolution.location->name != name)
+    state.source_location = {parent, name};
+}
+
+SnapId find_link_first(const InodeEvidence& evidence, const Claim& location) {
+  SnapId first = 0;
+  for (const evidence::StoredRemote& remote : evidence.stored_remotes) {
+    if (remote.address.parent == location.parent && remote.address.name == location.name)
+      first = std::max(first, remote.first);
+  }
+  for (const evidence::JournalRemote& remote : evidence.journal_remotes) {
+    if (remote.parent == location.parent && remote.name == location.name)
+      first = std::max(first, remote.first);
+  }
+  return first;
+}
+
+// The rank that updates an inode journals it as dirty. A clean copy or a peer's copy is the newest one only
+// if that event is lost. Of other ranks' inodes, an MDS journals only directories.
+std::optional<ReplicaState> find_replica_state(const InodeEvidence& evidence, const Settings& settings,
+                                               const Resolution& resolution) {
+  if (settings.incomplete_journal_ranks.empty() || !resolution.summary || resolution.source.address)
+    return std::nullopt;
+  const evidence::JournalPrimary& newest = *evidence.journal_primary;
+  const auto is_same_event = [&](const evidence::PeerRename& rename) {
+    return rename.rank == newest.rank && rename.journal_offset == newest.journal_offset;
+  };
+  if (newest.is_dirty && absl::c_none_of(evidence.peer_renames, is_same_event)) return std::nullopt;
+  const auto has_other_ownership = [&](const evidence::StoredPrimary& stored) {
+    return stored.summary.directory &&
+           stored.summary.directory->ownership != newest.summary.directory->ownership;
+  };
+  return ReplicaState{cephfs::decode_dentry(newest.encoded_dentry).store.inode.ctime,
+                      absl::c_any_of(evidence.stored_primaries, has_other_ownership)};
+}
+
+// After a reset of the snap table, the MDS assigns the ids of removed snapshots again. So an OSD map counts
+// only if the table may have lost the removal, and no map lists the id before the snapshot's creation.
+bool is_removed_snapshot(const SnapshotHistory& history, const InodeEvidence& evidence,
+                         const cephfs::SnapInfo& snapshot) {
+  if (absl::c_binary_search(history.table_removed_ids, snapshot.id)) return true;
+  if (history.is_table_complete && is_listed_in_table(evidence, snapshot)) return false;
+  const evidence::PoolSnapshots& pools = history.pools;
+  for (size_t index = 0; index < pools.removal_seconds.size(); ++index) {
+    if (pools.removed[index].contains(snapshot.id) && pools.removal_seconds[index] < snapshot.stamp.seconds)
+      return false;
+  }
+  return history.is_removed(snapshot.id);
+}
+
+void add_own_snapshots(const std::vector<cephfs::SnapInfo>& snapshots, SnapIds& ids) {
+  for (const cephfs::SnapInfo& snapshot : snapshots) evidence::insert_snap_ids(ids, {&snapshot.id, 1});
+}
+
+// The links of a directory whose realm is lost, or was recorded before the directory's last move.
+void add_inferred_links(const Resolution& resolution, std::vector<RealmLink>& links) {
+  const SnapshotState& state = resolution.snapshots;
+  SnapId head_first = 0;
+  for (const evidence::SnapshotReference& reference : state.references) {
+    links.push_back({RealmLink::kSnapshotDentry, reference.parent, reference.range});
+    head_first = std::max(head_first, reference.range.last + 1);
+  }
+  if (resolution.location && (!resolution.summary || head_first > resolution.summary->first))
+    links.push_back({RealmLink::kHeadDentry, resolution.location->parent, {head_first}});
+  if (resolution.summary) return;
+  for (const evidence::CloneBacktrace& backtrace : state.clone_backtraces)
+    links.push_back({RealmLink::kBacktrace, backtrace.parent, backtrace.range});
+  if (resolution.presence != Presence::kExists || !resolution.lost_reason) return;
+  for (const Claim& claim : resolution.claims)
+    links.push_back({RealmLink::kBacktrace, claim.parent, {head_first}});
+}
+
+}  // namespace
+
+bool may_have_data(const evidence::SnapshotReference& reference) {
+  return reference.has_data || reference.remote_type == DT_REG;
+}
+
+std::vector<uint64_t> list_object_indexes(const InodeEvidence& evidence, const cephfs::FileLayout& layout) {
+  std::vector<uint64_t> indexes;
+  for (const auto* objects : {&evidence.data_objects, &evidence.whiteouts}) {
+    for (const evidence::DataObject& object : *objects) {
+      if (object.pool == layout.pool && object.rados_namespace == layout.pool_namespace)
+        indexes.push_back(object.index);
+    }
+  }
+  absl::c_sort(indexes);
+  return indexes;
+}
+
+bool may_affect_snapshots(const InodeEvidence& evidence) {
+  return !evidence.table_snapshots.empty() || !evidence.clone_backtraces.empty() ||
+         absl::c_any_of(evidence.snapshot_references, [](const evidence::SnapshotReference& reference) {
+           return reference.remote_type != 0 || reference.has_data;
+         });
+}
+
+void resolve_snapshot_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
+  SnapshotState& state = resolution.snapshots;
+  state.references = evidence.snapshot_references;
+  state.clone_backtraces = evidence.clone_backtraces;
+  absl::c_stable_sort(state.clone_backtraces,
+                      [](const evidence::CloneBacktrace& left, const evidence::CloneBacktrace& right) {
+                        return left.version > right.version;
+                      });
+  state.purge_context = evidence.purge_context;
+  state.lacks_objects = lacks_first_object(evidence);
+  if (resolution.summary) resolve_source(evidence, resolution);
+  if (resolution.is_directory()) {
+    state.has_lost_entries = has_lost_entries(evidence, settings, resolution.directory);
+    state.is_unstored = is_unstored(evidence, resolution.directory);
+    state.replica = find_replica_state(evidence, settings, resolution);
+    return;
+  }
+  if (resolution.location) state.replaced_link_first = find_link_first(evidence, *resolution.location);
+  state.object_ranges =
+      list_object_ranges(evidence, evidence::expand_layout(get_snapshot_file_state(resolution).layout));
+}
+
+bool is_listed_in_table(const InodeEvidence& evidence, const cephfs::SnapInfo& snapshot) {
+  return absl::c_any_of(evidence.table_snapshots,
+                        [&](const cephfs::SnapInfo& listed) { return listed.id == snapshot.id; });
+}
+
+std::vector<cephfs::SnapInfo> drop_removed_snapshots(const SnapshotHistory& history,
+                                                     const InodeEvidence& evidence, Resolution& resolution) {
+  std::vector<cephfs::SnapInfo> removed;
+  const auto drop_snapshots = [&](std::vector<cephfs::SnapInfo>& snapshots) {
+    const auto is_removed = [&](const cephfs::SnapInfo& snapshot) {
+      return is_removed_snapshot(history, evidence, snapshot);
+    };
+    absl::c_copy_if(snapshots, std::back_inserter(removed), is_removed);
+    return std::erase_if(snapshots, is_removed) > 0;
+  };
+  if (resolution.summary && resolution.summary->directory)
+    drop_snapshots(resolution.summary->directory->snapshots);
+  add_own_snapshots(removed, resolution.snapshots.removed_snapshots);
+  if (drop_snapshots(resolution.directory.restored_snapshots) &&
+      resolution.directory.restored_snapshots.empty()) {
+    std::erase_if(resolution.findings,
+                  [](const FindingNote& note) { return note.finding == Finding::kSnapshotRestored; });
+  }
+  if (!removed.empty() && resolution.is_directory())
+    resolution.findings.push_back({Finding::kSnapRealmStale});
+  return removed;
+}
+
+bool has_current_snapshot(const SnapshotHistory& history, const InodeEvidence& evidence,
+                          const Resolution& resolution) {
+  const auto is_current = [&](const cephfs::SnapInfo& snapshot) {
+    return (!history.is_table_complete && snapshot.id > history.table_last_snap_id) ||
+           is_listed_in_table(evidence, snapshot);
+  };
+  return !resolution.directory.restored_snapshots.empty() ||
+         (resolution.summary && absl::c_any_of(resolution.summary->directory->snapshots, is_current));
+}
+
+std::optional<RealmRecord> make_realm_record(const SnapshotHistory& history, const InodeEvidence& evidence,
+                                             const Resolution& resolution) {
+  // The MDS purges a directory only once no snapshot includes it.
+  if (evidence.is_deleted) return std::nullopt;
+  const SnapshotState& state = resolution.snapshots;
+  const std::optional<InodeSummary>& summary = resolution.summary;
+  RealmRecord record{.has_lost_entries = state.has_lost_entries};
+  if (summary) {
+    if (summary->versions) record.snap_ids = summary->versions->past_parent_snap_ids;
+    add_own_snapshots(summary->directory->snapshots, record.own_snap_ids);
+    record.links.push_back(
+        {RealmLink::kHeadDentry,
+         state.source_location ? state.source_location->parent : resolution.location->parent,
+         {summary->versions ? summary->versions->parent_since : 0},
+         summary->first});
+  }
+  add_own_snapshots(resolution.directory.restored_snapshots, record.own_snap_ids);
+  evidence::insert_snap_ids(record.snap_ids, record.own_snap_ids);
+  if (!summary || state.source_location || resolution.presence == Presence::kReferenced) {
+    add_inferred_links(resolution, record.links);
+  } else {
+    for (const evidence::SnapshotReference& reference : state.references)
+      record.links.push_back({RealmLink::kFormerDentry, reference.parent, reference.range});
+  }
+  for (const StoredLink& link : resolution.stored_links) {
+    if (history.has_damaged_journal && summary && link.is_primary && link.first < summary->first)
+      record.links.push_back(
+          {RealmLink::kStaleDentry, link.address.parent, {link.first, summary->first - 1}});
+  }
+  const bool is_implied = record.snap_ids.empty() && !record.has_lost_entries && !resolution.lost_reason &&
+                          record.links.size() == 1 &&
+                          record.links.front() == RealmLink{.parent = resolution.location->parent,
+                                                            .dentry_first = summary ? summary->first : 0};
+  return is_implied ? std::nullopt : std::optional(std::move(record));
+}
+
+SnapId find_highest_first(const Resolution& resolution) {
+  SnapId first = resolution.summary ? resolution.summary->first : 0;
+  for (const RemoteLink& link : resolution.remote_links) first = std::max(first, link.first);
+  return first;
+}
+
+std::vector<evidence::SnapshotReference> list_uncopied_references(const Resolution& resolution) {
+  const std::optional<InodeSummary>& summary = resolution.summary;
+  if (!summary || resolution.is_directory()) return {};
+  const SnapId first_id = summary->versions ? summary->versions->last_old_inode_id + 1 : 0;
+  std::vector<evidence::SnapshotReference> uncopied;
+  for (const evidence::SnapshotReference& reference : resolution.snapshots.references) {
+    const SnapRange range{std::max(reference.range.first, first_id),
+                          std::min(reference.range.last, summary->first - 1)};
+    if (reference.remote_type != 0 && range.first <= range.last)
+      uncopied.emplace_back(reference).range = range;
+  }
+  return uncopied;
+}
+
+bool awaits_stray_truncation(const Resolution& resolution) {
+  if (!resolution.is_retained_stray() || resolution.is_directory()) return false;
+  // The MDS purges a stray of any size once its old_inodes are stale, and an unlink's event lacks the newest.
+  return (resolution.file_type == DT_REG && resolution.file.size > 0) || !resolution.source.address;
+}
+
+EntryLocation get_source_location(const Resolution& resolution) {
+  if (resolution.snapshots.source_location) return *resolution.snapshots.source_location;
+  return {resolution.location->parent, resolution.location->name};
+}
+
+FileState get_snapshot_file_state(const Resolution& resolution) {
+  if (!resolution.summary && resolution.backtrace.status != BacktraceState::kReadable) {
+    for (const evidence::CloneBacktrace& backtrace : resolution.snapshots.clone_backtraces) {
+      if (backtrace.layout) return {.layout = *backtrace.layout, .symlink_target = backtrace.symlink_target};
+    }
+  }
+  return {.layout = resolution.file.layout, .symlink_target = resolution.file.symlink_target};
+}
+
+}  // namespace nsrebuild::rules
