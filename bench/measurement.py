@@ -10,17 +10,14 @@ from concurrent.futures import ProcessPoolExecutor
 
 from damaged_cluster import FILESYSTEM_NAME, DamagedCluster
 from stock_procedure import StockProcedure
-from trees import Tree
 
 METHODS = {
     "stock": "Ceph's own tools, with N workers",
     "agent": "`nsrebuild recover --scan-path agent`, with N agents",
     "osd": "`nsrebuild recover --scan-path osd`, with N agents",
-    "device": "`nsrebuild recover --scan-path device`, with N agents",
     "read": "a raw read of the evidence through librados",
     "commands": "plan, status, publish, audit, verify and undo, one after the other",
 }
-SCAN_PATHS = ("agent", "osd", "device")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,13 +25,11 @@ class Case:
     method: str
     process_count: int
     is_warm: bool
-    has_full_wal: bool
     is_baseline: bool
 
     def get_name(self) -> str:
         count = f":{self.process_count}" if self.process_count else ""
-        suffixes = "/warm" * self.is_warm + "/wal" * self.has_full_wal + "/baseline" * self.is_baseline
-        return f"{self.method}{count}{suffixes}"
+        return f"{self.method}{count}{'/warm' * self.is_warm}{'/baseline' * self.is_baseline}"
 
 
 @dataclasses.dataclass
@@ -45,7 +40,6 @@ class Measurement:
     peak_memory_bytes: int = 0  # Of the largest client process.
     shuffled_bytes: int = 0
     phase_seconds: dict[str, float] = dataclasses.field(default_factory=dict)
-    scan_counts: dict[str, int] = dataclasses.field(default_factory=dict)
     violations: dict[str, int] = dataclasses.field(default_factory=dict)
     failed_commands: list[str] = dataclasses.field(default_factory=list)
 
@@ -102,10 +96,8 @@ def time_case(cluster: DamagedCluster, case: Case) -> Measurement:
 
 def add_job_status(cluster: DamagedCluster, case: Case, measurement: Measurement) -> None:
     status = json.loads(run_nsrebuild(cluster, "status", "--format=json"))
-    for path in ("osd", "device"):
-        if (status["scan"].get(f"{path}_decoded_object_count", 0) > 0) != (case.method == path):
-            raise RuntimeError(f"the job did not use scan path {case.method}: {status['scan']}")
-    measurement.scan_counts = status["scan"]
+    if (status["scan"]["osd_decoded_object_count"] > 0) != (case.method == "osd"):
+        raise RuntimeError(f"the job did not use scan path {case.method}: {status['scan']}")
     # Stages of one phase may overlap.
     phase_seconds: dict[str, float] = defaultdict(float)
     covered_until = 0.0
@@ -121,8 +113,9 @@ def add_job_status(cluster: DamagedCluster, case: Case, measurement: Measurement
     measurement.peak_memory_bytes = max(measurement.peak_memory_bytes, status["peak_agent_memory_bytes"])
 
 
-def measure_case(cluster: DamagedCluster, tree: Tree, case: Case) -> Measurement:
-    is_recovery = case.method in SCAN_PATHS
+def measure_case(cluster: DamagedCluster, case: Case) -> Measurement:
+    is_recovery = case.method in ("agent", "osd")
+    cluster.restore_damage()
     if case.is_warm:
         read_evidence(cluster)
     if is_recovery:
@@ -134,7 +127,7 @@ def measure_case(cluster: DamagedCluster, tree: Tree, case: Case) -> Measurement
             raise RuntimeError("`nsrebuild recover` returned before all ranks were active")
         add_job_status(cluster, case, measurement)
     if is_recovery or case.method == "stock":
-        measurement.violations = tree.count_violations(cluster)
+        measurement.violations = cluster.count_violations()
     if is_recovery and measurement.violations:
         raise RuntimeError(f"{case.get_name()} gave a wrong tree: {measurement.violations}")
     return measurement

@@ -13,9 +13,8 @@ from pathlib import Path
 from damaged_cluster import DamagedCluster
 from measurement import METHODS, Case, Measurement, measure_case
 from report import format_run, format_summary
-from trees import GeneratedTree, MdsTree, Tree
 
-DEFAULT_CASES = "stock:128 read agent osd device device/wal"
+DEFAULT_CASES = "stock:128 read agent osd read/warm agent/warm osd/warm"
 # `cephfs-data-scan scan_links` exits at the first dentry that it cannot decode.
 DEFAULT_DAMAGE_OPTIONS = "--corrupt-dirfrags=0"
 # Ceph's thread counts for SSDs, which an OSD on a file does not detect, and its default memory target.
@@ -23,10 +22,10 @@ OSD_OPTIONS = ["osd_op_num_shards=8", "osd_op_num_threads_per_shard=2", "osd_mem
 
 
 def parse_case(text: str) -> Case:
-    match = re.fullmatch(r"([a-z]+)(?::(\d+))?(/warm)?(/wal)?(/baseline)?", text)
+    match = re.fullmatch(r"([a-z]+)(?::(\d+))?(/warm)?(/baseline)?", text)
     if not match or match[1] not in METHODS or (match[1] == "stock" and not int(match[2] or 0)):
-        raise argparse.ArgumentTypeError(f"'{text}' is not METHOD[:N][/warm][/wal][/baseline]; stock needs N")
-    return Case(match[1], int(match[2] or 0), bool(match[3]), bool(match[4]), bool(match[5]))
+        raise argparse.ArgumentTypeError(f"'{text}' is not METHOD[:N][/warm][/baseline]; stock needs N")
+    return Case(match[1], int(match[2] or 0), bool(match[3]), bool(match[4]))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -40,7 +39,6 @@ def parse_arguments() -> argparse.Namespace:
     add("cases", nargs="*", type=parse_case, default=default_cases, help=f"default: {DEFAULT_CASES}")
     add("--repeats", type=int, default=3, help="rounds of all cases (default: %(default)s)")
     add("--objects", type=int, default=2_000_000, help="data objects (default: %(default)s)")
-    add("--mds-files", type=int, help="write this many files through the MDS, instead of generating a tree")
     add("--seed", type=int, default=1, help="of the namespace and the damage")
     add("--osds", type=int, default=8, help="default: %(default)s")
     add("--pgs", type=int, default=128, help="per pool (default: %(default)s)")
@@ -53,47 +51,32 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if any(case.is_baseline for case in arguments.cases) and not arguments.baseline_directory:
         parser.error("a case that ends in /baseline needs --baseline-directory")
-    if arguments.mds_files and any(case.has_full_wal for case in arguments.cases):
-        parser.error("a case with /wal writes the tree again, which --mds-files cannot do identically")
     return arguments
 
 
-def make_tree(arguments: argparse.Namespace) -> Tree:
-    if arguments.mds_files:
-        return MdsTree(arguments.mds_files, arguments.seed)
-    return GeneratedTree(
+def create_cluster(cluster: DamagedCluster, arguments: argparse.Namespace) -> None:
+    options = [*OSD_OPTIONS, f"osd_class_dir={cluster.product_directory}/rados-classes"]
+    options += ["osd_class_load_list=*", "osd_class_default_list=*"]
+    cluster.create_cluster(
+        [
+            f"--osds={arguments.osds}",
+            f"--pgs={arguments.pgs}",
+            "--ranks=4",
+            *(f"--set={text}" for text in options),
+        ],
         [f"--objects={arguments.objects}", f"--seed={arguments.seed}", *arguments.generate_options],
         [f"--damage-seed={arguments.seed}", *arguments.damage_options],
     )
 
 
-def create_cluster(cluster: DamagedCluster, arguments: argparse.Namespace) -> None:
-    options = [*OSD_OPTIONS, f"osd_class_dir={cluster.class_directory}"]
-    options += ["osd_class_load_list=*", "osd_class_default_list=*"]
-    cluster.create_cluster(
-        [f"--osds={arguments.osds}", f"--pgs={arguments.pgs}", *(f"--set={text}" for text in options)]
-    )
-
-
 def run_rounds(cluster: DamagedCluster, arguments: argparse.Namespace) -> None:
-    tree = make_tree(arguments)
     if not cluster.is_created():
-        cluster.select_product(cluster.build_directory, has_object_class=False)
         create_cluster(cluster, arguments)
-        cluster.save_damage(tree.write_damaged_tree(cluster))
     print(json.dumps(cluster.get_description()), flush=True)
     results: dict[Case, list[Measurement]] = {}
     for case in arguments.cases * arguments.repeats:
-        cluster.select_product(
-            arguments.baseline_directory if case.is_baseline else cluster.build_directory,
-            has_object_class=case.method in ("osd", "commands"),
-        )
-        if case.has_full_wal:
-            create_cluster(cluster, arguments)
-            tree.write_damaged_tree(cluster)
-        else:
-            cluster.restore_damage()
-        results.setdefault(case, []).append(measure_case(cluster, tree, case))
+        cluster.select_product(arguments.baseline_directory if case.is_baseline else cluster.build_directory)
+        results.setdefault(case, []).append(measure_case(cluster, case))
         print(format_run(case, results[case][-1]), flush=True)
     if arguments.repeats > 1:
         print(format_summary(results))

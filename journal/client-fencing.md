@@ -50,42 +50,3 @@ as long as something retries.
 
 Wrong guess: the `ceph` command waits for the new manager, so nsrebuild need not. A manager is available before its modules
 have started, and answered `fs subvolume create` with ENOTSUP. The coordinator now polls `fs volume ls`.
-
-## Blocklisting on a guess
-
-Release 0.2.0 took two things as proof of a mount that were none. Without `auth get`, `fsname=` in the monitor capabilities
-was enough, although the same key's OSD capabilities served RBD. And a CSI provisioner's `tag cephfs metadata=*` covers only
-this filesystem's pools if there is no other filesystem.
-
-| Option | Outcome |
-|---|---|
-| Delete the rule for keys | Rejected: every client of `ceph fs authorize` would be ambiguous, and the answer `blocklist` would also hit the sessions with wide keys. |
-| Keep it only on positive evidence | Chosen. All capabilities must be readable, and grant nothing else. The rule runs only if session records are lost: complete records show that the session had no mount. |
-
-The cost is that the runbook's keys, which may not read other keys and their secrets, leave those clients ambiguous.
-
-## Stopping for the operator
-
-The check runs before the ranks are released, in the coordinator, so an agent that resumes `recover --yes` stops as well. The
-repair is written first, and the pools are recorded as for `--keep-offline`, so the operator's decision overlaps the writes. The
-answer is an object of the job and no part of the request: a running coordinator sees it, and it survives a takeover.
-
-A replaced job may already have reset the journals, after which the records look complete. So a job inherits the loss from
-a predecessor with the same failure.
-
-`cephfs-table-tool reset session` leaves version 0, but so do a new rank and our own repair. Version 0 therefore counts as a
-loss only if the journal names a client whose address is unknown. A single removed key of a session map leaves no trace.
-
-## Which sessions began after the failure
-
-The command `sessions` shows no time.
-
-| Option | Outcome |
-|---|---|
-| The session's `osd_epoch` against that of the failure | Rejected: it is the last map sent, and an old client can ask for a new one. |
-| Compare the global id with any later id | Rejected: each monitor counts on its own, and jumps by 10,000 when it restarts (4,112 to 14,100 on 16.2.15). |
-| Compare it with a later id of the same monitor | Chosen. `global_id_status` shows whether the monitor that holds the session allocated the id. Without cephx it is `none`, and the id's remainder by the monitor count names the monitor. |
-
-The later ids are those of the job's own first query, and of the MDS daemons that held a rank in the last map in which a rank
-served clients: each restarts when it loses the rank. Other standbys do not count, because one may have started just before
-the failure. A session that began between the failure and the first such id cannot be told from an older one, and is ambiguous.

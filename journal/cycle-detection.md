@@ -33,9 +33,3 @@ its lookups.
 With paths in hand, statistics need no tree algorithm: a changed directory sends its delta to each ancestor.
 
 `verify` keeps pointer jumping, so that the check shares no method with the repair.
-
-## Replaced
-
-On 1,000 hosts the lookups took a fifth of the recovery, and the depth test cost a shuffle of all directories.
-[ancestor-paths.md](ancestor-paths.md) replaces both. Its test for cycles is the same argument with the inode number as the
-number, and applies only to directories without a backtrace.

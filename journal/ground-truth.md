@@ -53,8 +53,7 @@ reads every object once.
 
 It compares directory by directory with an expected tree, rather than testing for cycles and duplicates, because
 equality with a tree implies both and needs no shuffle. A shard finds a directory's fragtree by looking up the
-expected path from the root, so it does not assume that a recovery keeps the fragmentation.
-[lab-cost.md](lab-cost.md) has the division of the work among hosts.
+expected path from the root, one batch per level, so it does not assume that a recovery keeps the fragmentation.
 
 The versions that descendants record for an ancestor lag by 0 to 7, as they do on a real filesystem; equal versions
 would flatter the scanner's ancestor cache. The price is that the checker knows only a lower bound for a directory

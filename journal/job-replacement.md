@@ -64,38 +64,3 @@ log now has the prior entries, and a step is applied if its own keys are unchang
 Rollback tasks required the phase `abandoned`, which a job never left. A paused one could have reverted the next
 job's writes, since those are the same bytes. The phase after it closes that gate, and shows `cleanup` that the
 rollback is complete. Both print as `abandoned`.
-
-## Two dentries of one version
-
-Any surviving copy as new as the removed one made a logged move void. With a tie, that copy was the dentry that the plan
-had rejected, so a replacement kept the inode there while an uninterrupted job put it in lost+found. The move now lists
-the tied sources. It is unfinished once any of them is gone, and only a newer copy voids it.
-
-## A directory of several objects
-
-If the old job's writes stay, a fragmented directory can be half written. The successor's mount took the stored objects
-for the old view, and listed 77 old and 3 repaired names.
-
-| Option | Verdict |
-|---|---|
-| Roll back the uncommitted directories | The parent's dentry may already have the repaired fragtree, if the mount has written to that parent. |
-| Complete the half-written ones | The reverse: the parent may still have the old fragtree. It also publishes more of a rejected plan. |
-| Refuse to list such directories | Simple, but it takes away an old view that readers had a moment before. |
-| The mount overlays the prior values of the replaced plans too | Chosen. It writes nothing, and uses the code of the current plan's overlay. |
-
-The overlay first ended at a stale job. That was the wrong test: a recreated MDS map makes a job stale and changes no object, and
-the mix was back. It now ends only where an MDS is known to have run, by the current map or by two jobs of an earlier one. A mount
-follows a stale, half-published job like a current one, and cannot take its lease. EIO for the uncommitted directories was
-rejected, because the root is usually one of them.
-
-The mount also kept one last job number, although each state pool numbers its jobs from 1. It missed job 1 of a second pool, and
-listed a mix. It now keeps a number per series. An open job in the default pool hides other pools even so. The mount therefore
-reads the state pointer until its own job has written, and closes if a job of another series writes.
-
-## Plans of earlier releases
-
-Release 0.3.0 corrected about twenty rules. The first idea was to publish an earlier plan if its summary shows that none of
-them applied: no snapshots, complete journals, and only findings from a short list. That cannot be sound. A journal that
-was reset looks like a flushed one in the summary, a journal in inode 0x300 that the scan ignored leaves no record, and an
-unrepaired root layout is the absence of a change. Planning again and comparing costs as much as `--restart`. So every
-earlier plan is refused, which also removed the checks of format 1 plans for a missed pool or rank.

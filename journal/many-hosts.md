@@ -1,7 +1,7 @@
 # From 12 hosts to 1,000
 
 The target was 120 s for 200 million objects on 1,000 one-core hosts. The one run took 424 s, and was not checked
-against the ground truth. [docs/scale.md](../docs/scale.md) has the hardware. All figures are single runs on real Ceph.
+against the ground truth. [docs/scale.md](../docs/scale.md) has the hardware and the phase times. All figures are single runs on real Ceph.
 
 ## What the smaller runs changed
 
@@ -45,18 +45,13 @@ No profile was taken, so the causes below are inferred from the progress log and
 
 ## What to try, in order
 
-None of these was built then, because there was no machine time left to measure them.
+None of these is built, because there was no machine time left to measure them.
 
 1. Read a run from its other replica when the primary is slow. Runs are immutable and checksummed, so that is safe.
-   [Measured later](store-windows.md#replica-reads): it is safe, but a replica refuses a fresh run, and everything after 5 s.
-   Replaced by second copies: see [engine-shuffle.md](engine-shuffle.md#a-dead-osd).
 2. Compute paths by joins in log(depth) shuffles, as the first design had it, when a job has hundreds of hosts.
    Lookups won on one host because they touch only the changed directories.
-   [Measured later](ancestor-paths.md): hints from the directories' own backtraces need no shuffle at all. Joins win only if the metadata pool is lost.
-3. Take the task count from the measured latency of the state pool. Not built: the [grid](engine-shuffle.md#a-grid-of-hosts) bounds what a task reads.
+3. Take the task count from the measured latency of the state pool.
 4. Key object changes by placement, so that a task writes to its own host's PGs.
-
-The fourth is now built, and was the largest single gain in the simulation: [local-repairs.md](local-repairs.md).
 
 ## Wrong guesses
 
@@ -70,25 +65,3 @@ The fourth is now built, and was the largest single gain in the simulation: [loc
   seven minutes, and each stalled every client until it was marked down by hand. The script now uses 30 s.
 - **"The checker can report at its end."** A shard that is stalled or stopped reports nothing, so five minutes of
   checking left no result, even after it was cut down to a sixth of the shards.
-
-## After the redesign
-
-Real runs with 210,000 objects per host on 12 hosts. The first row had another seed and cluster.
-
-| Code | Scan path | `scan_pools` | `resolve_inodes` | `build_objects` | Writes | Whole command |
-|---|---|---|---|---|---|---|
-| 0.1.0 | Object class | 12.6 | 1.7 | 4.6 | 14.1 | 39.2 |
-| The grid, local repairs and device reads; idle agents steal scan tasks | Devices, 24% librados | 53.7 | 9.2 | 2.3 | 13.8 | 87.6 |
-| Scan tasks stay on the host that has the device, and the later changes | Devices | 8.1 | 1.5 | 2.5 | 10.8 | 29.4 |
-
-Simulated: 102 s became 50.6 on 296 hosts, and 323 became 121.0 on 996. Until `write_objects`, 296 hosts need 27 s and 996 need 64.
-
-- **Wrong guess: "work stealing never hurts."** 73% of the scan was done after 11 s. The stolen PGs then went through librados, at 50 times
-  the cost, and most of that fell on the OSD of the slow host that the thief meant to relieve. The simulation had no device reader yet.
-- **Wrong guess: "mark failed OSDs out between the steps, so that two failures cannot share a PG."** On 8 hosts the backfill made `verify`
-  take 110 s instead of 7. The script now does that only before the untimed check, and freezes a host that shares no PG with a failed one.
-- Locality barely changes the writes on 12 hosts. A replicated write costs the OSDs more CPU time than its messages do.
-
-Other real runs of 0.1.0: 198 s on 100 hosts with CRUSH's placement, 46.8 s on 270 hosts with 15% of the load, and on 12 hosts 81 and 86 s
-without the object class, 21 s for `undo` and 13 s for `verify`. On one disk of 150 IOPS the object class scanned 420,000 objects in 25 to
-30 s, and `build_objects` did not finish in 120 s.

@@ -18,12 +18,3 @@ this; a review of the replacement design did.
 
 An extra key in rank 0's session map destroys nothing, stops the MDS before it reads its journal, and appears in its log.
 The sessions stay, because a later job needs them to fence clients. That job empties the map anyway.
-
-## The order in a later job
-
-That was the mistake. The later job emptied the map with the other tables, which precede the journals, and its `undo`
-restored the map after the journals. A kill in either gap left an old journal and no key, and `chmod 600` reverted again.
-
-Writing the whole session map last would pair old sessions with a new inode table, and the MDS frees the preallocated
-numbers of a session that it closes. So only the part of the change that has the key moves: it is skipped with the tables,
-applied when the repair ends, and reverted first. The decision is read from the plan, so it needs no predecessor job.

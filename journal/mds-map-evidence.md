@@ -24,43 +24,17 @@ free list and empty stray directories. We found no monitor command that adds a r
 |---|---|
 | Warn not to raise `max_mds` | Loses data under defaults. |
 | Create all ranks, `fs fail`, write the tables | Not built. Pins take effect while the tables are wrong, and a frozen coordinator could send `fs fail` late. |
-| Keep rank 0 read-only meanwhile, through an unreadable purge queue | Added later: see below. |
+| Keep rank 0 read-only meanwhile, through an unreadable purge queue | Not built. It damages an object on purpose, and needs a restart of rank 0. |
 | One rank at a time: raise `max_mds`, lower it once the rank is in, write the table when it has stopped | Chosen. A pin to a rank that is not below `max_mds` has no effect. |
 
-That left a coordinator that dies between raising and lowering `max_mds`, while a client creates files in a directory
-pinned to that rank. The resumed command detected the allocation, but the old files were already overwritten. No monitor
-command expires, so the protection has to be a state that holds with no process alive:
-
-| Option | Result |
-|---|---|
-| `refuse_client_session` | Ceph 16 lacks it. |
-| `required_client_features` | Not tried. As far as we know, the monitors accept only features that libcephfs has. |
-| A quota on the root | Not tried. Only clients enforce it, and removing it needs a client. |
-| An undecodable header of rank 0's purge queue | Chosen. The MDS starts read-only, and then exports no subtree. |
-
-On Ceph 16.2.15 a read-only rank 0 let rank 1 start and stop (2.4 s), rank 1 got no subtree although a directory was pinned to
-it, and `open` failed with EROFS. Restoring the header and failing the daemon took another 2.8 s. The header is part of the
-plan, so `undo` restores it, and it also protects an operator who opens a `--keep-offline` repair by hand. `mds fail` names
-the daemon's global id; a late `fs fail` would stop a filesystem in service. With `mds_action_on_write_error = 0` the MDS may
-not become read-only, so the check for allocations stays.
-
-Wrong guess: "an undecodable header always makes the rank read-only." It does only if the MDS has read the header before it waits
-for the purge queue, after loading its tables. Otherwise the waiter gets EINVAL, and the MDS marks rank 0 damaged. That showed once in
-about 200 runs, and at once with `debug_mds = 10`. A header that fails later, when the queue is consumed, would leave the rank writable
-for a moment. So `recover` keeps the header, and releases the rank again, up to 20 times.
+The remaining risk is a coordinator that dies between raising and lowering `max_mds` with no agent to take over, while
+a client creates files in a directory pinned to that rank. The resumed command detects such an allocation and fails.
 
 Strays that snapshots need move to rank 0 in the plan, as they do when an MDS stops a rank.
 The new stray directories get the old versions, which stale backtraces still record.
 
 Wrong guess: that `fs set max_mds` changes only that number. It also makes the filesystem joinable, so in the first
 version of the test an MDS took rank 0 before `recover` ran.
-
-Wrong guess: that EPERM from a monitor means a missing capability. That is EACCES, except for a grant's `fsname`. Ceph 20
-answers `fs set max_mds` with EPERM while any MDS of the cluster has a health warning, unless it is confirmed, and by then
-the filesystem was open. Backports to 18 and 19 were proposed, so the confirmation is sent to every release: `fs set` has that
-argument on 16 too. The monitor checks it before it parses the value, so an invalid value probes for both refusals before any MDS
-starts. If a later change is still refused, the coordinator fails the filesystem, at the price of a new scan. Clearing
-`joinable` would not do: the active ranks go on serving.
 
 ## Pools
 

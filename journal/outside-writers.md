@@ -35,8 +35,7 @@ Measured on the synthetic store (`nsrebuild-lab synthetic --objects 3000000 --th
 to 128.9 MB, or 3.8 bytes per object. That includes this release's other changes to the evidence. The host was too loaded
 to measure the time.
 
-- The repair creates and removes objects, and so does a mount, so `--keep-offline` listed the pools again at its end. It now does
-  so only after a mount's writes: see [store-windows.md](store-windows.md).
+- The repair creates and removes objects, and so does a mount, so `--keep-offline` lists the pools again at its end.
 - A removal under a snapshot leaves a whiteout, which is still listed and reads as absent. The reply to `list_snaps` has
   its version.
 - A merged PG may continue from the lower version of the two. For such a pool, the OSD map epoch of each object's last
@@ -46,6 +45,8 @@ to measure the time.
   check before sealing finds the change, and the command then replaces the job.
 - Wrong guess: a job in phase `repaired` always has versions of that phase. A plain `recover` that is killed there has
   none, and was replaced in 4 of 1,000 simulated seeds.
+
+Left open: in mid-publication the job's own writes raise the versions too.
 
 ## A frozen command
 
@@ -58,39 +59,3 @@ was frozen just before did that to a filesystem in service. Monitor commands hav
 - `--restart` abandons a job by compare-and-swap against the phase that it saw.
 
 `frozen_command_test.cc` freezes a command before each of its monitor calls in turn.
-
-## Another program writes after the job or a mount has
-
-Release 0.2.0 stopped comparing at the job's first write, because its own writes raise the versions too. After `plan`, a
-removed dirfrag and one write through the mount, `publish` exited with 0 and left unreadable files. If the other program
-rewrote the dentry of an interrupted unlink, the inode became both linked and a stray, and the MDS purged its data.
-
-| Option | Outcome |
-|---|---|
-| Plan again after any mount write | Rejected: urgent access would always cost a second scan. |
-| Log the version of each own write | Rejected: a crash between the write and its entry makes an own write look foreign, and killed mounts are ordinary. |
-| Log the names that the job may write, beforehand | Rejected: it exempts the very dirfrags that the mount uses, and costs a write per file. |
-| Count own writes against `last_user_version` | Rejected by reading: an OSD raises that version to the PG log's, which failed guards advance too. |
-| An xattr as a mark | Rejected: another program's write keeps it, and `undo` must be byte-exact. |
-| The object's mtime as a mark | Chosen. librados sets it on every write, so another program erases the mark, and it is atomic with the write. |
-
-A publisher already kept each object's mtime, so the plan's `prior_mtime_ns` identifies its writes. Every other write gets
-a fixed remainder below the millisecond. One outside write in a million has that remainder by chance, and a program that
-restores mtimes is not noticed in a planned object.
-
-- A mount's write would erase the trace of an earlier outside write, so the mount checks each dirfrag that it has read
-  for a transaction. That needs no further operation.
-- Removals have no mtime. The plan lists its own, and the mount logs the inode of each truncation with the transaction.
-- No manifest has the objects that the job created. An interrupted publication creates the absent ones again.
-- Wrong guess: an attempt counter shows whether a publication was interrupted. A crash just after the phase became
-  `reopening` left the count of an uninterrupted run. The phase at the driver's start is used instead.
-- The mount's unit tests had a cluster whose PG versions were always 0, so no test of the mount could see a comparison.
-- The cost: each resumed or taken-over publication lists and stats the changed PGs once, which is nearly all of them. An
-  uninterrupted `recover` does not.
-- Wrong guess: that cost is paid only after a fault. A mount that is in use changes most data PGs between any two requests, so each
-  `publish --subtree` read every object. In the promise check, at 80 operations per second and under faults, two of them took 42 and
-  224 s. A subtree now compares only the metadata pool. Its repair is as provisional as the mount's writes, since the final request
-  compares the data pools before any journal is reset.
-- The promise check then stayed in the phase `reopening` for over five minutes. A takeover by a newly started agent cannot rule out a gap,
-  so it compared all pools again, for 120 to 190 s, before each attempt at the mount's finalization, which has no checkpoint. That phase
-  now compares only the metadata pool. A comparison inside the OSD, or from the devices, would make the full one cheap enough.

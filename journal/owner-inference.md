@@ -27,13 +27,6 @@ costs in proportion to the damage, and stops at the first counterexample. Owners
 A layout needs a sample, because a wrong one affects only new files and has a finding to review. The stage does not run
 unless `--infer-owners` is given or some file has a layout other than the default. Neither design was timed.
 
-The reads were serial at first: a lookup and a dentry read for each restored entry, and three round trips for each directory.
-Now a restored file's layout comes from its entry change, owners are read only for `--infer-owners`, and the other reads are in
-batches that double, up to 32 directories and 256 entries. Summing owners with the statistics was considered again once paths had
-become cheap, and not built. A fragment's summary would need its set of owners, from which a removed entry cannot be subtracted,
-and the owners of its hard links' targets, which the scan does not see. So nested rebuilt directories still read their common
-subtree once each.
-
 ## Counting
 
 Inaccessible files are the repaired recursive statistics of each topmost root-only directory, so nothing is listed. Missing

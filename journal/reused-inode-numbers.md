@@ -8,7 +8,6 @@ for a rename in flight and removed one: directories merged, and a file with a di
 Types or btimes differ. Reading both dentries again would cost two reads for each of millions of renames in flight, and
 a hash of btime does not compress. The plain record holds the seconds from btime to ctime instead, which is one byte for a
 file that was written at once. Clients can set btime, so copies that share a name, or that a journal connects, are one inode.
-[Further exceptions](inference-limits.md#btime) followed.
 
 ## Repair
 

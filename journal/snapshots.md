@@ -65,67 +65,6 @@ evidence of a snapshot dentry has no size, so the rule examines one index beyond
 tail of a dense file, at the price of a false `data-uncertain` whenever that index maps to a damaged PG. Recording the size and
 layout in `SnapshotReference` would remove both the false reports and the gap for sparse files.
 
-## Infer only what was lost
-
-Release 0.2.0 ran its damage rules on every inode. The feature workload then found inferred entries with wrong sizes
-without any damage. Each rule was reviewed with two questions: what shows that a record is missing, and what allows it to
-override the newest version?
-
-| Rule | What is shown to be missing | Result of the review |
-|---|---|---|
-| A snapshot gets its clones' size | Data lies beyond the recorded size of a file that was not open, or a journal is damaged | Kept. An open file with complete journals keeps its recorded size, now also if it has lost its name. |
-| A rename known only from a backtrace keeps the old name | The backtrace is newer than every dentry | Kept. It copies what the stored dentry showed, and reports both names. |
-| An unlink known only from a purge item keeps the old name | No journal or dirfrag has the removal | Kept. The purge item or a clone must list the snapshot. |
-| An obsolete stored dentry is copied | Nothing, in 0.2.0: it ran unless one of two checks had found the removal's event | Narrowed. With complete journals it needs a second stored primary dentry, and a path to the directory in that snapshot. A deleted file's hard link is not copied. |
-| A whiteout leaves the dentry; absent objects are reported | An object | Kept. Neither overrides anything. |
-| A promoted link keeps its `first` | Nothing: it is our own change, made as the MDS makes it | Fixed. It got an `old_inode` only if its attributes survived. |
-| A file without a dentry is in the snapshots that its objects allow | The dentry | Kept. There is no version to override. |
-| Entries return from clones' backtraces | A dirfrag or a key, and no complete journal has the directory | Kept. Surviving dentries always win. It missed a clone whose first id was removed. |
-| A moved inode's realm lists its snapshots | Nothing: our own change | Kept. It adds no entry. |
-| A realm gets a snapshot that contains its directory | Nothing: it repairs a defect of the MDS | Kept. It adds no entry, and without it the MDS discards recorded dentries. |
-| The target of a remote snapshot dentry is rebuilt | The primary dentry | Kept. |
-| A stray gets an `old_inode` | The MDS's copy, which the event omits | Kept. It copies the attributes that those snapshots read already. |
-| Overlapping ranges | | Kept. A recorded range always wins. |
-| An invalid `first` is replaced | It exceeds a complete table that all other evidence agrees with | Fixed through the table: after a journal reset, that counted as complete, so a true `first` could be replaced. |
-| A removal in an OSD map drops a snapshot | Nothing, in 0.2.0 | Narrowed: see below. |
-| A trimmed OSD map makes snapshots uncertain | A removal that the table lacks | Kept. It only reports. |
-| The table restores a snapshot; a snapshot keeps its directory | The realm's update, or the dentry | Kept. A realm with a later sequence wins. |
-| The table skips ids | Its updates | Widened to a reset journal, as is the acceptance of a peer update whose leader's journal was reset. |
-| A replica takes older `old_inodes` | A journal | Kept. It adds only what an MDS recorded. |
-
-A flat "no inference if all journals are complete" was rejected. A dirfrag that has lost its last update, with trimmed
-journals, has a dentry that still serves snapshots. Removing it without a copy would drop the entry from them, unreported.
-
-On Ceph 16.2.15, 29 undamaged random histories with snapshots gave no `snapshot-entry-inferred`, even before the narrowing. It
-closes three cases that only unit tests have shown.
-
-## Reused ids
-
-`cephfs-table-tool reset snap` restarts the ids at 2, and the old OSD maps still list those as removed.
-
-| Option | Verdict |
-|---|---|
-| The OSD map always wins | It dropped a live snapshot as "repaired". |
-| A complete table wins | Right, since the MDS tells the monitors only after the table has the removal. With a lost journal it still drops the snapshot. |
-| Compare the removal's own id with the table's last one | No use: "2 and 3 removed, last id 2" describes both histories. |
-| A clone proves that it is live | An unchanged tree has none, and an untrimmed removal has some. |
-| A complete table wins, and so does a snapshot that is newer than the map (chosen) | It compares two hosts' clocks. A client clock that is ahead keeps a removed snapshot, with a finding. |
-
-## A replica's owner
-
-A rank journals its replicas of a subtree's ancestors. Lock messages update their owner, version and ctime, but not their
-`old_inodes`. If the journal with the `chown` is lost, the replica is the newest copy, and every snapshot reads its owner.
-A ctime after the snapshot proves that the copy is too new, but not that the `chown` was.
-
-| Option | Verdict |
-|---|---|
-| Use the stored dentry for those snapshots | If the `chown` came first, the former owner can read what the new one wrote. |
-| Keep the replica, and report | The new owner can read what the former one had deleted. |
-| Make it root's whenever the ctime is later | Any new entry changes a directory's ctime, and nobody can `chown` a snapshot back. |
-| Report, and make it root's only if the two copies differ in ownership (chosen) | Without a stored dentry, it is only reported. |
-
-A peer's record of an `rmdir` is not recognized as a replica.
-
 ## Wrong guesses
 
 - That the MDS's recovery of an open file copies nothing. On 16.2.15 the snapshots kept the recorded size in 7 inodes of 7.
@@ -137,4 +76,3 @@ A peer's record of an `rmdir` is not recognized as a replica.
 - That a clone's `object_info_t` is encoded like a head's. It differs just before `truncate_seq`, which went unnoticed until the
   random workload cloned a truncated file.
 - That a deleted file's clone has its old name. If the journal is flushed between the unlink and the purge, it has the stray's.
-- That a clone can be read at any id that it lists. The OSD answers ENOENT for a removed id until it has trimmed the clone.

@@ -9,8 +9,8 @@ trimmed its own, only the peer's backtraces have the new name, at a version that
 | Compare with the directory's own backtrace | Chosen. A rename rewrites it above every earlier claim, so a claim that is as new is a later location |
 | Compare with the descendants that agree | Chosen, for a finding only. An equal version shows a peer's rename, but not its direction |
 
+The second option is wrong if the directory was renamed back and only that backtrace write is lost, so it asks for review too.
 Both apply only with several ranks and an incomplete journal. Any other such rename cannot be told from an earlier name.
-The second option at first moved the directory, which is wrong if it was renamed back. [It now only reports](inference-limits.md).
 
 The first version also moved a directory whose claims all had one version, and one whose other dentry had lost. The generated
 namespaces have both cases, and showed that this overrode the rule for ties.

@@ -36,7 +36,6 @@ the versions as arguments and runs the check itself, which fixes the order of th
 
 The registry has an entry for each batch, not for each process, so that replacing a job does not blocklist its healthy
 agents. That costs two writes to the state pool for each batch of up to 512 objects. It was not measured on many hosts.
-The tasks of a process now share one entry, and check the phase through markers: [local-repairs.md](local-repairs.md).
 
 The mount pays a read of the control object and of the MDS map for each write, and clears its log slot, so that an
 acknowledged truncation is never replayed. Measured on real Ceph 16.2.15 with one OSD on tmpfs, on a 32-core host with a

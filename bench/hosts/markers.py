@@ -7,12 +7,10 @@ The `ceph` program downloads all command descriptions on each call, which 1,000 
 import argparse
 import json
 import time
-from collections.abc import Callable
 from typing import Any
 
 import rados
 
-KEY_PREFIX = "stand-in/"
 POLL_SECONDS = 3
 
 
@@ -24,47 +22,21 @@ def run_monitor_command(cluster: rados.Rados, prefix: str, **arguments: Any) -> 
     return json.loads(output) if output.strip() else None
 
 
-def connect_cluster() -> Any:
-    return rados.Rados(conffile="", conf={"rados_mon_op_timeout": "300"})
-
-
-def query_markers(cluster: rados.Rados, prefix: str) -> dict[str, str]:
-    values = run_monitor_command(cluster, "config-key dump", key=KEY_PREFIX + prefix)
-    return {key.removeprefix(KEY_PREFIX): value for key, value in values.items()}
-
-
-def read_markers(prefix: str) -> dict[str, str]:
-    with connect_cluster() as cluster:
-        return query_markers(cluster, prefix)
-
-
-def set_marker(name: str, value: str = "") -> bool:
-    """Returns False, and changes nothing, if the marker was already set to `value`."""
-    with connect_cluster() as cluster:
-        if query_markers(cluster, name).get(name) == value:
-            return False
-        run_monitor_command(cluster, "config-key set", key=KEY_PREFIX + name, val=value)
-        return True
-
-
-def wait_for_marker(name: str) -> str:
-    with connect_cluster() as cluster:
-        while (value := query_markers(cluster, name).get(name)) is None:
-            time.sleep(POLL_SECONDS)
-        return value
-
-
 def main() -> None:
-    actions: dict[str, Callable[[str], object]] = {
-        "set": set_marker,
-        "wait": wait_for_marker,
-        "print": read_markers,
-    }
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("action", choices=actions, help="print takes a prefix of names")
+    parser.add_argument("action", choices=("set", "wait", "print"), help="print takes a prefix of names")
     parser.add_argument("name")
+    parser.add_argument("value", nargs="?", default="")
     arguments = parser.parse_args()
-    print(json.dumps(actions[arguments.action](arguments.name)))
+    key = f"stand-in/{arguments.name}"
+    with rados.Rados(conffile="", conf={"rados_mon_op_timeout": "300"}) as cluster:
+        if arguments.action == "set":
+            run_monitor_command(cluster, "config-key set", key=key, val=arguments.value)
+        elif arguments.action == "print":
+            print(json.dumps(run_monitor_command(cluster, "config-key dump", key=key)))
+        else:
+            while not run_monitor_command(cluster, "config-key dump", key=key):
+                time.sleep(POLL_SECONDS)
 
 
 if __name__ == "__main__":

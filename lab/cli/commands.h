@@ -14,11 +14,9 @@ void add_start_command(CLI::App& app);
 void add_start_host_command(CLI::App& app);
 void add_stop_command(CLI::App& app);
 void add_simulate_command(CLI::App& app);
-void add_simulate_long_scan_command(CLI::App& app);
 void add_generate_command(CLI::App& app, const ConnectionOptions& connection);
 void add_damage_command(CLI::App& app, const ConnectionOptions& connection);
 void add_check_command(CLI::App& app, const ConnectionOptions& connection);
-void add_progress_command(CLI::App& app, const ConnectionOptions& connection);
 void add_synthetic_commands(CLI::App& app, const ConnectionOptions& connection);
 
 }  // namespace nsrebuild::lab

@@ -31,9 +31,7 @@ ExitCode run_command_line(int argc, char** argv) {
   add_generate_command(app, connection);
   add_damage_command(app, connection);
   add_check_command(app, connection);
-  add_progress_command(app, connection);
   add_simulate_command(app);
-  add_simulate_long_scan_command(app);
   add_synthetic_commands(app, connection);
 
   try {

@@ -145,7 +145,7 @@ void run_plan(const SyntheticParameters& parameters, const SyntheticOptions& opt
   std::vector<ProcessUsage> processes{filesystem.measure_usage()};
   const size_t unreported_agent_count = collect_agent_usage(registry, processes);
 
-  const plan::PlanSummary summary = job.read_plan_summary().value();
+  const planner::PlanSummary summary = job.read_plan_summary().value();
   const FindingCheck check =
       check_findings(filesystem.get_history(), summary, *job.get_engine_job().open_datasets());
   Json result{{"namespace", describe_namespace(parameters.namespace_parameters)},
@@ -216,8 +216,6 @@ void add_synthetic_commands(CLI::App& app, const ConnectionOptions& connection) 
     parameters.namespace_parameters.rank_count = options->rank_count;
     parameters.namespace_parameters.metadata_pool = parameters.state_pool + 1;
     parameters.namespace_parameters.data_pool = parameters.state_pool + 2;
-    if (parameters.namespace_parameters.second_data_pool >= 0)
-      parameters.namespace_parameters.second_data_pool = parameters.state_pool + 3;
     parameters.damage = damage_options->get_parameters(parameters.namespace_parameters);
 
     MemoryStore memory_store;

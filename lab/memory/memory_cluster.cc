@@ -79,11 +79,6 @@ std::vector<store::FilesystemInfo> MemoryCluster::list_filesystems() { return ge
 void MemoryCluster::set_joinable(const std::string& filesystem_name, bool joinable) {
   update_filesystem(filesystem_name, [joinable](store::FilesystemInfo& filesystem) {
     filesystem.joinable = joinable;
-    if (joinable && filesystem.max_mds == 0) {  // It reverts `fs set down true`.
-      filesystem.max_mds = 1;
-      filesystem.stopped_ranks.erase(0);
-      filesystem.in_ranks = filesystem.failed_ranks = {0};
-    }
     return true;
   });
 }
@@ -102,19 +97,6 @@ void MemoryCluster::set_max_mds(const std::string& filesystem_name, int32_t max_
     }
     return true;
   });
-}
-
-void MemoryCluster::fail_mds(uint64_t global_id) {
-  for (const store::FilesystemInfo& candidate : list_filesystems()) {
-    update_filesystem(candidate.name, [&](store::FilesystemInfo& filesystem) {
-      const auto holder = std::ranges::find_if(
-          filesystem.up_ranks, [&](const auto& entry) { return entry.second.global_id == global_id; });
-      if (holder == filesystem.up_ranks.end()) return false;
-      filesystem.failed_ranks.insert(filesystem.up_ranks.extract(holder).key());
-      filesystem.last_failure_id = ++state_.osd_map_epoch;
-      return true;
-    });
-  }
 }
 
 void MemoryCluster::mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) {
@@ -162,13 +144,9 @@ std::vector<store::PgPlacement> MemoryCluster::list_pg_placements(store::PoolId 
   return placements;
 }
 
-std::vector<uint64_t> MemoryCluster::read_pg_versions(const store::PgVersionQuery& query) {
-  std::vector<uint64_t> versions(query.pg_indices.size());
-  if (store_ == nullptr) return versions;
-  const std::vector<uint64_t> all_versions = store_->get_pg_versions(query.pool, query.pg_count);
-  std::ranges::transform(query.pg_indices, versions.begin(),
-                         [&](uint32_t index) { return all_versions.at(index); });
-  return versions;
+std::vector<uint64_t> MemoryCluster::query_pg_versions(store::PoolId pool) {
+  const uint32_t pg_count = get_pool(pool).pg_count;
+  return store_ != nullptr ? store_->get_pg_versions(pool, pg_count) : std::vector<uint64_t>(pg_count);
 }
 
 uint32_t MemoryCluster::count_up_osds() { return get_state().osd_hosts.size(); }

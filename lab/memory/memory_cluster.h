@@ -36,14 +36,13 @@ class MemoryCluster : public store::Cluster {
 
   MemoryClusterState get_state() const;
   void update_state(const std::function<void(MemoryClusterState&)>& update);
+  // `ceph fs fail`.
+  void fail_filesystem(const std::string& filesystem_name);
 
-  void fail_filesystem(const std::string& filesystem_name) override;
   std::vector<store::FilesystemInfo> list_filesystems() override;
-  bool query_inline_data(const std::string& /*filesystem_name*/) override { return false; }
   void set_joinable(const std::string& filesystem_name, bool joinable) override;
   // Starts and stops ranks at once if the filesystem is joinable. It writes no object.
   void set_max_mds(const std::string& filesystem_name, int32_t max_mds) override;
-  void fail_mds(uint64_t global_id) override;
   void mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) override;
   std::vector<store::PoolInfo> list_pools() override;
   std::optional<store::PoolUsage> get_pool_usage(store::PoolId pool) override;
@@ -54,7 +53,7 @@ class MemoryCluster : public store::Cluster {
   store::PoolInfo create_pool_like(const std::string& name, const store::PoolInfo& model,
                                    uint32_t pg_count) override;
   std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override;
-  std::vector<uint64_t> read_pg_versions(const store::PgVersionQuery& query) override;
+  std::vector<uint64_t> query_pg_versions(store::PoolId pool) override;
   uint32_t count_up_osds() override;
   // It is healthy, and has no cephx.
   std::map<std::string, std::string> query_health_checks() override { return {}; }

@@ -6,9 +6,9 @@
 #include "lab/damage/injector.h"
 #include "lab/memory/memory_cluster.h"
 #include "lab/simulation/simulated_cluster.h"
+#include "merge/audit_record.h"
 #include "recovery/agent.h"
 #include "recovery/recovery.h"
-#include "rules/audit_record.h"
 
 namespace nsrebuild::lab {
 namespace {
@@ -160,7 +160,7 @@ class RecoveryWorkload : public Workload {
     std::string log;
     try {
       const auto datasets = find_first_job()->open_datasets();
-      for (const auto cursor = datasets->open_cursor(rules::kAuditDataset, {}); cursor->is_valid();
+      for (const auto cursor = datasets->open_cursor(merge::kAuditDataset, {}); cursor->is_valid();
            cursor->advance()) {
         append_serialized(log, std::pair(cursor->get_key(), cursor->get_payload()));
       }
@@ -182,7 +182,6 @@ class RecoveryWorkload : public Workload {
     const Objects damaged_objects = dump_filesystem(fixture_->damaged_store);
     uint64_t written_count = 0;
     for (auto [id, object] : result_.objects) {
-      if (!id.rados_namespace.empty() && id.pool == kFilesystemPools[0]) continue;  // The job::StatePointer.
       if (const auto found = damaged_objects.find(id);
           found != damaged_objects.end() && found->second == object)
         continue;

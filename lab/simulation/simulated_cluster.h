@@ -13,18 +13,11 @@ class SimulatedCluster : public store::Cluster {
   std::vector<store::FilesystemInfo> list_filesystems() override {
     return call_monitor(&Cluster::list_filesystems);
   }
-  bool query_inline_data(const std::string& /*filesystem_name*/) override { return false; }
   void set_joinable(const std::string& filesystem_name, bool joinable) override {
     node_.run_operation(1, [&](size_t) { cluster_.set_joinable(filesystem_name, joinable); });
   }
   void set_max_mds(const std::string& filesystem_name, int32_t max_mds) override {
     node_.run_operation(1, [&](size_t) { cluster_.set_max_mds(filesystem_name, max_mds); });
-  }
-  void fail_filesystem(const std::string& filesystem_name) override {
-    node_.run_operation(1, [&](size_t) { cluster_.fail_filesystem(filesystem_name); });
-  }
-  void fail_mds(uint64_t global_id) override {
-    node_.run_operation(1, [&](size_t) { cluster_.fail_mds(global_id); });
   }
   void mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) override {
     node_.run_operation(1, [&](size_t) { cluster_.mark_rank_repaired(filesystem_name, rank); });
@@ -43,8 +36,8 @@ class SimulatedCluster : public store::Cluster {
   std::vector<store::PgPlacement> list_pg_placements(store::PoolId pool) override {
     return call_monitor(&Cluster::list_pg_placements, pool);
   }
-  std::vector<uint64_t> read_pg_versions(const store::PgVersionQuery& query) override {
-    return call_monitor(&Cluster::read_pg_versions, query);
+  std::vector<uint64_t> query_pg_versions(store::PoolId pool) override {
+    return call_monitor(&Cluster::query_pg_versions, pool);
   }
   uint32_t count_up_osds() override { return call_monitor(&Cluster::count_up_osds); }
   std::map<std::string, std::string> query_health_checks() override {

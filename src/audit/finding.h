@@ -73,8 +73,6 @@ enum class Finding : uint8_t {
   kPossiblyDeleted,
   kLeaked,
   kInodeReused,
-  kMtimeUncertain,
-  kEntriesUncertain,
 };
 
 enum class Severity : uint8_t {

@@ -66,13 +66,6 @@ std::string encode_journal_entry(uint64_t position, std::string_view payload) {
   return wire::encode(load_integer<uint64_t>(kSentinel, 0), payload, position);
 }
 
-bool is_partial_journal_entry(std::string_view bytes) {
-  if (!kSentinel.starts_with(bytes.substr(0, kSentinel.size()))) return false;
-  if (bytes.size() < kEntryHeaderLength) return true;
-  const size_t length = load_integer<uint32_t>(bytes, kSentinel.size());
-  return length <= kMaxJournalPayloadLength && bytes.size() < kJournalEntryOverhead + length;
-}
-
 std::map<std::string, std::string> make_journal_objects(InodeNumber inode, int64_t metadata_pool,
                                                         const std::vector<std::string>& payloads,
                                                         uint64_t position) {
@@ -100,14 +93,16 @@ void JournalParser::add_chunk(uint64_t position, std::string_view bytes) {
   } else {
     bytes.remove_prefix(std::min<uint64_t>(buffer_end - position, bytes.size()));
   }
+  const size_t last_nonzero = bytes.find_last_not_of('\0');
+  if (last_nonzero != std::string_view::npos)
+    nonzero_end_ = buffer_position_ + buffer_.size() + last_nonzero + 1;
   buffer_.append(bytes);
-  if (!bytes.empty()) data_end_ = buffer_position_ + buffer_.size();
   parse_buffer(/*is_final=*/false);
 }
 
 std::vector<ByteRange> JournalParser::finish(uint64_t write_position) {
   parse_buffer(/*is_final=*/true);
-  const uint64_t end = std::max(write_position, data_end_);
+  const uint64_t end = std::max(write_position, nonzero_end_);
   if (end > valid_end_) lost_ranges_.push_back({valid_end_, end});
   return std::move(lost_ranges_);
 }

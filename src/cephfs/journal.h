@@ -55,9 +55,6 @@ constexpr size_t kMaxJournalPayloadLength = 256 << 20;
 // Returns `payload` framed as the entry that starts at stream offset `position`.
 std::string encode_journal_entry(uint64_t position, std::string_view payload);
 
-// Whether `bytes` can be the start of an entry that is longer than `bytes`.
-bool is_partial_journal_entry(std::string_view bytes);
-
 // Returns, by object name, the data of every object of the journal or purge queue `inode` that holds exactly
 // `payloads` from `position` on, header included. The objects that follow these must not exist. An MDS
 // journal also needs its pointer, and make_initial_event() as the first payload.
@@ -91,14 +88,13 @@ class JournalParser {
 
   // Ends the stream and returns the ascending, maximal ranges that held no valid entry. Pass the header's
   // write_position, or 0 without a header. After the last entry, the stream is lost up to `write_position` or
-  // to its last byte, whichever is later. Zeros count too: Ceph never pads a journal object.
+  // to its last byte that is not zero, whichever is later: a range that starts at or after `write_position`
+  // and get_end_position() is a torn tail.
   std::vector<ByteRange> finish(uint64_t write_position);
 
   uint64_t get_entry_count() const { return entry_count_; }
   // Returns the offset after the last valid entry, or start_position.
   uint64_t get_end_position() const { return valid_end_; }
-  // Every entry that starts before this offset has been delivered.
-  uint64_t get_parsed_position() const { return buffer_position_ + cursor_; }
 
  private:
   void parse_buffer(bool is_final);
@@ -109,7 +105,7 @@ class JournalParser {
   uint64_t buffer_position_;  // The stream offset of buffer_[0].
   size_t cursor_ = 0;         // No further entry starts before this index of buffer_.
   uint64_t valid_end_;
-  uint64_t data_end_ = 0;
+  uint64_t nonzero_end_ = 0;
   uint64_t entry_count_ = 0;
   std::vector<ByteRange> lost_ranges_;
 };

@@ -33,7 +33,7 @@ void run_audit(const CommonOptions& options, const AuditOptions& audit_options) 
   const report::AuditFilter filter = make_filter(audit_options);
   const CommittedPlan plan(options);
   bool has_match = false;
-  report::for_each_audit_record(*plan.datasets, filter, [&](const rules::AuditRecord& record) {
+  report::for_each_audit_record(*plan.datasets, filter, [&](const merge::AuditRecord& record) {
     has_match = true;
     fmt::print("{}\n", report::make_record_json(record).dump());
   });

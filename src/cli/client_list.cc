@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/former_clients.h"
 #include "base/text.h"
+#include "recovery/fence.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -33,7 +33,7 @@ std::string format_clients(std::string_view heading, const Clients& clients) {
 std::string format_fence_command(const store::ClientInstance& client) {
   // A shell expands the brackets of an IPv6 address.
   const std::string address = client.address.starts_with('[') ? "'" + client.address + "'" : client.address;
-  return fmt::format("ceph osd blocklist add {} {}", address, admin::kClientBlocklistDuration.count());
+  return fmt::format("ceph osd blocklist add {} {}", address, recovery::kClientBlocklistDuration.count());
 }
 
 Json make_client_json(const store::ClientInstance& client) {
@@ -48,63 +48,43 @@ Json make_client_json(const store::ClientInstance& client) {
 
 }  // namespace
 
-void ClientAnswerOption::add_to_command(CLI::App& command) {
-  command
-      .add_option("--ambiguous-clients", value_,
-                  "What to do with the sessions that may be former clients. If session records are lost and "
-                  "there is such a session, the filesystem is not reopened without it")
-      ->check(CLI::IsMember({"blocklist", "ignore"}).description(""))
-      ->type_name("blocklist|ignore");
-}
-
-void ClientAnswerOption::store_if_given(const job::RecoveryJob& job) const {
-  if (value_.empty()) return;
-  admin::store_client_answer(
-      job, value_ == "blocklist" ? admin::ClientAnswer::kBlocklist : admin::ClientAnswer::kIgnore);
-}
-
 std::string format_pending_clients(const job::RecoveryJob& job) {
-  return format_clients("Former clients to blocklist", admin::read_former_clients(job).pending);
+  return format_clients("Former clients to blocklist", recovery::read_client_fence(job).pending);
 }
 
 std::string format_blocklisted_clients(const job::RecoveryJob& job) {
   return format_clients("Blocklisted former clients, which must mount again",
-                        admin::read_former_clients(job).blocklisted);
+                        recovery::read_client_fence(job).blocklisted);
 }
 
 std::string format_ambiguous_clients(const job::RecoveryJob& job) {
-  const Clients clients = admin::list_ambiguous_clients(job);
+  const Clients clients = recovery::list_ambiguous_clients(job);
   if (clients.empty()) return "";
   std::string text =
       format_clients("Ambiguous sessions, which are NOT blocklisted", clients) +
       "No record shows whether they had mounted this filesystem. One that had can overwrite new data "
       "after\nreopening. Blocklist those, but no RBD or RGW client:\n";
-  for (const store::ClientInstance& client :
-       clients.size() > kMaxPrintedClientCount ? Clients{{.address = "ADDRESS"}} : clients)
-    text += "  " + format_fence_command(client) + "\n";
-  if (admin::needs_client_answer(job))
-    text +=
-        "Session records are lost, so reopening needs `--ambiguous-clients blocklist` or `ignore` for the "
-        "rest.\n";
+  if (clients.size() > kMaxPrintedClientCount)
+    return text + "  " + format_fence_command({.address = "ADDRESS"}) + "\n";
+  for (const store::ClientInstance& client : clients) text += "  " + format_fence_command(client) + "\n";
   return text;
 }
 
 std::string format_manager_advice(const job::RecoveryJob& job) {
-  const std::optional<uint64_t> manager_id = admin::find_outdated_manager(job);
+  const std::optional<uint64_t> manager_id = recovery::find_outdated_manager(job);
   if (!manager_id) return "";
   return fmt::format("Once the ranks are active, run `ceph mgr fail {}`, or `ceph fs subvolume` may fail.\n",
                      *manager_id);
 }
 
 Json make_clients_json(const job::RecoveryJob& job) {
-  const admin::FormerClients fence = admin::read_former_clients(job);
+  const recovery::ClientFence fence = recovery::read_client_fence(job);
   Json document = {{"pending", Json::array()}, {"blocklisted", Json::array()}, {"ambiguous", Json::array()}};
   for (const auto& client : fence.pending) document["pending"].push_back(make_client_json(client));
   for (const auto& client : fence.blocklisted) document["blocklisted"].push_back(make_client_json(client));
-  for (const auto& client : admin::list_ambiguous_clients(job))
+  for (const auto& client : recovery::list_ambiguous_clients(job))
     document["ambiguous"].emplace_back(make_client_json(client))["fence_command"] =
         format_fence_command(client);
-  document["needs_answer"] = admin::needs_client_answer(job);
   return document;
 }
 

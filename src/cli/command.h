@@ -8,18 +8,12 @@
 #include "job/recovery_job.h"
 #include "store/rados.h"
 
-namespace nsrebuild::scan {
-class DeviceAccess;
-}
-
 namespace nsrebuild::cli {
 
 struct CommonOptions {
   store::ConnectionOptions connection;
   job::JobSelector selector;
   engine::WorkerOptions worker;
-  std::vector<std::string> osd_directories;
-  uint64_t max_device_bytes_per_second = 0;
   std::string format = "text";
   std::string metrics_path;
 
@@ -34,21 +28,16 @@ CLI::App& add_command(CLI::App& app, CommonOptions& options, const std::string& 
 void add_job_option(CLI::App& command, CommonOptions& options);
 // Adds --metrics-file.
 void add_metrics_option(CLI::App& command, CommonOptions& options);
-// Adds --threads, --memory-limit, --host, --osd-directory and the limits on reads, for a command that runs
-// tasks.
+// Adds --threads, --memory-limit, --host and --max-ops, for a command that runs tasks.
 void add_worker_options(CLI::App& command, CommonOptions& options);
 
 class Connection {
  public:
-  explicit Connection(const CommonOptions& options);
-  ~Connection();
-
-  job::Backend get_backend() const;
+  explicit Connection(const CommonOptions& options) : rados_(store::connect_to_rados(options.connection)) {}
+  job::Backend get_backend() const { return {*rados_.store, *rados_.cluster}; }
 
  private:
   store::RadosConnection rados_;
-  std::unique_ptr<scan::DeviceAccess> device_access_;
-  std::unique_ptr<scan::DeviceClient> devices_;
 };
 
 // Returns `options.worker` with a should_stop that is true after SIGINT or SIGTERM, whose handlers it

@@ -6,22 +6,23 @@
 #include "cli/commands.h"
 #include "cli/plan_access.h"
 #include "report/audit_log.h"
-#include "tree/path_lookup.h"
+#include "report/path_lookup.h"
 
 namespace nsrebuild::cli {
 namespace {
 
+using merge::AuditRecord;
 using report::format_inode;
-using rules::AuditRecord;
 
 // A path names the inode that has it after the repair, and the one that had it before.
 std::vector<cephfs::InodeNumber> find_inodes(const CommittedPlan& plan, const std::string& target) {
   if (const auto inode = report::parse_inode(target)) return {*inode};
   const std::string path = normalize_path_argument(target);
   std::vector<cephfs::InodeNumber> inodes;
-  for (const tree::TreeVersion version : {tree::TreeVersion::kRepaired, tree::TreeVersion::kDamaged}) {
-    const auto inode = tree::find_path_inode(*plan.datasets, plan.job.get_backend().store,
-                                             plan.job.get_parameters().settings, path, version);
+  for (const report::TreeVersion version : {report::TreeVersion::kRepaired, report::TreeVersion::kDamaged}) {
+    const auto inode =
+        report::find_path_inode(*plan.datasets, plan.job.get_backend().store,
+                                plan.job.get_parameters().settings.metadata_pool, path, version);
     if (inode && (inodes.empty() || inodes.front() != *inode)) inodes.push_back(*inode);
   }
   if (inodes.empty()) {
@@ -36,19 +37,18 @@ std::vector<cephfs::InodeNumber> find_inodes(const CommittedPlan& plan, const st
 }
 
 void print_claims(const AuditRecord& record) {
-  const auto print_claim = [](std::string_view mark, const evidence::Claim& claim) {
+  const auto print_claim = [](std::string_view mark, const merge::Claim& claim) {
     fmt::print("  {:<7} version {:<10} {:<21} '{}' in {}\n", mark, claim.version,
-               evidence::get_source_name(claim.source), escape_name(claim.name), format_inode(claim.parent));
+               merge::get_source_name(claim.source), escape_name(claim.name), format_inode(claim.parent));
   };
   fmt::print("Claims, strongest first:\n");
-  for (const evidence::Claim& claim : record.claims)
-    print_claim(claim == record.winner ? "winner" : "", claim);
+  for (const merge::Claim& claim : record.claims) print_claim(claim == record.winner ? "winner" : "", claim);
   if (record.winner && std::count(record.claims.begin(), record.claims.end(), *record.winner) == 0) {
     fmt::print("The name went to {}:\n",
                record.other_inode != 0 ? "inode " + format_inode(record.other_inode) : "a null dentry");
     print_claim("winner", *record.winner);
   }
-  fmt::print("Rule: {}\n", evidence::get_rule_name(record.rule));
+  fmt::print("Rule: {}\n", merge::get_rule_name(record.rule));
 }
 
 void print_explanation(cephfs::InodeNumber inode, const std::vector<AuditRecord>& records) {

@@ -6,13 +6,13 @@
 #include "base/text.h"
 #include "cli/client_list.h"
 #include "cli/summary.h"
-#include "engine/operations_json.h"
 
 namespace nsrebuild::cli {
 namespace {
 
-using engine::convert_to_seconds;
 using Json = nlohmann::ordered_json;
+
+double convert_to_seconds(uint64_t microseconds) { return static_cast<double>(microseconds) / 1e6; }
 
 double convert_to_fraction(uint64_t ppm) { return static_cast<double>(ppm) / 1e6; }
 
@@ -22,10 +22,10 @@ Json make_coverage_json(const engine::AgentCoverage& coverage) {
           {"agentless_hosts", coverage.agentless_hosts}};
 }
 
-Json make_stage_json(const engine::StageStatus& stage, const engine::Progress& progress) {
-  const uint64_t end_time_us = stage.end_time_us != 0 ? stage.end_time_us : progress.update_time_us;
+Json make_stage_json(const engine::StageStatus& stage, uint64_t update_time_us) {
+  const uint64_t end_time_us = stage.end_time_us != 0 ? stage.end_time_us : update_time_us;
   return {{"name", stage.name},
-          {"phase", stage.progress_label},
+          {"phase", stage.phase},
           {"is_complete", stage.end_time_us != 0},
           {"start_time", convert_to_seconds(stage.start_time_us)},
           {"seconds", convert_to_seconds(end_time_us - std::min(end_time_us, stage.start_time_us))},
@@ -38,14 +38,13 @@ Json make_stage_json(const engine::StageStatus& stage, const engine::Progress& p
           {"written_records", stage.written_records},
           {"written_bytes", stage.written_bytes},
           {"spilled_bytes", stage.spilled_bytes},
-          {"counters", stage.counters},
-          {"operations", engine::make_operations_json(progress, stage.name)}};
+          {"counters", stage.counters}};
 }
 
 Json make_progress_json(const engine::Progress& progress) {
   Json stages = Json::array();
   for (const engine::StageStatus& stage : progress.stages) {
-    stages.push_back(make_stage_json(stage, progress));
+    stages.push_back(make_stage_json(stage, progress.update_time_us));
   }
   Json slowest_tasks = Json::array();
   for (const engine::SlowTask& task : progress.slowest_tasks) {
@@ -57,15 +56,10 @@ Json make_progress_json(const engine::Progress& progress) {
   for (const engine::SlowHost& host : progress.slowest_hosts) {
     slowest_hosts.push_back({{"host", host.host}, {"progress", convert_to_fraction(host.progress_ppm)}});
   }
-  Json excluded_agents = Json::array();
-  for (const engine::ExcludedAgent& agent : progress.excluded_agents)
-    excluded_agents.push_back({{"host", agent.host}, {"error", agent.error}});
   return {{"update_time", convert_to_seconds(progress.update_time_us)},
           {"coordinator_host", progress.coordinator_host},
           {"agent_count", progress.agent_count},
           {"thread_count", progress.thread_count},
-          {"excluded_agent_count", progress.excluded_agent_count},
-          {"excluded_agents", std::move(excluded_agents)},
           {"waiting_for", progress.wait_reasons},
           {"slowest_tasks", std::move(slowest_tasks)},
           {"slowest_hosts", std::move(slowest_hosts)},
@@ -81,8 +75,7 @@ Json make_scan_json(const scan::ScanTotals& totals) {
           {"object_counts", totals.object_counts},
           {"dentry_count", totals.dentry_count},
           {"journal_entry_count", totals.journal_entry_count},
-          {"osd_decoded_object_count", totals.osd_decoded_object_count},
-          {"device_decoded_object_count", totals.device_decoded_object_count}};
+          {"osd_decoded_object_count", totals.osd_decoded_object_count}};
 }
 
 }  // namespace
@@ -96,7 +89,7 @@ Json make_job_json(const job::RecoveryJob& job) {
   const job::Control control = job.get_control_object().read_control();
   const engine::JobStatus status = job.get_engine_job().get_status();
   const std::optional<std::string> scan_totals = job.get_engine_job().get_value(job::kScanTotalsValue);
-  const std::optional<plan::PlanSummary> summary = job.read_plan_summary();
+  const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
   Json document = {
       {"filesystem", job.get_parameters().filesystem_name},
       {"job", job.get_number()},
@@ -108,7 +101,6 @@ Json make_job_json(const job::RecoveryJob& job) {
       {"writing_mount_host", control.mount ? Json(control.mount->host) : Json()},
       {"clients", make_clients_json(job)},
       {"scan", scan_totals ? make_scan_json(deserialize<scan::ScanTotals>(*scan_totals)) : Json()},
-      {"device_fallback_counts", scan::get_device_fallback_counts(status.progress)},
       {"plan", summary ? make_summary_json(*summary) : Json()}};
   document.update(make_progress_json(status.progress));
   return document;

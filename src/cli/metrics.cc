@@ -57,14 +57,6 @@ void add_stage(Exposition& metrics, const Json& stage) {
                      stage["remaining_seconds"], labels);
   metrics.add_sample("stage_written_bytes", "What a stage has written to the state pool.",
                      stage["written_bytes"], labels);
-  if (const Json& operations = stage["operations"]; !operations.is_null()) {
-    metrics.add_sample("stage_local_operations", "A stage's operations on OSDs of the worker's own host.",
-                       operations["local"], labels);
-    metrics.add_sample("stage_remote_operations", "A stage's operations on OSDs of other hosts.",
-                       operations["remote"], labels);
-    metrics.add_sample("stage_p99_latency_seconds", "The 99th percentile of a stage's operation latency.",
-                       operations["latency_seconds"]["p99"], labels);
-  }
   if (stage["name"] != scan::kScanStageName) return;
   metrics.add_sample("scanned_objects", "The objects whose scan is committed.",
                      stage["counters"].value(scan::kListedObjectsCounter, uint64_t{0}));

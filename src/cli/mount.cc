@@ -2,14 +2,12 @@
 
 #include "cli/commands.h"
 #include "mount/session.h"
-#include "recovery/preconditions.h"
 
 namespace nsrebuild::cli {
 
 void register_mount_command(CLI::App& app, CommonOptions& options) {
   auto mount_options = std::make_shared<mount::MountOptions>();
   mount_options->allows_other_users = geteuid() == 0;
-  mount_options->check_first_write = recovery::require_write_preconditions;
   CLI::App& command = add_command(
       app, options, "mount", "Serve the tree through FUSE while the MDS is down, until it is unmounted.");
   command.add_option("directory", mount_options->mount_point, "The mount point")

@@ -1,6 +1,5 @@
 #include "cli/progress.h"
 
-#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
@@ -42,9 +41,9 @@ ProgressPrinter::ProgressPrinter(FILE* stream, const engine::Progress& initial)
     : stream_(stream),
       is_terminal_(is_terminal(stream)),
       initial_update_time_us_(initial.update_time_us),
-      initial_stage_count_(initial.stages.size()),
+      reported_stage_count_(initial.stages.size()),
       update_time_us_(initial.update_time_us) {
-  if (initial_stage_count_ > 0 && initial.stages.back().end_time_us == 0) --initial_stage_count_;
+  if (reported_stage_count_ > 0 && initial.stages.back().end_time_us == 0) --reported_stage_count_;
 }
 
 void ProgressPrinter::print_progress(const engine::JobStatus& status, Clock::time_point now) {
@@ -61,11 +60,6 @@ void ProgressPrinter::print_progress(const engine::JobStatus& status, Clock::tim
     print_line(coverage_ = coverage);
     next_coverage_time_ = now + kMinLineInterval;
   }
-  if (progress.deviceless_host_count > deviceless_host_count_ && now >= next_device_line_time_) {
-    print_line(describe_device_access(progress));
-    deviceless_host_count_ = progress.deviceless_host_count;
-    next_device_line_time_ = now + kMinLineInterval;
-  }
   const std::string waiting =
       is_overdue ? fmt::format("waiting: no report from the coordinator on '{}' for {} s",
                                escape_name(progress.coordinator_host), (now - update_time_) / seconds(1))
@@ -74,31 +68,18 @@ void ProgressPrinter::print_progress(const engine::JobStatus& status, Clock::tim
   print_log_lines(progress, waiting);
 }
 
-// A phase is finished once none of its stages runs, and a stage of another phase has started after all of
-// them ended, or the request has succeeded. The stages of concurrent phases are interleaved.
+// A phase is finished once a stage of another phase follows it, or the request has succeeded.
 void ProgressPrinter::print_finished_phases(const engine::JobStatus& status) {
   const std::vector<engine::StageStatus>& stages = status.progress.stages;
-  for (size_t first = initial_stage_count_; first < stages.size(); ++first) {
-    if (reported_stage_indexes_.contains(first)) continue;
-    const std::string& label = stages[first].progress_label;
-    std::vector<size_t> indexes;
-    uint64_t end_time_us = stages[first].start_time_us;
-    bool is_finished = status.state == engine::RequestState::kSucceeded;
-    for (size_t index = first; index < stages.size(); ++index) {
-      if (stages[index].progress_label == label) {
-        if (absl::c_linear_search(status.progress.running_stage_indexes, index)) return;
-        indexes.push_back(index);
-        end_time_us = std::max(end_time_us, stages[index].end_time_us);
-      } else if (stages[index].start_time_us >= end_time_us) {
-        is_finished = true;
-        break;
-      }
-    }
-    if (!is_finished) return;
-    reported_stage_indexes_.insert(indexes.begin(), indexes.end());
-    print_line(
-        fmt::format("finished {} in {}", label,
-                    format_duration(static_cast<double>(end_time_us - stages[first].start_time_us) / 1e6)));
+  while (reported_stage_count_ < stages.size()) {
+    const auto first = stages.begin() + static_cast<ptrdiff_t>(reported_stage_count_);
+    const auto end =
+        std::find_if(first, stages.end(), [&](const auto& stage) { return stage.phase != first->phase; });
+    if (end == stages.end() && status.state != engine::RequestState::kSucceeded) return;
+    reported_stage_count_ = end - stages.begin();
+    const uint64_t end_time_us = std::max(std::prev(end)->end_time_us, first->start_time_us);
+    print_line(fmt::format("finished {} in {}", first->phase,
+                           format_duration(static_cast<double>(end_time_us - first->start_time_us) / 1e6)));
   }
 }
 
@@ -106,11 +87,11 @@ void ProgressPrinter::print_log_lines(const engine::Progress& progress, const st
   const auto interval = std::clamp<Clock::duration>((now_ - start_time_) / kLineIntervalDivisor,
                                                     kMinLineInterval, kMaxLineInterval);
   const engine::StageStatus* stage = find_running_stage(progress);
-  if (stage != nullptr && (stage->progress_label != phase_ || now_ >= next_stage_time_)) {
+  if (stage != nullptr && (stage->phase != phase_ || now_ >= next_stage_time_)) {
     // No host is slow yet when a phase starts.
-    const std::string hosts = stage->progress_label == phase_ ? describe_slowest_hosts(progress) : "";
+    const std::string hosts = stage->phase == phase_ ? describe_slowest_hosts(progress) : "";
     print_line(describe_running_stage(progress) + (hosts.empty() ? "" : "; " + hosts));
-    phase_ = stage->progress_label;
+    phase_ = stage->phase;
     next_stage_time_ = now_ + interval;
   }
 

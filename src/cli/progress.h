@@ -4,7 +4,6 @@
 #include <chrono>
 #include <cstdio>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -42,8 +41,7 @@ class ProgressPrinter {
   const Clock::time_point start_time_ = Clock::now();
   Clock::time_point now_;
   const uint64_t initial_update_time_us_;
-  size_t initial_stage_count_ = 0;
-  std::set<size_t> reported_stage_indexes_;
+  size_t reported_stage_count_ = 0;
   uint64_t update_time_us_;
   Clock::time_point update_time_ = start_time_;  // When update_time_us_ last changed.
 
@@ -52,8 +50,6 @@ class ProgressPrinter {
   Clock::time_point next_stage_time_;
   std::string coverage_;
   Clock::time_point next_coverage_time_;
-  uint64_t deviceless_host_count_ = 0;
-  Clock::time_point next_device_line_time_;
   Clock::time_point next_waiting_time_;
   std::map<std::string, Clock::time_point> next_reason_times_;  // By the reason's text without its digits.
 };

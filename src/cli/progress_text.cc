@@ -14,7 +14,6 @@ namespace {
 
 constexpr size_t kMaxNamedHostCount = 3;
 constexpr size_t kMaxReasonCount = 2;
-constexpr size_t kMaxOtherStageCount = 2;
 // A younger task is not slow, even if it is the oldest.
 constexpr uint64_t kMinSlowTaskUs = 2'000'000;
 
@@ -31,12 +30,6 @@ std::string describe_rate(const engine::StageStatus& stage) {
 }  // namespace
 
 const engine::StageStatus* find_running_stage(const engine::Progress& progress) {
-  const engine::StageStatus* largest = nullptr;
-  for (const uint64_t index : progress.running_stage_indexes) {
-    if (largest == nullptr || progress.stages[index].task_count > largest->task_count)
-      largest = &progress.stages[index];
-  }
-  if (largest != nullptr) return largest;
   // A resumed job may recompute a stage that is not the last.
   const auto stage =
       std::find_if(progress.stages.rbegin(), progress.stages.rend(),
@@ -47,23 +40,12 @@ const engine::StageStatus* find_running_stage(const engine::Progress& progress) 
 std::string describe_running_stage(const engine::Progress& progress) {
   const engine::StageStatus* stage = find_running_stage(progress);
   if (stage == nullptr) return "";
-  std::string text = fmt::format("{}: {}% of stage {}{}", stage->progress_label, stage->progress_ppm / 10'000,
+  std::string text = fmt::format("{}: {}% of stage {}{}", stage->phase, stage->progress_ppm / 10'000,
                                  stage->name, describe_rate(*stage));
   if (stage->remaining_us > 0)
     text += ", ETA " + format_duration(static_cast<double>(stage->remaining_us) / 1e6);
   if (progress.agent_count > 0) {
     text += fmt::format(", {} agent{}", progress.agent_count, progress.agent_count == 1 ? "" : "s");
-  }
-  std::vector<std::string> other_stages;
-  for (const uint64_t index : progress.running_stage_indexes) {
-    const engine::StageStatus& other = progress.stages[index];
-    if (&other != stage)
-      other_stages.push_back(fmt::format("{}% of {}", other.progress_ppm / 10'000, other.name));
-  }
-  if (other_stages.size() > kMaxOtherStageCount) {
-    text += fmt::format("; also {} other stages", other_stages.size());
-  } else if (!other_stages.empty()) {
-    text += fmt::format("; also {}", fmt::join(other_stages, ", "));
   }
   return text;
 }
@@ -104,27 +86,6 @@ std::string describe_agent_coverage(const engine::Progress& progress) {
                      coverage.agentless_host_count, coverage.data_host_count,
                      fmt::join(coverage.agentless_hosts, ", "),
                      coverage.agentless_host_count > coverage.agentless_hosts.size() ? ", ..." : "");
-}
-
-std::string describe_excluded_agents(const engine::Progress& progress) {
-  if (progress.excluded_agents.empty()) return "";
-  std::vector<std::string> hosts;
-  for (const engine::ExcludedAgent& agent : progress.excluded_agents)
-    hosts.push_back(escape_name(agent.host));
-  return fmt::format("agents: {} excluded after repeated errors ({}{}); on {}: {}",
-                     progress.excluded_agent_count, fmt::join(hosts, ", "),
-                     progress.excluded_agent_count > hosts.size() ? ", ..." : "", hosts.front(),
-                     progress.excluded_agents.front().error);
-}
-
-std::string describe_device_access(const engine::Progress& progress) {
-  if (progress.deviceless_host_count == 0) return "";
-  return fmt::format(
-      "devices: no access for the agents of {} storage servers ({}{}); through librados, their scan takes "
-      "about "
-      "30 times the CPU time",
-      progress.deviceless_host_count, fmt::join(progress.deviceless_hosts, ", "),
-      progress.deviceless_host_count > progress.deviceless_hosts.size() ? ", ..." : "");
 }
 
 std::string describe_waiting(const engine::Progress& progress) {

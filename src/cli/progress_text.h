@@ -8,7 +8,7 @@
 
 namespace nsrebuild::cli {
 
-// Returns the running stage with the most tasks, or null.
+// Returns the stage that is running, or null.
 const engine::StageStatus* find_running_stage(const engine::Progress& progress);
 
 // For example "scan: 45% of stage scan, 1.20M objects/s, ETA 15 s, 8 agents".
@@ -17,10 +17,7 @@ std::string describe_running_stage(const engine::Progress& progress);
 std::string describe_slowest_hosts(const engine::Progress& progress);
 // For example "agents: none on 2 of 640 storage servers (a, b); ...".
 std::string describe_agent_coverage(const engine::Progress& progress);
-// For example "devices: no access for the agents of 2 storage servers (a, b); ...".
-std::string describe_device_access(const engine::Progress& progress);
 // "waiting: ", the first reasons, and the number of the others.
-std::string describe_excluded_agents(const engine::Progress& progress);
 std::string describe_waiting(const engine::Progress& progress);
 
 }  // namespace nsrebuild::cli

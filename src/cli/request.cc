@@ -6,7 +6,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/former_clients.h"
 #include "base/text.h"
 #include "cli/client_list.h"
 #include "cli/confirmation.h"
@@ -16,29 +15,15 @@
 #include "cli/progress.h"
 #include "cli/summary.h"
 #include "engine/failure.h"
-#include "recovery/run_job.h"
+#include "recovery/fence.h"
+#include "recovery/outside_writes.h"
 
 namespace nsrebuild::cli {
 namespace {
 
-// The job's lookup precedes its preflight, and may wait for the metadata pool. The preflight names all
-// inactive PGs and the health warnings. Its errors are left to start_job, since a resumed job has no
-// preflight.
-void print_preflight_before_waiting(const job::Backend& backend, const CommonOptions& options) {
-  try {
-    const admin::Preflight preflight =
-        admin::run_preflight(backend, backend.cluster.get_filesystem(options.selector.filesystem_name),
-                             options.selector.get_state_pool_name());
-    fmt::print(stderr, "{}", format_preflight(preflight, options.worker.thread_count));
-  } catch (const Error& error) {
-    spdlog::debug("no preflight: {}", error.what());
-  }
-}
-
-// Waits for a PG that does not answer, as a running job does. Calls `before_first_wait` at most once.
+// Waits for a PG that does not answer, as a running job does.
 job::RecoveryJob start_job_with_retries(const job::Backend& backend, const job::JobSelector& selector,
-                                        const recovery::JobOptions& job_options,
-                                        std::function<void()> before_first_wait) {
+                                        const recovery::JobOptions& job_options) {
   constexpr std::chrono::seconds kRetryInterval{1};
   for (;; backend.runtime.sleep_for(kRetryInterval)) {
     try {
@@ -47,7 +32,6 @@ job::RecoveryJob start_job_with_retries(const job::Backend& backend, const job::
       if (!engine::is_transient(error)) throw;
       spdlog::warn("waiting: {}", error.what());
     }
-    if (before_first_wait) std::exchange(before_first_wait, nullptr)();
   }
 }
 
@@ -69,9 +53,9 @@ std::string describe_required_actions(const job::RecoveryJob& job) {
 }  // namespace
 
 void add_scan_options(CLI::App& command, scan::ScanOptions& scan_options) {
-  command.add_option("--scan-path", scan_options.path, "Where objects are decoded (default: auto)")
+  command.add_option("--scan-path", scan_options.path, "Where objects are decoded (default: osd)")
       ->transform(CLI::CheckedTransformer(scan::kScanPathNames).description(""))
-      ->type_name("auto|device|osd|agent");
+      ->type_name("osd|agent");
 }
 
 void add_plan_options(CLI::App& command, recovery::JobOptions& job_options) {
@@ -90,23 +74,26 @@ void add_plan_options(CLI::App& command, recovery::JobOptions& job_options) {
 void start_and_run_job(const Connection& connection, const CommonOptions& options,
                        recovery::JobOptions job_options,
                        const std::function<void(const job::RecoveryJob&)>& run_job) {
-  bool has_printed_preflight = false;
-  job_options.worker = make_interruptible_worker(options);
-  job_options.on_preflight = [&](const admin::Preflight& preflight) {
-    has_printed_preflight = true;
+  bool is_new_job = false;
+  job_options.worker = options.worker;
+  job_options.on_preflight = [&](const recovery::Preflight& preflight) {
+    is_new_job = true;
     fmt::print(stderr, "{}", format_preflight(preflight, options.worker.thread_count));
   };
-  const auto start_job = [&](const recovery::JobOptions& start_options) {
-    job::RecoveryJob job =
-        start_job_with_retries(connection.get_backend(), options.selector, start_options, [&] {
-          if (!has_printed_preflight) print_preflight_before_waiting(connection.get_backend(), options);
-        });
+  const auto start_job = [&] {
+    job::RecoveryJob job = start_job_with_retries(connection.get_backend(), options.selector, job_options);
     fmt::print(stderr, "Job {} of filesystem '{}'; its state is in pool '{}'.\n", job.get_number(),
-               options.selector.filesystem_name,
-               job.get_backend().cluster.get_pool(job.get_location().pool).name);
+               options.selector.filesystem_name, options.selector.get_state_pool_name());
     return job;
   };
-  recovery::start_and_run_job(job_options, start_job, run_job);
+  const job::RecoveryJob job = start_job();
+  try {
+    run_job(job);
+  } catch (const Error& error) {
+    if (is_new_job || error.get_exit_code() != ExitCode::kRefused || !recovery::read_outside_write(job))
+      throw;
+    run_job(start_job());
+  }
 }
 
 void add_publish_options(CLI::App& command, PublishOptions& publish_options) {
@@ -127,7 +114,7 @@ std::string run_with_progress(const job::RecoveryJob& job, const recovery::Reque
 }
 
 void confirm_blocklisting(const job::RecoveryJob& job, const CommonOptions& options) {
-  if (isatty(STDIN_FILENO) == 0 || job.read_plan_summary() || admin::read_former_clients(job).is_enforced)
+  if (isatty(STDIN_FILENO) == 0 || job.read_plan_summary() || recovery::read_client_fence(job).is_enforced)
     return;
   run_with_progress(job, {recovery::RequestKind::kFindClients}, options);
   const std::string clients = format_pending_clients(job);

@@ -13,20 +13,19 @@
 #include "cli/progress.h"
 #include "cli/progress_text.h"
 #include "cli/request.h"
-#include "cli/units.h"
-#include "publish/unpublished_subtrees.h"
+#include "publish/fenced_subtrees.h"
 #include "recovery/outside_writes.h"
 
 namespace nsrebuild::cli {
 namespace {
 
-constexpr size_t kMaxUnpublishedSubtreeCount = 1000;
+constexpr size_t kMaxFencedDirectoryCount = 1000;
 constexpr size_t kMaxPrintedDirectoryCount = 10;
 constexpr std::chrono::seconds kPollInterval{1};
 
 struct FenceStatus {
   std::optional<std::string> stale_reason;
-  publish::UnpublishedSubtrees fenced;
+  publish::FencedDirectories fenced;
 };
 
 FenceStatus read_fence_status(const job::RecoveryJob& job, job::Phase phase) {
@@ -35,9 +34,8 @@ FenceStatus read_fence_status(const job::RecoveryJob& job, job::Phase phase) {
   if (phase >= job::Phase::kRepaired) return status;
   if (!status.stale_reason) status.stale_reason = job.query_stale_reason();
   if (phase == job::Phase::kReopening) return status;
-  status.fenced = job.read_plan_summary()
-                      ? publish::list_unpublished_subtrees(job, kMaxUnpublishedSubtreeCount)
-                      : publish::UnpublishedSubtrees{{{"/", true}}};
+  status.fenced = job.read_plan_summary() ? publish::list_fenced_directories(job, kMaxFencedDirectoryCount)
+                                          : publish::FencedDirectories{{{"/", true}}};
   return status;
 }
 
@@ -45,7 +43,7 @@ void print_status_json(const job::RecoveryJob& job, const FenceStatus& fence) {
   nlohmann::ordered_json document = make_job_json(job);
   document["stale_reason"] = fence.stale_reason ? nlohmann::ordered_json(*fence.stale_reason) : nullptr;
   document["fenced"] = nlohmann::ordered_json::array();
-  for (const publish::UnpublishedSubtree& directory : fence.fenced.directories) {
+  for (const publish::FencedDirectory& directory : fence.fenced.directories) {
     document["fenced"].push_back(
         {{"path", escape_name(directory.path)}, {"includes_descendants", directory.includes_descendants}});
   }
@@ -67,33 +65,25 @@ void print_progress(const engine::Progress& progress, engine::Duration now) {
   const engine::Duration age = std::max(now - engine::Duration(progress.update_time_us), engine::Duration(0));
   fmt::print("Coordinator: host '{}', last report {} s ago\n", escape_name(progress.coordinator_host),
              age / std::chrono::seconds(1));
-  for (const std::string& line :
-       {describe_running_stage(progress), describe_slowest_hosts(progress), describe_agent_coverage(progress),
-        describe_device_access(progress), describe_excluded_agents(progress)}) {
+  for (const std::string& line : {describe_running_stage(progress), describe_slowest_hosts(progress),
+                                  describe_agent_coverage(progress)}) {
     if (!line.empty()) fmt::print("  {}\n", line);
   }
   for (const std::string& reason : progress.wait_reasons) fmt::print("  waiting: {}\n", reason);
 }
 
-void print_device_fallbacks(const engine::Progress& progress) {
-  std::vector<std::string> reasons;
-  for (const auto& [reason, count] : scan::get_device_fallback_counts(progress))
-    reasons.push_back(fmt::format("{} ({})", format_count(count), reason));
-  if (!reasons.empty()) fmt::print("Objects not read from OSD devices: {}\n", fmt::join(reasons, ", "));
-}
-
-void print_unpublished_subtrees(publish::UnpublishedSubtrees fenced) {
+void print_fenced_directories(publish::FencedDirectories fenced) {
   if (fenced.directories.empty()) return;
   std::ranges::stable_sort(fenced.directories, {},
                            [](const auto& directory) { return std::ranges::count(directory.path, '/'); });
   fmt::print("Fenced against writes:\n");
   const size_t count = std::min(fenced.directories.size(), kMaxPrintedDirectoryCount);
-  for (const publish::UnpublishedSubtree& directory : std::span(fenced.directories).first(count)) {
+  for (const publish::FencedDirectory& directory : std::span(fenced.directories).first(count)) {
     fmt::print("  {}{}\n", escape_name(directory.path),
                directory.includes_descendants ? "  (and everything below it)" : "");
   }
   if (fenced.is_truncated || count < fenced.directories.size())
-    fmt::print("  and more; `--format json` lists up to {}\n", kMaxUnpublishedSubtreeCount);
+    fmt::print("  and more; `--format json` lists up to {}\n", kMaxFencedDirectoryCount);
 }
 
 // Prints the status whenever the job's state changes, and its progress in between. As JSON, prints one line
@@ -151,11 +141,10 @@ void run_status(const CommonOptions& options, bool is_watching) {
   if (status.state == engine::RequestState::kRunning) {
     print_progress(status.progress, job.get_backend().runtime.get_wall_time());
   }
-  print_device_fallbacks(status.progress);
   if (control.mount) fmt::print("Writing mount: host '{}'\n", control.mount->host);
   fmt::print("{}{}{}", format_pending_clients(job), format_blocklisted_clients(job),
              format_ambiguous_clients(job));
-  print_unpublished_subtrees(fence.fenced);
+  print_fenced_directories(fence.fenced);
   if (status.state != engine::RequestState::kRunning && !fence.stale_reason)
     fmt::print("{}", describe_next_step(job));
 }

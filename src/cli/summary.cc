@@ -36,7 +36,7 @@ std::string format_findings(const FindingCounts& counts, Severity severity, std:
   return rows.empty() ? "" : fmt::format("\n{}:\n{}", heading, rows);
 }
 
-std::string format_lost_journal_ranges(const evidence::JournalReport& journal) {
+std::string format_lost_journal_ranges(const merge::JournalReport& journal) {
   constexpr size_t kMaxPrintedRangeCount = 3;
   if (journal.is_purge_queue || (!journal.is_header_lost && journal.lost_ranges.empty())) return "";
   std::vector<std::string> losses;
@@ -59,7 +59,7 @@ std::string format_lost_journal_ranges(const evidence::JournalReport& journal) {
 }
 
 // Says what the job's options mean for this plan.
-std::string format_option_notes(const FindingCounts& counts, const evidence::Settings& settings) {
+std::string format_option_notes(const FindingCounts& counts, const merge::Settings& settings) {
   std::string text;
   if (counts.contains(Finding::kAttributesLost)) {
     text += settings.infer_owners ? "Inodes with lost attributes get an owner where the evidence names only "
@@ -69,7 +69,6 @@ std::string format_option_notes(const FindingCounts& counts, const evidence::Set
                                     "report` shows their likely\n"
                                     "owners. `--restart --infer-owners` applies those for which the evidence "
                                     "names only one user.\n";
-    text += "Those that cephfs-data-scan has injected keep its default owner and mode.\n";
   }
   if (counts.contains(Finding::kDescendantOverride)) {
     text +=
@@ -81,12 +80,12 @@ std::string format_option_notes(const FindingCounts& counts, const evidence::Set
   return text.empty() ? "" : "\n" + text;
 }
 
-std::string format_projects(const std::vector<plan::ProjectSummary>& projects) {
+std::string format_projects(const std::vector<planner::ProjectSummary>& projects) {
   const auto format_row = [](const auto& cells, std::string_view name) {
     return fmt::format("  {:>10}  {}\n", fmt::join(cells, " "), name);
   };
   std::vector<std::string> rows;
-  for (const plan::ProjectSummary& project : projects) {
+  for (const planner::ProjectSummary& project : projects) {
     const auto count_finding = [&](Finding finding) {
       return sum_counts(project.finding_counts, [&](const auto& info) { return info.finding == finding; });
     };
@@ -98,7 +97,7 @@ std::string format_projects(const std::vector<plan::ProjectSummary>& projects) {
         count_finding(Finding::kAttributesLost),
         project.missing_entry_count,
         project.possible_symlink_count,
-        count_finding(Finding::kDataMissing) + count_finding(Finding::kDataUncertain)};
+        count_finding(Finding::kDataMissing)};
     if (cells != std::vector<uint64_t>(cells.size()))
       rows.push_back(format_row(cells, escape_name(project.name)));
   }
@@ -106,15 +105,12 @@ std::string format_projects(const std::vector<plan::ProjectSummary>& projects) {
   std::string text = "\nInodes by top-level directory:\n";
   text += fmt::format("{:35}{:-^43}\n", "", " lost for good ");
   text +=
-      format_row(std::array{"rebuilt", "moved", "lost+found", "owner,mode", "entries+", "symlinks*", "data*"},
+      format_row(std::array{"rebuilt", "moved", "lost+found", "owner,mode", "entries", "symlinks*", "data"},
                  "directory");
   text +=
       fmt::format("{}", fmt::join(std::span(rows).first(std::min(rows.size(), kMaxPrintedProjectCount)), ""));
   if (rows.size() > kMaxPrintedProjectCount) text += "  `nsrebuild report` lists more directories.\n";
-  return text +
-         "  + At least: an entry that no surviving count includes leaves no trace.\n"
-         "  * At most: a symlink that has lost its target comes back as an empty file, and\n"
-         "    absent objects may be holes.\n";
+  return text + "  * At most: a symlink that has lost its target comes back as an empty file.\n";
 }
 
 nlohmann::ordered_json make_findings_json(const FindingCounts& counts) {
@@ -127,7 +123,7 @@ nlohmann::ordered_json make_findings_json(const FindingCounts& counts) {
 }  // namespace
 
 std::string format_summary(const job::RecoveryJob& job) {
-  const plan::PlanSummary summary = job.read_plan_summary().value();
+  const planner::PlanSummary summary = job.read_plan_summary().value();
   std::string text = fmt::format("The repaired tree has {} files and {} directories.\n", summary.file_count,
                                  summary.directory_count);
   text += summary.object_change_count == 0
@@ -140,23 +136,23 @@ std::string format_summary(const job::RecoveryJob& job) {
       format_findings(summary.finding_counts, Severity::kLostFound,
                       "Sent to lost+found (a directory counts once, and takes everything below it along)");
   text += format_findings(summary.finding_counts, Severity::kLost, "Lost for good");
-  for (const evidence::JournalReport& journal : summary.journals) text += format_lost_journal_ranges(journal);
+  for (const merge::JournalReport& journal : summary.journals) text += format_lost_journal_ranges(journal);
   text += format_projects(summary.projects);
   text += format_losses(summary);
   text += format_option_notes(summary.finding_counts, job.get_parameters().settings);
   return summary.finding_counts.empty() ? text : text + "\n";
 }
 
-nlohmann::ordered_json make_summary_json(const plan::PlanSummary& summary) {
+nlohmann::ordered_json make_summary_json(const planner::PlanSummary& summary) {
   nlohmann::ordered_json projects = nlohmann::ordered_json::array();
-  for (const plan::ProjectSummary& project : summary.projects) {
+  for (const planner::ProjectSummary& project : summary.projects) {
     projects.push_back({{"name", escape_name(project.name)},
                         {"findings", make_findings_json(project.finding_counts)},
                         {"possible_symlink_count", project.possible_symlink_count},
                         {"missing_entry_count", project.missing_entry_count}});
   }
   nlohmann::ordered_json journals = nlohmann::ordered_json::array();
-  for (const evidence::JournalReport& journal : summary.journals) {
+  for (const merge::JournalReport& journal : summary.journals) {
     journals.push_back({{"rank", journal.rank},
                         {"kind", journal.is_purge_queue ? "purge_queue" : "journal"},
                         {"is_header_lost", journal.is_header_lost},

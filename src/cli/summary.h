@@ -9,6 +9,6 @@
 namespace nsrebuild::cli {
 
 std::string format_summary(const job::RecoveryJob& job);
-nlohmann::ordered_json make_summary_json(const plan::PlanSummary& summary);
+nlohmann::ordered_json make_summary_json(const planner::PlanSummary& summary);
 
 }  // namespace nsrebuild::cli

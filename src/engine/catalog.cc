@@ -1,63 +1,37 @@
 #include "engine/catalog.h"
 
-#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_set.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
-#include "engine/log_batch.h"
-#include "engine/stored_log.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::engine {
 namespace {
 
-void cover_task_range(Stage& stage, const TaskRange& task_range) {
-  if (task_range.task_index >= stage.uncovered.size() ||
-      !stage.uncovered[task_range.task_index].contains_range(task_range.range)) {
+void cover_piece(Stage& stage, const Piece& piece) {
+  if (piece.task_index >= stage.uncovered.size() ||
+      !stage.uncovered[piece.task_index].contains_range(piece.range)) {
     throw Error(fmt::format("stage {}: the commit of keys {:#x} to {:#x} of task {} overlaps another commit",
-                            stage.definition.name, task_range.range.first, task_range.range.last,
-                            task_range.task_index));
+                            stage.definition.name, piece.range.first, piece.range.last, piece.task_index));
   }
-  RangeSet& uncovered = stage.uncovered[task_range.task_index];
-  uncovered.remove_range(task_range.range);
+  RangeSet& uncovered = stage.uncovered[piece.task_index];
+  uncovered.remove_range(piece.range);
   if (uncovered.is_empty()) ++stage.completed_task_count;
-  stage.covered_tasks +=
-      count_keys(task_range.range) / count_keys(stage.definition.tasks[task_range.task_index].range);
+  stage.covered_tasks += count_keys(piece.range) / count_keys(stage.definition.tasks[piece.task_index].range);
+}
+
+void append_runs(std::vector<RunInfo>& runs, const Stage& stage, std::string_view dataset) {
+  const auto found = stage.runs.find(dataset);
+  if (found != stage.runs.end()) runs.insert(runs.end(), found->second.begin(), found->second.end());
 }
 
 }  // namespace
 
-const MergedDataset* StageStarted::find_merged_dataset(std::string_view dataset) const {
-  const auto found = std::ranges::find(merged_datasets, dataset, &MergedDataset::name);
-  return found == merged_datasets.end() ? nullptr : &*found;
-}
-
-uint64_t compute_run_digest(const std::vector<RunInfo>& runs) {
-  uint64_t digest = 0;
-  for (const RunInfo& run : runs) digest += XXH3_64bits(&run.id, sizeof(run.id));
-  return digest;
-}
-
-std::vector<RunInfo> list_source_runs(std::string_view dataset, std::span<const Stage* const> sources) {
-  std::vector<RunInfo> runs;
-  for (const Stage* source : sources) {
-    const auto found = source->runs.find(dataset);
-    if (found != source->runs.end()) runs.insert(runs.end(), found->second.begin(), found->second.end());
-  }
-  return runs;
-}
-
-uint64_t Stage::count_logged_items() const {
-  uint64_t item_count = commit_count;
-  for (const auto& [dataset, dataset_runs] : runs) item_count += dataset_runs.size();
-  return item_count;
-}
-
 StageStatus Stage::get_status() const {
   StageStatus status{
       .name = definition.name,
-      .progress_label = definition.progress_label,
+      .phase = definition.phase,
       .start_time_us = definition.time_us,
       .end_time_us = end_time_us,
       .task_count = task_count,
@@ -72,29 +46,24 @@ StageStatus Stage::get_status() const {
 
 Catalog Catalog::load_log(const JobContext& context) {
   Catalog catalog;
-  StoredLog log = read_stored_log(context);
-  catalog.revoked_runs_ = std::move(log.revoked_runs);
-  const auto apply_entry = [&](const LogEntry& entry) {
-    if (!catalog.is_revoked(entry)) catalog.apply_entry(entry);
+  const OmapValues values = read_job_keys(context, {kControlKey, kRevokedRunsKey});
+  const uint64_t log_length = decode_control(context, values).log_length;
+  catalog.revoked_runs_ =
+      decode_job_key<std::set<RunId>>(values, kRevokedRunsKey).value_or(std::set<RunId>());
+  if (log_length == 0) return catalog;
+  uint64_t log_index = 0;
+  const auto apply_batch = [&](const std::string& key, const std::string& value) {
+    if (log_index == log_length) return;
+    const auto entries = decode_record<std::vector<LogEntry>>(value);
+    if (!entries || key != get_log_key(log_index)) throw_corrupt_job_key(get_log_key(log_index));
+    for (const LogEntry& entry : *entries) {
+      if (!catalog.is_revoked(entry)) catalog.apply_entry(entry);
+    }
+    ++log_index;
   };
-  for (auto& [key, value] : log.batches) {
-    if (!decode_log_batch(std::exchange(value, {}), catalog, apply_entry)) throw_corrupt_job_key(key);
-  }
+  store::for_each_omap_entry(context.store, context.get_object_id(kJobObjectName), "log.", apply_batch);
+  if (log_index != log_length) throw_corrupt_job_key(get_log_key(log_index));
   return catalog;
-}
-
-void Catalog::replace_commits(const CommitReplacement& replacement) {
-  Stage& stage = get_logged_stage(replacement.stage_index);
-  stage.commit_count += replacement.added_commit_count - replacement.removed_commit_count;
-  const absl::flat_hash_set<RunId> removed(replacement.removed_run_ids.begin(),
-                                           replacement.removed_run_ids.end());
-  for (const auto& [dataset, runs] : replacement.added_runs)
-    absl::c_copy(runs, std::back_inserter(stage.runs[dataset]));
-  stage.written_bytes = 0;
-  for (auto& [dataset, runs] : stage.runs) {
-    std::erase_if(runs, [&](const RunInfo& run) { return removed.contains(run.id); });
-    for (const RunInfo& run : runs) stage.written_bytes += run.get_stored_bytes();
-  }
 }
 
 bool Catalog::is_revoked(const LogEntry& entry) const {
@@ -135,18 +104,17 @@ void Catalog::apply_start(const StageStarted& start) {
 void Catalog::apply_commit(const CommitAccepted& accepted) {
   Stage& stage = get_logged_stage(accepted.stage_index);
   const Commit& commit = accepted.commit;
-  for (const TaskRange& task_range : commit.task_ranges) cover_task_range(stage, task_range);
+  for (const Piece& piece : commit.pieces) cover_piece(stage, piece);
   for (const auto& [name, amount] : commit.counters) stage.result.counters[name] += amount;
   for (const auto& [name, value] : commit.maxima) {
     stage.result.maxima[name] = std::max(stage.result.maxima[name], value);
   }
-  ++stage.commit_count;
   stage.spilled_bytes += commit.spilled_bytes;
   for (const auto& [dataset, runs] : commit.runs) {
     for (const RunInfo& run : runs) {
       stage.runs[dataset].push_back(run);
       stage.result.record_counts[dataset] += run.record_count;
-      stage.written_bytes += run.get_stored_bytes();
+      stage.written_bytes += get_object_bytes(run);
     }
   }
   if (!stage.is_complete()) return;
@@ -157,7 +125,6 @@ void Catalog::apply_commit(const CommitAccepted& accepted) {
 
 void Catalog::apply_seal(const DatasetsSealed& seal) {
   for (const uint64_t index : seal.stage_indexes) get_logged_stage(index).is_sealed = true;
-  has_seal_ = true;
   sealed_datasets_.insert(seal.datasets.begin(), seal.datasets.end());
 }
 
@@ -167,39 +134,23 @@ const Stage* Catalog::find_stage(std::string_view name) const {
   return found == stages_.end() ? nullptr : &*found;
 }
 
-std::vector<const Stage*> Catalog::list_sources(const MergedDataset& merged) const {
-  std::vector<const Stage*> sources;
-  sources.reserve(merged.source_indexes.size());
-  for (const uint64_t index : merged.source_indexes) sources.push_back(&stages_.at(index));
-  return sources;
-}
-
-std::vector<const Stage*> Catalog::resolve_sources(std::string_view dataset,
-                                                   const std::set<uint64_t>& stage_indexes) const {
-  std::vector<const Stage*> sources;
+std::vector<RunInfo> Catalog::resolve_runs(std::string_view dataset,
+                                           const std::set<uint64_t>& stage_indexes) const {
+  std::vector<RunInfo> runs;
   for (const uint64_t index : stage_indexes) {
-    if (!stages_[index].is_merge() && stages_[index].runs.contains(dataset))
-      sources.push_back(&stages_[index]);
+    if (!stages_[index].is_merge()) append_runs(runs, stages_[index], dataset);
   }
   // A merge applies only if all its inputs are present. They are not after one of them was recomputed.
   for (const Stage& stage : stages_) {
-    const MergedDataset* merged = stage.definition.find_merged_dataset(dataset);
-    if (merged == nullptr || !stage.is_complete()) continue;
-    const std::vector<const Stage*> replaced = list_sources(*merged);
-    const auto is_replaced = [&](const Stage* source) { return absl::c_linear_search(replaced, source); };
-    if (absl::c_count_if(sources, is_replaced) != std::ssize(replaced)) continue;
-    uint64_t run_digest = 0;
-    for (const Stage* source : replaced) run_digest += compute_run_digest(source->runs.find(dataset)->second);
-    if (run_digest != merged->run_digest) continue;
-    std::erase_if(sources, is_replaced);
-    if (stage.runs.contains(dataset)) sources.push_back(&stage);
+    if (!stage.is_merge() || !stage.is_complete() || stage.definition.merged_dataset != dataset) continue;
+    absl::flat_hash_set<RunId> inputs;
+    for (const auto& group : stage.definition.merged_groups) inputs.insert(group.begin(), group.end());
+    const auto is_input = [&](const RunInfo& run) { return inputs.contains(run.id); };
+    if (std::count_if(runs.begin(), runs.end(), is_input) != std::ssize(inputs)) continue;
+    std::erase_if(runs, is_input);
+    append_runs(runs, stage, dataset);
   }
-  return sources;
-}
-
-std::vector<RunInfo> Catalog::resolve_runs(std::string_view dataset,
-                                           const std::set<uint64_t>& stage_indexes) const {
-  return list_source_runs(dataset, resolve_sources(dataset, stage_indexes));
+  return runs;
 }
 
 }  // namespace nsrebuild::engine

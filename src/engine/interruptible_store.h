@@ -4,7 +4,6 @@
 #include <atomic>
 
 #include "engine/job.h"
-#include "store/operation_queue.h"
 
 namespace nsrebuild::engine {
 
@@ -12,7 +11,7 @@ namespace nsrebuild::engine {
 class InterruptibleStore : public store::ObjectStore {
  public:
   InterruptibleStore(store::ObjectStore& store, const std::atomic<bool>& is_interrupted)
-      : ObjectStore(store.get_flow_control()), store_(store), is_interrupted_(is_interrupted) {}
+      : store_(store), is_interrupted_(is_interrupted) {}
 
   uint64_t get_operation_count() const { return operation_count_; }
 
@@ -35,12 +34,6 @@ class InterruptibleStore : public store::ObjectStore {
   }
 
  private:
-  std::unique_ptr<store::OperationQueue> create_queue(const std::function<void()>& on_ready) override {
-    std::unique_ptr<store::OperationQueue> queue = begin_operations(0).open_queue(on_ready);
-    queue->add_start_check([this](const store::ObjectId&, bool) { begin_operations(1); });
-    return queue;
-  }
-
   store::ObjectStore& begin_operations(uint64_t count) {
     if (is_interrupted_) throw Interrupted();
     operation_count_ += count;

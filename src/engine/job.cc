@@ -1,12 +1,13 @@
 #include "engine/job.h"
 
 #include "base/text.h"
-#include "engine/log_batch.h"
 #include "engine/participant.h"
 
 namespace nsrebuild::engine {
 namespace {
 
+// The version of the engine's formats in docs/job-state.md. The release that wrote a job does not matter.
+constexpr std::string_view kEngineFormat = "engine format 1";
 constexpr uint64_t kReaderMemoryBytes = 32 << 20;
 
 class CatalogReader : public DatasetReader {
@@ -57,7 +58,7 @@ std::optional<Job> Job::open_existing(store::ObjectStore& store, const JobLocati
                                       Runtime& runtime) {
   OmapValues values = read_job_keys({store, runtime, location}, {kVersionKey, kParametersKey, kControlKey});
   if (values.empty()) return std::nullopt;
-  if (values[kVersionKey] != kEngineFormat && values[kVersionKey] != kEarlierEngineFormat) {
+  if (values[kVersionKey] != kEngineFormat) {
     throw Error(fmt::format("the job has '{}', but this nsrebuild reads '{}'; install a newer release",
                             escape_name(values[kVersionKey]), kEngineFormat),
                 ExitCode::kRefused);
@@ -93,8 +94,7 @@ std::string Job::run_request(const Program& program, std::string_view request, c
 }
 
 void Job::run_agent(const Program& program, const WorkerOptions& options) const {
-  const Control control = read_control(get_context());
-  if (!control.is_deleted) Participant(get_context(), program, options, true).run_agent(control);
+  if (!read_control(get_context()).is_deleted) Participant(get_context(), program, options, true).run_agent();
 }
 
 JobStatus Job::get_status() const {

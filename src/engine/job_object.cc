@@ -25,13 +25,12 @@ Control read_control(const JobContext& context) {
 }
 
 bool swap_control(const JobContext& context, const Control& expected, const Control& desired,
-                  OmapValues values, std::vector<std::string> removed_keys) {
+                  OmapValues values) {
   values[kControlKey] = encode_record(desired);
   return context.store
       .write_object({.object = context.get_object_id(kJobObjectName),
                      .require_exists = true,
                      .require_omap = {{kControlKey, encode_record(expected)}},
-                     .remove_omap_keys = std::move(removed_keys),
                      .set_omap = std::move(values)})
       .applied;
 }

@@ -43,7 +43,6 @@ inline const std::string kVersionKey = "version";
 inline const std::string kParametersKey = "parameters";
 inline const std::string kControlKey = "control";
 inline const std::string kProgressKey = "progress";
-inline const std::string kPlacementKey = "placement";
 inline const std::string kRevokedRunsKey = "revoked_runs";
 inline std::string get_log_key(uint64_t index) { return fmt::format("log.{:016x}", index); }
 inline std::string get_outcome_key(uint64_t request_number) {
@@ -71,19 +70,12 @@ std::optional<Record> read_job_key(const JobContext& context, const std::string&
   return decode_job_key<Record>(read_job_keys(context, {key}), key);
 }
 
-// For a key that only serves the display: a corrupt value counts as absent.
-template <class Record>
-std::optional<Record> read_optional_job_key(const JobContext& context, const std::string& key) {
-  return decode_record<Record>(read_job_keys(context, {key})[key]);
-}
-
 // A job that no longer exists has a record with only is_deleted set.
 Control decode_control(const JobContext& context, const OmapValues& values);
 Control read_control(const JobContext& context);
 
-// Stores `desired` and `values`, and removes `removed_keys`, if the stored record is `expected`. Returns
-// whether it did.
+// Stores `desired` and `values` if the stored record is `expected`. Returns whether it did.
 bool swap_control(const JobContext& context, const Control& expected, const Control& desired,
-                  OmapValues values = {}, std::vector<std::string> removed_keys = {});
+                  OmapValues values = {});
 
 }  // namespace nsrebuild::engine

@@ -4,8 +4,6 @@
 
 #include <utility>
 
-#include "engine/log_batch.h"
-
 namespace nsrebuild::engine {
 
 void Lease::append_entry(const LogEntry& entry) {
@@ -20,11 +18,6 @@ void Lease::write_values(OmapValues values, const std::optional<LogEntry>& last_
   write_control(control_, std::move(values));
 }
 
-void Lease::replace_values(OmapValues values, const std::vector<std::string>& removed_keys) {
-  const std::lock_guard lock(*write_mutex_);
-  write_control(control_, std::move(values), removed_keys);
-}
-
 void Lease::write_outcome(const Outcome& outcome, OmapValues values) {
   const std::lock_guard lock(*write_mutex_);
   Control desired = control_;
@@ -35,22 +28,19 @@ void Lease::write_outcome(const Outcome& outcome, OmapValues values) {
   is_lost_ = true;
 }
 
-void Lease::write_control(Control desired, OmapValues values, const std::vector<std::string>& removed_keys) {
+void Lease::write_control(Control desired, OmapValues values) {
   if (is_lost_) throw Interrupted();
   ++desired.write_count;
   desired.worker_count = worker_count_;
   if (const std::lock_guard lock(entries_mutex_); entry_count_ > 0) {
-    values[kVersionKey] = kEngineFormat;
-    values[get_log_key(desired.log_length++)] =
-        encode_log_batch(std::exchange(entry_count_, 0), std::exchange(entries_, {}));
+    const std::string batch = serialize(std::exchange(entry_count_, 0)) + std::exchange(entries_, {});
+    values[get_log_key(desired.log_length++)] = wrap_envelope(batch);
   }
   is_lost_ = true;
   while (true) {
     try {
       // The guard also fails if an earlier try was applied and only its reply was lost.
-      if (!swap_control(context_, control_, desired, values, removed_keys) &&
-          read_control(context_) != desired)
-        break;
+      if (!swap_control(context_, control_, desired, values) && read_control(context_) != desired) break;
       control_ = std::move(desired);
       is_lost_ = false;
       return;

@@ -26,14 +26,12 @@ class Lease {
   // One atomic write that renews the lease, and stores `values`, the appended entries and `last_entry`.
   // Throws Interrupted if the lease is lost. After any exception, the lease is lost.
   void write_values(OmapValues values, const std::optional<LogEntry>& last_entry = std::nullopt);
-  // The same, but also removes `removed_keys`.
-  void replace_values(OmapValues values, const std::vector<std::string>& removed_keys);
   // Also ends the request and the lease.
   void write_outcome(const Outcome& outcome, OmapValues values);
 
  private:
   // Requires write_mutex_.
-  void write_control(Control desired, OmapValues values, const std::vector<std::string>& removed_keys = {});
+  void write_control(Control desired, OmapValues values);
 
   const JobContext context_;
   std::atomic<bool>& is_stopped_;

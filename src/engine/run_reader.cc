@@ -2,37 +2,32 @@
 
 #include <algorithm>
 
-#include "engine/prefetch.h"
+#include "engine/chain_scanner.h"
 
 namespace nsrebuild::engine {
 namespace {
 
 constexpr uint64_t kMaxReadaheadBytes = 2 << 20;
 // A lookup reads this many runs in parallel, even if their key ranges are disjoint.
-constexpr size_t kLookupSequenceCount = 32;
+constexpr size_t kLookupChainCount = 32;
 
-// Merges sequences with a tournament tree of losers.
+// Merges chains with a tournament tree of losers.
 class MergeCursor final : public Cursor {
  public:
   // `cache` may be null.
   MergeCursor(JobContext context, SharedRuns runs, KeySelection selection, uint64_t memory_bytes,
-              BlockCache* cache, CacheUse cache_use)
+              BlockCache* cache)
       : context_(std::move(context)),
         runs_(std::move(runs)),
-        state_{selection, cache != nullptr ? *cache : empty_cache_, cache_use, 0,
-               [this] { fetch_blocks(); }} {
+        state_{selection, cache != nullptr ? *cache : empty_cache_, 0, [this] { fetch_blocks(); }} {
     std::vector<const RunInfo*> selected_runs;
     for (const RunInfo& run : *runs_) {
       if (selection.overlaps_range(run.keys)) selected_runs.push_back(&run);
     }
-    auto sequences =
-        build_sequences(std::move(selected_runs), selection.keys.empty() ? 1 : kLookupSequenceCount);
-    if (sequences.empty()) sequences.emplace_back();
-    const uint64_t data_scale = context_.runtime.get_data_scale();
-    state_.readahead_bytes = std::min(kMaxReadaheadBytes, memory_bytes / sequences.size()) / data_scale;
-    state_.max_gap_bytes = kMaxGapBytes / data_scale;
-    for (RunSequence& sequence : sequences)
-      scanners_.push_back(std::make_unique<SequenceScanner>(std::move(sequence), state_));
+    auto chains = build_chains(std::move(selected_runs), selection.keys.empty() ? 1 : kLookupChainCount);
+    if (chains.empty()) chains.emplace_back();
+    state_.readahead_bytes = std::min(kMaxReadaheadBytes, memory_bytes / chains.size());
+    for (Chain& chain : chains) scanners_.push_back(std::make_unique<ChainScanner>(std::move(chain), state_));
     for (const auto& scanner : scanners_) scanner->advance();
     losers_.resize(scanners_.size());
     winner_ = build_tree(1);
@@ -63,7 +58,7 @@ class MergeCursor final : public Cursor {
  private:
   struct Entry {
     uint64_t key = 0;
-    SequenceScanner* scanner = nullptr;
+    ChainScanner* scanner = nullptr;
     size_t leaf = 0;
   };
 
@@ -77,7 +72,7 @@ class MergeCursor final : public Cursor {
   // Returns the winner of the subtree at `node`. Nodes from scanners_.size() on are leaves.
   Entry build_tree(size_t node) {
     if (node >= scanners_.size()) {
-      SequenceScanner* scanner = scanners_[node - scanners_.size()].get();
+      ChainScanner* scanner = scanners_[node - scanners_.size()].get();
       return {scanner->get_key(), scanner, node};
     }
     Entry winner = build_tree(2 * node);
@@ -90,12 +85,17 @@ class MergeCursor final : public Cursor {
     std::vector<RunRead> reads;
     for (const auto& scanner : scanners_) scanner->plan_reads(reads);
     if (reads.empty()) return;
-    std::vector<store::ReadResult> results = read_runs(context_, reads);
+    std::vector<store::ReadRequest> requests;
+    requests.reserve(reads.size());
+    for (const RunRead& read : reads) {
+      requests.push_back({.object = get_run_object(context_, read.run_id), .data = read.bytes});
+    }
+    std::vector<store::ReadResult> results = context_.store.read_batch(requests);
     for (size_t index = 0; index < reads.size(); ++index) {
       const store::ReadResult result = std::move(results[index]);
-      if (!result.exists) throw_corrupt_run(*reads[index].run, "is missing");
+      if (!result.exists) throw_corrupt_run(reads[index].run_id, "is missing");
       if (result.data.size() != reads[index].bytes.length)
-        throw_corrupt_run(*reads[index].run, "is truncated");
+        throw_corrupt_run(reads[index].run_id, "is truncated");
       reads[index].on_data(result.data);
     }
   }
@@ -104,27 +104,23 @@ class MergeCursor final : public Cursor {
   const SharedRuns runs_;
   BlockCache empty_cache_{0};
   ScanState state_;
-  std::vector<std::unique_ptr<SequenceScanner>> scanners_;
+  std::vector<std::unique_ptr<ChainScanner>> scanners_;
   std::vector<Entry> losers_;
   Entry winner_;
 };
 
 class RunTable : public Table {
  public:
-  RunTable(JobContext context, SharedRuns runs, uint64_t memory_bytes, std::shared_ptr<BlockCache> cache)
+  RunTable(JobContext context, SharedRuns runs, uint64_t memory_bytes)
       : context_(std::move(context)),
         runs_(std::move(runs)),
         readahead_bytes_(memory_bytes / 8),
-        cache_(cache ? std::move(cache) : std::make_shared<BlockCache>(memory_bytes - readahead_bytes_)) {}
+        cache_(memory_bytes - readahead_bytes_) {}
 
   void lookup_keys(std::span<const uint64_t> keys,
                    const std::function<void(uint64_t key, std::string_view payload)>& consume) override {
     if (keys.empty()) return;
-    const RunSelection selection{*runs_, {{keys.front(), keys.back()}, keys}};
-    // Decoding makes the prefetched blocks larger, and they must not evict one another then.
-    prefetch_blocks(context_, {&selection, 1}, {.total_bytes = readahead_bytes_}, *cache_);
-    MergeCursor cursor(context_, runs_, selection.keys, readahead_bytes_, cache_.get(),
-                       CacheUse::kAddDecodedBlocks);
+    MergeCursor cursor(context_, runs_, {{keys.front(), keys.back()}, keys}, readahead_bytes_, &cache_);
     for (const uint64_t key : keys) {
       for (cursor.seek_forward(key); cursor.is_valid() && cursor.get_key() == key; cursor.advance()) {
         consume(key, cursor.get_payload());
@@ -136,20 +132,18 @@ class RunTable : public Table {
   const JobContext context_;
   const SharedRuns runs_;
   const uint64_t readahead_bytes_;
-  const std::shared_ptr<BlockCache> cache_;
+  BlockCache cache_;
 };
 
 }  // namespace
 
 std::unique_ptr<Cursor> open_run_cursor(const JobContext& context, SharedRuns runs, KeyRange range,
-                                        uint64_t memory_bytes, BlockCache* cache, CacheUse cache_use) {
-  return std::make_unique<MergeCursor>(context, std::move(runs), KeySelection{range}, memory_bytes, cache,
-                                       cache_use);
+                                        uint64_t memory_bytes) {
+  return std::make_unique<MergeCursor>(context, std::move(runs), KeySelection{range}, memory_bytes, nullptr);
 }
 
-std::unique_ptr<Table> open_run_table(const JobContext& context, SharedRuns runs, uint64_t memory_bytes,
-                                      std::shared_ptr<BlockCache> shared_cache) {
-  return std::make_unique<RunTable>(context, std::move(runs), memory_bytes, std::move(shared_cache));
+std::unique_ptr<Table> open_run_table(const JobContext& context, SharedRuns runs, uint64_t memory_bytes) {
+  return std::make_unique<RunTable>(context, std::move(runs), memory_bytes);
 }
 
 }  // namespace nsrebuild::engine

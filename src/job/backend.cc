@@ -5,15 +5,13 @@
 #include <mutex>
 
 #include "base/text.h"
-#include "store/operation_queue.h"
 
 namespace nsrebuild::job {
 namespace {
 
 class StateStore : public store::ObjectStore {
  public:
-  StateStore(store::ObjectStore& store, store::PoolId state_pool)
-      : ObjectStore(store.get_flow_control()), store_(store), state_pool_(state_pool) {}
+  StateStore(store::ObjectStore& store, store::PoolId state_pool) : store_(store), state_pool_(state_pool) {}
 
   void list_objects(store::PoolId pool, store::HashRange range,
                     const std::function<bool(store::ListPage&)>& consume) override {
@@ -36,14 +34,6 @@ class StateStore : public store::ObjectStore {
   }
 
  private:
-  std::unique_ptr<store::OperationQueue> create_queue(const std::function<void()>& on_ready) override {
-    std::unique_ptr<store::OperationQueue> queue = store_.open_queue(on_ready);
-    queue->add_start_check([this](const store::ObjectId& object, bool is_write) {
-      if (is_write) require_state_pool(object);
-    });
-    return queue;
-  }
-
   void require_state_pool(const store::ObjectId& object) const {
     if (object.pool == state_pool_) return;
     throw Error(fmt::format("internal error: unguarded write to object '{}' in pool {}; the state pool is {}",

@@ -1,15 +1,11 @@
 // The external services of one process. It exposes no store that can write to a filesystem's pools: only
-// FilesystemWriter can, and StatePointer for its one object.
+// FilesystemWriter can.
 #pragma once
 
 #include <memory>
 
 #include "engine/runtime.h"
 #include "store/cluster.h"
-
-namespace nsrebuild::scan {
-class DeviceClient;
-}
 
 namespace nsrebuild::job {
 
@@ -29,11 +25,9 @@ class Backend {
   store::ObjectReader& store;
   store::Cluster& cluster;
   engine::Runtime& runtime;
-  scan::DeviceClient* devices = nullptr;  // Null if the process reads no device.
 
  private:
   friend class FilesystemWriter;
-  friend class StatePointer;
   struct StateStores;
 
   store::ObjectStore& unrestricted_store_;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <utility>
 
 namespace nsrebuild::job {
 namespace {
@@ -50,10 +49,8 @@ Control ControlObject::update_control(const std::function<void(Control&)>& modif
   while (true) {
     const std::optional<std::string> bytes = read_control_bytes(*store_, object_);
     Control control = decode_control(bytes);
-    const Phase prior_phase = control.phase;
     modify(control);
     if (!bytes || serialize(control) == *bytes) return control;
-    if (control.phase != prior_phase) write_markers(std::exchange(control.markers, {}), true);
     const store::WriteRequest request{
         .object = object_, .require_omap = {{kControlKey, *bytes}}, .set_omap = encode_control(control)};
     if (store_->write_object(request).applied) return control;
@@ -73,47 +70,13 @@ Control ControlObject::require_phase(Phase first, Phase last) const {
   return control;
 }
 
-// All markers exist before the control names them, so none is created after its removal.
-PhaseMarkers ControlObject::provide_markers(Phase phase, PhaseMarkers candidate) const {
-  const auto lacks_markers = [phase](const Control& control) {
-    return control.phase == phase && control.markers.count == 0;
-  };
-  Control control = read_control();
-  if (lacks_markers(control)) {
-    write_markers(candidate, false);
-    control = update_control([&](Control& current) {
-      if (lacks_markers(current)) current.markers = candidate;
-    });
-  }
-  return control.phase == phase ? control.markers : PhaseMarkers{};
-}
-
-store::ObjectId ControlObject::get_marker_object(const PhaseMarkers& markers, uint32_t index) const {
-  return {object_.pool, object_.rados_namespace, fmt::format("phase.{:016x}.{}", markers.id, index)};
-}
-
-void ControlObject::write_markers(const PhaseMarkers& markers, bool removes) const {
-  std::vector<store::WriteRequest> requests;
-  requests.reserve(markers.count);
-  for (uint32_t index = 0; index < markers.count; ++index)
-    requests.push_back({.object = get_marker_object(markers, index), .remove = removes});
-  if (!requests.empty()) store_->write_batch(requests);
-}
-
 store::WriteRequest ControlObject::make_lease_guarded_write(uint64_t lease_id) const {
   return {.object = object_, .require_omap = {{kLeaseKey, std::to_string(lease_id)}}};
 }
 
-// A task's error reaches the driver only as a message and an exit code.
-constexpr std::string_view kPhaseErrorPrefix = "the job is in phase";
-
-bool is_phase_error(const Error& error) {
-  return std::string_view(error.what()).starts_with(kPhaseErrorPrefix);
-}
-
 void require_phase(const Control& control, Phase first, Phase last) {
   if (control.phase >= first && control.phase <= last) return;
-  throw Error(fmt::format("{} '{}', but this step requires phase '{}'{}", kPhaseErrorPrefix,
+  throw Error(fmt::format("the job is in phase '{}', but this step requires phase '{}'{}",
                           get_phase_name(control.phase), get_phase_name(first),
                           first == last ? "" : fmt::format(" to '{}'", get_phase_name(last))),
               ExitCode::kRefused);

@@ -45,14 +45,6 @@ struct MountHolder {
   NSREBUILD_FIELDS(lease_id, host, client_addresses, renewal_count)
 };
 
-// Empty objects that are removed before the phase changes. Reading any one of them proves the phase, so the
-// writers of a large cluster do not all read the control object.
-struct PhaseMarkers {
-  uint64_t id = 0;
-  uint32_t count = 0;
-  NSREBUILD_FIELDS(id, count)
-};
-
 struct Control {
   Phase phase = Phase::kPlanning;
   std::vector<CommitBand> commit_bands;  // Deepest first. Set together with Phase::kPublishing.
@@ -63,13 +55,9 @@ struct Control {
   // From Phase::kUndoing on: every planned directory is still written, so the old journals add nothing.
   bool has_complete_tree = false;
   bool holds_evidence = false;  // In Phase::kRetired: see recovery/inherited_evidence.h.
-  std::string outside_write;    // Unless it is empty, why the job is stale: see job/own_writes.h.
-  // In Phase::kRetired: the writes of the publication or of a mount have stayed, and the plan is readable.
-  bool has_partial_publication = false;
-  PhaseMarkers markers;
   static constexpr size_t kRequiredFieldCount = 6;
   NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes, has_started_publication, is_audit_exported,
-                   has_complete_tree, holds_evidence, outside_write, has_partial_publication, markers)
+                   has_complete_tree, holds_evidence)
 
   // `target` is Phase::kUndoing or later.
   void interrupt_repair(Phase target) {
@@ -101,26 +89,17 @@ class ControlObject {
   // Returns the control if its phase is in [first, last]. Otherwise throws Error(kRefused).
   Control require_phase(Phase first, Phase last) const;
 
-  // Returns the markers of `phase`, or none if the job is in another phase. Unless they exist, it creates
-  // `candidate`, whose id must be new.
-  PhaseMarkers provide_markers(Phase phase, PhaseMarkers candidate) const;
-  store::ObjectId get_marker_object(const PhaseMarkers& markers, uint32_t index) const;
-
   // The mount keeps omap keys of its own in this object. They must not start with "control".
   const store::ObjectId& get_object_id() const { return object_; }
   // Returns a write to this object, with no changes yet, that applies only while `lease_id` holds the lease.
   store::WriteRequest make_lease_guarded_write(uint64_t lease_id) const;
 
  private:
-  void write_markers(const PhaseMarkers& markers, bool removes) const;
-
   store::ObjectStore* store_;
   store::ObjectId object_;
 };
 
 // Throws Error(kRefused) unless `control.phase` is in [first, last].
 void require_phase(const Control& control, Phase first, Phase last);
-// Whether require_phase has thrown `error`, in this process or in a task.
-bool is_phase_error(const Error& error);
 
 }  // namespace nsrebuild::job

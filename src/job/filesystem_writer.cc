@@ -5,36 +5,9 @@
 
 #include <numeric>
 
-#include "job/own_writes.h"
-#include "store/hedging.h"
+#include "job/writer_registry.h"
 
 namespace nsrebuild::job {
-namespace {
-
-// A busy OSD needs several hundred milliseconds.
-constexpr std::chrono::seconds kMarkerHedgeDelay{1};
-
-void check_control(const RecoveryJob& job, const FilesystemWriter::Precondition& precondition) {
-  const Control control = job.get_control_object().read_control();
-  precondition(control);
-  // A job is in a final phase before it is deleted or gets a successor.
-  if (is_final_phase(control.phase) && !job.is_newest()) {
-    throw Error(fmt::format("job {} was deleted or replaced by a later job", job.get_number()),
-                ExitCode::kRefused);
-  }
-}
-
-bool has_any_marker(const RecoveryJob& job, const std::vector<store::ObjectId>& markers) {
-  if (markers.empty()) return false;
-  std::vector<store::ReadRequest> reads;
-  reads.reserve(markers.size());
-  for (const store::ObjectId& marker : markers) reads.push_back({marker});
-  return store::read_first_of(job.get_store(), {std::move(reads)}, {.delay = kMarkerHedgeDelay})
-      .front()
-      .result.exists;
-}
-
-}  // namespace
 
 GuardedWrite::GuardedWrite(std::optional<uint64_t> observed_version, store::WriteRequest change)
     : request_(std::move(change)) {
@@ -49,42 +22,28 @@ bool is_placeholder(const store::ReadResult& object) {
 }
 
 FilesystemWriter::FilesystemWriter(RecoveryJob job, Precondition precondition)
-    : job_(std::move(job)),
-      registration_(std::make_shared<WriterRegistration>(job_)),
-      check_precondition_(
-          [this, precondition = std::move(precondition)] { check_control(job_, precondition); }) {}
+    : job_(std::move(job)), precondition_(std::move(precondition)) {}
 
 FilesystemWriter::FilesystemWriter(RecoveryJob job, uint64_t lease_id, Precondition precondition)
-    : job_(std::move(job)), check_precondition_([this, lease_id, precondition = std::move(precondition)] {
-        check_control(job_, [&](const Control& control) {
-          if (!control.is_lease_holder(lease_id))
-            throw Error("the mount has lost its write lease", ExitCode::kRefused);
-          precondition(control);
-        });
-      }) {}
+    : job_(std::move(job)), lease_id_(lease_id), precondition_(std::move(precondition)) {}
 
-FilesystemWriter::FilesystemWriter(std::shared_ptr<WriterRegistration> registration, Phase phase,
-                                   std::vector<store::ObjectId> markers, std::function<void()> check_task)
-    : job_(registration->get_job()),
-      registration_(std::move(registration)),
-      check_precondition_([this, phase, markers = std::move(markers), check_task = std::move(check_task)] {
-        const auto check_phase = [&] {
-          check_control(job_, [&](const Control& control) {
-            check_task();
-            require_phase(control, phase, phase);
-          });
-        };
-        // The markers outlive a control object that is lost, and a later job then replaces this one.
-        if (registration_->confirm_entry(check_phase)) return;
-        has_any_marker(job_, markers) ? check_task() : check_phase();
-      }) {}
+void FilesystemWriter::check_precondition() const {
+  const Control control = job_.get_control_object().read_control();
+  if (lease_id_ && !control.is_lease_holder(*lease_id_)) {
+    throw Error("the mount has lost its write lease", ExitCode::kRefused);
+  }
+  precondition_(control);
+  // A job is in a final phase before it is deleted or gets a successor.
+  if (is_final_phase(control.phase) && !job_.is_newest()) {
+    throw Error(fmt::format("job {} was deleted or replaced by a later job", job_.get_number()),
+                ExitCode::kRefused);
+  }
+}
 
 std::vector<bool> FilesystemWriter::write_objects(std::vector<GuardedWrite> writes) const {
   std::vector<store::WriteRequest> requests;
   std::map<size_t, store::WriteRequest> changes_to_absent_objects;  // By index in `writes`.
-  const uint64_t own_mtime_ns = make_own_mtime_ns(job_.get_backend().runtime);
   for (GuardedWrite& write : writes) {
-    if (!write.request_.mtime_ns) write.request_.mtime_ns = own_mtime_ns;
     if (write.request_.require_absent) {
       const store::WriteRequest& change = changes_to_absent_objects[requests.size()] =
           std::move(write.request_);
@@ -153,34 +112,23 @@ std::vector<store::WriteResult> FilesystemWriter::check_and_write(
     std::span<const store::WriteRequest> requests,
     std::span<const store::WriteRequest> placeholder_removals) const {
   if (requests.empty()) return {};
-  std::vector<store::WriteResult> results;
-  const auto write_if_permitted = [&] {
-    try {
-      if (registration_) registration_->add_entry();
-      check_precondition();
-    } catch (...) {
-      if (!placeholder_removals.empty()) send_writes(placeholder_removals);
-      throw;
-    }
-    spdlog::debug("writing {} objects of the filesystem, starting with {}", requests.size(),
-                  requests.front().object.name);
-    results = send_writes(requests);
-  };
-  registration_ ? registration_->hold_entry(write_if_permitted) : write_if_permitted();
-  return results;
-}
-
-std::vector<store::WriteResult> FilesystemWriter::send_writes(
-    std::span<const store::WriteRequest> requests) const {
-  ++unconfirmed_batch_count_;
+  store::ObjectStore& store = job_.get_backend().unrestricted_store_;
+  std::optional<WriterRegistration> registration;
   try {
-    std::vector<store::WriteResult> results = job_.get_backend().unrestricted_store_.write_batch(requests);
-    --unconfirmed_batch_count_;
-    return results;
+    if (!lease_id_) registration.emplace(job_);
+    check_precondition();
   } catch (...) {
-    if (registration_) registration_->retain_entry();
+    if (!placeholder_removals.empty()) store.write_batch(placeholder_removals);
+    if (registration) registration->remove_entry();
     throw;
   }
+  spdlog::debug("writing {} objects of the filesystem, starting with {}", requests.size(),
+                requests.front().object.name);
+  ++unconfirmed_batch_count_;
+  std::vector<store::WriteResult> results = store.write_batch(requests);
+  --unconfirmed_batch_count_;
+  if (registration) registration->remove_entry();
+  return results;
 }
 
 }  // namespace nsrebuild::job

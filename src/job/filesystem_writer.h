@@ -10,12 +10,9 @@
 #include <optional>
 #include <vector>
 
-#include "job/writer_registry.h"
+#include "job/recovery_job.h"
 
 namespace nsrebuild::job {
-
-// Throws if the job may not write to the filesystem: see recovery/preconditions.h.
-using WriteCheck = std::function<void(const job::RecoveryJob&)>;
 
 class GuardedWrite {
  public:
@@ -44,13 +41,8 @@ class FilesystemWriter {
   // holder's addresses, so it needs no WriterRegistration.
   FilesystemWriter(RecoveryJob job, uint64_t lease_id, Precondition precondition);
 
-  // For a task. The precondition is `check_task` and the phase `phase`, which any of `markers` proves while
-  // it exists: see PhaseMarkers. The tasks of one process share `registration`.
-  FilesystemWriter(std::shared_ptr<WriterRegistration> registration, Phase phase,
-                   std::vector<store::ObjectId> markers, std::function<void()> check_task);
-
   // Throws Error(kRefused) if the job is deleted or has a successor. Otherwise calls the precondition.
-  void check_precondition() const { check_precondition_(); }
+  void check_precondition() const;
 
   // Writes distinct objects concurrently. Returns, for each, false if it no longer has the observed version.
   std::vector<bool> write_objects(std::vector<GuardedWrite> writes) const;
@@ -68,11 +60,9 @@ class FilesystemWriter {
       std::span<const store::WriteRequest> requests,
       std::span<const store::WriteRequest> placeholder_removals) const;
 
-  std::vector<store::WriteResult> send_writes(std::span<const store::WriteRequest> requests) const;
-
   RecoveryJob job_;
-  std::shared_ptr<WriterRegistration> registration_;  // Null for the holder of a mount lease.
-  std::function<void()> check_precondition_;
+  std::optional<uint64_t> lease_id_;
+  Precondition precondition_;
   mutable std::atomic<uint64_t> unconfirmed_batch_count_ = 0;
 };
 

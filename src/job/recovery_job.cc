@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "job/earlier_formats.h"
+#include "job/format_1.h"
 #include "job/writer_registry.h"
 
 namespace nsrebuild::job {
@@ -26,24 +26,8 @@ uint64_t read_format_version(std::string_view bytes, uint32_t max_version, std::
 }
 
 JobParameters decode_parameters(std::string_view bytes) {
-  const uint64_t version = read_format_version(bytes, kJobFormatVersion, "job");
-  if (version < kJobFormatVersion) return decode_earlier_parameters(version, bytes);
+  if (read_format_version(bytes, kJobFormatVersion, "job") == 1) return format_1::decode_parameters(bytes);
   return deserialize<JobParameters>(bytes);
-}
-
-bool is_permission_error(const store::StoreError& error) {
-  return error.get_error_number() == EPERM || error.get_error_number() == EACCES;
-}
-
-// A key that cannot read the metadata pool still shows the jobs of the selected pool. It can write nothing.
-std::optional<JobSeries> read_recorded_series(const Backend& backend,
-                                              const store::FilesystemInfo& filesystem) {
-  try {
-    return StatePointer(backend, filesystem.metadata_pool).get_series();
-  } catch (const store::StoreError& error) {
-    if (!is_permission_error(error)) throw;
-    return std::nullopt;
-  }
 }
 
 }  // namespace
@@ -52,46 +36,15 @@ std::string JobSelector::get_state_pool_name() const {
   return state_pool_name.empty() ? "nsrebuild." + filesystem_name : state_pool_name;
 }
 
-// A clean stop keeps the id, but takes the rank out.
-bool has_mds_stopped(const store::FilesystemInfo& filesystem, uint64_t last_failure_id) {
-  return filesystem.last_failure_id != last_failure_id || filesystem.in_ranks.empty();
-}
-
-std::optional<store::PoolInfo> find_state_pool(const Backend& backend,
-                                               const store::FilesystemInfo& filesystem,
-                                               const JobSeries& series) {
-  for (store::PoolInfo& pool : backend.cluster.list_pools()) {
-    if (pool.id == series.state_pool && !filesystem.uses_pool(pool.id)) return std::move(pool);
-  }
-  return std::nullopt;
-}
-
-JobCounter::JobCounter(const Backend& backend, const JobSeries& series, std::string filesystem_name)
-    : store_(&backend.open_state_store(series.state_pool)),
-      series_(series),
-      filesystem_name_(std::move(filesystem_name)),
-      object_{series.state_pool, "", fmt::format("fs{}", series.filesystem_id)} {}
+JobCounter::JobCounter(const Backend& backend, store::PoolId state_pool, int64_t filesystem_id)
+    : store_(&backend.open_state_store(state_pool)),
+      object_{state_pool, "", fmt::format("fs{}", filesystem_id)} {}
 
 std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSelector& selector) {
-  const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(selector.filesystem_name);
-  std::optional<JobCounter> selected;
-  if (const std::optional<store::PoolInfo> pool = backend.cluster.find_pool(selector.get_state_pool_name()))
-    selected.emplace(backend, JobSeries{pool->id, filesystem.id}, filesystem.name);
-  // `status` must answer while a job waits for a PG of the metadata pool.
-  if (selected && selected->has_open_job()) return selected;
-
-  const std::optional<JobSeries> series = read_recorded_series(backend, filesystem);
-  const std::optional<store::PoolInfo> pool =
-      series ? find_state_pool(backend, filesystem, *series) : std::nullopt;
-  if (!pool || (!selector.state_pool_name.empty() && selector.state_pool_name != pool->name)) return selected;
-  JobCounter recorded(backend, *series, filesystem.name);
-  // A copy of the metadata pool in another cluster names an unrelated pool.
-  return recorded.read_number() > 0 ? recorded : selected;
-}
-
-bool JobCounter::has_open_job() const {
-  const uint64_t number = read_number();
-  return number > 0 && !is_final_phase(ControlObject(*store_, get_job_location(number)).read_control().phase);
+  const int64_t filesystem_id = backend.cluster.get_filesystem(selector.filesystem_name).id;
+  const std::optional<store::PoolInfo> pool = backend.cluster.find_pool(selector.get_state_pool_name());
+  if (!pool) return std::nullopt;
+  return JobCounter(backend, pool->id, filesystem_id);
 }
 
 uint64_t JobCounter::read_number() const {
@@ -135,15 +88,13 @@ engine::JobLocation JobCounter::get_verification_location() const {
   return {object_.pool, object_.name + ".verify"};
 }
 
-RecoveryJob::RecoveryJob(const Backend& backend, JobCounter counter, uint64_t number, engine::Job engine_job)
+RecoveryJob::RecoveryJob(const Backend& backend, uint64_t number, engine::JobLocation location,
+                         engine::Job engine_job)
     : backend_(backend),
-      counter_(std::move(counter)),
       number_(number),
-      location_(counter_.get_job_location(number)),
+      location_(std::move(location)),
       engine_job_(std::move(engine_job)),
-      parameters_(decode_parameters(engine_job_.get_parameters())) {
-  parameters_.filesystem_name = counter_.get_filesystem_name();
-}
+      parameters_(decode_parameters(engine_job_.get_parameters())) {}
 
 std::optional<RecoveryJob> RecoveryJob::find_by_number(const Backend& backend, const JobCounter& counter,
                                                        uint64_t number) {
@@ -151,12 +102,12 @@ std::optional<RecoveryJob> RecoveryJob::find_by_number(const Backend& backend, c
   std::optional<engine::Job> engine_job =
       engine::Job::open_existing(counter.get_store(), location, backend.runtime);
   if (!engine_job) return std::nullopt;
-  RecoveryJob job(backend, counter, number, std::move(*engine_job));
+  RecoveryJob job(backend, number, location, std::move(*engine_job));
   if (!job.engine_job_.is_partly_deleted()) return job;
   try {
     job.delete_state();
   } catch (const store::StoreError& error) {
-    if (!is_permission_error(error)) throw;
+    if (error.get_error_number() != EPERM && error.get_error_number() != EACCES) throw;
   }
   return std::nullopt;
 }
@@ -179,8 +130,9 @@ RecoveryJob RecoveryJob::open(const Backend& backend, const JobSelector& selecto
               ExitCode::kRefused);
 }
 
-RecoveryJob RecoveryJob::create_or_join(const Backend& backend, const JobCounter& counter,
+RecoveryJob RecoveryJob::create_or_join(const Backend& backend, store::PoolId state_pool,
                                         const JobParameters& parameters, uint64_t previous_number) {
+  const JobCounter counter(backend, state_pool, parameters.filesystem_id);
   const uint64_t newest_number = counter.read_number();
   if (newest_number > previous_number) {
     if (std::optional<RecoveryJob> job = find_by_number(backend, counter, newest_number)) return *job;
@@ -189,7 +141,7 @@ RecoveryJob RecoveryJob::create_or_join(const Backend& backend, const JobCounter
   const uint64_t number = newest_number + 1;
   const engine::JobLocation location = counter.get_job_location(number);
   RecoveryJob job(
-      backend, counter, number,
+      backend, number, location,
       engine::Job::create_or_join(counter.get_store(), location, serialize(parameters), backend.runtime));
   job.get_control_object().create_if_absent();
   counter.raise_number(number);
@@ -201,19 +153,12 @@ RecoveryJob RecoveryJob::create_or_join(const Backend& backend, const JobCounter
   return job;
 }
 
-std::vector<RecoveryJob> RecoveryJob::list_jobs(const Backend& backend, const JobCounter& counter) {
-  std::vector<RecoveryJob> jobs;
-  for (uint64_t number = counter.read_number(); number > 0; --number) {
-    if (std::optional<RecoveryJob> job = find_by_number(backend, counter, number))
-      jobs.push_back(std::move(*job));
-  }
-  return jobs;
-}
-
 std::vector<uint64_t> RecoveryJob::list_numbers(const Backend& backend, const JobSelector& selector) {
   std::vector<uint64_t> numbers;
-  if (const std::optional<JobCounter> counter = JobCounter::find(backend, selector)) {
-    for (const RecoveryJob& job : list_jobs(backend, *counter)) numbers.insert(numbers.begin(), job.number_);
+  const std::optional<JobCounter> counter = JobCounter::find(backend, selector);
+  const uint64_t newest_number = counter ? counter->read_number() : 0;
+  for (uint64_t number = 1; number <= newest_number; ++number) {
+    if (find_by_number(backend, *counter, number)) numbers.push_back(number);
   }
   return numbers;
 }
@@ -226,28 +171,28 @@ std::optional<uint64_t> RecoveryJob::finish_deletion(const Backend& backend, con
     const auto engine_job = engine::Job::open_existing(counter->get_store(), location, backend.runtime);
     if (!engine_job) continue;
     if (!engine_job->is_partly_deleted()) break;
-    RecoveryJob(backend, *counter, number, *engine_job).delete_state();
+    RecoveryJob(backend, number, location, *engine_job).delete_state();
     return number;
   }
   return std::nullopt;
 }
 
-std::optional<plan::PlanSummary> RecoveryJob::read_plan_summary() const {
+std::optional<planner::PlanSummary> RecoveryJob::read_plan_summary() const {
   const std::optional<std::string> bytes = engine_job_.get_value(kPlanValue);
   return bytes ? std::optional(decode_plan_summary(*bytes)) : std::nullopt;
 }
 
 std::optional<std::string> RecoveryJob::find_stale_reason(const store::FilesystemInfo& filesystem) const {
-  const evidence::Settings& settings = parameters_.settings;
+  const merge::Settings& settings = parameters_.settings;
   if (!filesystem.up_ranks.empty()) {
     const auto& [rank, holder] = *filesystem.up_ranks.begin();
     return fmt::format("MDS '{}' holds rank {}", holder.daemon_name, rank);
   }
-  if (filesystem.id != parameters_.filesystem_id)
-    return "the MDS map was recreated since the job was created";
-  if (has_mds_stopped(filesystem, parameters_.last_failure_id))
+  if (filesystem.last_failure_id != parameters_.last_failure_id) {
     return "an MDS has run since the job was created";
-  if (filesystem.metadata_pool != settings.metadata_pool || filesystem.data_pools != settings.data_pools) {
+  }
+  if (filesystem.id != parameters_.filesystem_id || filesystem.metadata_pool != settings.metadata_pool ||
+      filesystem.data_pools != settings.data_pools) {
     return "the filesystem's pools have changed since the job was created";
   }
   if (!std::includes(settings.ranks.begin(), settings.ranks.end(), filesystem.in_ranks.begin(),
@@ -271,33 +216,14 @@ bool RecoveryJob::is_newest() const {
 
 void RecoveryJob::delete_state() const {
   engine_job_.delete_job();
-  blocklist_registered_writers(*this, number_);
-  remove_state_pointer_unless([](const RecoveryJob& /*job*/) { return true; });
+  fence_registered_writers(*this, number_);
 }
 
-void RecoveryJob::release_state_pointer() const {
-  remove_state_pointer_unless([](const RecoveryJob& job) {
-    const Control control = job.get_control_object().read_control();
-    return control.phase < Phase::kUndone || control.may_hold_evidence();
-  });
-}
-
-// A job that is created after the listing gives the pointer a new version before it writes.
-void RecoveryJob::remove_state_pointer_unless(
-    const std::function<bool(const RecoveryJob&)>& needs_pointer) const {
-  try {
-    const StatePointer pointer(backend_, parameters_.settings.metadata_pool);
-    if (pointer.get_series() != counter_.get_series()) return;
-    if (std::ranges::none_of(list_jobs(backend_, counter_), needs_pointer)) pointer.remove_object();
-  } catch (const store::StoreError& error) {
-    if (error.get_error_number() != ENOENT) throw;  // The metadata pool has been deleted.
+planner::PlanSummary decode_plan_summary(std::string_view bytes) {
+  if (read_format_version(bytes, planner::kPlanFormatVersion, "plan") == 1) {
+    return format_1::decode_plan_summary(bytes);
   }
-}
-
-plan::PlanSummary decode_plan_summary(std::string_view bytes) {
-  const uint64_t version = read_format_version(bytes, plan::kPlanFormatVersion, "plan");
-  if (version < plan::kPlanFormatVersion) return decode_earlier_plan_summary(version, bytes);
-  return deserialize<plan::PlanSummary>(bytes);
+  return deserialize<planner::PlanSummary>(bytes);
 }
 
 }  // namespace nsrebuild::job

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/errno_error.h"
+#include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
 namespace {

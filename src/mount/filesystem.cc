@@ -2,10 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/errno_error.h"
 #include "mount/acl.h"
-#include "mount/replaced_plans.h"
-#include "mount/write_checks.h"
+#include "mount/errno_error.h"
+#include "mount/fence.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -23,13 +22,13 @@ void require_creatable_name(std::string_view name) {
 }  // namespace
 
 Filesystem::Filesystem(const job::Backend& backend, const job::JobSelector& selector,
-                       const store::FilesystemInfo& info, bool is_writable, job::WriteCheck check_first_write)
+                       const store::FilesystemInfo& info, bool is_writable)
     : store_(backend.store),
       cluster_(backend.cluster),
       default_data_pool_(info.data_pools.front()),
       is_writable_(is_writable),
-      monitor_(backend, selector, info, std::move(check_first_write)),
-      views_(monitor_, info.metadata_pool, load_replaced_plans(backend, selector, info)),
+      monitor_(backend, selector, info),
+      views_(&monitor_, info.metadata_pool),
       tree_(store_, views_, info),
       writer_(store_, monitor_, views_, tree_, info),
       read_ahead_pool_(store_) {
@@ -45,7 +44,7 @@ int Filesystem::handle_exception(const std::exception& exception, bool is_write)
     throw;
   } catch (const ErrnoError& error) {
     error_number = error.code().value();
-  } catch (const transaction::LeaseLostError& error) {
+  } catch (const LeaseLostError& error) {
     monitor_.close_mount(error.what());
   } catch (const store::StoreError& error) {
     const int cause = error.get_error_number();
@@ -97,7 +96,7 @@ Entry Filesystem::get_entry(InodeNumber inode) {
   return std::move(*entry);
 }
 
-tree::Listing Filesystem::list_directory(InodeNumber directory) {
+Listing Filesystem::list_directory(InodeNumber directory) {
   return tree_.get_reader().list_directory(*get_directory(directory));
 }
 
@@ -143,7 +142,7 @@ void Filesystem::write_file(FileHandle& handle, uint64_t offset, std::string_vie
 
 Entry Filesystem::set_attributes(InodeNumber inode, const AttributeChange& change) {
   require_write_access();
-  const auto update = [&](cephfs::InodeStore& store, transaction::Transaction& transaction) {
+  const auto update = [&](cephfs::InodeStore& store, Transaction& transaction) {
     cephfs::Inode& attributes = store.inode;
     if (change.mode) set_permissions(store, *change.mode);
     if (change.uid) attributes.uid = *change.uid;

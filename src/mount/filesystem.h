@@ -4,7 +4,6 @@
 // permissions, as the kernel does for a FUSE mount with default_permissions.
 #pragma once
 
-#include "mount/job_view_resolver.h"
 #include "mount/node_table.h"
 #include "mount/open_file.h"
 
@@ -35,7 +34,7 @@ class Filesystem {
  public:
   // Throws Error(kRefused) if the job has ended, or if `is_writable` and another mount holds the lease.
   Filesystem(const job::Backend& backend, const job::JobSelector& selector, const store::FilesystemInfo& info,
-             bool is_writable, job::WriteCheck check_first_write = {});
+             bool is_writable);
 
   // Call each of these about once per second.
   void poll_job() { monitor_.poll_job(); }
@@ -49,7 +48,7 @@ class Filesystem {
   Entry lookup_entry(InodeNumber directory, std::string_view name);
   void release_references(InodeNumber inode, uint64_t count) { nodes_.release_references(inode, count); }
   Entry get_entry(InodeNumber inode);
-  tree::Listing list_directory(InodeNumber directory);
+  Listing list_directory(InodeNumber directory);
   std::unique_ptr<FileHandle> open_file(InodeNumber inode, bool is_for_writing);
   // Opens the file that create_inode returned. It cannot fail, so a failed creation leaves no file.
   std::unique_ptr<FileHandle> make_file_handle(const Entry& entry);
@@ -76,8 +75,8 @@ class Filesystem {
   store::PoolId default_data_pool_;
   bool is_writable_;
   JobMonitor monitor_;
-  JobViewResolver views_;
-  tree::Tree tree_;
+  ViewResolver views_;
+  Tree tree_;
   TreeWriter writer_;
   NodeTable nodes_;
   std::atomic<size_t> total_dirty_bytes_ = 0;

@@ -2,7 +2,7 @@
 
 #include <sys/sysmacros.h>
 
-#include "base/errno_error.h"
+#include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -10,7 +10,7 @@ namespace {
 enum Access : bool { kRead, kWrite };
 
 // The listing is read as a whole at offset 0, so one pass never mixes two views.
-using DirectoryHandle = std::optional<tree::Listing>;
+using DirectoryHandle = std::optional<Listing>;
 
 Filesystem& get_filesystem(fuse_req_t request) {
   return *static_cast<Filesystem*>(fuse_req_userdata(request));
@@ -44,8 +44,8 @@ cephfs::Time to_ceph_time(const timespec& time) {
 fuse_entry_param make_entry_reply(const Entry& entry) {
   const cephfs::Inode& inode = entry.store.inode;
   fuse_entry_param reply{.ino = inode.number};
-  reply.attr_timeout = tree::kCacheTimeout.count();
-  reply.entry_timeout = entry.is_final ? tree::kCacheTimeout.count() : 0;
+  reply.attr_timeout = kCacheTimeout.count();
+  reply.entry_timeout = entry.is_final ? kCacheTimeout.count() : 0;
   struct stat& attributes = reply.attr;
   attributes.st_ino = inode.number;
   attributes.st_mode = inode.mode;
@@ -231,7 +231,7 @@ void handle_readdir(fuse_req_t request, fuse_ino_t directory, size_t capacity, o
     std::string reply(capacity, '\0');
     size_t length = 0;
     std::string name;
-    listing->read_entries(offset, [&](const tree::ListedEntry& entry, uint64_t next_offset) {
+    listing->read_entries(offset, [&](const ListedEntry& entry, uint64_t next_offset) {
       struct stat attributes {};
       attributes.st_ino = entry.inode;
       attributes.st_mode = cephfs::get_file_type(entry.dentry_type);

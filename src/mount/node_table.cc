@@ -1,6 +1,6 @@
 #include "mount/node_table.h"
 
-#include "base/errno_error.h"
+#include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
 namespace {

@@ -6,13 +6,9 @@
 #include <functional>
 #include <mutex>
 
-#include "tree/node.h"
+#include "mount/node.h"
 
 namespace nsrebuild::mount {
-
-using cephfs::InodeNumber;
-using tree::Node;
-using tree::NodePtr;
 
 class OpenFile;
 

@@ -1,6 +1,6 @@
 #include "mount/open_file.h"
 
-#include "base/errno_error.h"
+#include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -12,10 +12,10 @@ constexpr size_t kMaxDirtyExtentCount = 256;
 }  // namespace
 
 void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint64_t size,
-                 transaction::Transaction& transaction) {
+                 Transaction& transaction) {
   if (!cephfs::is_valid_layout(inode.layout)) throw ErrnoError(EIO);
   if (inode.inline_version != cephfs::kNoInlineData) {
-    transaction::write_file_extents(writer, inode, {{0, inode.inline_data.substr(0, inode.size)}});
+    write_file_extents(writer, inode, {{0, inode.inline_data.substr(0, inode.size)}});
     inode.inline_version = cephfs::kNoInlineData;
     inode.inline_data.clear();
   }
@@ -24,7 +24,7 @@ void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint
   if (const uint64_t kept_size = std::min(size, inode.size); kept_size < stored_size) {
     transaction.set_truncation({inode.number, inode.layout, stored_size, kept_size});
   }
-  transaction::discard_hidden_data(writer, inode, size);
+  discard_hidden_data(writer, inode, size);
   inode.truncate_pending = 0;
   inode.truncate_from = 0;
   inode.size = size;
@@ -33,7 +33,7 @@ void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint
   if (inode.truncate_size != UINT64_MAX) inode.truncate_size = size;
 }
 
-OpenFile::OpenFile(tree::Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry)
+OpenFile::OpenFile(Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry)
     : tree_(tree), writer_(writer), total_dirty_bytes_(total_dirty_bytes) {
   set_entry(std::move(entry), true);
 }
@@ -65,7 +65,7 @@ void OpenFile::write_range(uint64_t offset, std::string_view bytes) {
   }
   dirty_extents_.push_back({offset, std::string(bytes)});
   if (dirty_extents_.size() > 1) {
-    transaction::FileExtent& previous = dirty_extents_[dirty_extents_.size() - 2];
+    FileExtent& previous = dirty_extents_[dirty_extents_.size() - 2];
     if (previous.offset + previous.bytes.size() == offset && previous.bytes.size() < kMaxDirtyBytes / 32) {
       previous.bytes += bytes;
       dirty_extents_.pop_back();
@@ -94,22 +94,21 @@ void OpenFile::flush_locked() {
   if (dirty_extents_.empty()) return;
   if (entry_.store.inode.truncate_from != 0) {
     // A separate transaction, because a replay of the truncation must not discard the new data.
-    writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, transaction::Transaction& transaction) {
+    writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& transaction) {
       resize_file(writer_.get_filesystem_writer(), store.inode, store.inode.size, transaction);
     });
   }
-  Entry entry = writer_.update_inode(
-      entry_.node, [&](cephfs::InodeStore& store, transaction::Transaction& transaction) {
-        resize_file(writer_.get_filesystem_writer(), store.inode,
-                    std::max(store.inode.size, dirty_end_offset_), transaction);
-        store.inode.mtime = store.inode.ctime = written_at_;
-      });
+  Entry entry = writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& transaction) {
+    resize_file(writer_.get_filesystem_writer(), store.inode, std::max(store.inode.size, dirty_end_offset_),
+                transaction);
+    store.inode.mtime = store.inode.ctime = written_at_;
+  });
   try {
-    transaction::write_file_extents(writer_.get_filesystem_writer(), entry.store.inode, dirty_extents_);
+    write_file_extents(writer_.get_filesystem_writer(), entry.store.inode, dirty_extents_);
   } catch (const store::StoreError& error) {
     throw InterruptedWriteError(error);
   } catch (const Error& error) {
-    throw InterruptedWriteError(transaction::LeaseLostError(error.what()));
+    throw InterruptedWriteError(LeaseLostError(error.what()));
   }
   set_entry(std::move(entry), true);
   dirty_extents_.clear();

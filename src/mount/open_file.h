@@ -9,12 +9,12 @@ namespace nsrebuild::mount {
 
 // Sets the size of a regular file, and discards the data beyond it once `transaction` commits.
 void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint64_t size,
-                 transaction::Transaction& transaction);
+                 Transaction& transaction);
 
 class OpenFile {
  public:
   // `total_dirty_bytes` counts the buffered bytes of all files.
-  OpenFile(tree::Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry);
+  OpenFile(Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry);
   ~OpenFile() { total_dirty_bytes_ -= dirty_bytes_; }
 
   // Rereads the inode and applies the buffered writes to its size and times. If the dentry is gone, it keeps
@@ -32,14 +32,14 @@ class OpenFile {
   void flush_locked();
   void set_entry(Entry entry, bool has_data_changed);
 
-  tree::Tree& tree_;
+  Tree& tree_;
   TreeWriter& writer_;
   std::atomic<size_t>& total_dirty_bytes_;
 
   std::mutex mutex_;
   Entry entry_;
   InodeSnapshot snapshot_;
-  std::vector<transaction::FileExtent> dirty_extents_;
+  std::vector<FileExtent> dirty_extents_;
   size_t dirty_bytes_ = 0;
   uint64_t dirty_end_offset_ = 0;
   cephfs::Time written_at_;

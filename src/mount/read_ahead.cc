@@ -2,7 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
-#include "transaction/file_data.h"
+#include "mount/file_data.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -33,7 +33,7 @@ FileSlice ReadAhead::read_range(const InodeSnapshot& inode, uint64_t offset, uin
       buffer->append(*chunk.get(), (offset + buffer->size()) % kChunkBytes, length - buffer->size());
     }
   } else {
-    *buffer = transaction::read_file_range(pool_.store, *inode, offset, length);
+    *buffer = read_file_range(pool_.store, *inode, offset, length);
   }
   return {buffer, *buffer};
 }
@@ -83,8 +83,7 @@ ReadAhead::Chunk ReadAhead::start_chunk(uint64_t index) {
   boost::asio::post(*pool_.threads, [store = &pool_.store, inode = inode_, index, buffer, promise] {
     const uint64_t offset = index * kChunkBytes;
     try {
-      *buffer =
-          transaction::read_file_range(*store, *inode, offset, std::min(kChunkBytes, inode->size - offset));
+      *buffer = read_file_range(*store, *inode, offset, std::min(kChunkBytes, inode->size - offset));
       promise->set_value(buffer);
     } catch (const std::exception&) {
       promise->set_value(nullptr);

@@ -9,7 +9,7 @@
 
 #include "base/text.h"
 #include "mount/fuse_operations.h"
-#include "transaction/mount_lease.h"
+#include "publish/mount_lease.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -76,11 +76,11 @@ void serve_mount(const job::Backend& backend, const job::JobSelector& selector, 
                     info.name),
         ExitCode::kRefused);
   }
-  Filesystem filesystem(backend, selector, info, options.is_writable, options.check_first_write);
-  const std::jthread poller = start_periodic_thread(
-      filesystem, std::chrono::milliseconds(tree::kCacheTimeout) / 2, &Filesystem::poll_job);
+  Filesystem filesystem(backend, selector, info, options.is_writable);
+  const std::jthread poller =
+      start_periodic_thread(filesystem, std::chrono::milliseconds(kCacheTimeout) / 2, &Filesystem::poll_job);
   const std::jthread renewer =
-      start_periodic_thread(filesystem, transaction::kMountRenewalInterval, &Filesystem::renew_lease);
+      start_periodic_thread(filesystem, publish::kMountRenewalInterval, &Filesystem::renew_lease);
   run_session(filesystem, options);
 }
 

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "transaction/mount_lease.h"
+#include "job/recovery_job.h"
 
 namespace nsrebuild::mount {
 
@@ -11,7 +11,6 @@ struct MountOptions {
   std::string mount_point;
   bool is_writable = false;
   bool allows_other_users = false;
-  job::WriteCheck check_first_write;
 };
 
 // Returns after the filesystem is unmounted, or after SIGINT, SIGTERM or SIGHUP, which unmount it. Throws

@@ -5,9 +5,9 @@
 
 #include <boost/asio/ip/host_name.hpp>
 
-#include "base/errno_error.h"
 #include "mount/acl.h"
-#include "mount/write_checks.h"
+#include "mount/errno_error.h"
+#include "mount/fence.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -65,8 +65,8 @@ cephfs::Time get_current_time(engine::Runtime& runtime) {
           static_cast<uint32_t>(now.count() % std::nano::den)};
 }
 
-TreeWriter::TreeWriter(store::ObjectReader& store, JobMonitor& monitor, tree::ViewResolver& views,
-                       tree::Tree& tree, store::FilesystemInfo filesystem)
+TreeWriter::TreeWriter(store::ObjectReader& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
+                       store::FilesystemInfo filesystem)
     : store_(store), monitor_(monitor), views_(views), tree_(tree), filesystem_(std::move(filesystem)) {}
 
 TreeWriter::~TreeWriter() {
@@ -81,26 +81,25 @@ TreeWriter::~TreeWriter() {
 void TreeWriter::acquire_lease() {
   const std::lock_guard lock(lease_mutex_);
   if (log_) return;
-  const std::shared_ptr<publish::PlanReader> plan = monitor_.get_plan();
+  const std::shared_ptr<Plan> plan = monitor_.get_plan();
   if (!lease_) {
     if (refused_at_ && get_runtime().get_monotonic_time() - *refused_at_ < kLeaseRetryInterval)
       throw ErrnoError(EROFS);
     try {
-      lease_ = std::make_unique<transaction::MountLease>(plan->get_job(), boost::asio::ip::host_name(),
-                                                         monitor_.get_write_check());
+      lease_ = std::make_unique<publish::MountLease>(plan->get_job(), boost::asio::ip::host_name());
     } catch (const Error& error) {
       if (error.get_exit_code() == ExitCode::kRefused) refused_at_ = get_runtime().get_monotonic_time();
       throw;
     }
     held_lease_ = lease_.get();
   }
-  log_ = std::make_unique<transaction::WriteLog>(plan, *lease_);
+  log_ = std::make_unique<WriteLog>(plan, *lease_);
   tree_.get_reader().invalidate_all_directories();
   spdlog::info("This mount holds the write lease.");
 }
 
 void TreeWriter::renew_lease() {
-  if (transaction::MountLease* lease = held_lease_; lease != nullptr && !lease->renew()) {
+  if (publish::MountLease* lease = held_lease_; lease != nullptr && !lease->renew()) {
     monitor_.close_mount("its write lease was revoked or taken over");
   }
 }
@@ -120,14 +119,14 @@ Entry TreeWriter::create_inode(const Entry& directory, const std::string& name, 
   cephfs::InodeStore child = make_child(directory, get_log().allocate_inode(), mode, caller,
                                         filesystem_.data_pools.front(), get_current_time(get_runtime()));
   const cephfs::SnapId first = monitor_.get_plan()->get_summary().last_snap_id + 1;
-  run_transaction({directory.node->inode}, [&](transaction::Transaction& transaction) {
+  run_transaction({directory.node->inode}, [&](Transaction& transaction) {
     if (transaction.find_dentry(*directory.node, name)) throw ErrnoError(EEXIST);
     child.inode.version =
         transaction.create_inode(*directory.node, name, cephfs::make_primary_dentry(child, first));
     return true;
   });
   directory_mtimes_.insert_value(directory.node->inode, child.inode.ctime);
-  return {tree::make_node(directory.node, name, child), child, true};
+  return {make_node(directory.node, name, child), child, true};
 }
 
 void TreeWriter::remove_entry(const NodePtr& directory, const std::string& name, bool is_directory) {
@@ -138,7 +137,7 @@ void TreeWriter::remove_entry(const NodePtr& directory, const std::string& name,
     const std::optional<Entry> target = prepare_unlink(directory, name, directories);
     if (!target) throw ErrnoError(ENOENT);
     require_replaceable(*target, is_directory);
-    return run_transaction(directories, [&](transaction::Transaction& transaction) {
+    return run_transaction(directories, [&](Transaction& transaction) {
       const std::optional<cephfs::Dentry> dentry = transaction.find_dentry(*directory, name);
       if (!dentry || !drop_link(transaction, *dentry, *target, now)) return false;
       transaction.set_dentry(*directory, name, std::nullopt, now);
@@ -161,7 +160,7 @@ void TreeWriter::rename_entry(const NodePtr& directory, const std::string& name,
     if (target && !may_replace) throw ErrnoError(EEXIST);
     if (target && target->node->inode == source->node->inode) return true;
     if (target) require_replaceable(*target, source->store.inode.is_directory());
-    return run_transaction(directories, [&](transaction::Transaction& transaction) {
+    return run_transaction(directories, [&](Transaction& transaction) {
       std::optional<cephfs::Dentry> dentry = transaction.find_dentry(*directory, name);
       const std::optional<cephfs::Dentry> replaced = transaction.find_dentry(*directory, new_name);
       if (!dentry || dentry->get_inode_number() != source->node->inode) return false;
@@ -189,12 +188,12 @@ Entry TreeWriter::update_inode(const NodePtr& node, const InodeUpdate& update) {
     require_writable_inode(monitor_, *entry);
     const Node& current = *entry->node;
     return run_transaction({current.parent ? current.parent->inode : current.inode},
-                           [&](transaction::Transaction& transaction) {
+                           [&](Transaction& transaction) {
                              std::optional<cephfs::InodeStore> updated =
                                  transaction.update_inode(current, [&](cephfs::InodeStore& store) {
                                    // The caller may write a file's object 0 next.
                                    if (!store.inode.is_directory())
-                                     get_log().lock_objects(store.inode.number, 0);
+                                     get_log().claim_objects(store.inode.number, 0);
                                    apply_directory_mtime(store.inode);
                                    mark_changed(store.inode, get_current_time(get_runtime()));
                                    update(store, transaction);
@@ -203,7 +202,7 @@ Entry TreeWriter::update_inode(const NodePtr& node, const InodeUpdate& update) {
                              return updated.has_value();
                            });
   });
-  return {tree::make_node(entry->node->parent, entry->node->name, entry->store), entry->store, true};
+  return {make_node(entry->node->parent, entry->node->name, entry->store), entry->store, true};
 }
 
 void TreeWriter::apply_directory_mtime(cephfs::Inode& inode) {
@@ -214,21 +213,20 @@ void TreeWriter::apply_directory_mtime(cephfs::Inode& inode) {
 }
 
 bool TreeWriter::run_transaction(const std::vector<InodeNumber>& directories,
-                                 const std::function<bool(transaction::Transaction&)>& build) {
-  const auto invalidate_cache = [&](const transaction::TransactionRecord& record) {
+                                 const std::function<bool(Transaction&)>& build) {
+  const auto invalidate_cache = [&](const TransactionRecord& record) {
     for (const InodeNumber directory : record.modified_directories)
       tree_.get_reader().invalidate_directory(directory);
   };
-  transaction::WriteLog& log = get_log();
-  const tree::DirectoryLocks::Guard guard = tree_.get_locks().lock_directories(directories);
+  WriteLog& log = get_log();
+  const DirectoryLocks::Guard guard = tree_.get_locks().lock_directories(directories);
   log.complete_pending(invalidate_cache);
-  transaction::Transaction transaction(
-      store_, views_, filesystem_, [&](InodeNumber inode, uint64_t index) { log.lock_objects(inode, index); },
-      std::bind_front(&transaction::WriteLog::detect_outside_write, &log));
+  Transaction transaction(store_, views_, filesystem_,
+                          [&](InodeNumber inode, uint64_t index) { log.claim_objects(inode, index); });
   if (!build(transaction)) return false;
-  const transaction::TransactionRecord record = transaction.finish_record();
+  const TransactionRecord record = transaction.finish_record();
   const absl::Cleanup cleanup = [&] { invalidate_cache(record); };
-  log.commit_transaction(tree::DirectoryLocks::get_stripe(directories.front()), record);
+  log.commit_transaction(DirectoryLocks::get_stripe(directories.front()), record);
   return true;
 }
 
@@ -237,7 +235,7 @@ const job::FilesystemWriter& TreeWriter::get_filesystem_writer() {
   return lease_->get_writer();
 }
 
-transaction::WriteLog& TreeWriter::get_log() {
+WriteLog& TreeWriter::get_log() {
   acquire_lease();
   return *log_;
 }
@@ -249,12 +247,12 @@ std::optional<Entry> TreeWriter::prepare_unlink(const NodePtr& directory, const 
   require_writable_inode(monitor_, *target);
   const Node& node = *target->node;
   directories.insert(directories.end(),
-                     {node.inode, node.parent->inode, tree::make_orphan_directory_node(node.inode)->inode});
+                     {node.inode, node.parent->inode, make_orphan_directory_node(node.inode)->inode});
   return target;
 }
 
-bool TreeWriter::drop_link(transaction::Transaction& transaction, const cephfs::Dentry& dentry,
-                           const Entry& target, cephfs::Time now) {
+bool TreeWriter::drop_link(Transaction& transaction, const cephfs::Dentry& dentry, const Entry& target,
+                           cephfs::Time now) {
   const InodeNumber inode = target.node->inode;
   if (dentry.get_inode_number() != inode) return false;
   const auto decrement_link_count = [&](cephfs::InodeStore& store) {
@@ -265,8 +263,7 @@ bool TreeWriter::drop_link(transaction::Transaction& transaction, const cephfs::
   if (target.node->directory && tree_.get_reader().has_entries(*target.node)) throw ErrnoError(ENOTEMPTY);
   cephfs::Dentry orphan = dentry;
   decrement_link_count(orphan.store);
-  transaction.set_dentry(*tree::make_orphan_directory_node(inode), cephfs::format_stray_dentry_name(inode),
-                         orphan);
+  transaction.set_dentry(*make_orphan_directory_node(inode), cephfs::format_stray_dentry_name(inode), orphan);
   return true;
 }
 

@@ -1,13 +1,10 @@
 // The operations that change the tree. Each checks the fence and commits one transaction. Thread-safe.
 #pragma once
 
-#include "mount/job_monitor.h"
-#include "transaction/write_log.h"
-#include "tree/tree.h"
+#include "mount/tree.h"
+#include "mount/write_log.h"
 
 namespace nsrebuild::mount {
-
-using tree::Entry;
 
 struct Caller {
   uint32_t uid = 0;
@@ -19,9 +16,9 @@ cephfs::Time get_current_time(engine::Runtime& runtime);
 
 class TreeWriter {
  public:
-  using InodeUpdate = std::function<void(cephfs::InodeStore&, transaction::Transaction&)>;
+  using InodeUpdate = std::function<void(cephfs::InodeStore&, Transaction&)>;
 
-  TreeWriter(store::ObjectReader& store, JobMonitor& monitor, tree::ViewResolver& views, tree::Tree& tree,
+  TreeWriter(store::ObjectReader& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
              store::FilesystemInfo filesystem);
   ~TreeWriter();
 
@@ -55,26 +52,26 @@ class TreeWriter {
   // Returns false, without committing, if `build` returns false because the tree changed before the locks
   // were taken. The first of `directories` selects the log slot.
   bool run_transaction(const std::vector<InodeNumber>& directories,
-                       const std::function<bool(transaction::Transaction&)>& build);
-  transaction::WriteLog& get_log();
+                       const std::function<bool(Transaction&)>& build);
+  WriteLog& get_log();
   // Returns the target of a name that is about to be unlinked, and appends the directories to lock for that.
   std::optional<Entry> prepare_unlink(const NodePtr& directory, const std::string& name,
                                       std::vector<InodeNumber>& directories);
   // Lowers the link count of `target` for the removal of `dentry`, which the caller removes or replaces.
-  bool drop_link(transaction::Transaction& transaction, const cephfs::Dentry& dentry, const Entry& target,
+  bool drop_link(Transaction& transaction, const cephfs::Dentry& dentry, const Entry& target,
                  cephfs::Time now);
 
   store::ObjectReader& store_;
   JobMonitor& monitor_;
-  tree::ViewResolver& views_;
-  tree::Tree& tree_;
+  ViewResolver& views_;
+  Tree& tree_;
   store::FilesystemInfo filesystem_;
   BoundedCache<InodeNumber, cephfs::Time> directory_mtimes_{8 << 20};
 
   std::mutex lease_mutex_;  // Serializes acquisition.
-  std::unique_ptr<transaction::MountLease> lease_;
-  std::atomic<transaction::MountLease*> held_lease_ = nullptr;
-  std::unique_ptr<transaction::WriteLog> log_;
+  std::unique_ptr<publish::MountLease> lease_;
+  std::atomic<publish::MountLease*> held_lease_ = nullptr;
+  std::unique_ptr<WriteLog> log_;
   std::optional<engine::Duration> refused_at_;
 };
 

@@ -1,37 +1,23 @@
 #include "planner/emitter.h"
 
-#include "planner/object_builder.h"
 #include "planner/stages.h"
-#include "scan/object_key.h"
 
 namespace nsrebuild::planner {
 
-const plan::HostOrder& Emitter::get_host_order() {
-  if (!host_order_) host_order_.emplace(get_settings(), parameters_.primary_hosts);
-  return *host_order_;
-}
-
 void Emitter::emit_object_edit(const EditTarget& target, Edit edit) {
-  const plan::HostOrder& order = get_host_order();
-  const uint64_t key = scan::get_object_key(get_settings(), get_target_object(target));
-  if (const auto* primary = std::get_if<rules::PutPrimary>(&edit);
-      primary != nullptr && primary->source.address && !target.is_base_inode) {
-    const evidence::DentryAddress& address = *primary->source.address;
-    const uint64_t source_key = scan::get_object_key(
-        get_settings(),
-        tree::get_dirfrag_object(get_settings().metadata_pool, {address.parent, address.frag}));
-    if (!order.are_on_one_host(key, source_key))
-      get_output(kSourceRequestsDataset)
-          .append_record(order.get_ordered_key(source_key), SourceRequest{address, target});
-  }
-  get_output(kObjectEditsDataset)
-      .append_record(order.get_ordered_key(key), ObjectEdit{target, std::move(edit)});
+  context_.get_output(kObjectEditsDataset)
+      .append_record(merge::get_object_key(target.inode, target.index), ObjectEdit{target, std::move(edit)});
 }
 
-void Emitter::emit_candidate(rules::Candidate candidate) {
-  const InodeNumber parent = candidate.claim.parent;
-  std::string name = std::exchange(candidate.claim.name, {});
-  emit_record(kNamesDataset, parent, NameRecord{std::move(name), std::move(candidate)});
+void Emitter::emit_contender(merge::Contender contender) {
+  const InodeNumber parent = contender.claim.parent;
+  std::string name = std::exchange(contender.claim.name, {});
+  emit_record(kNamesDataset, parent, NameRecord{std::move(name), std::move(contender)});
+}
+
+void Emitter::emit_linked_row(InodeNumber inode, const DirectoryRow& row) {
+  emit_record(kDirectoryRowsDataset, inode, row);
+  if (row.link.parent != 0) emit_record(kChildDepthsDataset, row.link.parent, row.depth);
 }
 
 void Emitter::emit_findings(AuditRequest request) {
@@ -42,9 +28,9 @@ void Emitter::emit_findings(AuditRequest request) {
 }
 
 void Emitter::emit_primary_link(InodeNumber inode, InodeNumber parent, const std::string& name,
-                                uint64_t version, rules::PrimaryLink link,
-                                const std::optional<evidence::Ownership>& child_owner) {
-  const std::optional<rules::FileState> file = link.dentry ? link.dentry->file : std::nullopt;
+                                uint64_t version, merge::PrimaryLink link,
+                                const std::optional<merge::Ownership>& child_owner) {
+  const std::optional<merge::FileState> file = link.dentry ? link.dentry->file : std::nullopt;
   if (link.writes_backtrace) {
     const int64_t pool = file ? file->layout.pool : get_settings().metadata_pool;
     emit_path_request(
@@ -62,8 +48,8 @@ void Emitter::emit_primary_link(InodeNumber inode, InodeNumber parent, const std
   emit_findings({std::move(link.findings), parent, name, child_owner, has_one_name});
 }
 
-void Emitter::emit_audit_record(const rules::AuditRecord& record) {
-  emit_record(rules::kAuditDataset, record.inode, record);
+void Emitter::emit_audit_record(const merge::AuditRecord& record) {
+  emit_record(merge::kAuditDataset, record.inode, record);
   context_.add_counter(get_finding_counter(record.finding), 1);
 }
 

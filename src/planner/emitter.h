@@ -3,7 +3,6 @@
 
 #include "engine/task.h"
 #include "planner/ancestry.h"
-#include "planner/path_request_writer.h"
 #include "planner/records.h"
 
 namespace nsrebuild::planner {
@@ -14,10 +13,7 @@ class Emitter {
       : context_(context), parameters_(deserialize<StageParameters>(context.get_stage_parameters())) {}
 
   const StageParameters& get_parameters() const { return parameters_; }
-  const evidence::Settings& get_settings() const { return parameters_.settings; }
-
-  engine::Output& get_output(std::string_view dataset) { return context_.get_output(dataset); }
-  const plan::HostOrder& get_host_order();
+  const merge::Settings& get_settings() const { return parameters_.settings; }
 
   template <class Record>
   void emit_record(std::string_view dataset, InodeNumber inode, const Record& record) {
@@ -27,9 +23,8 @@ class Emitter {
   void emit_entry_change(InodeNumber directory, const EntryChange& change) {
     emit_record(kEntryChangesDataset, directory, change);
   }
-  void spread_path_requests() { path_requests_.enable_spreading(); }
   void emit_path_request(InodeNumber directory, const PathRequest& request) {
-    path_requests_.write_request(directory, request);
+    emit_record(kPathRequestsDataset, directory, request);
   }
   void emit_object_edit(const EditTarget& target, Edit edit);
 
@@ -43,22 +38,19 @@ class Emitter {
     }
   }
 
-  // Enters `candidate` for its name.
-  void emit_candidate(rules::Candidate candidate);
-  void emit_revised_row(InodeNumber inode, const DirectoryRow& row) {
-    emit_record(kIrregularRowsDataset, inode, row);
-  }
+  // Enters `contender` for its name.
+  void emit_contender(merge::Contender contender);
+  // Emits the row of a directory that is in the tree, and what the cycle check needs to know of it.
+  void emit_linked_row(InodeNumber inode, const DirectoryRow& row);
   void emit_findings(AuditRequest request);
   // Emits the dentry, the backtraces and the findings of `link`, at `name` in `parent`.
   void emit_primary_link(InodeNumber inode, InodeNumber parent, const std::string& name, uint64_t version,
-                         rules::PrimaryLink link, const std::optional<evidence::Ownership>& child_owner);
-  void emit_audit_record(const rules::AuditRecord& record);
+                         merge::PrimaryLink link, const std::optional<merge::Ownership>& child_owner);
+  void emit_audit_record(const merge::AuditRecord& record);
 
  private:
   engine::TaskContext& context_;
   StageParameters parameters_;
-  PathRequestWriter path_requests_{context_};
-  std::optional<plan::HostOrder> host_order_;
 };
 
 }  // namespace nsrebuild::planner

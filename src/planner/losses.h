@@ -2,31 +2,22 @@
 #pragma once
 
 #include "engine/task.h"
-#include "plan/plan.h"
+#include "planner/plan.h"
 
 namespace nsrebuild::planner {
 
-// Key: the LossKind. DirectoryLoss with partial sums, so the records of one path are adjacent.
-constexpr std::string_view kLossesDataset = "losses";
-
 class LossCounter {
  public:
-  // `directory_path` is in the format of rules::AuditRecord.
-  void add_loss(plan::LossKind kind, std::string_view directory_path, plan::LossAmount amount);
+  // `directory_path` is in the format of merge::AuditRecord.
+  void add_loss(LossKind kind, std::string_view directory_path, LossAmount amount);
   // Appends the sums to the task's output. Call it before each checkpoint.
   void flush_losses(engine::TaskContext& context);
 
  private:
-  std::map<std::pair<plan::LossKind, std::string>, plan::LossAmount> amounts_;
+  std::map<std::pair<LossKind, std::string>, LossAmount> amounts_;
 };
 
-// Returns the first component of `path` if that is a directory, otherwise "/".
-std::string get_project_name(std::string_view path, bool is_directory);
-
-// Appends partial counts to kProjectFindingsDataset.
-void append_project_summary(const plan::ProjectSummary& project, engine::TaskContext& context);
-
 // Combines the output of all counters, in bounded memory.
-std::map<plan::LossKind, plan::LossSummary> summarize_losses(engine::DatasetReader& reader);
+std::map<LossKind, LossSummary> summarize_losses(engine::DatasetReader& reader);
 
 }  // namespace nsrebuild::planner

@@ -9,13 +9,9 @@
 namespace nsrebuild::planner {
 namespace {
 
-bool has_finding(const rules::FindingGroup& findings, Finding finding) {
+bool has_finding(const merge::FindingGroup& findings, Finding finding) {
   return absl::c_any_of(findings.notes,
-                        [&](const rules::FindingNote& note) { return note.finding == finding; });
-}
-
-bool is_deleted(const rules::FindingGroup& findings) {
-  return has_finding(findings, Finding::kDeleted) || has_finding(findings, Finding::kLeaked);
+                        [&](const merge::FindingNote& note) { return note.finding == finding; });
 }
 
 template <class Predicate>
@@ -28,11 +24,11 @@ bool has_ancestor(std::span<const Ancestor> chain, Predicate predicate) {
 }  // namespace
 
 void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor> chain, Emitter& emitter) {
-  rules::FindingGroup& findings = request.findings;
-  rules::AuditRecord& record = findings.record;
+  merge::FindingGroup& findings = request.findings;
+  merge::AuditRecord& record = findings.record;
   if (!has_finding(findings, Finding::kAttributesLost)) return;
   record.likely_ownership = record.inode == cephfs::kRootInode
-                                ? evidence::Ownership{0, 0, 0755}
+                                ? merge::Ownership{0, 0, 0755}
                                 : guess_likely_owner(record.file_type, request.child_owner, chain);
   if (record.file_type == DT_DIR) {
     if (!has_finding(findings, Finding::kNameEncodingLost) &&
@@ -44,33 +40,24 @@ void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor
   if (has_ancestor(chain, &DirectoryRow::is_encrypted)) {
     findings.notes.push_back({.finding = Finding::kEncryptionContextLost, .lost_bytes = record.size});
   }
-  if (record.file_type == DT_REG && record.size == 0 && emitter.get_settings().has_inline_data)
-    findings.notes.push_back(
-        {Finding::kDataUncertain, "it may have had inline data, which was in its dentry"});
   // A hard link in one user's directory may name another user's file.
-  if (!emitter.get_settings().infer_owners || !request.has_one_name || findings.keeps_attributes ||
+  if (!emitter.get_settings().infer_owners || !request.has_one_name ||
       has_finding(findings, Finding::kLinkPromoted))
     return;
-  if (const std::optional<evidence::Ownership> owner = infer_file_owner(chain)) {
+  if (const std::optional<merge::Ownership> owner = infer_file_owner(chain)) {
     record.likely_ownership = owner;
     findings.notes.push_back({Finding::kOwnerInferred});
-    emitter.emit_record(kTotalsDataset, request.final_parent,
-                        TotalsRecord{rules::SetAttributes{request.final_name, owner}});
+    emitter.emit_entry_change(request.final_parent, merge::SetAttributes{request.final_name, owner});
   }
 }
 
-bool may_have_lost_data(const rules::FindingGroup& findings) {
-  return has_finding(findings, Finding::kDataUncertain) && !is_deleted(findings);
-}
-
-bool starts_inaccessible_subtree(const rules::FindingGroup& findings, std::span<const Ancestor> chain) {
+bool starts_inaccessible_subtree(const merge::FindingGroup& findings, std::span<const Ancestor> chain) {
   if (!findings.record.path.empty()) {
-    return !is_deleted(findings) && !has_finding(findings, Finding::kLostFoundCreated);
+    return !has_finding(findings, Finding::kDeleted) && !has_finding(findings, Finding::kLeaked) &&
+           !has_finding(findings, Finding::kLostFoundCreated);
   }
   if (!has_finding(findings, Finding::kAttributesLost) || has_finding(findings, Finding::kOwnerInferred))
     return false;
-  // The default of cephfs-data-scan is 0755.
-  if (findings.keeps_attributes && findings.record.file_type == DT_DIR) return false;
   return findings.record.inode == cephfs::kRootInode ||
          (!chain.empty() && chain.back().inode == cephfs::kRootInode &&
           !has_ancestor(chain, &DirectoryRow::is_root_only));

@@ -1,11 +1,15 @@
 #include "planner/object_builder.h"
 
 #include <absl/algorithm/container.h>
+#include <fmt/format.h>
 
-#include "plan/change_parts.h"
-#include "rules/dentry_builder.h"
-#include "rules/fragments.h"
-#include "rules/snapshots/dentry_ranges.h"
+#include <set>
+
+#include "base/text.h"
+#include "merge/dentry_builder.h"
+#include "merge/dentry_ranges.h"
+#include "merge/fragments.h"
+#include "planner/change_parts.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::planner {
@@ -14,12 +18,18 @@ namespace {
 using cephfs::Dentry;
 using cephfs::format_dentry_key;
 
+store::ObjectId get_target_object(const EditTarget& target) {
+  return {target.pool, "",
+          target.is_base_inode ? cephfs::format_base_inode_object_name(target.inode)
+                               : cephfs::format_object_name(target.inode, target.index)};
+}
+
 std::optional<std::string> get_edited_key(const Edit& edit) {
   return std::visit(
       []<class Change>(const Change& change) -> std::optional<std::string> {
-        if constexpr (std::is_same_v<Change, rules::RemoveEntry>) {
+        if constexpr (std::is_same_v<Change, merge::RemoveEntry>) {
           return change.omap_key;
-        } else if constexpr (std::is_same_v<Change, rules::PutSnapshotDentry>) {
+        } else if constexpr (std::is_same_v<Change, merge::PutSnapshotDentry>) {
           return format_dentry_key(change.name, change.last);
         } else if constexpr (requires { change.name; }) {
           return format_dentry_key(change.name);
@@ -30,52 +40,38 @@ std::optional<std::string> get_edited_key(const Edit& edit) {
       edit);
 }
 
-const rules::PutSnapshotDentry* find_snapshot_copy(const Edit& edit) {
-  const auto* snapshot = std::get_if<rules::PutSnapshotDentry>(&edit);
+const merge::PutSnapshotDentry* find_snapshot_copy(const Edit& edit) {
+  const auto* snapshot = std::get_if<merge::PutSnapshotDentry>(&edit);
   return snapshot != nullptr && snapshot->copy ? snapshot : nullptr;
 }
 
-std::vector<const rules::DentrySource*> list_sources(const Edit& edit) {
-  if (const auto* primary = std::get_if<rules::PutPrimary>(&edit))
-    return {&primary->source, &primary->replaced_link};
-  if (const auto* remote = std::get_if<rules::PutRemote>(&edit)) return {&remote->source};
-  if (const rules::PutSnapshotDentry* snapshot = find_snapshot_copy(edit)) return {&snapshot->copy->source};
-  return {};
+// Returns the stored dentry that `edit` copies, unless it is a base inode.
+const merge::DentryAddress* find_source_address(const Edit& edit) {
+  const merge::DentrySource* source = nullptr;
+  if (const auto* primary = std::get_if<merge::PutPrimary>(&edit)) source = &primary->source;
+  if (const auto* remote = std::get_if<merge::PutRemote>(&edit)) source = &remote->source;
+  if (const merge::PutSnapshotDentry* snapshot = find_snapshot_copy(edit)) source = &snapshot->copy->source;
+  return source != nullptr && source->address && source->address->parent != 0 ? &*source->address : nullptr;
 }
 
-// The encoded dentries that read_dentry_sources has sent, by serialized address.
-using SourceDentries = std::map<std::string, std::string_view>;
-
-SourceDentries collect_source_dentries(const ObjectWork& work) {
-  SourceDentries dentries;
-  for (const Edit& edit : work.edits) {
-    if (const auto* source = std::get_if<SourceDentry>(&edit))
-      dentries.emplace(serialize(source->address), source->encoded_dentry);
-  }
-  return dentries;
-}
-
-std::optional<plan::ValueChange> compare_values(const std::string* prior,
-                                                std::optional<std::string> planned) {
-  plan::ValueChange change{prior != nullptr ? std::optional(*prior) : std::nullopt, std::move(planned)};
+std::optional<ValueChange> compare_values(const std::string* prior, std::optional<std::string> planned) {
+  ValueChange change{prior != nullptr ? std::optional(*prior) : std::nullopt, std::move(planned)};
   return change.prior == change.planned ? std::nullopt : std::optional(std::move(change));
 }
 
 class ObjectBuilder {
  public:
-  ObjectBuilder(const ObjectWork& work, const evidence::Settings& settings, PriorContents& prior,
+  ObjectBuilder(const EditTarget& target, const merge::Settings& settings, const ReadBatch& reads,
                 store::ObjectReader& reader)
-      : target_(work.target),
-        source_dentries_(collect_source_dentries(work)),
+      : target_(target),
         settings_(settings),
-        reads_(prior.reads),
+        reads_(reads),
         reader_(reader),
-        change_{.inode = target_.inode,
-                .index = target_.index,
-                .object = get_target_object(target_),
-                .directory = target_.inode},
-        prior_(reads_.get_result(change_.object)),
-        snapshot_dentries_(prior.snapshot_dentries.get_entries(change_.object)) {
+        change_{.inode = target.inode,
+                .index = target.index,
+                .object = get_target_object(target),
+                .directory = target.inode},
+        prior_(reads.get_result(change_.object)) {
     if (prior_.exists) change_.prior_version = prior_.version;
     change_.prior_mtime_ns = prior_.mtime_ns;
   }
@@ -91,36 +87,32 @@ class ObjectBuilder {
       set_change(change_.xattrs, name, stored != prior_.xattrs.end() ? &stored->second : nullptr, value);
     }
   }
-  void operator()(const rules::RemoveEntry& edit) {
+  void operator()(const merge::RemoveEntry& edit) {
     usage_ -= edit.usage;
     planned_values_[edit.omap_key] = std::nullopt;
   }
-  void operator()(const rules::PutPrimary& edit) {
+  void operator()(const merge::PutPrimary& edit) {
     if (edit.snapshots && edit.snapshots->is_first_inferred) inferred_heads_.insert(edit.name);
-    Dentry dentry = rules::build_primary_dentry(edit, read_source(edit.source), settings_);
-    if (std::optional<Dentry> link = read_source(edit.replaced_link))
-      rules::set_alternate_name(std::move(link->alternate_name), dentry);
-    put_head(edit.name, std::move(dentry), edit.version);
+    put_head(edit.name, merge::build_primary_dentry(edit, read_source(edit.source), settings_), edit.version);
   }
-  void operator()(const rules::PutRemote& edit) {
+  void operator()(const merge::PutRemote& edit) {
     if (edit.resets_first) inferred_heads_.insert(edit.name);
-    put_head(edit.name, rules::build_remote_dentry(edit, read_source(edit.source).value()), edit.version);
+    put_head(edit.name, merge::build_remote_dentry(edit, read_source(edit.source).value()), edit.version);
   }
-  void operator()(const rules::PutSnapshotDentry& edit) {
+  void operator()(const merge::PutSnapshotDentry& edit) {
     if (edit.copy) return copies_[edit.name].push_back(&*edit.copy);
     planned_values_[format_dentry_key(edit.name, edit.last)] = edit.encoded_dentry;
   }
-  void operator()(const rules::SetAttributes& edit) {
+  void operator()(const merge::SetAttributes& edit) {
     cephfs::Inode& inode = open_head(edit.name).store.inode;
-    if (edit.ownership) rules::apply_ownership(*edit.ownership, inode);
-    if (edit.layout) inode.layout = evidence::expand_layout(*edit.layout);
+    if (edit.ownership) merge::apply_ownership(*edit.ownership, inode);
+    if (edit.layout) inode.layout = merge::expand_layout(*edit.layout);
   }
-  void operator()(const rules::UpdateStatistics& edit) {
-    rules::apply_statistics(edit, open_head(edit.name));
+  void operator()(const merge::UpdateStatistics& edit) {
+    merge::apply_statistics(edit, open_head(edit.name));
   }
-  void operator()(const SourceDentry& /*edit*/) {}
 
-  std::vector<plan::ObjectChange> finish_change() {
+  std::vector<ObjectChange> finish_change() {
     if (target_.is_base_inode) {
       change_.data = compare_values(prior_.exists ? &prior_.data : nullptr,
                                     cephfs::encode_base_inode(heads_.at("").store));
@@ -131,42 +123,42 @@ class ObjectBuilder {
     }
     const bool is_unchanged =
         !change_.data && !change_.omap_header && change_.omap.empty() && change_.xattrs.empty();
-    return is_unchanged ? std::vector<plan::ObjectChange>{} : plan::split_into_parts(std::move(change_));
+    return is_unchanged ? std::vector<ObjectChange>{} : split_into_parts(std::move(change_));
   }
 
  private:
-  static void set_change(std::map<std::string, plan::ValueChange>& changes, const std::string& key,
+  static void set_change(std::map<std::string, ValueChange>& changes, const std::string& key,
                          const std::string* prior, std::optional<std::string> planned) {
     if (auto change = compare_values(prior, std::move(planned))) changes[key] = std::move(*change);
   }
 
   Dentry read_stored_head(const store::ObjectId& object, const std::string& name) const {
-    return tree::decode_stored_head(object, reads_.get_result(object), name,
-                                    target_.is_base_inode && object == change_.object);
+    if (target_.is_base_inode && object == change_.object) {
+      return cephfs::make_primary_dentry(cephfs::decode_base_inode(prior_.data));
+    }
+    const std::string* value = find_omap_value(reads_.get_result(object), format_dentry_key(name));
+    if (value == nullptr) {
+      throw Error(
+          fmt::format("dentry '{}' disappeared from object {} after the scan; nothing may write to the "
+                      "filesystem's pools during a job",
+                      escape_name(name), object.name));
+    }
+    return cephfs::decode_dentry(*value);
   }
 
-  std::optional<Dentry> read_source(const rules::DentrySource& source) const {
+  std::optional<Dentry> read_source(const merge::DentrySource& source) const {
     if (!source.address) {
       return source.encoded_dentry.empty() ? std::nullopt
                                            : std::optional(cephfs::decode_dentry(source.encoded_dentry));
     }
-    const evidence::DentryAddress& address = *source.address;
-    if (const auto sent = source_dentries_.find(serialize(address)); sent != source_dentries_.end())
-      return cephfs::decode_dentry(sent->second);
-    return read_stored_head(address.parent == 0 ? change_.object
-                                                : tree::get_dirfrag_object(settings_.metadata_pool,
-                                                                           {address.parent, address.frag}),
+    const merge::DentryAddress& address = *source.address;
+    return read_stored_head(address.parent == 0
+                                ? change_.object
+                                : get_dirfrag_object(settings_.metadata_pool, {address.parent, address.frag}),
                             address.name);
   }
 
-  // A client lists a case-insensitive directory by its alternate names, and fails on an empty one.
-  void complete_alternate_name(std::string_view name, Dentry& dentry) const {
-    if (fragment_ != nullptr && fragment_->has_character_map && dentry.alternate_name.empty())
-      rules::set_alternate_name(std::string(name), dentry);
-  }
-
   void put_head(const std::string& name, Dentry dentry, uint64_t version) {
-    complete_alternate_name(name, dentry);
     heads_[name] = std::move(dentry);
     max_version_ = std::max(max_version_, version);
     has_new_heads_ = true;
@@ -176,16 +168,16 @@ class ObjectBuilder {
     const auto [entry, is_new] = heads_.try_emplace(name);
     if (is_new) {
       entry->second = read_stored_head(change_.object, name);
-      usage_ -= evidence::get_dentry_usage(entry->second);
+      usage_ -= merge::get_dentry_usage(entry->second);
     }
     return entry->second;
   }
 
   // Returns the ranges of the names that get a head dentry or a snapshot copy.
-  std::map<std::string_view, rules::NameRanges> collect_name_ranges() {
-    std::map<std::string_view, rules::NameRanges> names;
+  std::map<std::string_view, merge::NameRanges> collect_name_ranges() {
+    std::map<std::string_view, merge::NameRanges> names;
     for (const auto& [name, copies] : copies_) {
-      for (const rules::SnapshotCopy* copy : copies)
+      for (const merge::SnapshotCopy* copy : copies)
         names[name].copies.push_back({copy->version.range, copy->is_inferred});
     }
     const auto add_range = [&](std::string_view omap_key, std::string_view value) {
@@ -199,32 +191,34 @@ class ObjectBuilder {
     for (const auto& [omap_key, value] : planned_values_) {
       if (value) add_range(omap_key, *value);
     }
-    for (const auto& [omap_key, value] : snapshot_dentries_) {
-      if (!planned_values_.contains(omap_key)) add_range(omap_key, value);
+    if (fragment_->stored && fragment_->stored->newest_snap_id != 0) {
+      store::for_each_omap_entry(reader_, change_.object, "",
+                                 [&](const std::string& omap_key, const std::string& value) {
+                                   if (!planned_values_.contains(omap_key)) add_range(omap_key, value);
+                                 });
     }
     return names;
   }
 
-  std::optional<rules::NewRange> find_head_range(std::string_view name) const {
+  std::optional<merge::NewRange> find_head_range(std::string_view name) const {
     if (const auto head = heads_.find(name); head != heads_.end())
-      return rules::NewRange{{head->second.first}, inferred_heads_.contains(name)};
+      return merge::NewRange{{head->second.first}, inferred_heads_.contains(name)};
     const std::string omap_key = format_dentry_key(name);
-    const std::string* stored = tree::find_omap_value(prior_, omap_key);
+    const std::string* stored = find_omap_value(prior_, omap_key);
     if (stored == nullptr || planned_values_.contains(omap_key)) return std::nullopt;
-    return rules::NewRange{{cephfs::decode_dentry(*stored).first}};
+    return merge::NewRange{{cephfs::decode_dentry(*stored).first}};
   }
 
   // Builds the snapshot copies, and makes the ranges of each name's dentries disjoint.
-  void separate_snapshot_ranges() {
+  void settle_snapshot_ranges() {
     for (auto& [name, ranges] : collect_name_ranges()) {
       ranges.head = find_head_range(name);
-      const rules::DisjointRanges disjoint = rules::separate_ranges(ranges);
+      const merge::DisjointRanges disjoint = merge::separate_ranges(ranges);
       if (const auto head = heads_.find(name); head != heads_.end()) head->second.first = disjoint.head_first;
       for (size_t index = 0; index < disjoint.copies.size(); ++index) {
-        const rules::SnapshotCopy& copy = *copies_.at(name)[index];
-        Dentry dentry = rules::build_snapshot_dentry(copy, read_source(copy.source), settings_);
-        complete_alternate_name(name, dentry);
-        for (const evidence::SnapRange range : disjoint.copies[index]) {
+        const merge::SnapshotCopy& copy = *copies_.at(name)[index];
+        Dentry dentry = merge::build_snapshot_dentry(copy, read_source(copy.source), settings_);
+        for (const merge::SnapRange range : disjoint.copies[index]) {
           dentry.first = range.first;
           planned_values_[format_dentry_key(name, range.last)] = cephfs::encode_dentry(dentry);
         }
@@ -233,14 +227,14 @@ class ObjectBuilder {
   }
 
   void finish_leaf() {
-    if (has_new_heads_ || !copies_.empty()) separate_snapshot_ranges();
-    const std::optional<evidence::FragmentSummary>& stored = fragment_->stored;
+    if (has_new_heads_ || !copies_.empty()) settle_snapshot_ranges();
+    const std::optional<merge::FragmentSummary>& stored = fragment_->stored;
     cephfs::Fnode fnode =
         stored && stored->fnode ? cephfs::decode_fnode(prior_.omap_header) : cephfs::Fnode{};
     // Rounding up a time that the fnode covers already could make it newer than its inode's.
-    if (usage_.ctime_ceiling <= evidence::round_up_seconds(fnode.rstat.ctime)) usage_.ctime_ceiling = 0;
+    if (usage_.ctime_ceiling <= merge::round_up_seconds(fnode.rstat.ctime)) usage_.ctime_ceiling = 0;
     for (const auto& [name, dentry] : heads_) {
-      evidence::Usage entry_usage = evidence::get_dentry_usage(dentry);
+      merge::Usage entry_usage = merge::get_dentry_usage(dentry);
       entry_usage.ctime_ceiling = 0;
       usage_ += entry_usage;
       if (dentry.is_primary())
@@ -248,10 +242,10 @@ class ObjectBuilder {
       planned_values_[format_dentry_key(name)] = cephfs::encode_dentry(dentry);
     }
     for (auto& [key, value] : planned_values_)
-      set_change(change_.omap, key, tree::find_omap_value(prior_, key), std::move(value));
+      set_change(change_.omap, key, find_omap_value(prior_, key), std::move(value));
 
-    if (change_.omap.empty() && stored && rules::has_accounted_fnode(*stored)) return;
-    rules::set_statistics(usage_, fnode.fragstat, fnode.rstat);
+    if (change_.omap.empty() && stored && merge::has_settled_fnode(*stored)) return;
+    merge::set_statistics(usage_, fnode.fragstat, fnode.rstat);
     fnode.fragstat.version = fragment_->dirstat_version;
     fnode.rstat.version = fragment_->rstat_version;
     fnode.accounted_fragstat = fnode.fragstat;
@@ -277,63 +271,29 @@ class ObjectBuilder {
     if (fragment_->role != FragmentEdit::kRemoved) return;
     change_.removes_object = true;
     for (const auto& [name, value] : prior_.xattrs) set_change(change_.xattrs, name, &value, std::nullopt);
-    if (!prior_.data.empty()) change_.data = plan::ValueChange{prior_.data};
+    if (!prior_.data.empty()) change_.data = ValueChange{prior_.data};
   }
 
   const EditTarget& target_;
-  const SourceDentries source_dentries_;
-  const evidence::Settings& settings_;
-  const tree::ReadBatch& reads_;
+  const merge::Settings& settings_;
+  const ReadBatch& reads_;
   store::ObjectReader& reader_;
-  plan::ObjectChange change_;
+  ObjectChange change_;
   const store::ReadResult& prior_;
-  const StoredSnapshotDentries::Entries& snapshot_dentries_;
 
   const FragmentEdit* fragment_ = nullptr;
-  evidence::Usage usage_;  // Of the entries other than those in heads_.
+  merge::Usage usage_;  // Of the entries other than those in heads_.
   uint64_t max_version_ = 0;
   bool has_new_heads_ = false;
   std::map<std::string, Dentry, std::less<>> heads_;  // By name.
   std::set<std::string_view> inferred_heads_;         // Those of heads_ whose `first` no dentry records.
-  std::map<std::string_view, std::vector<const rules::SnapshotCopy*>> copies_;
+  std::map<std::string_view, std::vector<const merge::SnapshotCopy*>> copies_;
   std::map<std::string, std::optional<std::string>> planned_values_;
 };
 
-// ObjectBuilder::separate_snapshot_ranges needs the snapshot dentries of the names that it writes.
-void request_snapshot_dentries(const ObjectWork& work, StoredSnapshotDentries& dentries) {
-  const auto* fragment = std::get_if<FragmentEdit>(&work.edits.front());
-  if (fragment == nullptr || !fragment->stored || fragment->stored->newest_snap_id == 0) return;
-  if (absl::c_all_of(work.edits, [](const Edit& edit) { return list_sources(edit).empty(); })) return;
-  std::set<std::string, std::less<>> names;
-  for (const Edit& edit : work.edits) {
-    std::visit(
-        [&](const auto& change) {
-          if constexpr (requires { change.name; }) names.insert(change.name);
-        },
-        edit);
-  }
-  dentries.request_names(get_target_object(work.target), std::move(names), fragment->stored->key_count);
-}
-
 }  // namespace
 
-size_t count_edits_per_batch(const engine::TaskContext& context) {
-  constexpr size_t kBytesPerEdit = 4096;
-  constexpr size_t kMaxEditsPerBatch = 1024;  // Hard drives must reach a checkpoint within seconds.
-  return std::min(context.scale_batch_size(kMaxEditsPerBatch), context.get_memory_budget() / kBytesPerEdit);
-}
-
-store::ObjectId get_target_object(const EditTarget& target) {
-  return {target.pool, "",
-          target.is_base_inode ? cephfs::format_base_inode_object_name(target.inode)
-                               : cephfs::format_object_name(target.inode, target.index)};
-}
-
-void request_prior_contents(const ObjectWork& work, const evidence::Settings& settings,
-                            PriorContents& prior) {
-  request_snapshot_dentries(work, prior.snapshot_dentries);
-  const SourceDentries source_dentries = collect_source_dentries(work);
-  tree::ReadBatch& reads = prior.reads;
+void request_prior_contents(const ObjectWork& work, const merge::Settings& settings, ReadBatch& reads) {
   const store::ObjectId object = get_target_object(work.target);
   if (work.target.is_base_inode) reads.get_request(object).data = store::ByteRange{};
   for (const Edit& edit : work.edits) {
@@ -348,39 +308,20 @@ void request_prior_contents(const ObjectWork& work, const evidence::Settings& se
     request.xattrs |= std::holds_alternative<XattrEdit>(edit);
     if (auto key = get_edited_key(edit); key && !work.target.is_base_inode)
       request.omap_keys.push_back(std::move(*key));
-    if (const rules::PutSnapshotDentry* snapshot = find_snapshot_copy(edit))
+    if (const merge::PutSnapshotDentry* snapshot = find_snapshot_copy(edit))
       request.omap_keys.push_back(format_dentry_key(snapshot->name));
-    for (const rules::DentrySource* source : list_sources(edit)) {
-      const std::optional<evidence::DentryAddress>& address = source->address;
-      if (!address || address->parent == 0) continue;  // A base inode is in the target object.
-      if (source_dentries.contains(serialize(*address))) continue;
-      reads.get_request(tree::get_dirfrag_object(settings.metadata_pool, {address->parent, address->frag}))
-          .omap_keys.push_back(format_dentry_key(address->name));
+    if (const merge::DentryAddress* source = find_source_address(edit)) {
+      reads.get_request(get_dirfrag_object(settings.metadata_pool, {source->parent, source->frag}))
+          .omap_keys.push_back(format_dentry_key(source->name));
     }
   }
 }
 
-std::vector<plan::ObjectChange> build_object_change(const ObjectWork& work,
-                                                    const evidence::Settings& settings, PriorContents& prior,
-                                                    store::ObjectReader& reader) {
-  ObjectBuilder builder(work, settings, prior, reader);
+std::vector<ObjectChange> build_object_change(const ObjectWork& work, const merge::Settings& settings,
+                                              const ReadBatch& reads, store::ObjectReader& reader) {
+  ObjectBuilder builder(work.target, settings, reads, reader);
   for (const Edit& edit : work.edits) std::visit(builder, edit);
   return builder.finish_change();
-}
-
-std::set<std::string> list_imported_keys(const ObjectWork& work) {
-  std::set<std::string> omap_keys;
-  for (const Edit& edit : work.edits) {
-    const auto* primary = std::get_if<rules::PutPrimary>(&edit);
-    if (primary == nullptr) continue;
-    const std::optional<evidence::DentryAddress>& address = primary->source.address;
-    const bool is_imported = address ? address->parent != work.target.inode ||
-                                           address->frag.value != work.target.index ||
-                                           address->name != primary->name
-                                     : !primary->source.encoded_dentry.empty();
-    if (is_imported) omap_keys.insert(format_dentry_key(primary->name));
-  }
-  return omap_keys;
 }
 
 }  // namespace nsrebuild::planner

@@ -5,11 +5,10 @@
 namespace nsrebuild::planner {
 namespace {
 
-using evidence::Ownership;
+using merge::Ownership;
 
 // One task reads the subtree. A larger one stays root's.
-constexpr SubtreeReader::Scope kSubtreeScope{
-    .directory_count = 100'000, .entry_count = 10'000'000, .reads_owners = true};
+constexpr SubtreeReader::Limits kSubtreeLimits{.directory_count = 100'000, .entry_count = 10'000'000};
 
 std::optional<Ownership> restrict_to_owner(std::optional<Ownership> owner, uint8_t file_type) {
   if (owner) owner->permissions = file_type == DT_DIR ? S_IRWXU : S_IRUSR | S_IWUSR;
@@ -51,7 +50,7 @@ std::optional<Ownership> infer_directory_owner(InodeNumber directory, std::span<
   std::optional<Ownership> owner = find_private_owner(chain);
   const bool is_private = owner.has_value();
   const bool has_one_owner =
-      subtrees.visit_subtree(directory, kSubtreeScope, [&](const RepairedEntry& entry) {
+      subtrees.visit_subtree(directory, kSubtreeLimits, [&](const RepairedEntry& entry) {
         if (!owner) owner = entry.owner;
         // An inode of unknown owner becomes root's, but whoever is given its directory could remove it.
         const bool is_safe = entry.owner ? entry.owner->uid == owner->uid && owner->uid != 0

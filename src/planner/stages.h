@@ -12,44 +12,36 @@ namespace nsrebuild::planner {
 void resolve_inodes(engine::TaskContext& context);
 // By inode: does the same, under a new number, for each inode that shares its number with another.
 void renumber_inodes(engine::TaskContext& context);
-// One task: logs the findings about the journals and tables.
-void report_system_findings(engine::TaskContext& context);
 // By inode: tells the lost objects of a file from its holes.
-void classify_absent_objects(engine::TaskContext& context);
+void check_objects(engine::TaskContext& context);
 // By parent: finds the directories that exist only because an inode below them does.
 void require_parents(engine::TaskContext& context);
 // By parent: settles null dentries and name collisions, and finds misplaced dentries.
-void resolve_name_conflicts(engine::TaskContext& context);
-// By parent: settles the names that resolve_name_conflicts has deferred. Skipped if there are none.
-void resolve_deferred_names(engine::TaskContext& context);
-// By directory: finds every cycle and cuts its weakest edge.
+void settle_names(engine::TaskContext& context);
+// By parent: finds every cycle and cuts its weakest edge.
 void cut_cycles(engine::TaskContext& context);
-// By inode: turns resolutions and decisions into entry changes.
+// By inode: turns resolutions and verdicts into entry changes.
 void place_inodes(engine::TaskContext& context);
 // By snapshot id: names the snapshots that are incomplete, uncertain or lost. Skipped if there are none.
 void check_snapshots(engine::TaskContext& context);
-// By reason and bucket: builds lost+found.
+// One task: builds lost+found.
 void fill_lost_found(engine::TaskContext& context);
 // By directory whose attributes are lost: infers its layout and owner from its subtree.
 void infer_attributes(engine::TaskContext& context);
-// By directory: assigns its entry changes to fragments, and computes what needs its path: statistics deltas,
-// backtraces and audit records.
+// By directory: computes what needs its path: statistics deltas, backtraces and audit records.
 void trace_paths(engine::TaskContext& context);
-// By directory: sums the deltas into the statistics of its inode and fragments.
+// By directory: sums the deltas into the statistics of its inode.
 void sum_statistics(engine::TaskContext& context);
-// By object: reads the dentries that move to another host's dirfrags. Skipped if they are few.
-void read_dentry_sources(engine::TaskContext& context);
+// By directory: assigns the entry changes to fragments.
+void route_changes(engine::TaskContext& context);
 // By object: reads the prior contents and encodes the planned ones.
 void build_objects(engine::TaskContext& context);
 // By inode: checks that the encoded changes give each inode the dentries that were decided.
-void check_dentry_counts(engine::TaskContext& context);
-
-// Key: the parent. A rules::NameConflict whose result depends on whether any dirfrag is lost, which is known
-// only after resolve_name_conflicts.
-constexpr std::string_view kDeferredNamesDataset = "deferred_names";
+void check_dentries(engine::TaskContext& context);
 
 constexpr std::string_view kFileCounter = "files";
 constexpr std::string_view kDirectoryCounter = "directories";
+constexpr std::string_view kIncompleteDirectoryCounter = "incomplete_directories";
 constexpr std::string_view kChangedInodeCounter = "changed_inodes";
 constexpr std::string_view kCustomLayoutMaximum = "has_custom_layouts";
 constexpr std::string_view kUnlistedSnapshotCounter = "unlisted_snapshots";

@@ -5,11 +5,9 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
-#include <set>
 
 #include "engine/task.h"
 #include "planner/records.h"
-#include "tree/dirfrag_reader.h"
 
 namespace nsrebuild::planner {
 
@@ -17,9 +15,9 @@ namespace nsrebuild::planner {
 struct RepairedEntry {
   uint8_t file_type = 0;
   bool is_primary = true;
-  bool has_parent_attributes = true;         // Whether those of its directory survive.
-  std::optional<evidence::Ownership> owner;  // Absent if its attributes are lost.
-  cephfs::FileLayout layout;                 // Its pool is negative for a directory that sets none.
+  bool has_parent_attributes = true;      // Whether those of its directory survive.
+  std::optional<merge::Ownership> owner;  // Absent if its attributes are lost.
+  cephfs::FileLayout layout;              // Its pool is negative for a directory that sets none.
 };
 
 class SubtreeReader {
@@ -27,50 +25,33 @@ class SubtreeReader {
   enum class Action : uint8_t { kContinue, kSkipChildren, kStop };
   using Visitor = absl::FunctionRef<Action(const RepairedEntry&)>;
 
-  struct Scope {
+  struct Limits {
     uint64_t directory_count = 0;
     uint64_t entry_count = 0;
-    bool reads_owners =
-        false;  // Otherwise RepairedEntry::owner may be absent, and hard links have no attributes.
   };
 
   SubtreeReader(engine::TaskContext& context, int64_t metadata_pool);
 
-  // Visits the entries breadth first, in a deterministic order. Returns false if `visit` or the limits of
-  // `scope` ended the traversal early. Most traversals end soon, so the batches of its reads start small and
-  // double.
-  bool visit_subtree(InodeNumber directory, Scope scope, Visitor visit);
+  // Visits the entries breadth first, in a deterministic order. Returns false if `visit` or `limits` ended
+  // the traversal early.
+  bool visit_subtree(InodeNumber directory, Limits limits, Visitor visit);
 
  private:
-  // An entry whose attributes may still have to be read.
-  struct PendingEntry {
-    InodeNumber inode = 0;
-    RepairedEntry entry;
-    bool needs_resolution = false;
-    rules::DentrySource source;  // Of its owner.
-  };
   struct Traversal {
     Visitor visit;
-    Scope remaining;
+    uint64_t remaining_entry_count = 0;
     std::deque<InodeNumber> directories;
     bool has_parent_attributes = true;
-    std::vector<PendingEntry> pending_entries;
-    size_t entry_batch_size = 1;
   };
-  using RemovedKeys = std::set<std::pair<cephfs::Frag, std::string>>;
 
   // These return false if the traversal must end.
-  bool visit_directories(std::span<const InodeNumber> directories, Traversal& traversal);
-  bool visit_directory(const rules::Resolution& resolution, const tree::ReadBatch& first_pages,
-                       Traversal& traversal);
-  bool visit_stored_entries(const rules::Resolution& resolution, const RemovedKeys& removed_keys,
-                            const tree::ReadBatch& first_pages, Traversal& traversal);
-  bool add_entry(PendingEntry entry, Traversal& traversal);
-  bool visit_pending_entries(Traversal& traversal);
+  bool visit_directory(InodeNumber directory, Traversal& traversal);
+  bool visit_fragment(const store::ObjectId& object, absl::FunctionRef<bool(const std::string&)> is_removed,
+                      Traversal& traversal);
+  static bool visit_entry(InodeNumber inode, RepairedEntry entry, Traversal& traversal);
 
-  std::map<InodeNumber, rules::Resolution> read_resolutions(std::span<const InodeNumber> inodes);
-  void read_attributes(std::span<PendingEntry> entries, bool reads_owners);
-  store::ObjectId get_object(InodeNumber directory, cephfs::Frag frag) const;
+  std::optional<merge::Resolution> find_resolution(InodeNumber inode);
+  RepairedEntry describe_inode(InodeNumber inode, bool is_primary);
 
   store::ObjectReader& reader_;
   int64_t metadata_pool_;

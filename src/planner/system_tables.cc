@@ -5,7 +5,6 @@
 
 #include "cephfs/inode_table.h"
 #include "engine/groups.h"
-#include "planner/emitter.h"
 #include "planner/stages.h"
 
 namespace nsrebuild::planner {
@@ -18,7 +17,7 @@ constexpr uint64_t kSkippedInodeCount = 10'000'000;
 
 using InodeTables = std::map<cephfs::Rank, cephfs::InodeTable>;
 
-void check_journal(const evidence::JournalReport& report, std::vector<rules::FindingNote>& findings) {
+void check_journal(const merge::JournalReport& report, std::vector<merge::FindingNote>& findings) {
   if (!report.is_header_lost && report.lost_ranges.empty()) return;
   std::string detail = fmt::format("rank {}: {} entries salvaged", report.rank, report.entry_count);
   if (report.is_header_lost) detail += ", header lost";
@@ -29,8 +28,8 @@ void check_journal(const evidence::JournalReport& report, std::vector<rules::Fin
 }
 
 // A stored free list is kept, since it also excludes inodes that were allocated and left no evidence.
-cephfs::InodeTable load_inode_table(const evidence::InodeTableReport& report, InodeNumber highest_inode,
-                                    std::vector<rules::FindingNote>& findings) {
+cephfs::InodeTable load_inode_table(const merge::InodeTableReport& report, InodeNumber highest_inode,
+                                    std::vector<merge::FindingNote>& findings) {
   const InodeRange rank_range = cephfs::get_rank_inode_range(report.rank);
   cephfs::InodeTable table;
   for (const auto& [start, length] : report.free_ranges) table.free_ranges.push_back({start, length});
@@ -75,36 +74,34 @@ InodeRange reserve_inodes(cephfs::InodeTable& table, uint64_t count) {
 
 }  // namespace
 
-SystemTables plan_system_tables(engine::DatasetReader& reader, const std::map<std::string, uint64_t>& maxima,
-                                std::vector<rules::FindingNote>& findings) {
-  SystemTables result;
+uint64_t get_count(const std::map<std::string, uint64_t>& counts, std::string_view name) {
+  const auto found = counts.find(std::string(name));
+  return found == counts.end() ? 0 : found->second;
+}
+
+void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult& resolved,
+                        PlanSummary& summary, StageParameters& parameters) {
+  std::vector<merge::FindingNote>& findings = parameters.system_findings;
   InodeTables tables;
-  engine::GroupReader<evidence::SystemEvidence>(reader, evidence::kSystemEvidenceDataset, {})
-      .read_group(0, [&](evidence::SystemEvidence&& record) {
-        if (const auto* journal = std::get_if<evidence::JournalReport>(&record)) {
+  engine::GroupReader<merge::SystemEvidence>(reader, merge::kSystemEvidenceDataset, {})
+      .read_group(0, [&](merge::SystemEvidence&& record) {
+        if (const auto* journal = std::get_if<merge::JournalReport>(&record)) {
           check_journal(*journal, findings);
-          result.journals.push_back(*journal);
-        } else if (const auto* table = std::get_if<evidence::InodeTableReport>(&record)) {
-          tables[table->rank] =
-              load_inode_table(*table, get_count(maxima, get_highest_inode_maximum(table->rank)), findings);
+          summary.journals.push_back(*journal);
+        } else if (const auto* table = std::get_if<merge::InodeTableReport>(&record)) {
+          tables[table->rank] = load_inode_table(
+              *table, get_count(resolved.maxima, get_highest_inode_maximum(table->rank)), findings);
         }
       });
 
   mark_used_blocks(reader, tables);
   cephfs::InodeTable& first_table = tables.try_emplace(0, cephfs::make_inode_table(0)).first->second;
-  result.new_directory_inodes = reserve_inodes(first_table, kNewDirectoryInodeCount);
-  result.mount_inodes = reserve_inodes(first_table, kMountInodeCount);
+  parameters.new_directory_inodes = reserve_inodes(first_table, kNewDirectoryInodeCount);
+  summary.mount_inodes = reserve_inodes(first_table, kMountInodeCount);
   for (auto& [rank, table] : tables) {
     reserve_inodes(table, kSkippedInodeCount);
-    result.free_inodes[rank] = std::move(table.free_ranges);
+    summary.free_inodes[rank] = std::move(table.free_ranges);
   }
-  return result;
-}
-
-void report_system_findings(engine::TaskContext& context) {
-  Emitter emitter(context);
-  for (const auto& note : deserialize<std::vector<rules::FindingNote>>(context.get_task_parameters()))
-    emitter.emit_audit_record({.finding = note.finding, .detail = note.detail});
 }
 
 }  // namespace nsrebuild::planner

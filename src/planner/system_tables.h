@@ -1,19 +1,17 @@
 // Plans the inode tables, and finds the damage to them and to the journals.
 #pragma once
 
-#include "planner/stage_sequence.h"
+#include "engine/stage.h"
+#include "planner/records.h"
 
 namespace nsrebuild::planner {
 
-struct SystemTables {
-  std::vector<evidence::JournalReport> journals;
-  std::map<uint32_t, std::vector<InodeRange>> free_inodes;  // See plan::PlanSummary, also for mount_inodes.
-  InodeRange mount_inodes;
-  InodeRange new_directory_inodes;
-};
+// `resolved` is the result of resolve_inodes. Sets the members of `summary` that describe journals and
+// tables, and those of `parameters` that fill_lost_found needs.
+void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult& resolved,
+                        PlanSummary& summary, StageParameters& parameters);
 
-// `maxima` are those of resolve_inodes. Adds the damage to `findings`.
-SystemTables plan_system_tables(engine::DatasetReader& reader, const std::map<std::string, uint64_t>& maxima,
-                                std::vector<rules::FindingNote>& findings);
+// Returns 0 if `name` is absent.
+uint64_t get_count(const std::map<std::string, uint64_t>& counts, std::string_view name);
 
 }  // namespace nsrebuild::planner

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/range/adaptor/reversed.hpp>
 
-#include "evidence/inode_key.h"
+#include "merge/inode_key.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -44,10 +44,8 @@ std::vector<job::CommitBand> make_commit_bands(const std::map<uint32_t, uint64_t
 }
 
 uint64_t get_commit_key(uint32_t depth, cephfs::InodeNumber inode) {
-  return uint64_t{depth} << kHashBits | evidence::get_inode_key(inode) >> (64 - kHashBits);
+  return uint64_t{depth} << kHashBits | merge::get_inode_key(inode) >> (64 - kHashBits);
 }
-
-uint32_t get_commit_depth(uint64_t commit_key) { return commit_key >> kHashBits; }
 
 uint32_t get_commit_shard(const job::CommitBand& band, uint64_t commit_key) {
   return (commit_key & kHashMask) * band.shard_count >> kHashBits;
@@ -64,19 +62,18 @@ engine::KeyRange get_commit_key_range(const job::CommitBand& band, uint32_t firs
 CommitTable::CommitTable(store::ObjectStore& store, engine::JobLocation location)
     : store_(&store), location_(std::move(location)) {}
 
-bool CommitTable::is_published(const plan::PlannedDirectory& directory) const {
+bool CommitTable::is_published(const planner::PlannedDirectory& directory) const {
   return are_published({&directory, 1}).front();
 }
 
-std::vector<bool> CommitTable::are_published(std::span<const plan::PlannedDirectory> directories) const {
+std::vector<bool> CommitTable::are_published(std::span<const planner::PlannedDirectory> directories) const {
   const job::Control control = job::ControlObject(*store_, location_).read_control();
   std::vector<bool> results(directories.size(),
                             control.phase > job::Phase::kPublishing && control.phase < job::Phase::kUndoing);
-  const bool has_kept_commits = control.has_partial_publication && !control.commit_bands.empty();
-  if (control.phase != job::Phase::kPublishing && !has_kept_commits) return results;
+  if (control.phase != job::Phase::kPublishing) return results;
 
   std::vector<store::ReadRequest> requests;
-  for (const plan::PlannedDirectory& directory : directories) {
+  for (const planner::PlannedDirectory& directory : directories) {
     const auto depth = static_cast<uint32_t>(directory.ancestors.size());
     const job::CommitBand& band = get_band(control, depth);
     const uint32_t shard = get_commit_shard(band, get_commit_key(depth, directory.inode));
@@ -89,13 +86,11 @@ std::vector<bool> CommitTable::are_published(std::span<const plan::PlannedDirect
   return results;
 }
 
-void CommitTable::commit_directories(const job::CommitBand& band, const ShardDirectories& shards) const {
-  std::vector<store::WriteRequest> requests;
-  for (const auto& [shard, inodes] : shards) {
-    requests.push_back({.object = get_shard_object(band, shard)});
-    for (const cephfs::InodeNumber inode : inodes) requests.back().set_omap[format_commit_omap_key(inode)];
-  }
-  store_->write_batch(requests);
+void CommitTable::commit_directories(const job::CommitBand& band, uint32_t shard,
+                                     std::span<const cephfs::InodeNumber> inodes) const {
+  store::WriteRequest request{.object = get_shard_object(band, shard)};
+  for (const cephfs::InodeNumber inode : inodes) request.set_omap[format_commit_omap_key(inode)];
+  store_->write_object(request);
 }
 
 store::ObjectId CommitTable::get_shard_object(const job::CommitBand& band, uint32_t shard) const {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "job/control.h"
-#include "plan/plan.h"
+#include "planner/plan.h"
 
 namespace nsrebuild::publish {
 
@@ -22,13 +22,9 @@ std::vector<job::CommitBand> make_commit_bands(const std::map<uint32_t, uint64_t
 
 // A dataset key that sorts directories by depth and then by shard.
 uint64_t get_commit_key(uint32_t depth, cephfs::InodeNumber inode);
-uint32_t get_commit_depth(uint64_t commit_key);
 uint32_t get_commit_shard(const job::CommitBand& band, uint64_t commit_key);
 // The commit keys of the shards from `first_shard` up to but excluding `end_shard`.
 engine::KeyRange get_commit_key_range(const job::CommitBand& band, uint32_t first_shard, uint32_t end_shard);
-
-// The directories of one band, by shard.
-using ShardDirectories = std::map<uint32_t, std::vector<cephfs::InodeNumber>>;
 
 // Stateless and thread-safe.
 class CommitTable {
@@ -38,11 +34,12 @@ class CommitTable {
   // Reads the current state: at most two round trips. True is final, unless `undo` starts, which makes every
   // directory unpublished at once. While it is false, any of the directory's planned objects, and any part of
   // one, may hold either its prior or its planned contents.
-  bool is_published(const plan::PlannedDirectory& directory) const;
-  std::vector<bool> are_published(std::span<const plan::PlannedDirectory> directories) const;
+  bool is_published(const planner::PlannedDirectory& directory) const;
+  std::vector<bool> are_published(std::span<const planner::PlannedDirectory> directories) const;
 
-  // One atomic, idempotent write for each shard.
-  void commit_directories(const job::CommitBand& band, const ShardDirectories& shards) const;
+  // One atomic, idempotent write.
+  void commit_directories(const job::CommitBand& band, uint32_t shard,
+                          std::span<const cephfs::InodeNumber> inodes) const;
 
  private:
   store::ObjectId get_shard_object(const job::CommitBand& band, uint32_t shard) const;

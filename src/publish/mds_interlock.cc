@@ -1,7 +1,7 @@
 #include "publish/mds_interlock.h"
 
 #include "cephfs/session_map.h"
-#include "publish/object_lock.h"
+#include "publish/object_claim.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -14,17 +14,9 @@ store::ObjectId get_session_map(const job::RecoveryJob& job) {
 
 }  // namespace
 
-bool has_mds_interlock(const job::RecoveryJob& job) {
-  return !job.get_store()
-              .read_object({.object = get_session_map(job), .omap_keys = {kInterlockKey}})
-              .omap.empty();
-}
-
-bool removes_mds_interlock(const plan::ObjectChange& change) { return change.omap.contains(kInterlockKey); }
-
 void set_mds_interlock(const job::FilesystemWriter& writer) {
   const store::ObjectId object = get_session_map(writer.get_job());
-  store_object_lock(writer.get_job(), object);
+  store_object_claim(writer.get_job(), object);
   writer.update_objects(
       {{.object = object, .omap_header = true}}, [](size_t, const store::ReadResult& stored) {
         store::WriteRequest change{.set_omap = {{kInterlockKey, ""}}, .ignores_full_flag = true};

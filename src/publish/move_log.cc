@@ -2,53 +2,201 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
+#include "cephfs/backtrace.h"
 #include "engine/envelope.h"
+#include "engine/groups.h"
+#include "engine/run.h"
+#include "planner/dirfrag_reader.h"
+#include "scan/plausibility.h"
 #include "store/omap_paging.h"
-#include "tree/dirfrag_reader.h"
 
 namespace nsrebuild::publish {
 namespace {
 
-using plan::DentryIdentity;
-using plan::DentryPosition;
-using plan::identify_dentry;
-using plan::Move;
+using planner::ObjectChange;
 
+constexpr char kListStage[] = "list_dentry_changes";
+constexpr char kWriteStage[] = "write_move_log";
+// DentryChange, under a hash of its identity.
+constexpr std::string_view kDentryChangesDataset = "dentry_changes";
 constexpr uint64_t kObjectChangesPerShard = 8192;
 constexpr uint64_t kMaxShardCount = 4096;
+constexpr uint64_t kSalvageSliceCount = 256;
+constexpr char kDamagedSlicesCounter[] = "damaged_slices";
 constexpr size_t kMaxBatchBytes = 4 << 20;
+// Every inode with a claim gets a higher version.
+constexpr uint64_t kNewDirectoryVersion = 1;
+
+// A primary head dentry is identified by its inode. Any other is identified by its directory and omap key.
+using DentryIdentity = std::pair<cephfs::InodeNumber, std::string>;
+
+uint64_t hash_identity(const DentryIdentity& identity) {
+  return XXH3_64bits_withSeed(identity.second.data(), identity.second.size(), identity.first);
+}
 
 std::string format_move_key(const DentryIdentity& identity) {
   return fmt::format("{:x}/{}", identity.first, identity.second);
 }
 
-store::ObjectId get_shard_object(const engine::JobLocation& location, uint64_t index) {
-  return {location.pool, location.rados_namespace, fmt::format("moves.{}", index)};
+store::ObjectId select_shard(const std::vector<store::ObjectId>& shards, uint64_t identity_hash) {
+  return shards[((identity_hash >> 32) * shards.size()) >> 32];
 }
 
-store::ObjectId select_shard(const engine::JobLocation& location, uint64_t shard_count,
-                             const DentryIdentity& identity) {
-  return get_shard_object(location, ((plan::hash_identity(identity) >> 32) * shard_count) >> 32);
+struct DentryChange {
+  enum Kind : uint8_t { kRemoval, kInsertion, kNewBacktrace };
+  DentryIdentity identity;
+  Kind kind = kRemoval;
+  DentryPosition position;
+  uint64_t version = 0;
+  std::string encoded_dentry;  // A removal has it only if the plan is damaged, and may lack the insertion.
+  std::optional<std::string> prior_header;
+  NSREBUILD_FIELDS(identity, kind, position, version, encoded_dentry, prior_header)
+};
+
+// Returns the removal of the dentry in `value`, or nothing if that is corrupt.
+std::optional<DentryChange> identify_dentry(const DentryPosition& position, std::string_view value) {
+  const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(position.omap_key);
+  cephfs::Dentry dentry;
+  if (!key || !scan::try_decode_dentry(value, key->last, dentry)) return std::nullopt;
+  if (!key->is_head() || !dentry.is_primary())
+    return DentryChange{.identity = {position.directory, position.omap_key}, .position = position};
+  const cephfs::Inode& inode = dentry.store.inode;
+  return DentryChange{.identity = {inode.number, ""}, .position = position, .version = inode.version};
+}
+
+void emit_dentry_changes(const ObjectChange& change, bool is_plan_damaged, engine::Output& output) {
+  const auto emit_change = [&](const DentryChange& record) {
+    output.append_record(hash_identity(record.identity), record);
+  };
+  const auto backtrace = change.xattrs.find(cephfs::kBacktraceXattr);
+  if (backtrace != change.xattrs.end() && !backtrace->second.prior)
+    emit_change({{change.inode, ""}, DentryChange::kNewBacktrace});
+  for (const auto& [omap_key, value] : change.omap) {
+    const DentryPosition position{change.inode, {static_cast<uint32_t>(change.index)}, omap_key};
+    auto removal = value.prior ? identify_dentry(position, *value.prior) : std::nullopt;
+    auto insertion = value.planned ? identify_dentry(position, *value.planned) : std::nullopt;
+    if (removal && is_plan_damaged && removal->identity.second.empty())
+      removal->encoded_dentry = *value.prior;
+    if (removal) emit_change(*removal);
+    if (!insertion) continue;
+    insertion->kind = DentryChange::kInsertion;
+    insertion->encoded_dentry = *value.planned;
+    if (!insertion->identity.second.empty())
+      insertion->prior_header = change.omap_header ? change.omap_header->prior.value_or("") : "";
+    emit_change(*insertion);
+  }
+}
+
+// A cursor cannot pass a damaged block, so the range is read in slices.
+void salvage_dentry_changes(engine::TaskContext& context) {
+  const engine::KeyRange range = context.get_range();
+  const uint64_t max_slice_length = (range.last - range.first) / kSalvageSliceCount;
+  for (engine::KeyRange slice = range;; slice.first = slice.last + 1) {
+    slice.last = slice.first + std::min(max_slice_length, range.last - slice.first);
+    try {
+      for (auto cursor = context.open_cursor(planner::kObjectChangesDataset, slice); cursor->is_valid();
+           cursor->advance()) {
+        emit_dentry_changes(deserialize<ObjectChange>(cursor->get_payload()), true,
+                            context.get_output(kDentryChangesDataset));
+      }
+    } catch (const engine::CorruptRunError&) {
+      context.add_counter(kDamagedSlicesCounter, 1);
+    }
+    if (slice.last == range.last) return;
+  }
+}
+
+// The stage's parameter says whether the plan is damaged.
+void list_dentry_changes(engine::TaskContext& context) {
+  if (deserialize<bool>(context.get_stage_parameters())) return salvage_dentry_changes(context);
+  engine::GroupReader<ObjectChange> changes(context, planner::kObjectChangesDataset);
+  engine::for_each_key_batch(context, {planner::kObjectChangesDataset}, [&](std::span<const uint64_t> keys) {
+    for (const uint64_t key : keys) {
+      changes.read_group(key, [&](const ObjectChange& change) {
+        emit_dentry_changes(change, false, context.get_output(kDentryChangesDataset));
+      });
+    }
+  });
+}
+
+// Removals sort before the insertion. Of several removed copies of an inode, the newest is the source.
+void add_dentry_change(DentryChange change, Move& move) {
+  move.lacks_backtrace |= change.kind == DentryChange::kNewBacktrace;
+  if (change.kind == DentryChange::kRemoval) {
+    if (move.source && change.version <= move.source_version) return;
+    move.source = change.position;
+    move.source_version = change.version;
+  }
+  if (change.encoded_dentry.empty()) return;
+  if (!move.source) move.source_version = change.version;
+  move.target = std::move(change.position);
+  move.planned_dentry = std::move(change.encoded_dentry);
+  move.prior_target_header = std::move(change.prior_header);
+}
+
+bool needs_log_entry(const Move& move, bool is_plan_damaged) {
+  if (move.planned_dentry.empty()) return false;
+  if (!move.source) {
+    if (is_lost_without_backtrace(move)) return true;
+    return move.source_version == kNewDirectoryVersion &&
+           cephfs::decode_dentry(move.planned_dentry).store.inode.is_directory();
+  }
+  // A large change to one object takes several writes, so only a change of one key is atomic.
+  return is_plan_damaged || move.source->tie_fields() != move.target.tie_fields();
+}
+
+struct WriteStage {
+  std::vector<store::ObjectId> shards;  // Each has a contiguous key range, so a task writes to few of them.
+  bool is_plan_damaged = false;
+  NSREBUILD_FIELDS(shards, is_plan_damaged)
+};
+
+void write_move_log_range(engine::TaskContext& context) {
+  const auto stage = deserialize<WriteStage>(context.get_stage_parameters());
+  engine::GroupReader<DentryChange> changes(context, kDentryChangesDataset);
+  store::WriteRequest request;
+  size_t request_bytes = 0;
+  const auto flush_request = [&] {
+    if (std::exchange(request_bytes, 0) > 0) context.get_store().write_object(std::exchange(request, {}));
+  };
+  engine::for_each_key_batch(context, {kDentryChangesDataset}, [&](std::span<const uint64_t> keys) {
+    for (const uint64_t key : keys) {
+      std::map<DentryIdentity, Move> moves;
+      changes.read_group(key, [&](DentryChange&& change) {
+        Move& move = moves[change.identity];
+        add_dentry_change(std::move(change), move);
+      });
+      const store::ObjectId shard = select_shard(stage.shards, key);
+      for (const auto& [identity, move] : moves) {
+        if (!needs_log_entry(move, stage.is_plan_damaged)) continue;
+        if (request.object != shard || request_bytes >= kMaxBatchBytes) flush_request();
+        request.object = shard;
+        std::string value = engine::encode_record(move);
+        request_bytes += value.size();
+        request.set_omap.emplace(format_move_key(identity), std::move(value));
+      }
+    }
+    flush_request();
+  });
 }
 
 store::ObjectId get_position_object(store::PoolId metadata_pool, const DentryPosition& position) {
-  return tree::get_dirfrag_object(metadata_pool, {position.directory, position.frag});
+  return planner::get_dirfrag_object(metadata_pool, {position.directory, position.frag});
 }
 
-bool is_move_unfinished(const Move& move, store::PoolId metadata_pool, const tree::ReadBatch& reads) {
+bool is_move_unfinished(const Move& move, store::PoolId metadata_pool, const planner::ReadBatch& reads) {
   const DentryIdentity identity = identify_dentry(move.target, move.planned_dentry).value().identity;
   const auto holds_dentry = [&](const DentryPosition& position) {
-    const std::string* value = tree::find_omap_value(
+    const std::string* value = planner::find_omap_value(
         reads.get_result(get_position_object(metadata_pool, position)), position.omap_key);
     const auto stored = value != nullptr ? identify_dentry(position, *value) : std::nullopt;
     return stored && stored->identity == identity && stored->version >= move.source_version;
   };
-  if (holds_dentry(move.target)) return false;
-  if (move.source && holds_dentry(*move.source) && std::ranges::all_of(move.tied_sources, holds_dentry))
-    return false;
+  if (holds_dentry(move.target) || (move.source && holds_dentry(*move.source))) return false;
   // Such a dentry has no version. If its target was written, a client has removed it since.
   return !move.prior_target_header ||
          move.prior_target_header ==
@@ -57,36 +205,53 @@ bool is_move_unfinished(const Move& move, store::PoolId metadata_pool, const tre
 
 }  // namespace
 
-uint64_t count_move_log_shards(const job::RecoveryJob& job) {
-  return std::min(job.read_plan_summary().value().object_change_count / kObjectChangesPerShard + 1,
-                  kMaxShardCount);
+bool is_lost_without_backtrace(const Move& move) {
+  if (!move.lacks_backtrace) return false;
+  const cephfs::Inode inode = cephfs::decode_dentry(move.planned_dentry).store.inode;
+  return move.target.omap_key.starts_with(fmt::format("{:x}.", inode.number));
+}
+
+void register_move_log_tasks(engine::TaskRegistry& registry) {
+  registry[kListStage] = list_dentry_changes;
+  registry[kWriteStage] = write_move_log_range;
+}
+
+void write_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
+                    const std::string& progress_phase, bool is_plan_damaged) {
+  engine::StageResult result = runner.run_stage({.name = kListStage,
+                                                 .function = kListStage,
+                                                 .phase = progress_phase,
+                                                 .parameters = serialize(is_plan_damaged),
+                                                 .inputs = {std::string(planner::kObjectChangesDataset)},
+                                                 .record_cost_us = 10});
+  if (result.counters[kDamagedSlicesCounter] > 0) {
+    spdlog::warn(
+        "job {} has no move log, so inodes that the damaged part of its plan was moving may lose their "
+        "attributes",
+        job.get_number());
+  }
+  runner.run_stage({.name = kWriteStage,
+                    .function = kWriteStage,
+                    .phase = progress_phase,
+                    .parameters = serialize(WriteStage{list_move_log_shards(job), is_plan_damaged}),
+                    .inputs = {std::string(kDentryChangesDataset)},
+                    .record_cost_us = 10});
 }
 
 std::vector<store::ObjectId> list_move_log_shards(const job::RecoveryJob& job) {
-  std::vector<store::ObjectId> shards(count_move_log_shards(job));
+  const uint64_t change_count = job.read_plan_summary().value().object_change_count;
+  std::vector<store::ObjectId> shards(std::min(change_count / kObjectChangesPerShard + 1, kMaxShardCount));
   for (size_t index = 0; index < shards.size(); ++index)
-    shards[index] = get_shard_object(job.get_location(), index);
+    shards[index] = {job.get_location().pool, job.get_location().rados_namespace,
+                     fmt::format("moves.{}", index)};
   return shards;
-}
-
-void MoveLogWriter::add_move(const plan::IdentifiedMove& move) {
-  store::ObjectId shard = select_shard(location_, shard_count_, move.identity);
-  if (request_.object != shard || request_bytes_ >= kMaxBatchBytes) flush_moves();
-  request_.object = std::move(shard);
-  std::string value = engine::encode_record(move.move);
-  request_bytes_ += value.size();
-  request_.set_omap.emplace(format_move_key(move.identity), std::move(value));
-}
-
-void MoveLogWriter::flush_moves() {
-  if (std::exchange(request_bytes_, 0) > 0) store_.write_object(std::exchange(request_, {}));
 }
 
 std::optional<DentryPosition> find_move_source(const job::RecoveryJob& job, cephfs::InodeNumber inode) {
   const DentryIdentity identity{inode, ""};
-  const store::ReadResult stored = job.get_store().read_object(
-      {.object = select_shard(job.get_location(), count_move_log_shards(job), identity),
-       .omap_keys = {format_move_key(identity)}});
+  const store::ReadResult stored =
+      job.get_store().read_object({.object = select_shard(list_move_log_shards(job), hash_identity(identity)),
+                                   .omap_keys = {format_move_key(identity)}});
   if (stored.omap.empty()) return std::nullopt;
   return engine::decode_record<Move>(stored.omap.front().second).value_or(Move{}).source;
 }
@@ -96,7 +261,7 @@ void for_each_unfinished_move(store::ObjectReader& reader, store::PoolId metadat
   std::vector<Move> batch;
   size_t batch_bytes = 0;
   const auto flush_batch = [&] {
-    tree::ReadBatch reads;
+    planner::ReadBatch reads;
     const auto request_position = [&](const DentryPosition& position) {
       store::ReadRequest& request = reads.get_request(get_position_object(metadata_pool, position));
       request.omap_header = true;
@@ -105,7 +270,6 @@ void for_each_unfinished_move(store::ObjectReader& reader, store::PoolId metadat
     for (const Move& move : batch) {
       request_position(move.target);
       if (move.source) request_position(*move.source);
-      std::ranges::for_each(move.tied_sources, request_position);
     }
     reads.execute(reader);
     for (const Move& move : std::exchange(batch, {})) {

@@ -5,13 +5,16 @@
 #include <string>
 
 #include "engine/stage.h"
-#include "job/staleness.h"
+#include "job/fence_check.h"
 #include "publish/object_writer.h"
 #include "publish/selection.h"
 
 namespace nsrebuild::publish {
 
-// Whether an object of plan::kSystemChangesDataset belongs to a journal, its pointer or a purge queue.
+// ObjectChange: the journals, purge queues and tables. It is sealed with the plan.
+constexpr std::string_view kSystemChangesDataset = "plan_system_objects";
+
+// Whether an object of kSystemChangesDataset belongs to a journal, its pointer or a purge queue.
 bool is_log_object(const store::ObjectId& object);
 
 enum class ObjectScope : uint8_t {
@@ -19,10 +22,8 @@ enum class ObjectScope : uint8_t {
   kDirectories,  // The objects of planned directories, and all objects in data pools.
   kStatistics,   // The objects that kDirectories omits.
   kSubtree,      // The objects of the planned directories in `subtree`.
-  kLogs,         // Of plan::kSystemChangesDataset: see is_log_object.
-  kTables,       // The objects that kLogs and kInterlock omit.
-  kCreations,    // The objects that did not exist.
-  kInterlock,    // See removes_mds_interlock.
+  kLogs,         // Of kSystemChangesDataset: see is_log_object.
+  kTables,       // The objects that kLogs omits.
 };
 
 struct ObjectStage {
@@ -34,14 +35,10 @@ struct ObjectStage {
   NSREBUILD_FIELDS(dataset, mode, required_phase, scope, subtree)
 };
 
-void register_object_task(engine::TaskRegistry& registry,
-                          const std::shared_ptr<job::StalenessCheck>& staleness_check);
+void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence);
 
-void run_object_stage(engine::StageRunner& runner, const job::RecoveryJob& job, const std::string& name,
-                      const std::string& progress_label, const ObjectStage& stage);
-
-// Ends a publication that was interrupted. No manifest has the objects that the job has created, so their
-// removal by another program goes unnoticed. This creates them again.
-void restore_created_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+// `progress_phase` is StageSpec::phase.
+void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_phase,
+                      const ObjectStage& stage);
 
 }  // namespace nsrebuild::publish

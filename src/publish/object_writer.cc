@@ -9,8 +9,8 @@
 namespace nsrebuild::publish {
 namespace {
 
-using plan::ObjectChange;
-using plan::ValueChange;
+using planner::ObjectChange;
+using planner::ValueChange;
 using Side = std::optional<std::string> ValueChange::*;
 
 // The state of an object, compared with the values that one change lists.
@@ -146,30 +146,28 @@ class BatchWriter {
   // A guard fails only after another process's write, so the rounds end.
   void flush_changes() {
     while (!pending_.empty()) {
-      const bool has_read = read_objects();
+      read_objects();
       for (PendingChange& pending : pending_) {
         pending.action = choose_action(*pending.change, *pending.observation, mode_);
       }
       std::erase_if(pending_, [](const PendingChange& pending) { return pending.action == Action::kNone; });
-      if (has_read && filter_ && !pending_.empty()) remove_skipped_changes();
       write_objects();
     }
   }
 
  private:
-  // Returns whether any object had to be read.
-  bool read_objects() {
+  void read_objects() {
     std::vector<store::ReadRequest> requests;
     for (const PendingChange& pending : pending_) {
       if (!pending.observation) requests.push_back(make_read_request(*pending.change));
     }
-    if (requests.empty()) return false;
+    if (requests.empty()) return;
     const std::vector<store::ReadResult> results = writer_.get_job().get_store().read_batch(requests);
     auto result = results.begin();
     for (PendingChange& pending : pending_) {
       if (!pending.observation) pending.observation = observe_object(*pending.change, *result++);
     }
-    return true;
+    if (filter_) remove_skipped_changes();
   }
 
   void remove_skipped_changes() {

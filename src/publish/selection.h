@@ -8,7 +8,7 @@
 #include <string>
 
 #include "engine/task.h"
-#include "plan/plan.h"
+#include "planner/plan.h"
 
 namespace nsrebuild::publish {
 

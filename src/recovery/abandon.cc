@@ -4,20 +4,19 @@
 #include <spdlog/spdlog.h>
 
 #include "engine/run.h"
-#include "publish/earlier_move_log.h"
-#include "publish/log_reset.h"
+#include "mount/write_log.h"
+#include "publish/mount_lease.h"
 #include "publish/move_log.h"
 #include "publish/object_stage.h"
+#include "recovery/log_reset.h"
 #include "recovery/undo.h"
-#include "transaction/mount_lease.h"
-#include "transaction/write_log.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
 using job::Phase;
 
-constexpr char kProgressLabel[] = "undo";
+constexpr char kPhase[] = "undo";
 constexpr char kCheckFunction[] = "check_undo_images";
 constexpr char kCountFunction[] = "count_unfinished_moves";
 constexpr std::string_view kAttemptCountValue = "retirement_attempt_count";
@@ -26,7 +25,7 @@ constexpr char kMovesCounter[] = "moves";
 
 void check_undo_images(engine::TaskContext& context) {
   try {
-    for (const std::string_view dataset : {plan::kSystemChangesDataset, plan::kObjectChangesDataset}) {
+    for (const std::string_view dataset : {publish::kSystemChangesDataset, planner::kObjectChangesDataset}) {
       const auto cursor = context.open_cursor(dataset, context.get_range());
       while (cursor->is_valid()) cursor->advance();
     }
@@ -39,8 +38,8 @@ bool are_undo_images_readable(engine::StageRunner& runner, uint64_t attempt) {
   engine::StageResult result = runner.run_stage(
       {.name = fmt::format("{}.{}", kCheckFunction, attempt),
        .function = kCheckFunction,
-       .progress_label = kProgressLabel,
-       .inputs = {std::string(plan::kSystemChangesDataset), std::string(plan::kObjectChangesDataset)},
+       .phase = kPhase,
+       .inputs = {std::string(publish::kSystemChangesDataset), std::string(planner::kObjectChangesDataset)},
        .record_cost_us = 2});
   return result.counters[kDamagedRangesCounter] == 0;
 }
@@ -49,13 +48,13 @@ void count_shard_moves(engine::TaskContext& context) {
   publish::for_each_unfinished_move(
       context.get_store(), deserialize<store::PoolId>(context.get_stage_parameters()),
       deserialize<store::ObjectId>(context.get_task_parameters()),
-      [&](const plan::Move& move) { context.add_counter(kMovesCounter, move.source ? 1 : 0); });
+      [&](const publish::Move& move) { context.add_counter(kMovesCounter, move.source ? 1 : 0); });
 }
 
 uint64_t count_unfinished_moves(engine::StageRunner& runner, const job::RecoveryJob& job, uint64_t attempt) {
   engine::StageSpec stage{.name = fmt::format("{}.{}", kCountFunction, attempt),
                           .function = kCountFunction,
-                          .progress_label = kProgressLabel,
+                          .phase = kPhase,
                           .parameters = serialize(job.get_parameters().settings.metadata_pool)};
   for (const store::ObjectId& shard : publish::list_move_log_shards(job))
     stage.tasks.push_back({serialize(shard), {0, 0}, "", "object " + shard.name});
@@ -76,9 +75,8 @@ void complete_partial_writes(const job::RecoveryJob& job, const job::Control& co
         ExitCode::kRefused);
   });
   if (control.has_client_writes)
-    transaction::replay_write_log(writer,
-                                  job.find_stale_reason(filesystem) && publish::may_have_served_clients(job));
-  if (control.has_complete_tree) publish::complete_log_reset(writer);
+    mount::replay_write_log(writer, job.find_stale_reason(filesystem) && may_have_served_clients(job));
+  if (control.has_complete_tree) complete_log_reset(writer);
 }
 
 }  // namespace
@@ -99,7 +97,7 @@ job::Control mark_abandoned(const job::RecoveryJob& job, Phase observed_phase) {
     }
     current.interrupt_repair(current.has_writes() ? Phase::kAbandoned : Phase::kRetired);
   });
-  transaction::revoke_mount_lease(job);
+  publish::revoke_mount_lease(job.get_control_object(), job.get_backend().cluster);
   return control;
 }
 
@@ -110,16 +108,16 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
   // The plan and the filesystem may change between attempts, so each attempt checks them in new stages.
   const uint64_t attempt = coordinator.increment_value(kAttemptCountValue);
   const bool is_readable = are_undo_images_readable(coordinator, attempt);
-  if (control.has_started_publication)
-    publish::write_missing_move_log(coordinator, job, kProgressLabel, !is_readable);
-  if (is_readable) publish::record_log_reset(coordinator, kProgressLabel);
+  // A job of format 1 has published without a move log.
+  if (control.has_started_publication) publish::write_move_log(coordinator, job, kPhase, !is_readable);
+  if (is_readable) record_log_reset(coordinator, job, kPhase);
 
   const store::FilesystemInfo filesystem =
       job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
   std::optional<std::string> keep_reason = job.find_stale_reason(filesystem);
   if (control.has_client_writes) keep_reason = "a client has written through `nsrebuild mount`";
   if (!is_readable) keep_reason = "its undo images are damaged";
-  if (!keep_reason && publish::has_modified_logs(job))
+  if (!keep_reason && has_modified_logs(job))
     keep_reason = "another program has written to a journal or purge queue";
   // Format 1 created a successor without retiring the job. The filesystem then belongs to the successor.
   const bool may_write = job.is_newest();
@@ -132,17 +130,13 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
         job.get_number(), *keep_reason);
     complete_partial_writes(job, control, filesystem);
     if (is_readable)
-      visit_planned_objects(coordinator, job, "invalidate", publish::WriteMode::kInvalidate,
-                            Phase::kAbandoned);
+      visit_planned_objects(coordinator, "invalidate", publish::WriteMode::kInvalidate, Phase::kAbandoned);
   }
 
   const bool holds_evidence = control.has_client_writes || (may_write && keep_reason) ||
                               count_unfinished_moves(coordinator, job, attempt) > 0;
   control_object.update_control([&](job::Control& current) {
-    if (current.phase == Phase::kAbandoned) {
-      current.holds_evidence = holds_evidence;
-      current.has_partial_publication = keep_reason && is_readable;
-    }
+    if (current.phase == Phase::kAbandoned) current.holds_evidence = holds_evidence;
     current.phase = Phase::kRetired;
   });
 }

@@ -10,7 +10,6 @@
 
 #include "recovery/recovery.h"
 #include "recovery/verification.h"
-#include "scan/device_client.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -90,12 +89,6 @@ class JobTracker {
   const std::unique_ptr<engine::Thread> thread_;
 };
 
-// The access can change from one job to the next.
-engine::WorkerOptions add_device_access(engine::WorkerOptions options, const job::Backend& backend) {
-  if (backend.devices != nullptr) options.device_reader_count = backend.devices->count_reader_slots();
-  return options;
-}
-
 // Returns after options.should_stop, or if the state pool or the filesystem is deleted.
 void serve_state_pool(const job::Backend& backend, const job::JobSelector& selector,
                       const engine::WorkerOptions& options) {
@@ -113,7 +106,7 @@ void serve_state_pool(const job::Backend& backend, const job::JobSelector& selec
   verifier_options.should_stop = [&] { return is_returning || options.should_stop(); };
   const auto verifier = backend.runtime.start_thread([&] {
     for (; !is_returning; verifier_wakeup->wait_for(kMonitorQueryInterval)) {
-      serve_verification(backend, *counter, add_device_access(verifier_options, backend));
+      serve_verification(backend, *counter, verifier_options);
     }
   });
   const absl::Cleanup stop_verifier = [&] {
@@ -129,7 +122,7 @@ void serve_state_pool(const job::Backend& backend, const job::JobSelector& selec
     };
     if (const auto job = job::RecoveryJob::find_by_number(backend, *counter, number)) {
       spdlog::info("serving job {} of filesystem '{}'", number, selector.filesystem_name);
-      job->get_engine_job().run_agent(make_program(*job), add_device_access(job_options, backend));
+      job->get_engine_job().run_agent(make_program(*job), job_options);
     }
     while (!job_options.should_stop()) job_wakeup->wait_for(kStopPollInterval);
   }
@@ -144,12 +137,10 @@ void serve_jobs(const job::Backend& backend, const job::JobSelector& selector,
       kPoolPollIntervalPerOsd * backend.cluster.count_up_osds(), kMinPoolPollInterval, kMaxPoolPollInterval);
   spdlog::info("agent on host '{}' is ready for jobs of filesystem '{}'", options.host,
                selector.filesystem_name);
-  // An agent's key may not permit the pool that the job::StatePointer names.
-  const job::JobSelector own_pool_selector{selector.filesystem_name, selector.get_state_pool_name()};
   while (!options.should_stop()) {
     try {
       if (backend.cluster.has_pool(selector.get_state_pool_name()))
-        serve_state_pool(backend, own_pool_selector, options);
+        serve_state_pool(backend, selector, options);
     } catch (const store::StoreError& error) {
       if (is_permanent(error)) throw;
       spdlog::warn("{}; retrying", error.what());

@@ -4,19 +4,19 @@
 
 #include <set>
 
-#include "evidence/plausibility.h"
+#include "mount/node.h"
+#include "mount/write_log.h"
+#include "planner/dirfrag_reader.h"
 #include "publish/move_log.h"
 #include "scan/evidence_writer.h"
+#include "scan/plausibility.h"
 #include "store/omap_paging.h"
-#include "transaction/write_log.h"
-#include "tree/dirfrag_reader.h"
-#include "tree/node.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
 using cephfs::InodeNumber;
-using evidence::InheritedDentry;
+using merge::InheritedDentry;
 
 // The parameter of each stage is the metadata pool.
 constexpr char kMovesStage[] = "scan_unfinished_moves";
@@ -26,19 +26,20 @@ constexpr size_t kDirectoriesPerTask = 1024;
 constexpr size_t kNamesPerRead = 1024;
 
 void write_inherited_dentry(engine::TaskContext& context, InodeNumber inode, const InheritedDentry& record) {
-  scan::EvidenceWriter writer(context.get_output(evidence::kEvidenceDataset));
+  scan::EvidenceWriter writer(context.get_output(merge::kEvidenceDataset));
   writer.write_record(inode, record);
   if (!cephfs::is_stray_directory(record.parent))
-    writer.write_record(record.parent, evidence::ParentReference{});
+    writer.write_record(record.parent, merge::ParentReference{});
 }
 
 // A remote dentry that only a journal has must be newer than its dirfrag.
-uint64_t read_next_fnode_version(store::ObjectReader& reader, store::PoolId pool, const plan::Move& move) {
+uint64_t read_next_fnode_version(store::ObjectReader& reader, store::PoolId pool, const publish::Move& move) {
   uint64_t version = 0;
-  for (const plan::DentryPosition& position : {move.source.value(), move.target}) {
-    const store::ReadResult stored = reader.read_object(
-        {.object = tree::get_dirfrag_object(pool, {position.directory, position.frag}), .omap_header = true});
-    if (const auto fnode = evidence::try_decode_fnode(stored.omap_header))
+  for (const publish::DentryPosition& position : {move.source.value(), move.target}) {
+    const store::ReadResult stored =
+        reader.read_object({.object = planner::get_dirfrag_object(pool, {position.directory, position.frag}),
+                            .omap_header = true});
+    if (const auto fnode = scan::try_decode_fnode(stored.omap_header))
       version = std::max(version, fnode->version);
   }
   return version + 1;
@@ -53,20 +54,17 @@ struct MoveLogTask {
 void scan_unfinished_moves(engine::TaskContext& context) {
   const auto task = deserialize<MoveLogTask>(context.get_task_parameters());
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
-  const auto inherit_move = [&](const plan::Move& move) {
+  const auto inherit_move = [&](const publish::Move& move) {
     const cephfs::DentryKey key = cephfs::parse_dentry_key(move.target.omap_key).value();
     const cephfs::Dentry dentry = cephfs::decode_dentry(move.planned_dentry);
     const InodeNumber inode = dentry.get_inode_number();
     if (!key.is_head()) {
-      scan::EvidenceWriter writer(context.get_output(evidence::kEvidenceDataset));
-      writer.write_record(
-          move.target.directory,
-          evidence::JournalSnapshotDentry{std::string(key.name), key.last, 0, move.planned_dentry});
-      if (dentry.is_primary()) writer.write_record(inode, evidence::SnapshotReference{});
+      scan::EvidenceWriter writer(context.get_output(merge::kEvidenceDataset));
+      writer.write_record(move.target.directory, merge::JournalSnapshotDentry{std::string(key.name), key.last,
+                                                                              0, move.planned_dentry});
+      if (dentry.is_primary()) writer.write_record(inode, merge::SnapshotReference{});
     } else if (inode != 0) {
-      const bool is_lost = plan::is_lost_without_backtrace(move);
-      // A tied source that remains is no newer copy.
-      const uint64_t outdating_version = move.source_version + (move.tied_sources.empty() ? 0 : 1);
+      const bool is_lost = publish::is_lost_without_backtrace(move);
       write_inherited_dentry(
           context, inode,
           {.kind = InheritedDentry::kMoved,
@@ -74,7 +72,7 @@ void scan_unfinished_moves(engine::TaskContext& context) {
            .name = std::string(key.name),
            .version = dentry.is_primary() ? dentry.store.inode.version
                                           : read_next_fnode_version(context.get_store(), pool, move),
-           .source_version = is_lost ? dentry.store.inode.version : outdating_version,
+           .source_version = is_lost ? dentry.store.inode.version : move.source_version,
            .proves_existence = is_lost || (move.source && move.lacks_backtrace),
            .encoded_dentry = move.planned_dentry,
            .job_number = task.job_number});
@@ -88,11 +86,11 @@ void scan_mount_orphans(engine::TaskContext& context) {
   for (const auto& object : deserialize<std::vector<store::ObjectId>>(context.get_task_parameters())) {
     store::for_each_omap_entry(context.get_store(), object, "", [&](const std::string&, std::string& value) {
       cephfs::Dentry dentry;
-      if (!evidence::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) || !dentry.is_primary()) return;
+      if (!scan::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) || !dentry.is_primary()) return;
       const cephfs::Inode& inode = dentry.store.inode;
       write_inherited_dentry(context, inode.number,
                              {.kind = InheritedDentry::kUnlinkedByMount,
-                              .parent = tree::get_orphan_stray_directory(inode.number),
+                              .parent = mount::get_orphan_stray_directory(inode.number),
                               .name = cephfs::format_stray_dentry_name(inode.number),
                               .version = inode.version,
                               .source_version = inode.version,
@@ -110,21 +108,21 @@ class MountNameScanner {
 
   // The task's parameters are the keys of directories that a mount has modified.
   void scan_directories() {
-    static_assert(evidence::get_evidence_tag<evidence::FragmentSummary>() <
-                  evidence::get_evidence_tag<evidence::JournalNull>());
+    static_assert(merge::get_evidence_tag<merge::FragmentSummary>() <
+                  merge::get_evidence_tag<merge::JournalNull>());
     const auto keys = deserialize<std::vector<uint64_t>>(context_.get_task_parameters());
-    context_.open_table(evidence::kEvidenceDataset)
+    context_.open_table(merge::kEvidenceDataset)
         ->lookup_keys(keys, [&](uint64_t key, std::string_view payload) {
-          if (evidence::get_key_inode(key) != directory_) {
+          if (merge::get_key_inode(key) != directory_) {
             flush_names();
             frags_.clear();
-            directory_ = evidence::get_key_inode(key);
+            directory_ = merge::get_key_inode(key);
           }
           const auto tag = static_cast<uint8_t>(payload.front());
-          if (tag == evidence::get_evidence_tag<evidence::FragmentSummary>()) {
-            frags_.push_back(deserialize<evidence::FragmentSummary>(payload.substr(1)).frag);
-          } else if (tag == evidence::get_evidence_tag<evidence::JournalNull>()) {
-            const auto null_dentry = deserialize<evidence::JournalNull>(payload.substr(1));
+          if (tag == merge::get_evidence_tag<merge::FragmentSummary>()) {
+            frags_.push_back(deserialize<merge::FragmentSummary>(payload.substr(1)).frag);
+          } else if (tag == merge::get_evidence_tag<merge::JournalNull>()) {
+            const auto null_dentry = deserialize<merge::JournalNull>(payload.substr(1));
             uint64_t& version = null_versions_[cephfs::format_dentry_key(null_dentry.name)];
             version = std::max(version, null_dentry.version);
             if (null_versions_.size() == kNamesPerRead) flush_names();
@@ -139,12 +137,11 @@ class MountNameScanner {
     store::ReadRequest request;
     for (const auto& [omap_key, version] : null_versions_) request.omap_keys.push_back(omap_key);
     for (const cephfs::Frag frag : frags_) {
-      request.object = tree::get_dirfrag_object(pool_, {directory_, frag});
+      request.object = planner::get_dirfrag_object(pool_, {directory_, frag});
       for (const auto& [omap_key, value] : context_.get_store().read_object(request).omap) {
         const uint64_t null_version = null_versions_.at(omap_key);
         cephfs::Dentry dentry;
-        if (!evidence::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) ||
-            dentry.get_inode_number() == 0)
+        if (!scan::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) || dentry.get_inode_number() == 0)
           continue;
         if (dentry.is_primary() && dentry.store.inode.version >= null_version) continue;
         write_inherited_dentry(context_, dentry.get_inode_number(),
@@ -167,11 +164,11 @@ class MountNameScanner {
 
 void add_orphan_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks) {
   constexpr uint32_t kObjectsPerTask = 16;
-  static_assert(tree::kOrphanDirectoryCount % kObjectsPerTask == 0);
+  static_assert(mount::kOrphanDirectoryCount % kObjectsPerTask == 0);
   std::vector<store::ObjectId> objects;
-  for (uint32_t index = 0; index < tree::kOrphanDirectoryCount; ++index) {
+  for (uint32_t index = 0; index < mount::kOrphanDirectoryCount; ++index) {
     objects.push_back(
-        tree::get_orphan_directory_object(job.get_location(), tree::kFirstOrphanDirectory + index));
+        mount::get_orphan_directory_object(job.get_location(), mount::kFirstOrphanDirectory + index));
     if (objects.size() < kObjectsPerTask) continue;
     tasks.push_back(
         {serialize(std::exchange(objects, {})), {0, 0}, "", fmt::format("job {}", job.get_number())});
@@ -224,18 +221,18 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
       moves.tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", task.job_number)});
     }
     bool has_orphans = false;
-    for (const InodeNumber directory : transaction::read_modified_directories(
+    for (const InodeNumber directory : mount::read_modified_directories(
              job.get_backend().store, predecessor.get_control_object().get_object_id(), has_orphans)) {
-      directory_keys.insert(evidence::get_inode_key(directory));
+      directory_keys.insert(merge::get_inode_key(directory));
     }
     if (has_orphans) add_orphan_tasks(predecessor, orphans.tasks);
   }
   engine::StageSpec names{.name = kNamesStage,
-                          .side_inputs = {std::string(evidence::kEvidenceDataset)},
+                          .side_inputs = {std::string(merge::kEvidenceDataset)},
                           .tasks = make_name_tasks(directory_keys)};
   for (engine::StageSpec* stage : {&names, &moves, &orphans}) {
-    stage->outputs = {evidence::kEvidenceDataset};
-    stage->progress_label = "scan";
+    stage->function = stage->name;
+    stage->phase = "scan";
     stage->parameters = serialize(job.get_parameters().settings.metadata_pool);
     if (!stage->tasks.empty()) runner.run_stage(*stage);
   }

@@ -16,8 +16,8 @@ bool ignores_predecessors(const job::RecoveryJob& job);
 
 void register_inherited_evidence_tasks(engine::TaskRegistry& registry);
 
-// Appends the predecessors' unfinished moves and the effects of their mounts to evidence::kEvidenceDataset.
-// Runs after the scan.
+// Appends the predecessors' unfinished moves and the effects of their mounts to merge::kEvidenceDataset. Runs
+// after the scan.
 void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::recovery

@@ -4,60 +4,48 @@
 
 #include "engine/envelope.h"
 #include "engine/failure.h"
-#include "job/own_writes.h"
-#include "job/staleness.h"
-#include "recovery/change_attribution.h"
-#include "recovery/created_objects.h"
-#include "recovery/pool_versions.h"
+#include "job/fence_check.h"
+#include "recovery/concurrency.h"
 #include "recovery/recovery.h"
 #include "scan/pool_comparison.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
-constexpr char kProgressLabel[] = "check";
+constexpr char kPhase[] = "check";
 constexpr char kOutsideWriteValue[] = "outside_write";
-constexpr char kTargetValue[] = "comparison_target";
 
-// A point of a job at which it records the state of the pools.
+// A point of a job after which it writes nothing to the filesystem for some time.
 struct BaselinePoint {
   std::string_view value_name;
   std::string_view description;
   std::vector<std::string> format_1_object_names;  // Latest first.
 };
-const BaselinePoint kScanStart{
-    job::kScanBaselineValue, "the scan began", {"pool_versions.1", "pool_versions.0"}};
+const BaselinePoint kScanStart{"scan_baseline", "the scan began", {"pool_versions.1", "pool_versions.0"}};
 const BaselinePoint kRepairEnd{"repair_baseline", "the repair ended", {"pool_versions.2"}};
 
-scan::PoolBaseline query_baseline(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                  std::string manifest_dataset, const char* progress_label = kProgressLabel) {
-  const uint64_t epoch = job.get_backend().cluster.wait_for_latest_osd_map();
-  return {epoch, query_pool_versions(coordinator, job, epoch, progress_label), std::move(manifest_dataset)};
+// Returns null if the job's own writes may have outdated every baseline.
+const BaselinePoint* find_current_point(const job::RecoveryJob& job) {
+  const job::Control control = job.get_control_object().read_control();
+  if (control.phase == job::Phase::kRepaired) return &kRepairEnd;
+  return control.has_writes() ? nullptr : &kScanStart;
 }
 
-struct ComparisonTarget {
-  std::string continuity;  // engine::kContinuityValue.
-  std::string point_name;
-  scan::PoolBaseline state;
-  NSREBUILD_FIELDS(continuity, point_name, state)
-};
-
-// Returns the state that the pools are compared at. After a takeover it is that of the previous coordinator:
-// the job and its mounts keep changing the versions, so each coordinator would otherwise start again.
-scan::PoolBaseline select_target(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                 const BaselinePoint& point, const std::string& manifest_dataset) {
-  const std::string continuity = coordinator.get_value(engine::kContinuityValue).value_or("");
-  // Until the plan is sealed, a takeover may scan objects again.
-  if (const auto stored = coordinator.get_value(kTargetValue);
-      stored && coordinator.get_value(job::kPlanValue)) {
-    auto target = deserialize<ComparisonTarget>(*stored);
-    if (target.continuity == continuity && target.point_name == point.value_name)
-      return std::move(target.state);
+scan::PoolVersions query_pool_versions(const job::RecoveryJob& job) {
+  const merge::Settings& settings = job.get_parameters().settings;
+  scan::PoolVersions versions{{settings.metadata_pool, {}}};
+  for (const store::PoolId pool : settings.data_pools) versions[pool];
+  std::vector<std::function<void()>> queries;
+  for (auto& entry : versions) {
+    queries.emplace_back([&] { entry.second = job.get_backend().cluster.query_pg_versions(entry.first); });
   }
-  ComparisonTarget target{continuity, std::string(point.value_name),
-                          query_baseline(coordinator, job, manifest_dataset)};
-  coordinator.set_value(kTargetValue, serialize(target));
-  return std::move(target.state);
+  run_concurrently(job.get_backend().runtime, queries);
+  return versions;
+}
+
+scan::PoolBaseline query_baseline(const job::RecoveryJob& job, std::string manifest_dataset) {
+  return {job.get_backend().cluster.wait_for_latest_osd_map(), query_pool_versions(job),
+          std::move(manifest_dataset)};
 }
 
 // A baseline of format 1 has no manifests.
@@ -78,71 +66,22 @@ std::optional<scan::PoolBaseline> read_baseline(const job::RecoveryJob& job, con
   return std::nullopt;
 }
 
-// Returns null once an MDS may have written, or the job is being undone or replaced.
-const BaselinePoint* find_current_point(const job::RecoveryJob& job) {
-  const job::Phase phase = job.get_control_object().read_control().phase;
-  if (phase > job::Phase::kRepaired) return nullptr;
-  // Only a repair that is meant to stay offline records its end.
-  return phase == job::Phase::kRepaired && read_baseline(job, kRepairEnd) ? &kRepairEnd : &kScanStart;
-}
-
 scan::PoolComparison make_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                      const scan::PoolVersions& versions) {
-  return {coordinator,
-          job.get_backend().cluster,
-          job.get_parameters().settings,
-          job.get_parameters().scan_options,
-          kProgressLabel,
-          versions};
-}
-
-// For a baseline with the versions of the repair's end and the manifest of the scan. Every write since is an
-// outside one, but an object of the manifest may have been removed by the plan.
-std::optional<scan::ChangedObject> find_change_since_repair(engine::Coordinator& coordinator,
-                                                            const std::string& changes_dataset) {
-  for (const auto cursor = coordinator.open_cursor(changes_dataset, {}); cursor->is_valid();
-       cursor->advance()) {
-    if (auto change = deserialize<scan::ChangedObject>(cursor->get_payload()); !change.is_removed)
-      return change;
-  }
-  if (auto change = find_outside_change(coordinator, changes_dataset, kProgressLabel)) return change;
-  return find_missing_created_object(coordinator, changes_dataset, kProgressLabel);
-}
-
-// A mount may start to write during the comparison.
-std::optional<scan::ChangedObject> find_changed_object(engine::Coordinator& coordinator,
-                                                       const job::RecoveryJob& job,
-                                                       const BaselinePoint& point,
-                                                       const scan::PoolBaseline& recorded,
-                                                       const scan::PoolVersions& versions) {
-  const scan::PoolComparison comparison = make_comparison(coordinator, job, versions);
-  if (&point == &kRepairEnd && recorded.manifest_dataset == scan::kManifestDataset)
-    return find_change_since_repair(coordinator, comparison.list_changed_objects(recorded, true));
-  const auto has_own_writes = [&] {
-    return &point == &kScanStart && job.get_control_object().read_control().has_writes();
-  };
-  if (!has_own_writes()) {
-    auto change = scan::read_first_change(coordinator, comparison.list_changed_objects(recorded, false));
-    if (!has_own_writes()) return change;
-  }
-  return find_outside_change(coordinator, comparison.list_changed_objects(recorded, true), kProgressLabel);
+  return {coordinator, job.get_backend().cluster, job.get_parameters().settings, kPhase, versions};
 }
 
 std::optional<std::string> describe_change(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                           const BaselinePoint& point, bool omits_data_pools) {
+                                           const BaselinePoint& point) {
   const std::optional<scan::PoolBaseline> recorded = read_baseline(job, point);
+  if (!recorded && &point == &kRepairEnd) return std::nullopt;  // The repair was not meant to stay offline.
   if (!recorded) return "its record of the PG versions has been lost";
-  scan::PoolBaseline current = select_target(coordinator, job, point, recorded->manifest_dataset);
-  if (omits_data_pools && job.get_control_object().read_control().has_writes()) {
-    current.osd_map_epoch = recorded->osd_map_epoch;
-    for (const store::PoolId pool : job.get_parameters().settings.data_pools)
-      current.versions[pool] = recorded->versions.at(pool);
-  }
+  const scan::PoolBaseline current = query_baseline(job, recorded->manifest_dataset);
   const std::vector<std::string> pg_ids = scan::list_changed_pgs(recorded->versions, current.versions);
   if (pg_ids.empty()) return std::nullopt;
   if (recorded->manifest_dataset.empty()) return "another program may have written to PG " + pg_ids.front();
-  if (const auto change = find_changed_object(coordinator, job, point, *recorded, current.versions))
-    return "another program has " + scan::describe_change(job.get_backend().cluster, *change);
+  if (const auto change = make_comparison(coordinator, job, current.versions).find_changed_object(*recorded))
+    return "another program has " + *change;
   coordinator.set_value(point.value_name, serialize(current));
   return std::nullopt;
 }
@@ -151,9 +90,8 @@ std::optional<std::string> describe_change(engine::Coordinator& coordinator, con
 
 void read_without_outside_writes(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                  const std::function<void()>& read_filesystem) {
-  coordinator.memoize_value(kScanStart.value_name, [&] {
-    return serialize(query_baseline(coordinator, job, scan::kManifestDataset, "fence"));
-  });
+  coordinator.memoize_value(kScanStart.value_name,
+                            [&] { return serialize(query_baseline(job, scan::kManifestDataset)); });
   std::exception_ptr failure;
   try {
     read_filesystem();
@@ -170,22 +108,19 @@ void read_without_outside_writes(engine::Coordinator& coordinator, const job::Re
 }
 
 void record_repaired_pools(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
-  scan::PoolBaseline baseline = query_baseline(coordinator, job, scan::kManifestDataset);
-  // Otherwise the scan's manifest and the plan name every object.
-  if (job.get_control_object().read_control().has_client_writes) {
-    baseline.manifest_dataset = make_comparison(coordinator, job, baseline.versions).write_manifests();
-    // Later requests can read the datasets of sealed stages.
-    coordinator.seal_datasets({}, baseline.manifest_dataset, "");
-  }
+  scan::PoolBaseline baseline = query_baseline(job, "");
+  baseline.manifest_dataset = make_comparison(coordinator, job, baseline.versions).write_manifests();
+  // Later requests can read the datasets of sealed stages.
+  coordinator.seal_datasets({}, baseline.manifest_dataset, "");
   coordinator.set_value(kRepairEnd.value_name, serialize(baseline));
 }
 
-void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                              bool omits_data_pools) {
-  if (const auto reason = read_outside_write(job)) job::throw_stale_job(job, *reason);
+void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  if (const auto reason = coordinator.get_value(kOutsideWriteValue)) job::throw_stale_job(job, *reason);
   const BaselinePoint* point = find_current_point(job);
   if (point == nullptr) return;
-  const std::optional<std::string> change = describe_change(coordinator, job, *point, omits_data_pools);
+  const std::optional<std::string> change = describe_change(coordinator, job, *point);
+  // A mount may have started to write during the comparison.
   if (!change || find_current_point(job) != point) return;
   job::require_not_stale(job);  // It names an MDS, if that is the writer.
   const std::string reason = fmt::format("{} since {}", *change, point->description);
@@ -194,8 +129,7 @@ void require_no_outside_write(engine::Coordinator& coordinator, const job::Recov
 }
 
 std::optional<std::string> read_outside_write(const job::RecoveryJob& job) {
-  std::string reason = job.get_control_object().read_control().outside_write;
-  return reason.empty() ? job.get_engine_job().get_value(kOutsideWriteValue) : std::move(reason);
+  return job.get_engine_job().get_value(kOutsideWriteValue);
 }
 
 std::optional<std::string> find_outside_write(const job::RecoveryJob& job,
@@ -203,11 +137,6 @@ std::optional<std::string> find_outside_write(const job::RecoveryJob& job,
   if (auto reason = read_outside_write(job)) return reason;
   const BaselinePoint* point = find_current_point(job);
   if (point == nullptr || !job.get_engine_job().get_value(job::kPlanValue)) return std::nullopt;
-  // The job's own writes have changed the versions. A check would replace a request that is to be joined, and
-  // while a mount writes, the driver would repeat all of its reads.
-  const job::Control control = job.get_control_object().read_control();
-  const bool is_running = job.get_engine_job().get_status().state == engine::RequestState::kRunning;
-  if (control.has_writes() && (is_running || control.mount)) return std::nullopt;
   try {
     const std::optional<scan::PoolBaseline> recorded = read_baseline(job, *point);
     if (recorded && scan::list_changed_pgs(recorded->versions, query_pool_versions(job)).empty())

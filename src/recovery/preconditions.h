@@ -1,40 +1,39 @@
-// The one check before a job writes to the filesystem, and before an MDS may start. Every command, the
-// read-write mount and an agent that resumes a job pass through it. A new condition belongs here.
-//
-// job/filesystem_writer.h repeats the part that can end while the writes are under way.
+// The checks before a job. Each throws Error(kRefused) with the remedy, and changes nothing.
 #pragma once
+
+#include <cerrno>
+#include <string>
 
 #include "job/recovery_job.h"
 
 namespace nsrebuild::recovery {
 
-// What the caller is about to do.
-enum class Action : uint8_t {
-  kInspect,          // Offer the plan to the operator. The check changes nothing.
-  kContinue,         // Run or resume a request that plans or repairs.
-  kContinueSubtree,  // The same for a request that publishes one subtree, so that another must follow.
-  kWrite,            // Publish, reopen, or write through the mount.
-  kUndo,             // Restore the prior contents.
-  kRetire,           // Roll back or complete the writes of an abandoned job, which may be stale.
-  kStartMds,         // Let MDS daemons serve the repair, and register ranks.
-  kAwaitMds,         // Go on with kStartMds. It is polled, so it checks only the phase and the MDS map.
-  kAwaitFirstStart,  // kAwaitMds until all ranks are first active, which allows has_failed_read_only_start.
-  kSkipRepair,       // Tell the operator to start MDS daemons after `undo`. The check changes nothing.
-};
+constexpr char kMonitorCapability[] = "mon 'allow rw', or the narrower grants of the runbook's step 2";
 
-// Throws Error(kRefused), with the step that resolves it, unless `job` may take `action`. Returns the MDS map
-// that it has checked. It restores lost blocklist entries and, before a write, stores the job::StatePointer.
-// With `coordinator` it compares the pools with the job's evidence; without, it uses the last comparison.
-store::FilesystemInfo require_preconditions(const job::RecoveryJob& job, Action action,
-                                            engine::Coordinator* coordinator = nullptr);
+// Runs `action`, and turns a missing capability into a refusal that names `capability`.
+template <class Action>
+auto require_capability(const std::string& capability, const Action& action) {
+  try {
+    return action();
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != EPERM && error.get_error_number() != EACCES) throw;
+    throw Error("this Ceph client lacks the capability " + capability + " (" + error.what() + ")",
+                ExitCode::kRefused);
+  }
+}
 
-// require_preconditions for Action::kWrite, as the job::WriteCheck of the layers below.
-void require_write_preconditions(const job::RecoveryJob& job);
+std::string format_pool_capability(const std::string& pool_name);
 
-// The part of require_preconditions that applies before a job is created in `series`, which is absent if its
-// state pool does not exist yet.
-void require_no_unfinished_job_elsewhere(const job::Backend& backend, const store::FilesystemInfo& filesystem,
-                                         const job::StatePointer& pointer,
-                                         const std::optional<job::JobSeries>& series);
+// Refuses if an MDS holds a rank of `filesystem`, or it has no ranks.
+void require_stopped(const store::FilesystemInfo& filesystem);
+
+void require_no_cache_tier(const store::PoolInfo& pool);
+// Refuses a pool with a cache tier, or one that this client may not read and write. `placements` are its PGs.
+void require_usable_pool(const job::Backend& backend, const store::PoolInfo& pool,
+                         std::span<const store::PgPlacement> placements);
+
+// Refuses a state pool that is unsuitable, or that this client could not use after creating it.
+void require_usable_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                               const std::string& state_pool_name);
 
 }  // namespace nsrebuild::recovery

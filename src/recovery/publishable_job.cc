@@ -3,15 +3,17 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
-#include "recovery/preconditions.h"
-#include "tree/path_lookup.h"
+#include "job/fence_check.h"
+#include "recovery/outside_writes.h"
+#include "report/path_lookup.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
 void require_repaired_path(const job::RecoveryJob& job, const std::string& path) {
-  if (tree::find_path_inode(*job.get_engine_job().open_datasets(), job.get_backend().store,
-                            job.get_parameters().settings, path, tree::TreeVersion::kRepaired)) {
+  if (report::find_path_inode(*job.get_engine_job().open_datasets(), job.get_backend().store,
+                              job.get_parameters().settings.metadata_pool, path,
+                              report::TreeVersion::kRepaired)) {
     return;
   }
   throw Error(
@@ -30,7 +32,8 @@ job::RecoveryJob open_job_for_publication(const job::Backend& backend, const job
                             job.get_number(), job::get_phase_name(phase)),
                 ExitCode::kRefused);
   }
-  require_preconditions(job, Action::kInspect);
+  if (phase < job::Phase::kActivating) job::require_not_stale(job);
+  if (const auto reason = read_outside_write(job)) job::throw_stale_job(job, *reason);
   if (request.kind == RequestKind::kPublishSubtree) require_repaired_path(job, request.subtree_path);
   return job;
 }

@@ -6,42 +6,31 @@
 #include <algorithm>
 #include <array>
 
-#include "admin/ambiguous_clients.h"
-#include "admin/former_clients.h"
 #include "base/text.h"
 #include "job/writer_registry.h"
 #include "planner/planner.h"
-#include "planner/system_objects.h"
-#include "planner/truncations.h"
-#include "publish/object_stage.h"
 #include "publish/publish.h"
 #include "recovery/abandon.h"
-#include "recovery/change_attribution.h"
-#include "recovery/created_objects.h"
+#include "recovery/fence.h"
 #include "recovery/inherited_evidence.h"
+#include "recovery/job_scope.h"
+#include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
-#include "recovery/pool_versions.h"
-#include "recovery/preconditions.h"
 #include "recovery/rank_registration.h"
 #include "recovery/reopen.h"
+#include "recovery/system_objects.h"
+#include "recovery/truncations.h"
 #include "recovery/undo.h"
-#include "scan/ancestor_chain.h"
-#include "scan/object_key.h"
 
 namespace nsrebuild::recovery {
 namespace {
-
-// Less is deleted with the other scratch data, while the MDS daemons start.
-constexpr uint64_t kLargeScratchBytesPerHost = 256 << 20;
 
 using job::Phase;
 
 constexpr std::array<std::string_view, 8> kRequestNames = {
     "plan", "publish-subtree", "repair", "recover", "undo", "abandon", "check", "find-clients"};
-// The keys of the object edits depend on it.
-constexpr std::string_view kPrimaryHostsValue = "primary_hosts";
 // Read-only tasks only need to notice an MDS soon: the plan is checked again before it is committed.
-constexpr std::chrono::seconds kMaxMdsMapAgeForReads{10};
+constexpr std::chrono::seconds kMaxFenceAgeForReads{10};
 
 // The engine shows this text in `status`.
 std::string format_request(const Request& request) {
@@ -60,34 +49,25 @@ Request parse_request(std::string_view text) {
 // Phases 1 to 5. They only read the filesystem.
 void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::JobParameters& parameters = job.get_parameters();
-  admin::fence_filesystem(coordinator, job);
-  if (job.get_number() > 1) job::blocklist_registered_writers(job, job.get_number() - 1);
-  const std::string hosts = coordinator.memoize_value(kPrimaryHostsValue, [&] {
-    return serialize(plan::find_primary_hosts(parameters.settings, coordinator.get_placement()));
-  });
-  plan::PlanSummary summary;
+  fence_filesystem(coordinator, job);
+  if (job.get_number() > 1) job::fence_registered_writers(job, job.get_number() - 1);
+  planner::PlanSummary summary;
   read_without_outside_writes(coordinator, job, [&] {
-    store::Cluster& cluster = job.get_backend().cluster;
-    const scan::ScanOutcome scanned =
-        scan::run_scan(coordinator, cluster, parameters.settings, parameters.scan_options);
-    const auto writers = coordinator.start_branch([&](engine::Coordinator& branch) {
-      branch.set_value(job::kScanTotalsValue, serialize(scanned.totals));
-      admin::blocklist_scanned_writers(branch, job);
-    });
+    const scan::ScanTotals totals =
+        scan::run_scan(coordinator, job.get_backend().cluster, parameters.settings, parameters.scan_options);
+    coordinator.set_value(job::kScanTotalsValue, serialize(totals));
+    fence_scanned_writers(coordinator, job);
     scan_predecessors(coordinator, job);
-    summary = planner::build_plan(coordinator,
-                                  {parameters.settings, cluster.get_filesystem(parameters.filesystem_name),
-                                   scanned.pool_occupancies, deserialize<plan::PrimaryHosts>(hosts)});
-    writers->join();
+    summary = planner::build_plan(coordinator, parameters.settings);
+    plan_system_objects(coordinator, job, summary);
   });
-  job::disable_joinable(coordinator, job);
+  job::enforce_fence(coordinator, job);
   coordinator.seal_datasets(publish::list_sealed_datasets(), job::kPlanValue, serialize(summary));
 }
 
 std::string publish_subtree(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                             const std::string& path) {
-  const publish::Publication publication =
-      publish::publish_directories(coordinator, job, path, require_write_preconditions);
+  const publish::Publication publication = publish::publish_directories(coordinator, job, path);
   if (publication.directory_count + publication.ancestor_count == 0) {
     return fmt::format("The plan changes no directory at or below {}.", escape_name(path));
   }
@@ -115,29 +95,27 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
                                const Request& request) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const Phase phase = control.require_phase(Phase::kPlanning, Phase::kFinished).phase;
-  if (phase < Phase::kFinished) {
-    const bool is_subtree = request.kind == RequestKind::kPublishSubtree;
-    require_preconditions(job, is_subtree ? Action::kContinueSubtree : Action::kContinue, &coordinator);
+  if (phase <= Phase::kRepaired && ignores_predecessors(job)) {
+    throw Error(
+        fmt::format("the plan of job {} may lack inodes that an earlier job holds; run `nsrebuild recover`",
+                    job.get_number()),
+        ExitCode::kRefused);
   }
-  if (!coordinator.get_value(job::kPlanValue)) make_plan(coordinator, job);
-  // The state pool may share its OSDs with the metadata pool, which needs the space for publication.
-  if (phase < Phase::kReopening)
-    coordinator.delete_large_datasets({evidence::kEvidenceDataset, scan::kAncestorChainsDataset},
-                                      kLargeScratchBytesPerHost);
+  if (coordinator.get_value(job::kPlanValue)) {
+    if (phase < Phase::kActivating) require_complete_scope(job);
+    require_no_outside_write(coordinator, job);
+  } else {
+    make_plan(coordinator, job);
+  }
   if (request.kind == RequestKind::kPlan) return "The plan is committed.";
 
   if (request.kind == RequestKind::kPublishSubtree) {
     if (phase > Phase::kPublishing) return "Every directory is already published.";
     return publish_subtree(coordinator, job, request.subtree_path);
   }
-  if (phase < Phase::kReopening)
-    publish::publish_directories(coordinator, job, std::nullopt, require_write_preconditions);
-  if (phase == Phase::kPublishing || phase == Phase::kReopening)
-    publish::restore_created_objects(coordinator, job);
+  if (phase < Phase::kReopening) publish::publish_directories(coordinator, job, std::nullopt);
 
-  if (phase < Phase::kActivating) admin::blocklist_ambiguous_clients(coordinator, job);
-  if (phase < Phase::kRepaired)
-    finish_repair(coordinator, job, request.kind == RequestKind::kRepair || admin::needs_client_answer(job));
+  if (phase < Phase::kRepaired) finish_repair(coordinator, job, request.kind == RequestKind::kRepair);
   if (request.kind == RequestKind::kRepair && phase <= Phase::kRepaired) {
     return describe_offline_repair(job);
   }
@@ -152,60 +130,36 @@ std::string drive_request(engine::Coordinator& coordinator, const job::RecoveryJ
     return "No other program has changed an object of the filesystem.";
   }
   if (request.kind == RequestKind::kFindClients) {
-    admin::find_former_clients(coordinator, job);
+    find_former_clients(coordinator, job);
     return "The former clients are listed, and not yet blocklisted.";
   }
   if (request.kind == RequestKind::kUndo) return undo_job(coordinator, job);
   if (request.kind != RequestKind::kAbandon) return recover_filesystem(coordinator, job, request);
-  require_preconditions(job, Action::kRetire);
   retire_abandoned_job(coordinator, job);
-  job.release_state_pointer();
   return "The job is abandoned.";
-}
-
-// The lease does not guard the control object. So a predecessor that was paused may complete its change of
-// phase after this driver has read the phase, which then starts again, as after a takeover.
-std::string drive_from_current_phase(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                     const Request& request) {
-  for (std::optional<Phase> failed_phase;;) {
-    try {
-      return drive_request(coordinator, job, request);
-    } catch (const Error& error) {
-      if (!job::is_phase_error(error)) throw;
-      const Phase phase = job.get_control_object().read_control().phase;
-      if (std::exchange(failed_phase, phase) == phase) throw;
-    }
-  }
 }
 
 }  // namespace
 
 engine::Program make_program(const job::RecoveryJob& job) {
-  const auto staleness_check = std::make_shared<job::StalenessCheck>(job);
+  const auto fence = std::make_shared<job::FenceCheck>(job);
   engine::Program program;
-  scan::register_tasks(program.functions, job.get_backend().devices);
+  scan::register_tasks(program.functions);
   planner::register_tasks(program.functions);
   register_inherited_evidence_tasks(program.functions);
-  planner::register_system_object_task(program.functions);
-  planner::register_truncation_task(program.functions);
+  register_system_object_task(program.functions);
+  register_truncation_task(program.functions);
   for (auto& [name, function] : program.functions) {
-    function = [staleness_check, body = std::move(function)](engine::TaskContext& context) {
-      staleness_check->watch_staleness(kMaxMdsMapAgeForReads);
+    function = [fence, body = std::move(function)](engine::TaskContext& context) {
+      fence->confirm_fence(kMaxFenceAgeForReads);
       body(context);
     };
   }
-  publish::register_tasks(program.functions, staleness_check);
-  register_version_task(program.functions, staleness_check);
-  register_attribution_task(program.functions, job);
-  register_created_object_task(program.functions);
+  publish::register_tasks(program.functions, fence);
   register_abandon_tasks(program.functions);
+  register_log_reset_task(program.functions);
   program.driver = [job](engine::Coordinator& coordinator, std::string_view request) {
-    return drive_from_current_phase(coordinator, job, parse_request(request));
-  };
-  program.query_placement = [job] {
-    std::vector<store::PoolId> pools = scan::list_pools_in_key_order(job.get_parameters().settings);
-    pools.push_back(job.get_location().pool);
-    return store::query_osd_placement(job.get_backend().cluster, pools);
+    return drive_request(coordinator, job, parse_request(request));
   };
   return program;
 }

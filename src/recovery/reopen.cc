@@ -1,31 +1,26 @@
 #include "recovery/reopen.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
-#include "admin/former_clients.h"
-#include "engine/concurrency.h"
-#include "job/staleness.h"
+#include "job/fence_check.h"
+#include "mount/settlement.h"
 #include "publish/mds_interlock.h"
+#include "publish/mount_lease.h"
 #include "publish/object_stage.h"
-#include "publish/publish.h"
+#include "recovery/concurrency.h"
+#include "recovery/fence.h"
+#include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
-#include "recovery/preconditions.h"
 #include "recovery/rank_registration.h"
-#include "recovery/read_only_rank.h"
-#include "recovery/root_journal.h"
-#include "transaction/finalization.h"
-#include "transaction/mount_lease.h"
+#include "recovery/system_objects.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
 using job::Phase;
 
-constexpr char kProgressLabel[] = "reopen";
+constexpr char kPhase[] = "reopen";
 constexpr std::chrono::milliseconds kRankPollInterval{50};
-// Rank 0 is then taken as damaged, although has_failed_read_only_start.
-constexpr int kMaxReleaseCount = 20;
 
 // Each monitor command waits for a Paxos round of up to a second. Concurrent commands share a round.
 void release_ranks(engine::Coordinator& coordinator, const job::Backend& backend,
@@ -37,7 +32,7 @@ void release_ranks(engine::Coordinator& coordinator, const job::Backend& backend
   if (!filesystem.joinable)
     commands.emplace_back([&] { backend.cluster.set_joinable(filesystem.name, true); });
   coordinator.confirm_lease();
-  engine::run_concurrently(backend.runtime, commands);
+  run_concurrently(backend.runtime, commands);
 }
 
 std::string describe_inactive_ranks(const store::FilesystemInfo& filesystem) {
@@ -55,68 +50,78 @@ std::string describe_inactive_ranks(const store::FilesystemInfo& filesystem) {
                      lacks_daemons ? "; start more MDS daemons" : "");
 }
 
+// A rank that is damaged or a filesystem that is not joinable is this job's to release only while no MDS has
+// stopped. Afterwards it is a new failure, or the operator's `ceph fs fail`.
+void throw_if_failed_again(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
+  if (filesystem.last_failure_id == job.get_parameters().last_failure_id) return;
+  if (!filesystem.damaged_ranks.empty()) {
+    throw Error(fmt::format("an MDS marked rank {} damaged after the repair; its log names the cause",
+                            *filesystem.damaged_ranks.begin()));
+  }
+  if (!filesystem.joinable)
+    throw Error("the filesystem was stopped again before all of its ranks were active");
+}
+
 }  // namespace
 
 void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job, bool stays_offline) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
-  require_preconditions(job, Action::kWrite);
-  job::disable_joinable(coordinator, job);
+  job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kPublishing, Phase::kReopening);
-  transaction::revoke_mount_lease(job);
-  publish::write_deferred_statistics(coordinator, job);
+  publish::revoke_mount_lease(control, job.get_backend().cluster);
+  publish::run_object_stage(coordinator, "write_statistics", kPhase,
+                            {.dataset = std::string(planner::kObjectChangesDataset),
+                             .required_phase = Phase::kReopening,
+                             .scope = publish::ObjectScope::kStatistics});
   // With a reset journal and the old inode table, an MDS would allocate numbers that are in use.
-  publish::run_object_stage(coordinator, job, "write_tables", kProgressLabel,
-                            {.dataset = std::string(plan::kSystemChangesDataset),
+  publish::run_object_stage(coordinator, "write_tables", kPhase,
+                            {.dataset = std::string(publish::kSystemChangesDataset),
                              .required_phase = Phase::kReopening,
                              .scope = publish::ObjectScope::kTables});
-  spdlog::debug("the tables are written");
+  record_log_reset(coordinator, job, kPhase);
   // The journals are evidence until the tree is complete, so they are reset last.
-  publish::run_object_stage(coordinator, job, "write_system_objects", kProgressLabel,
-                            {.dataset = std::string(plan::kSystemChangesDataset),
-                             .required_phase = Phase::kReopening,
-                             .scope = publish::ObjectScope::kLogs});
+  publish::run_object_stage(
+      coordinator, "write_system_objects", kPhase,
+      {.dataset = std::string(publish::kSystemChangesDataset), .required_phase = Phase::kReopening});
   const job::FilesystemWriter writer(job, [&](const job::Control& current) {
     coordinator.confirm_lease();
     job::require_phase(current, Phase::kReopening, Phase::kReopening);
     job::require_not_stale(job);
   });
-  transaction::finalize_mount_writes(writer, job::require_not_stale(job));
+  mount::settle_mount_writes(writer, job::require_not_stale(job));
   update_root_journal(coordinator, writer);
-  if (control.read_control().has_client_writes || publish::has_mds_interlock(job))
-    publish::clear_mds_interlock(writer);
+  if (control.read_control().has_client_writes) publish::clear_mds_interlock(writer);
   if (stays_offline) record_repaired_pools(coordinator, job);
-  job::disable_joinable(coordinator, job);
+  job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kReopening, Phase::kRepaired);
 }
 
 void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const job::Backend& backend = job.get_backend();
-  require_preconditions(job, Action::kStartMds);
   control.advance_phase(Phase::kRepaired, Phase::kActivating);
-  RankRegistration registration(coordinator, job);
+  RankRegistration registration(coordinator, job, [&] {
+    store::FilesystemInfo filesystem = backend.cluster.get_filesystem(job.get_parameters().filesystem_name);
+    throw_if_failed_again(job, filesystem);
+    return filesystem;
+  });
   registration.limit_max_mds();
-  const bool is_manager_restarting = admin::restart_outdated_manager(job);
-  std::unique_ptr<engine::Branch> deletion;
-  for (int release_count = 0;;) {
-    const store::FilesystemInfo filesystem = require_preconditions(
-        job, release_count < kMaxReleaseCount ? Action::kAwaitFirstStart : Action::kAwaitMds);
+  const bool is_manager_restarting = restart_outdated_manager(job);
+  for (bool is_first_poll = true;; is_first_poll = false) {
+    const store::FilesystemInfo filesystem =
+        backend.cluster.get_filesystem(job.get_parameters().filesystem_name);
     if (filesystem.are_all_ranks_active()) break;
+    throw_if_failed_again(job, filesystem);
     if (!filesystem.joinable || !filesystem.damaged_ranks.empty()) {
       release_ranks(coordinator, backend, filesystem);
-      ++release_count;
     } else {
       coordinator.wait_with_reason(describe_inactive_ranks(filesystem), kRankPollInterval);
     }
     // The daemons need seconds to start, which hides this step.
-    if (!deletion)
-      deletion =
-          coordinator.start_branch([](engine::Coordinator& branch) { branch.delete_unsealed_datasets(); });
+    if (is_first_poll) coordinator.delete_unsealed_datasets();
   }
   registration.register_ranks();
-  make_root_rank_writable(coordinator, job);
-  if (is_manager_restarting) admin::wait_for_manager(coordinator, job);
-  if (deletion) deletion->join();
+  if (is_manager_restarting) wait_for_manager(coordinator, job);
   control.advance_phase(Phase::kActivating, Phase::kFinished);
   registration.require_no_allocation();
 }

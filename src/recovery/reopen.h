@@ -5,7 +5,7 @@
 
 namespace nsrebuild::recovery {
 
-// Revokes the mount lease, and writes the ancestors' statistics and the objects of planner/system_objects.h.
+// Revokes the mount lease, and writes the ancestors' statistics and the objects of recovery/system_objects.h.
 // Ends in Phase::kRepaired. `stays_offline`: a later request calls activate_ranks.
 void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job, bool stays_offline);
 

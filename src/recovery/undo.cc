@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "job/staleness.h"
-#include "publish/earlier_move_log.h"
-#include "recovery/preconditions.h"
-#include "transaction/mount_lease.h"
+#include "job/fence_check.h"
+#include "publish/mount_lease.h"
+#include "publish/move_log.h"
+#include "recovery/inherited_evidence.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -13,12 +13,12 @@ namespace {
 using job::Phase;
 using publish::WriteMode;
 
-constexpr char kProgressLabel[] = "undo";
+constexpr char kPhase[] = "undo";
 
-void visit_dataset(engine::StageRunner& runner, const job::RecoveryJob& job, const std::string& name,
-                   std::string_view dataset, publish::ObjectStage stage) {
+void visit_dataset(engine::StageRunner& runner, const std::string& name, std::string_view dataset,
+                   publish::ObjectStage stage) {
   stage.dataset = dataset;
-  publish::run_object_stage(runner, job, fmt::format("{}.{}", name, dataset), kProgressLabel, stage);
+  publish::run_object_stage(runner, fmt::format("{}.{}", name, dataset), kPhase, stage);
 }
 
 [[noreturn]] void refuse_undo(std::string_view reason) {
@@ -30,12 +30,11 @@ void require_no_client_writes(const job::Control& control) {
 }
 
 std::string describe_return_to_service(const job::RecoveryJob& job) {
-  store::FilesystemInfo filesystem;
-  try {
-    filesystem = require_preconditions(job, Action::kSkipRepair);
-  } catch (const Error& error) {
-    if (error.get_exit_code() != ExitCode::kRefused) throw;
-    return fmt::format("Start no MDS: {}.", error.what());
+  const store::FilesystemInfo filesystem =
+      job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  if (const auto predecessors = list_required_predecessors(job); !predecessors.empty()) {
+    return fmt::format("Start no MDS: job {} has left the filesystem partly repaired.",
+                       predecessors.front().get_number());
   }
   std::string commands;
   for (const store::Rank rank : filesystem.damaged_ranks)
@@ -46,25 +45,26 @@ std::string describe_return_to_service(const job::RecoveryJob& job) {
 }
 
 void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob& job, Phase initial_phase) {
-  require_preconditions(job, Action::kUndo);
+  if (const auto reason = job.query_stale_reason()) refuse_undo(*reason);
   if (job::is_final_phase(initial_phase)) {
     refuse_undo(fmt::format("job {} is {}; `nsrebuild recover` starts a new one", job.get_number(),
                             job::get_phase_name(initial_phase)));
   }
-  publish::write_missing_move_log(coordinator, job, kProgressLabel);
+  // A job of format 1 has published without a move log.
+  publish::write_move_log(coordinator, job, kPhase);
   if (initial_phase != Phase::kUndoing) {
-    visit_planned_objects(coordinator, job, "check_undo", WriteMode::kCheckRevert, initial_phase);
+    visit_planned_objects(coordinator, "check_undo", WriteMode::kCheckRevert, initial_phase);
   }
-  job::disable_joinable(coordinator, job);
+  job::enforce_fence(coordinator, job);
   const job::ControlObject control_object(coordinator.get_store(), job.get_location());
   control_object.update_control([&](job::Control& control) {
     require_no_client_writes(control);
     if (control.phase != Phase::kUndoing) job::require_phase(control, initial_phase, initial_phase);
     control.interrupt_repair(Phase::kUndoing);
   });
-  transaction::revoke_mount_lease(job);
+  publish::revoke_mount_lease(control_object, job.get_backend().cluster);
   restore_planned_objects(coordinator, job, "undo", WriteMode::kRevert, Phase::kUndoing);
-  job::disable_joinable(coordinator, job);
+  job::enforce_fence(coordinator, job);
   control_object.advance_phase(Phase::kUndoing, Phase::kUndone);
 }
 
@@ -78,40 +78,34 @@ std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& j
   });
   std::string_view outcome = "Restored the prior contents of every object.";
   if (!control.has_writes()) {
-    transaction::revoke_mount_lease(job);
+    publish::revoke_mount_lease(control_object, job.get_backend().cluster);
     outcome = "The job has not changed the filesystem, and is abandoned.";
   } else if (control.phase == Phase::kUndone) {
     outcome = "The job is already undone.";
   } else {
     revert_publication(coordinator, job, control.phase);
   }
-  job.release_state_pointer();
   return fmt::format("{}\n{}", outcome, describe_return_to_service(job));
 }
 
-void visit_planned_objects(engine::StageRunner& runner, const job::RecoveryJob& job, const std::string& name,
-                           WriteMode mode, Phase required_phase) {
-  for (const std::string_view dataset : {plan::kSystemChangesDataset, plan::kObjectChangesDataset})
-    visit_dataset(runner, job, name, dataset, {.mode = mode, .required_phase = required_phase});
+void visit_planned_objects(engine::StageRunner& runner, const std::string& name, WriteMode mode,
+                           Phase required_phase) {
+  for (const std::string_view dataset : {publish::kSystemChangesDataset, planner::kObjectChangesDataset})
+    visit_dataset(runner, name, dataset, {.mode = mode, .required_phase = required_phase});
 }
 
-// The order is the reverse of publication: the journals are evidence for a tree that is only partly restored,
-// and no MDS may replay them over an earlier job's mount writes.
+// The order is the reverse of publication: the journals are evidence for a tree that is only partly restored.
 void restore_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                              const std::string& name, WriteMode mode, Phase required_phase) {
   const publish::ObjectStage stage{.mode = mode, .required_phase = required_phase};
-  visit_dataset(coordinator, job, name + ".interlock", plan::kSystemChangesDataset,
-                {.mode = mode, .required_phase = required_phase, .scope = publish::ObjectScope::kInterlock});
-  visit_dataset(coordinator, job, name + ".logs", plan::kSystemChangesDataset,
+  visit_dataset(coordinator, name + ".logs", publish::kSystemChangesDataset,
                 {.mode = mode, .required_phase = required_phase, .scope = publish::ObjectScope::kLogs});
-  visit_dataset(coordinator, job, name, plan::kSystemChangesDataset, stage);
+  visit_dataset(coordinator, name, publish::kSystemChangesDataset, stage);
   job::ControlObject(coordinator.get_store(), job.get_location()).update_control([&](job::Control& control) {
     job::require_phase(control, required_phase, required_phase);
     control.has_complete_tree = false;
-    // It discards the commits, since the job may be retired with a committed directory half restored.
-    control.commit_bands.clear();
   });
-  visit_dataset(coordinator, job, name, plan::kObjectChangesDataset, stage);
+  visit_dataset(coordinator, name, planner::kObjectChangesDataset, stage);
 }
 
 }  // namespace nsrebuild::recovery

@@ -13,8 +13,8 @@ namespace nsrebuild::recovery {
 std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
 // Runs the stages `<name>.<dataset>`, which pass every planned object to publish::write_changes.
-void visit_planned_objects(engine::StageRunner& runner, const job::RecoveryJob& job, const std::string& name,
-                           publish::WriteMode mode, job::Phase required_phase);
+void visit_planned_objects(engine::StageRunner& runner, const std::string& name, publish::WriteMode mode,
+                           job::Phase required_phase);
 
 // Like visit_planned_objects, for a mode that restores the prior contents.
 void restore_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,

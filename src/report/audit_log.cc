@@ -15,47 +15,47 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-bool matches_filter(const rules::AuditRecord& record, const AuditFilter& filter) {
+bool matches_filter(const merge::AuditRecord& record, const AuditFilter& filter) {
   return (filter.findings.empty() || filter.findings.contains(record.finding)) &&
          (!filter.path || is_within_subtree(record.path, *filter.path) ||
           is_within_subtree(record.previous_path, *filter.path));
 }
 
-std::string format_source_object(const evidence::Claim& claim) {
+std::string format_source_object(const merge::Claim& claim) {
   switch (claim.source) {
-    case evidence::Source::kJournal:
-      return claim.source_object == evidence::kEarlierJobRank ? "earlier job"
-                                                              : fmt::format("rank {}", claim.source_object);
-    case evidence::Source::kDentry:
+    case merge::Source::kJournal:
+      return claim.source_object == merge::kEarlierJobRank ? "earlier job"
+                                                           : fmt::format("rank {}", claim.source_object);
+    case merge::Source::kDentry:
       return cephfs::format_object_name(claim.parent, claim.source_object);
-    case evidence::Source::kOwnBacktrace:
+    case merge::Source::kOwnBacktrace:
       return fmt::format("pool {}", claim.source_object);
     default:
       return cephfs::format_object_name(claim.source_object, 0);
   }
 }
 
-Json make_claim_json(const evidence::Claim& claim) {
+Json make_claim_json(const merge::Claim& claim) {
   return {{"parent", format_inode(claim.parent)},
           {"name", escape_name(claim.name)},
           {"version", claim.version},
-          {"source", evidence::get_source_name(claim.source)},
+          {"source", merge::get_source_name(claim.source)},
           {"source_object", format_source_object(claim)}};
 }
 
 }  // namespace
 
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
-                           const std::function<void(const rules::AuditRecord&)>& consume) {
+                           const std::function<void(const merge::AuditRecord&)>& consume) {
   engine::KeyRange range;
-  if (filter.inode) range = {evidence::get_inode_key(*filter.inode), evidence::get_inode_key(*filter.inode)};
-  for (auto cursor = plan.open_cursor(rules::kAuditDataset, range); cursor->is_valid(); cursor->advance()) {
-    const auto record = deserialize<rules::AuditRecord>(cursor->get_payload());
+  if (filter.inode) range = {merge::get_inode_key(*filter.inode), merge::get_inode_key(*filter.inode)};
+  for (auto cursor = plan.open_cursor(merge::kAuditDataset, range); cursor->is_valid(); cursor->advance()) {
+    const auto record = deserialize<merge::AuditRecord>(cursor->get_payload());
     if (matches_filter(record, filter)) consume(record);
   }
 }
 
-Json make_record_json(const rules::AuditRecord& record) {
+Json make_record_json(const merge::AuditRecord& record) {
   Json document = {{"code", audit::get_finding_info(record.finding).code},
                    {"inode", format_inode(record.inode)}};
   if (record.inode != 0) document["type"] = get_type_name(record.file_type);
@@ -67,10 +67,10 @@ Json make_record_json(const rules::AuditRecord& record) {
   if (record.likely_ownership) document["likely_ownership"] = format_ownership(*record.likely_ownership);
   if (record.claims.empty() && !record.winner) return document;
   Json& claims = document["claims"] = Json::array();
-  for (const evidence::Claim& claim : record.claims) claims.push_back(make_claim_json(claim));
+  for (const merge::Claim& claim : record.claims) claims.push_back(make_claim_json(claim));
   document["winner"] = record.winner ? make_claim_json(*record.winner) : Json();
   if (record.other_inode != 0) document["winner_inode"] = format_inode(record.other_inode);
-  document["rule"] = evidence::get_rule_name(record.rule);
+  document["rule"] = merge::get_rule_name(record.rule);
   return document;
 }
 
@@ -101,7 +101,7 @@ std::string_view get_type_name(uint8_t file_type) {
   }
 }
 
-std::string format_ownership(const evidence::Ownership& ownership) {
+std::string format_ownership(const merge::Ownership& ownership) {
   return fmt::format("{}:{} {:04o}", ownership.uid, ownership.gid, ownership.permissions);
 }
 

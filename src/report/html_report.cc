@@ -42,7 +42,7 @@ void write_report(engine::DatasetReader& plan, const Json& job, const std::strin
   Json lost_found = Json::array();
   Json lost_attributes = Json::array();
   csv << "last_known_path,current_path,reason,type,size,inode\r\n";
-  for_each_audit_record(plan, filter, [&](const rules::AuditRecord& record) {
+  for_each_audit_record(plan, filter, [&](const merge::AuditRecord& record) {
     const std::string_view type = get_type_name(record.file_type);
     if (record.finding == audit::Finding::kAttributesLost) {
       return append_bounded(

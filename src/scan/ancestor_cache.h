@@ -26,7 +26,7 @@ class AncestorCache {
  private:
   struct Entry {
     cephfs::InodeNumber ancestor = 0;
-    evidence::AncestorClaim claim;
+    merge::AncestorClaim claim;
     bool is_pending = false;
   };
   struct Key {

@@ -8,7 +8,7 @@
 namespace nsrebuild::scan {
 namespace {
 
-using evidence::subtract_inodes;
+using merge::subtract_inodes;
 
 constexpr size_t kInitialSetCount = 512;
 constexpr size_t kGrowthFactor = 8;
@@ -20,17 +20,26 @@ void request_huge_pages(void* memory, size_t size) {
     madvise(memory, size / kHugePageBytes * kHugePageBytes, MADV_HUGEPAGE);
 }
 
+cephfs::InodeNumber consume_inode(std::string_view& payload, cephfs::InodeNumber base) {
+  int64_t difference = 0;
+  consume_serialized(payload, difference);
+  return base + static_cast<uint64_t>(difference);
+}
+
 }  // namespace
 
 AncestorChain decode_chain(cephfs::InodeNumber first_ancestor, std::string_view payload,
                            std::vector<cephfs::BackpointerView>& links) {
   payload.remove_prefix(sizeof(kChainTag));
-  int64_t descendant_difference = 0;
-  consume_serialized(payload, descendant_difference);
+  const cephfs::InodeNumber descendant = consume_inode(payload, first_ancestor);
   links.clear();
-  for (cephfs::InodeNumber ancestor = first_ancestor; !payload.empty(); ancestor = links.back().parent)
-    links.push_back(evidence::consume_link(payload, ancestor));
-  return {first_ancestor + static_cast<uint64_t>(descendant_difference), first_ancestor, links};
+  for (cephfs::InodeNumber ancestor = first_ancestor; !payload.empty(); ancestor = links.back().parent) {
+    cephfs::BackpointerView& link = links.emplace_back();
+    consume_serialized(payload, link.version);
+    link.parent = consume_inode(payload, ancestor);
+    consume_serialized(payload, link.name);
+  }
+  return {descendant, first_ancestor, links};
 }
 
 ChainWriter::ChainWriter(engine::Output& output, uint64_t memory_limit_bytes)
@@ -88,7 +97,7 @@ size_t ChainWriter::count_new_links(const AncestorChain& chain) {
       }
       std::swap(repeated, recent);
     }
-    evidence::AncestorClaim& claim = repeated.claim;
+    merge::AncestorClaim& claim = repeated.claim;
     if (link.version > claim.version ||
         (link.version == claim.version && chain.descendant < claim.descendant)) {
       claim.version = link.version;
@@ -107,8 +116,11 @@ void ChainWriter::write_chain(const AncestorChain& chain) {
   if (link_count == 0) return;
   serializer_.clear_output();
   serializer_.append_values(uint8_t{kChainTag}, subtract_inodes(chain.descendant, chain.first_ancestor));
-  for (size_t index = 0; index < link_count; ++index)
-    evidence::append_link(serializer_, chain.get_ancestor(index), chain.links[index]);
+  for (size_t index = 0; index < link_count; ++index) {
+    const cephfs::BackpointerView& link = chain.links[index];
+    serializer_.append_values(link.version, subtract_inodes(link.parent, chain.get_ancestor(index)),
+                              link.name);
+  }
   writer_.write_payload(chain.first_ancestor, serializer_.get_output());
 }
 

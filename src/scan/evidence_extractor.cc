@@ -1,36 +1,24 @@
 #include "scan/evidence_extractor.h"
 
 #include <algorithm>
-#include <bit>
 #include <map>
 
-#include "evidence/plausibility.h"
-#include "evidence/snapshot_layout.h"
+#include "merge/snapshot_layout.h"
 #include "scan/manifest.h"
+#include "scan/plausibility.h"
 
 namespace nsrebuild::scan {
-namespace {
 
-void encode_upper_links(std::span<const cephfs::BackpointerView> entries, std::string& output) {
-  constexpr size_t kMaxBytes = 1024;  // Bounds the planner's memory per directory.
-  Serializer serializer(output);
-  for (size_t index = 1; index < entries.size() && serializer.get_output().size() < kMaxBytes; ++index)
-    evidence::append_link(serializer, entries[index - 1].parent, entries[index]);
-}
-
-}  // namespace
-
-std::optional<evidence::CompactLayout> extract_layout(std::string_view bytes) {
+std::optional<merge::CompactLayout> extract_layout(std::string_view bytes) {
   cephfs::FileLayout layout;
-  if (bytes.empty() || !evidence::try_decode([&] { layout = cephfs::decode_layout(bytes); }))
-    return std::nullopt;
+  if (bytes.empty() || !try_decode([&] { layout = cephfs::decode_layout(bytes); })) return std::nullopt;
   if (!cephfs::is_valid_layout(layout)) return std::nullopt;
-  return evidence::compact_layout(layout);
+  return merge::compact_layout(layout);
 }
 
 std::optional<std::string> extract_symlink_target(std::optional<std::string_view> bytes) {
   std::optional<std::string> target;
-  if (bytes) evidence::try_decode([&] { target = cephfs::decode_symlink_target(*bytes); });
+  if (bytes) try_decode([&] { target = cephfs::decode_symlink_target(*bytes); });
   return target;
 }
 
@@ -42,19 +30,17 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
         directory_(dirfrag.inode),
         has_backtrace_or_header_(attributes.backtrace || !header.empty()) {
     summary_.frag = dirfrag.frag;
-    if (const auto fnode = evidence::try_decode_fnode(header)) {
-      summary_.fnode = evidence::summarize_fnode(*fnode);
+    if (const auto fnode = try_decode_fnode(header)) {
+      summary_.fnode = merge::summarize_fnode(*fnode);
     }
   }
 
   void visit_entry(std::string_view omap_key, std::string_view value) override {
     ++summary_.key_count;
     const auto key = cephfs::parse_dentry_key(omap_key);
-    if (key && summary_.key_count <= evidence::NameFilter::kMaxNameCount)
-      name_hashes_.push_back(evidence::NameFilter::hash_name(key->name));
     const cephfs::Dentry& dentry = owner_.dentry_;
-    if (!key || !evidence::try_decode_dentry(value, key->last, owner_.dentry_)) {
-      owner_.writer_.write_record(directory_, evidence::CorruptEntry{summary_.frag, std::string(omap_key)});
+    if (!key || !try_decode_dentry(value, key->last, owner_.dentry_)) {
+      owner_.writer_.write_record(directory_, merge::CorruptEntry{summary_.frag, std::string(omap_key)});
       return;
     }
     check_placement(key->name);
@@ -62,9 +48,9 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     if (!key->is_head()) {
       summary_.newest_snap_id = std::max(summary_.newest_snap_id, key->last);
       if (!dentry.is_primary() && !dentry.is_remote()) return;
-      owner_.writer_.write_record(dentry.get_inode_number(), evidence::make_snapshot_reference(
-                                                                 directory_, key->name, key->last, dentry));
-      if (const auto record = evidence::make_snapshot_layout_record(key->last, dentry))
+      owner_.writer_.write_record(dentry.get_inode_number(),
+                                  merge::make_snapshot_reference(directory_, key->name, key->last, dentry));
+      if (const auto record = merge::make_snapshot_layout_record(key->last, dentry))
         owner_.writer_.write_record(dentry.get_inode_number(), *record);
     } else if (dentry.is_primary()) {
       extract_primary(key->name, dentry);
@@ -82,8 +68,6 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
         std::max_element(owner_counts_.begin(), owner_counts_.end(),
                          [](const auto& left, const auto& right) { return left.second < right.second; });
     if (most_common != owner_counts_.end()) summary_.common_owner = most_common->first;
-    if (summary_.key_count <= evidence::NameFilter::kMaxNameCount)
-      summary_.names = evidence::make_name_filter(name_hashes_);
     owner_.writer_.write_record(directory_, summary_);
   }
 
@@ -99,17 +83,17 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
 
   void extract_primary(std::string_view name, const cephfs::Dentry& dentry) {
     const cephfs::Inode& inode = dentry.store.inode;
-    evidence::StoredPrimary& record = owner_.stored_primary_;
+    merge::StoredPrimary& record = owner_.stored_primary_;
     record.address.parent = directory_;
     record.address.frag = summary_.frag;
     record.address.name = name;
-    record.summary = evidence::summarize_inode(dentry);
+    record.summary = merge::summarize_inode(dentry);
     if (const auto plain = owner_.plain_encoder_.encode_dentry(inode.number, record)) {
       owner_.writer_.write_payload(inode.number, *plain);
     } else {
       owner_.writer_.write_record(inode.number, record);
     }
-    summary_.usage += evidence::get_dentry_usage(dentry);
+    summary_.usage += merge::get_dentry_usage(dentry);
     for (const auto& [id, range] : inode.client_ranges) owner_.totals_.writer_ids.insert(id);
     summary_.max_entry_version = std::max(summary_.max_entry_version, inode.version);
     summary_.has_encrypted_files |= !inode.is_directory() && !inode.fscrypt_auth.empty();
@@ -117,20 +101,19 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
   }
 
   void extract_remote(std::string_view name, const cephfs::Dentry& dentry) {
-    const evidence::StoredRemote record{{directory_, summary_.frag, std::string(name)},
-                                        summary_.fnode ? summary_.fnode->version : 0,
-                                        dentry.remote_type,
-                                        dentry.first};
+    const merge::StoredRemote record{{directory_, summary_.frag, std::string(name)},
+                                     summary_.fnode ? summary_.fnode->version : 0,
+                                     dentry.remote_type,
+                                     dentry.first};
     owner_.writer_.write_record(dentry.remote_inode, record);
-    summary_.usage += evidence::get_dentry_usage(dentry);
+    summary_.usage += merge::get_dentry_usage(dentry);
   }
 
   EvidenceExtractor& owner_;
   cephfs::InodeNumber directory_;
   bool has_backtrace_or_header_;
-  evidence::FragmentSummary summary_;
-  std::map<evidence::Ownership, uint64_t> owner_counts_;
-  std::vector<uint32_t> name_hashes_;
+  merge::FragmentSummary summary_;
+  std::map<merge::Ownership, uint64_t> owner_counts_;
 };
 
 void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
@@ -162,8 +145,8 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
 
 void EvidenceExtractor::decode_own_backtrace(cephfs::InodeNumber inode, const ObjectAttributes& attributes,
                                              std::string_view bytes) {
-  evidence::OwnBacktrace& record = own_backtrace_;
-  record.is_corrupt = !evidence::try_decode_backtrace(bytes, inode, backtrace_);
+  merge::OwnBacktrace& record = own_backtrace_;
+  record.is_corrupt = !try_decode_backtrace(bytes, inode, backtrace_);
   if (record.is_corrupt) backtrace_ = {.pool = pool_};
   if (!backtrace_.ancestors.empty()) chain_writer_.prefetch_claims(get_chain(inode));
   record.object_pool = pool_;
@@ -180,7 +163,6 @@ void EvidenceExtractor::decode_own_backtrace(cephfs::InodeNumber inode, const Ob
   record.name = link.name;
   record.version = link.version;
   record.depth = entries.size();
-  record.upper_links.clear();
   record.inode_pool = backtrace_.pool == pool_ ? std::nullopt : std::optional(backtrace_.pool);
 }
 
@@ -192,7 +174,7 @@ void EvidenceExtractor::write_ancestors(cephfs::InodeNumber inode) {
   if (backtrace_.ancestors.empty()) return;
   chain_writer_.write_chain(get_chain(inode));
   const cephfs::InodeNumber top = backtrace_.ancestors.back().parent;
-  if (!evidence::is_tree_root(top)) writer_.write_record(top, evidence::ParentReference{});
+  if (!is_tree_root(top)) writer_.write_record(top, merge::ParentReference{});
 }
 
 std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::DirfragId dirfrag,
@@ -201,7 +183,6 @@ std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::Dirfrag
   append_to_manifest(totals_.manifest, "", cephfs::ObjectId{dirfrag.inode, dirfrag.frag.value});
   if (attributes.backtrace) {
     decode_own_backtrace(dirfrag.inode, attributes, *attributes.backtrace);
-    encode_upper_links(backtrace_.ancestors, own_backtrace_.upper_links);
     writer_.write_record(dirfrag.inode, own_backtrace_);
     write_ancestors(dirfrag.inode);
   }
@@ -210,11 +191,11 @@ std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::Dirfrag
 
 void EvidenceExtractor::visit_base_inode(cephfs::InodeNumber inode, std::string_view data) {
   append_to_manifest(totals_.manifest, "", cephfs::format_base_inode_object_name(inode));
-  auto store = evidence::try_decode_base_inode(inode, data);
+  auto store = try_decode_base_inode(inode, data);
   totals_.counts.count_object(store ? Category::kBaseInode : Category::kCorruptBaseInode);
   if (!store) return;
   const cephfs::Dentry dentry = cephfs::make_primary_dentry(std::move(*store));
-  writer_.write_record(inode, evidence::StoredPrimary{{}, evidence::summarize_inode(dentry)});
+  writer_.write_record(inode, merge::StoredPrimary{{}, merge::summarize_inode(dentry)});
 }
 
 void EvidenceExtractor::visit_other_object(ObjectKind kind, std::string_view name) {
@@ -234,14 +215,6 @@ void EvidenceExtractor::visit_other_object(ObjectKind kind, std::string_view nam
 }
 
 void EvidenceExtractor::forward_record(cephfs::InodeNumber inode, std::string_view payload) {
-  constexpr uint64_t kMinFullObjectBytes = 1 << 20;
-  if (omits_full_object_stats_ && payload.starts_with(evidence::get_evidence_tag<evidence::DataObject>())) {
-    deserialize_into(payload.substr(1), data_object_);
-    const uint64_t size = data_object_.stat ? data_object_.stat->size : 0;
-    if (data_object_.index > 0 && size >= kMinFullObjectBytes && std::has_single_bit(size))
-      data_object_.stat.reset();
-    return writer_.write_record(inode, data_object_);
-  }
   if (!payload.starts_with(kChainTag)) return writer_.write_payload(inode, payload);
   chain_writer_.write_chain(decode_chain(inode, payload, backtrace_.ancestors));
 }

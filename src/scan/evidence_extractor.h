@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "evidence/plain_file.h"
+#include "merge/plain_file.h"
 #include "scan/ancestor_chain.h"
 #include "scan/object_counts.h"
 #include "scan/object_visitor.h"
@@ -14,7 +14,7 @@
 namespace nsrebuild::scan {
 
 // These decode an xattr, and return nothing if it is missing or corrupt.
-std::optional<evidence::CompactLayout> extract_layout(std::string_view bytes);
+std::optional<merge::CompactLayout> extract_layout(std::string_view bytes);
 std::optional<std::string> extract_symlink_target(std::optional<std::string_view> bytes);
 
 // Damaged bytes become evidence. Only cephfs::IncompatibleEncodingError propagates.
@@ -41,9 +41,6 @@ class EvidenceExtractor : public ObjectVisitor {
   // Passes on a record of another extractor, without the links of an ancestor chain that this one has
   // written.
   void forward_record(cephfs::InodeNumber inode, std::string_view payload);
-  // Makes forward_record omit the stat of each later object that looks full. It would triple the record's
-  // size, and the planner needs it only if it ends its file, or the file's attributes are lost or outdated.
-  void omit_full_object_stats() { omits_full_object_stats_ = true; }
   void forward_manifest(std::string_view manifest) { totals_.manifest += manifest; }
   // Returns the totals since the previous call. No dirfrag may be open.
   Totals take_totals() { return std::exchange(totals_, {}); }
@@ -62,15 +59,14 @@ class EvidenceExtractor : public ObjectVisitor {
   EvidenceWriter writer_;
   ChainWriter& chain_writer_;
   Totals totals_;
-  bool omits_full_object_stats_ = false;
   // These keep their capacity from one object to the next.
   cephfs::BacktraceView backtrace_;
   cephfs::Dentry dentry_;
-  evidence::OwnBacktrace own_backtrace_;
+  merge::OwnBacktrace own_backtrace_;
   std::string layout_bytes_;  // The xattr that own_backtrace_.layout was decoded from; most files share it.
-  evidence::StoredPrimary stored_primary_;
-  evidence::DataObject data_object_;
-  evidence::PlainEncoder plain_encoder_;
+  merge::StoredPrimary stored_primary_;
+  merge::DataObject data_object_;
+  merge::PlainEncoder plain_encoder_;
 };
 
 }  // namespace nsrebuild::scan

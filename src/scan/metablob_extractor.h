@@ -5,7 +5,7 @@
 
 #include <tuple>
 
-#include "cephfs/journal.h"
+#include "cephfs/journal_event.h"
 #include "scan/evidence_writer.h"
 
 namespace nsrebuild::scan {
@@ -17,10 +17,10 @@ class MetablobExtractor {
  public:
   MetablobExtractor(cephfs::Rank rank, engine::Output& output) : rank_(rank), writer_(output) {}
 
-  // `metablob` has passed check_metablob, and is from the entry with the stream offsets `entry`.
-  void extract_metablob(const cephfs::MetaBlob& metablob, cephfs::ByteRange entry);
+  // `metablob` has passed check_metablob, and is from the entry at stream offset `position`.
+  void extract_metablob(const cephfs::MetaBlob& metablob, uint64_t position);
   // The same for a prepared update whose request is taken to have committed.
-  void extract_peer_update(const cephfs::PeerUpdateEvent& update, cephfs::ByteRange entry);
+  void extract_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position);
   // Writes the deferred records.
   void flush_evidence();
 
@@ -43,11 +43,10 @@ class MetablobExtractor {
 
   cephfs::Rank rank_;
   EvidenceWriter writer_;
-  uint64_t deferred_entry_bytes_ = 0;  // Of the entries since the last flush_evidence.
   // Each event repeats its ancestors, so only the newest record of each is written.
   absl::flat_hash_map<PrimaryKey, std::unique_ptr<DeferredPrimary>> primaries_;
-  absl::flat_hash_map<cephfs::InodeNumber, evidence::ParentReference> parents_;
-  std::map<cephfs::DirfragId, evidence::FragmentSummary::Fnode> fnodes_;
+  absl::flat_hash_map<cephfs::InodeNumber, merge::ParentReference> parents_;
+  std::map<cephfs::DirfragId, merge::FragmentSummary::Fnode> fnodes_;
 };
 
 }  // namespace nsrebuild::scan

@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <optional>
-#include <span>
 #include <string_view>
 
 #include "cephfs/frag.h"
@@ -43,13 +42,6 @@ struct ObjectAttributes {
   std::optional<std::string_view> symlink;
   bool has_loss_marker = false;
   NSREBUILD_FIELDS(size, mtime_ns, truncate_sequence, backtrace, layout, symlink, has_loss_marker)
-};
-
-struct CloneAttributes {
-  std::span<const uint64_t> snap_ids;  // Ascending. They include removed snapshots until the OSD trims them.
-  std::optional<std::string_view> backtrace;
-  std::optional<std::string_view> layout;
-  std::optional<std::string_view> symlink;
 };
 
 // Receives the omap entries of one dirfrag.

@@ -30,8 +30,10 @@ std::vector<store::ObjectId> list_call_targets(store::ObjectReader& reader, stor
 
 // Returns nothing if the OSD cannot provide the batch, or replies with another. Drops absent `targets`.
 std::optional<Batch> fetch_batch(store::ObjectReader& reader, const BatchRequest& request,
-                                 std::vector<store::ObjectId>& targets) {
-  store::ClassCall call{kClassName, kScanMethodName, std::string(get_evidence_fingerprint())};
+                                 uint64_t previous_object_count, std::vector<store::ObjectId>& targets) {
+  // The size of a batch is unknown beforehand, so each call pays the rate limit for the previous one.
+  store::ClassCall call{kClassName, kScanMethodName, std::string(get_evidence_fingerprint()),
+                        previous_object_count};
   append_serialized(call.input, request);
   const store::HashRange range = request.range;
   for (; !targets.empty(); targets.pop_back()) {
@@ -43,7 +45,10 @@ std::optional<Batch> fetch_batch(store::ObjectReader& reader, const BatchRequest
       break;
     }
     auto batch = deserialize<Batch>(result.class_output);
-    if (continues_range(batch, range)) return batch;
+    if (batch.first_position == range.first && batch.next_position > range.first &&
+        batch.next_position <= uint64_t{range.last} + 1) {
+      return batch;
+    }
     spdlog::warn("the agent reads pool {} from position {:#x}: the object class returned another batch",
                  request.pool, range.first);
     break;
@@ -53,15 +58,26 @@ std::optional<Batch> fetch_batch(store::ObjectReader& reader, const BatchRequest
 
 }  // namespace
 
-bool read_class_batches(store::ObjectReader& reader, BatchRequest request,
-                        const std::function<bool(Batch&)>& consume) {
-  std::vector<store::ObjectId> targets = list_call_targets(reader, request.pool, request.range);
-  while (std::optional<Batch> batch = fetch_batch(reader, request, targets)) {
-    reader.charge_operations(batch->listed_count - batch->deferred_objects.size());
-    if (!consume(*batch)) return true;
-    request.range.first = batch->next_position;
+void walk_pool_task(engine::TaskContext& context, PoolWalker& walker, ScanPath path, BatchFormat format,
+                    const std::function<void(const Batch&)>& consume) {
+  const auto task = deserialize<PoolTask>(context.get_task_parameters());
+  store::HashRange range{static_cast<uint32_t>(context.get_range().first),
+                         static_cast<uint32_t>(context.get_range().last)};
+  store::ObjectReader& reader = context.get_store();
+  std::vector<store::ObjectId> targets;
+  if (path == ScanPath::kOsd) targets = list_call_targets(reader, task.pool, range);
+  uint64_t object_count = 0;
+  while (std::optional<Batch> batch =
+             fetch_batch(reader, {task.pool, task.is_metadata_pool, format, range}, object_count, targets)) {
+    consume(*batch);
+    object_count = batch->listed_count - batch->deferred_objects.size();
+    context.add_counter(kOsdReadCounter, object_count);
+    walker.visit_objects(batch->deferred_objects);
+    if (!walker.checkpoint_position(batch->next_position, batch->listed_count)) return;
+    if (batch->next_position > range.last) return;
+    range.first = batch->next_position;
   }
-  return false;
+  walker.walk_range(range);
 }
 
 }  // namespace nsrebuild::scan

@@ -1,12 +1,11 @@
-// The messages between an agent and the object class or a device reader. A request names its positions and
-// the reply repeats them, so a call can be retried and a misplaced reply is detected.
+// The messages between an agent and the object class. The class keeps no state between calls: a request names
+// its positions and the reply repeats them, so a call can be retried and a misplaced reply is detected.
 #pragma once
 
 #include <set>
 #include <string>
 #include <vector>
 
-#include "evidence/snap_ids.h"
 #include "scan/object_counts.h"
 #include "store/object_store.h"
 
@@ -24,15 +23,6 @@ std::string_view get_evidence_fingerprint();
 enum class BatchFormat : uint8_t {
   kEvidence,  // Batch::records is a sequence of BatchRecord.
   kRaw,       // Batch::records is in the format of raw_records.h, and Batch::counts is zero.
-  kListing,   // Batch::records is a sequence of ListingRecord, and nothing is deferred.
-};
-
-// From evidence::PoolSnapshots. Only a device reader uses it: the object class defers objects with clones.
-struct CloneFilter {
-  bool may_have_clones = false;  // If not, only the clones of whiteouts are read.
-  // RADOS does not return a clone that has only these snapshots, although the OSD may still store it.
-  std::vector<evidence::SnapRange> removed_ranges;
-  NSREBUILD_FIELDS(may_have_clones, removed_ranges)
 };
 
 struct BatchRequest {
@@ -40,8 +30,7 @@ struct BatchRequest {
   bool is_metadata_pool = false;
   BatchFormat format = BatchFormat::kEvidence;
   store::HashRange range;
-  CloneFilter clone_filter;
-  NSREBUILD_FIELDS(pool, is_metadata_pool, format, range, clone_filter)
+  NSREBUILD_FIELDS(pool, is_metadata_pool, format, range)
 };
 
 // The objects at the positions from `first_position` up to but excluding `next_position`.
@@ -55,38 +44,14 @@ struct Batch {
   std::string records;
   std::string manifest;          // See scan/manifest.h. Empty with BatchFormat::kRaw.
   std::set<int64_t> writer_ids;  // For kWritersDataset.
-  std::string clone_records;     // A sequence of BatchRecord, from a CloneExtractor.
-  std::set<uint64_t> cloned_snap_ids;
   NSREBUILD_FIELDS(first_position, next_position, listed_count, counts, deferred_objects, records, manifest,
-                   writer_ids, clone_records, cloned_snap_ids)
+                   writer_ids)
 };
-
-// Whether `batch` covers the first positions of `range`, and no others.
-inline bool continues_range(const Batch& batch, store::HashRange range) {
-  return batch.first_position == range.first && batch.next_position > range.first &&
-         batch.next_position <= uint64_t{range.last} + 1;
-}
 
 struct BatchRecord {
   uint64_t inode = 0;
   std::string_view payload;  // Of the evidence dataset, or an ancestor chain.
   NSREBUILD_FIELDS(inode, payload)
-};
-
-// The OSD's own record of an object.
-struct ObjectVersion {
-  uint64_t user_version = 0;
-  uint32_t write_epoch = 0;
-  bool is_whiteout = false;
-  NSREBUILD_FIELDS(user_version, write_epoch, is_whiteout)
-};
-
-// An object that is not ObjectKind::kUnrecognized.
-struct ListingRecord {
-  std::string_view rados_namespace;
-  std::string_view name;
-  std::optional<ObjectVersion> version;  // Absent if it is unreadable.
-  NSREBUILD_FIELDS(rados_namespace, name, version)
 };
 
 }  // namespace nsrebuild::scan

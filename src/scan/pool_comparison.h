@@ -1,4 +1,4 @@
-// Finds the objects of a filesystem that were written, created or removed since their PG had a given version.
+// Finds an object of the filesystem that was written, created or removed since its PG had a given version.
 // journal/outside-writers.md explains the method.
 #pragma once
 
@@ -8,8 +8,7 @@
 #include <vector>
 
 #include "engine/stage.h"
-#include "evidence/settings.h"
-#include "scan/scan.h"
+#include "merge/settings.h"
 #include "store/cluster.h"
 
 namespace nsrebuild::scan {
@@ -25,23 +24,7 @@ struct PoolBaseline {
   NSREBUILD_FIELDS(osd_map_epoch, versions, manifest_dataset)
 };
 
-struct ChangedObject {
-  store::ObjectId object;
-  bool is_removed = false;
-  uint64_t mtime_ns = 0;  // Unless it is removed.
-  NSREBUILD_FIELDS(object, is_removed, mtime_ns)
-};
-
-// Whether `object`, which was read with `result`, has been written since `baseline`.
-bool is_written_since(const PoolBaseline& baseline, const store::ObjectId& object,
-                      const store::ReadResult& result);
-
-std::optional<ChangedObject> read_first_change(engine::DatasetReader& reader, std::string_view dataset);
-
-// Returns a phrase such as "removed object 1.00000000 in pool 'metadata'".
-std::string describe_change(store::Cluster& cluster, const ChangedObject& change);
-
-void register_comparison_tasks(engine::TaskRegistry& registry, DeviceClient* devices);
+void register_comparison_tasks(engine::TaskRegistry& registry);
 
 // Returns the ids of the PGs of `current` that may have been written since `recorded`, by any application.
 std::vector<std::string> list_changed_pgs(const PoolVersions& recorded, const PoolVersions& current);
@@ -50,23 +33,21 @@ std::vector<std::string> list_changed_pgs(const PoolVersions& recorded, const Po
 // run resumes them if it finds the same versions.
 class PoolComparison {
  public:
-  PoolComparison(engine::StageRunner& runner, store::Cluster& cluster, evidence::Settings settings,
-                 ScanOptions options, std::string progress_label, PoolVersions versions);
+  PoolComparison(engine::StageRunner& runner, store::Cluster& cluster, merge::Settings settings,
+                 std::string phase, PoolVersions versions);
 
   // Lists the filesystem's objects, and returns the dataset with their manifests.
   std::string write_manifests() const;
-  // Reads only the changed PGs. Returns a dataset of ChangedObject, each under the key that its changes have
-  // in a plan. Unless `lists_all` is set, each task ends after the first page that has one.
-  std::string list_changed_objects(const PoolBaseline& baseline, bool lists_all) const;
+  // Reads only the changed PGs, and returns a phrase such as "removed object 1.00000000 in pool 'metadata'".
+  std::optional<std::string> find_changed_object(const PoolBaseline& baseline) const;
 
  private:
   std::string make_stage_name(std::string_view function) const;
 
   engine::StageRunner& runner_;
   store::Cluster& cluster_;
-  evidence::Settings settings_;
-  ScanOptions options_;
-  std::string progress_label_;
+  merge::Settings settings_;
+  std::string phase_;
   PoolVersions versions_;
 };
 

@@ -23,14 +23,14 @@ void count_occupancy(engine::TaskContext& context, store::PoolId pool, engine::K
   context.add_counter(format_empty_range_counter(pool, range.first), range.last + 1 - range.first);
 }
 
-rules::PoolOccupancies summarize_occupancy(const std::vector<engine::TaskSpec>& pool_tasks,
+merge::PoolOccupancies summarize_occupancy(const std::vector<engine::TaskSpec>& pool_tasks,
                                            const engine::StageResult& result) {
   const std::map<std::string, uint64_t>& counters = result.counters;
-  rules::PoolOccupancies occupancies;
+  merge::PoolOccupancies occupancies;
   for (const engine::TaskSpec& spec : pool_tasks) {
     const auto task = deserialize<PoolTask>(spec.parameters);
     if (task.is_metadata_pool) continue;
-    rules::PoolOccupancy& occupancy = occupancies[task.pool];
+    merge::PoolOccupancy& occupancy = occupancies[task.pool];
     ++occupancy.pg_count;
     uint64_t empty_length = 0;
     const auto end = counters.upper_bound(format_empty_range_counter(task.pool, spec.range.last));

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "engine/stage.h"
-#include "rules/files/absent_objects.h"
+#include "merge/absent_objects.h"
 
 namespace nsrebuild::scan {
 
@@ -11,7 +11,7 @@ void count_occupancy(engine::TaskContext& context, store::PoolId pool, engine::K
                      uint64_t object_count);
 
 // `pool_tasks` are those of make_pool_tasks, and `result` is that of their stage.
-rules::PoolOccupancies summarize_occupancy(const std::vector<engine::TaskSpec>& pool_tasks,
+merge::PoolOccupancies summarize_occupancy(const std::vector<engine::TaskSpec>& pool_tasks,
                                            const engine::StageResult& result);
 
 }  // namespace nsrebuild::scan

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "evidence/records.h"
+#include "merge/evidence.h"
 #include "scan/encoding_refusal.h"
 #include "store/placement.h"
 
@@ -20,11 +20,8 @@ constexpr uint64_t kMaxOmapPageSize = 1024;
 
 void append_pool_tasks(store::Cluster& cluster, PoolTask pool, std::vector<engine::TaskSpec>& tasks) {
   uint64_t next_position = 0;
-  const std::vector<store::PgPlacement> pgs = cluster.list_pg_placements(pool.pool);
-  pool.pg_count = pgs.size();
-  for (const store::PgPlacement& pg : pgs) {
+  for (const store::PgPlacement& pg : cluster.list_pg_placements(pool.pool)) {
     if (pg.range.first != next_position) break;
-    pool.primary_osd = pg.primary_osd;
     tasks.push_back({serialize(pool), {pg.range.first, pg.range.last}, pg.host, "PG " + pg.pg_id});
     next_position = uint64_t{pg.range.last} + 1;
   }
@@ -41,7 +38,7 @@ ObjectAttributes get_attributes(const store::ReadResult& result) {
           find_xattr(result, cephfs::kBacktraceXattr),
           find_xattr(result, cephfs::kLayoutXattr),
           find_xattr(result, cephfs::kSymlinkXattr),
-          find_xattr(result, evidence::kLossMarkerXattr).has_value()};
+          find_xattr(result, merge::kLossMarkerXattr).has_value()};
 }
 
 // Returns the position of each object, or nothing if a foreign object's locator key makes them unknown.
@@ -58,7 +55,7 @@ std::vector<uint32_t> compute_positions(const store::ListPage& page, uint64_t fi
 
 }  // namespace
 
-std::vector<engine::TaskSpec> make_pool_tasks(store::Cluster& cluster, const evidence::Settings& settings) {
+std::vector<engine::TaskSpec> make_pool_tasks(store::Cluster& cluster, const merge::Settings& settings) {
   std::vector<engine::TaskSpec> tasks;
   append_pool_tasks(cluster, {settings.metadata_pool, true}, tasks);
   for (const store::PoolId pool : settings.data_pools) append_pool_tasks(cluster, {pool, false}, tasks);
@@ -107,7 +104,6 @@ bool PoolWalker::visit_page(store::ListPage& page, uint64_t first_position) {
 
 bool PoolWalker::checkpoint_position(uint64_t next_position, uint64_t listed_count) {
   last_position_ = next_position - 1;
-  if (!listed_counter_.empty() && listed_count > 0) context_.add_counter(listed_counter_, listed_count);
   flush_(listed_count);
   return next_position > context_.get_range().last || context_.checkpoint(next_position);
 }

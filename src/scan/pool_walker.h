@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "engine/stage.h"
-#include "evidence/settings.h"
+#include "merge/settings.h"
 #include "scan/clone_reader.h"
 #include "scan/object_visitor.h"
 #include "store/cluster.h"
@@ -15,18 +15,13 @@ namespace nsrebuild::scan {
 
 // The parameters of a task whose keys are the listing positions of one pool.
 struct PoolTask {
-  static constexpr size_t kRequiredFieldCount = 2;
-
   store::PoolId pool = -1;
   bool is_metadata_pool = false;
-  // When the task was made.
-  uint32_t pg_count = 1;
-  int32_t primary_osd = -1;
-  NSREBUILD_FIELDS(pool, is_metadata_pool, pg_count, primary_osd)
+  NSREBUILD_FIELDS(pool, is_metadata_pool)
 };
 
 // Returns one task for each PG. Throws Error unless the tasks of each pool tile its hash space.
-std::vector<engine::TaskSpec> make_pool_tasks(store::Cluster& cluster, const evidence::Settings& settings);
+std::vector<engine::TaskSpec> make_pool_tasks(store::Cluster& cluster, const merge::Settings& settings);
 
 class PoolWalker {
  public:
@@ -42,8 +37,6 @@ class PoolWalker {
   void visit_objects(std::span<store::ObjectId> objects);
   // Declares that every object below `next_position` has been visited. Returns false like walk_range.
   bool checkpoint_position(uint64_t next_position, uint64_t listed_count);
-  // Later checkpoints add their `listed_count` to `counter`.
-  void count_listed_objects(std::string counter) { listed_counter_ = std::move(counter); }
   // The last position that the current call of `flush` covers.
   uint32_t get_last_position() const { return last_position_; }
 
@@ -68,7 +61,6 @@ class PoolWalker {
   CloneReader* clone_reader_;  // If set, it gets the first objects of a data pool.
   uint64_t omap_entry_limit_;  // Over all reads of one batch.
   uint32_t last_position_ = 0;
-  std::string listed_counter_;
   std::vector<store::ReadRequest> requests_;
   std::vector<ClassifiedObject> requested_objects_;
   std::vector<OpenDirfrag> open_dirfrags_;

@@ -1,6 +1,6 @@
 #include "scan/snap_table_replay.h"
 
-#include "evidence/plausibility.h"
+#include "scan/plausibility.h"
 
 namespace nsrebuild::scan {
 
@@ -16,7 +16,7 @@ SnapTableReplay::SnapTableReplay(std::optional<cephfs::SnapTable> stored)
 
 void SnapTableReplay::apply_event(const cephfs::TableServerEvent& event) {
   if (event.table != cephfs::kSnapTableId || event.table_version <= table_.version) return;
-  evidence::check_version(event.table_version);
+  check_version(event.table_version);
   is_contiguous_ &= event.table_version == table_.version + 1;
   if (event.operation == cephfs::TableOperation::kPrepare) {
     prepare_transaction(event.transaction_id, cephfs::decode_snap_mutation(event.mutation));
@@ -32,8 +32,7 @@ void SnapTableReplay::apply_event(const cephfs::TableServerEvent& event) {
 void SnapTableReplay::prepare_transaction(uint64_t transaction_id, const cephfs::SnapMutation& mutation) {
   if (mutation.kind == cephfs::SnapMutation::kNone) return;
   cephfs::SnapInfo snapshot = mutation.snapshot;
-  evidence::require_plausible(evidence::is_tree_inode(snapshot.inode) && snapshot.id < evidence::kSnapIdLimit,
-                              "snapshot");
+  require_plausible(is_tree_inode(snapshot.inode) && snapshot.id < merge::kSnapIdLimit, "snapshot");
   const cephfs::SnapId new_id =
       is_contiguous_ && mutation.kind != cephfs::SnapMutation::kRename ? ++table_.last_snap : 0;
   if (mutation.kind == cephfs::SnapMutation::kCreate) snapshot.id = new_id;
@@ -47,11 +46,11 @@ void SnapTableReplay::prepare_transaction(uint64_t transaction_id, const cephfs:
 void SnapTableReplay::commit_transaction(uint64_t transaction_id) {
   if (const auto update = table_.pending_update.extract(transaction_id)) {
     const cephfs::SnapInfo& snapshot = update.mapped();
-    if (snapshot.id <= table_.last_snap && evidence::is_tree_inode(snapshot.inode))
+    if (snapshot.id <= table_.last_snap && is_tree_inode(snapshot.inode))
       table_.snapshots.try_emplace(snapshot.id, snapshot).first->second.name = snapshot.name;
   } else if (const auto removal = table_.pending_destroy.extract(transaction_id)) {
     const auto [snap_id, removal_id] = removal.mapped();
-    if (std::max(snap_id, removal_id) >= evidence::kSnapIdLimit) return;
+    if (std::max(snap_id, removal_id) >= merge::kSnapIdLimit) return;
     table_.snapshots.erase(snap_id);
     table_.last_destroyed = std::max(table_.last_destroyed, removal_id);
     removed_ids_.insert(snap_id);
@@ -59,7 +58,7 @@ void SnapTableReplay::commit_transaction(uint64_t transaction_id) {
   }
 }
 
-evidence::SnapTableReport SnapTableReplay::make_report(bool is_journal_complete) const {
+merge::SnapTableReport SnapTableReplay::make_report(bool is_journal_complete) const {
   std::set<cephfs::SnapId> released_ids = released_ids_;
   for (const auto& [transaction_id, ids] : table_.pending_destroy)
     released_ids.insert({ids.first, ids.second});
@@ -70,7 +69,7 @@ evidence::SnapTableReport SnapTableReplay::make_report(bool is_journal_complete)
           .last_removal_id = table_.last_destroyed,
           .removed_ids = {removed_ids_.begin(), removed_ids_.end()},
           .released_ids = {released_ids.lower_bound(cephfs::kFirstSnapId),
-                           released_ids.lower_bound(evidence::kSnapIdLimit)}};
+                           released_ids.lower_bound(merge::kSnapIdLimit)}};
 }
 
 }  // namespace nsrebuild::scan

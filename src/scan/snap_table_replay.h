@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cephfs/journal_event.h"
-#include "evidence/records.h"
+#include "merge/evidence.h"
 
 namespace nsrebuild::scan {
 
@@ -14,7 +14,7 @@ class SnapTableReplay {
   void apply_event(const cephfs::TableServerEvent& event);
 
   const std::map<cephfs::SnapId, cephfs::SnapInfo>& get_snapshots() const { return table_.snapshots; }
-  evidence::SnapTableReport make_report(bool is_journal_complete) const;
+  merge::SnapTableReport make_report(bool is_journal_complete) const;
 
  private:
   void prepare_transaction(uint64_t transaction_id, const cephfs::SnapMutation& mutation);

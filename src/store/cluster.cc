@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <numeric>
 
 namespace nsrebuild::store {
 
@@ -47,13 +46,6 @@ std::optional<PoolInfo> Cluster::find_pool(const std::string& name) {
     if (info.name == name) return std::move(info);
   }
   return std::nullopt;
-}
-
-std::vector<uint64_t> Cluster::query_pg_versions(PoolId pool) {
-  PgVersionQuery query{pool, get_pool(pool).pg_count};
-  query.pg_indices.resize(query.pg_count);
-  std::iota(query.pg_indices.begin(), query.pg_indices.end(), 0);
-  return read_pg_versions(query);
 }
 
 }  // namespace nsrebuild::store

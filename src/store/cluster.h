@@ -80,8 +80,7 @@ struct PoolUsage {
 
 struct PoolSnapshotInfo {
   uint64_t clone_count = 0;  // An estimate like those of PoolUsage; 0 without ceph-mgr.
-  // From (first id, length) to the time of the oldest OSD map that lists it, in seconds since the epoch.
-  std::map<std::pair<uint64_t, uint64_t>, uint32_t> removed_intervals;
+  std::set<std::pair<uint64_t, uint64_t>> removed_intervals;  // (first id, length)
   uint64_t forgotten_removal_id = 0;  // The highest id that was removed before the oldest OSD map, or 0.
 };
 
@@ -95,20 +94,6 @@ struct PgPlacement {
   // Fewer than min_size of its OSDs are up. A PG that is inactive for another reason shows as a StoreError
   // with ETIMEDOUT when it is accessed.
   bool is_inactive = false;
-  std::vector<int32_t> replica_osds;  // The acting OSDs other than the primary.
-};
-
-struct PgVersionQuery {
-  static constexpr uint64_t kUnknownVersion = UINT64_MAX;
-
-  PoolId pool = -1;
-  // If the pool has another count, each result is that of some PG that overlaps the requested one.
-  uint32_t pg_count = 1;
-  std::vector<uint32_t> pg_indices;
-  // A probe removes the absent object "<name_prefix>.<number>" in the RADOS namespace "nsrebuild".
-  std::string name_prefix = "version_probe";
-  // A PG that has not answered this long after the call has kUnknownVersion.
-  std::optional<std::chrono::milliseconds> timeout;
 };
 
 struct ClientInstance {
@@ -122,13 +107,8 @@ struct ClientInstance {
 
 struct MonitorSession {
   ClientInstance client;
-  bool is_confined = false;        // Its cephx key serves only to mount the filesystem.
-  std::string allocating_monitor;  // The monitor that allocated its global id. Empty if unknown.
+  bool is_confined = false;  // Its cephx key serves only to mount the filesystem.
 };
-
-// By monitor name, a global id that the monitor allocated after a filesystem's failure. The ids of one
-// monitor rise, but those of two monitors are unrelated.
-using IdWatermarks = std::map<std::string, uint64_t>;
 
 class Cluster {
  public:
@@ -137,18 +117,9 @@ class Cluster {
   virtual std::vector<FilesystemInfo> list_filesystems() = 0;
   // Throws Error with ExitCode::kRefused, naming the existing filesystems, if there is none called `name`.
   virtual FilesystemInfo get_filesystem(const std::string& name);
-  // Whether new files keep small contents in their dentries.
-  virtual bool query_inline_data(const std::string& filesystem_name) = 0;
   // Making a filesystem joinable also reverts `fs set down true`, under which every rank would stop again.
   virtual void set_joinable(const std::string& filesystem_name, bool joinable) = 0;
-  // It also makes the filesystem joinable, and overrides a refusal because of an MDS health warning.
   virtual void set_max_mds(const std::string& filesystem_name, int32_t max_mds) = 0;
-  // Throws StoreError if the monitors would refuse set_max_mds. Changes nothing.
-  virtual void probe_max_mds_command(const std::string& /*filesystem_name*/) {}
-  // `ceph fs fail`.
-  virtual void fail_filesystem(const std::string& filesystem_name) = 0;
-  // `ceph mds fail`. Does nothing if no daemon has `global_id` any more.
-  virtual void fail_mds(uint64_t global_id) = 0;
   // `ceph mds repaired`. Succeeds if the rank is not damaged.
   virtual void mark_rank_repaired(const std::string& filesystem_name, Rank rank) = 0;
 
@@ -170,14 +141,9 @@ class Cluster {
 
   // The pool's PGs in position order. Their ranges tile the hash space.
   virtual std::vector<PgPlacement> list_pg_placements(PoolId pool) = 0;
-  // For each of `query.pg_indices`, the version that the PG last gave to an object, or to its removal. Sends
-  // one operation to each PG, and no monitor command. Throws StoreError with ETIMEDOUT, naming the PG, if one
-  // does not answer.
-  virtual std::vector<uint64_t> read_pg_versions(const PgVersionQuery& query) = 0;
-  // The same for all current PGs of the pool, by PG index.
-  std::vector<uint64_t> query_pg_versions(PoolId pool);
-  // The ids of the PGs in which a scrub has found errors, as far as their primaries or the monitors know.
-  virtual std::set<std::string> list_inconsistent_pgs(PoolId /*pool*/) { return {}; }
+  // By PG index, the version that the PG last gave to an object, or to its removal. Throws StoreError with
+  // ETIMEDOUT, naming the PG, if one does not answer.
+  virtual std::vector<uint64_t> query_pg_versions(PoolId pool) = 0;
   virtual uint32_t count_up_osds() = 0;
   // The summary of each failing check of `ceph health`, by its code. Those about PGs need ceph-mgr.
   virtual std::map<std::string, std::string> query_health_checks() = 0;
@@ -191,8 +157,6 @@ class Cluster {
   // The clients that are connected to a monitor with a cephx key that may permit mounting this filesystem.
   // Omits managers and the processes of nsrebuild.
   virtual std::vector<MonitorSession> list_possible_clients(const FilesystemInfo& filesystem) = 0;
-  // The lowest that are known. `filesystem` is stopped.
-  virtual IdWatermarks query_id_watermarks(const FilesystemInfo& /*filesystem*/) { return {}; }
 
   // Returns the global id of the active manager, or 0 if there is none.
   virtual uint64_t query_active_manager() = 0;

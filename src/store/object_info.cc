@@ -1,7 +1,6 @@
 #include "store/object_info.h"
 
 #include <algorithm>
-#include <cstring>
 #include <ratio>
 
 namespace nsrebuild::store {
@@ -22,7 +21,7 @@ class FieldReader {
   template <typename Integer>
   Integer read_integer() {
     Integer value = 0;
-    if (remaining_.size() >= sizeof(value)) std::memcpy(&value, remaining_.data(), sizeof(value));
+    remaining_.copy(reinterpret_cast<char*>(&value), sizeof(value));
     skip_bytes(sizeof(value));
     return value;
   }
@@ -49,17 +48,13 @@ bool names_head(FieldReader reader) {
   return reader.read_integer<uint64_t>() == kHeadSnapId;
 }
 
-// `reader` is at an osd_reqid_t. Returns 0 unless its entity is a client.
-uint64_t read_client_id(FieldReader reader) {
-  constexpr uint8_t kClientEntityType = 8;
-  reader.skip_bytes(2 + sizeof(uint32_t));  // versions, payload length
-  return reader.read_integer<uint8_t>() == kClientEntityType ? reader.read_integer<uint64_t>() : 0;
-}
+}  // namespace
 
-std::optional<ObjectInfo> read_leading_fields(FieldReader& reader) {
+std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
   constexpr uint8_t kOldestVersion = 8;
   constexpr uint8_t kKnownVersion = 17;
   constexpr size_t kEversionSize = 12;
+  FieldReader reader(bytes);
   if (reader.read_integer<uint8_t>() < kOldestVersion) return std::nullopt;
   if (reader.read_integer<uint8_t>() > kKnownVersion) return std::nullopt;
   reader.read_integer<uint32_t>();  // payload length
@@ -70,10 +65,8 @@ std::optional<ObjectInfo> read_leading_fields(FieldReader& reader) {
   reader.read_integer<uint64_t>();  // version, before its epoch
   const auto write_epoch = reader.read_integer<uint32_t>();
   reader.skip_bytes(kEversionSize);  // prior_version
-  const uint64_t writer_id = read_client_id(reader);
-  reader.skip_structure();  // last_reqid
-  ObjectInfo info{
-      .size = reader.read_integer<uint64_t>(), .write_epoch = write_epoch, .writer_id = writer_id};
+  reader.skip_structure();           // last_reqid
+  ObjectInfo info{.size = reader.read_integer<uint64_t>(), .write_epoch = write_epoch};
   info.mtime_ns = uint64_t{reader.read_integer<uint32_t>()} * std::nano::den;
   info.mtime_ns += reader.read_integer<uint32_t>();
   if (is_head) {
@@ -82,42 +75,6 @@ std::optional<ObjectInfo> read_leading_fields(FieldReader& reader) {
     reader.skip_bytes(reader.read_integer<uint32_t>() * sizeof(uint64_t));  // legacy_snaps
   }
   info.truncate_sequence = reader.read_integer<uint64_t>();
-  return reader.is_truncated() ? std::nullopt : std::optional(info);
-}
-
-void skip_watchers(FieldReader& reader, size_t key_size) {
-  for (auto count = reader.read_integer<uint32_t>(); count > 0 && !reader.is_truncated(); --count) {
-    reader.skip_bytes(key_size);
-    reader.skip_structure();
-  }
-}
-
-}  // namespace
-
-std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
-  FieldReader reader(bytes);
-  return read_leading_fields(reader);
-}
-
-std::optional<FullObjectInfo> decode_full_object_info(std::string_view bytes) {
-  constexpr uint8_t kOldestVersionWithFlags = 13;
-  constexpr size_t kEntityNameSize = 9;
-  constexpr uint32_t kLostFlag = 1;
-  constexpr uint32_t kWhiteoutFlag = 2;
-  constexpr uint32_t kOmapFlag = 8;
-  FieldReader reader(bytes);
-  const std::optional<ObjectInfo> leading_fields = read_leading_fields(reader);
-  if (!leading_fields || static_cast<uint8_t>(bytes[0]) < kOldestVersionWithFlags) return std::nullopt;
-  FullObjectInfo info{*leading_fields};
-  reader.skip_bytes(sizeof(uint64_t) + 1);  // truncate_size, an obsolete flag
-  skip_watchers(reader, kEntityNameSize);
-  info.user_version = reader.read_integer<uint64_t>();
-  reader.skip_bytes(sizeof(uint32_t) + 1);  // an unused epoch, an obsolete flag
-  skip_watchers(reader, sizeof(uint64_t) + kEntityNameSize);
-  const auto flags = reader.read_integer<uint32_t>();
-  info.has_omap = (flags & kOmapFlag) != 0;
-  info.is_lost = (flags & kLostFlag) != 0;
-  info.is_whiteout = (flags & kWhiteoutFlag) != 0;
   return reader.is_truncated() ? std::nullopt : std::optional(info);
 }
 

@@ -13,20 +13,9 @@ struct ObjectInfo {
   uint64_t mtime_ns = 0;
   uint32_t truncate_sequence = 0;
   uint32_t write_epoch = 0;
-  uint64_t writer_id = 0;  // The global id of the last writer, or 0 if that was a daemon.
 };
 
 // nullopt if `bytes` is truncated or has an incompatible encoding. Does not allocate or throw.
 std::optional<ObjectInfo> decode_object_info(std::string_view bytes);
-
-struct FullObjectInfo : ObjectInfo {
-  uint64_t user_version = 0;  // What librados returns as the object's version.
-  bool is_whiteout = false;
-  bool is_lost = false;
-  bool has_omap = false;
-};
-
-// Also decodes the fields after the watchers.
-std::optional<FullObjectInfo> decode_full_object_info(std::string_view bytes);
 
 }  // namespace nsrebuild::store

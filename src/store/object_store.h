@@ -18,10 +18,6 @@
 
 namespace nsrebuild::store {
 
-class FlowControl;
-class OperationQueue;
-struct OsdPlacement;
-
 using PoolId = int64_t;
 
 struct ObjectId {
@@ -72,6 +68,7 @@ struct ClassCall {
   std::string class_name;
   std::string method;
   std::string input;
+  uint64_t extra_operation_count = 0;  // Added to the one operation that the call is for the rate limit.
 };
 
 // A frozen copy of an object, which the OSD makes on the first write after a snapshot.
@@ -108,7 +105,6 @@ struct ReadResult {
   uint64_t mtime_ns = 0;
   uint32_t truncate_sequence = 0;  // The CephFS truncate_seq that the OSD recorded for the object, or 0.
   uint32_t write_epoch = 0;  // The OSD map epoch of the last write. Read together with truncate_sequence.
-  uint64_t writer_id = 0;    // Likewise. The global id of the last writer, or 0 if that was a daemon.
   std::string data;
   std::map<std::string, std::string> xattrs;
   std::string omap_header;
@@ -174,10 +170,6 @@ class ObjectReader {
   virtual std::vector<ReadResult> read_batch(std::span<const ReadRequest> requests) = 0;
 
   ReadResult read_object(const ReadRequest& request) { return std::move(read_batch({&request, 1}).front()); }
-
-  // Waits as long as the process's rate limit would delay `count` operations. Call it for objects that were
-  // read without an operation of their own, as by a class call.
-  virtual void charge_operations(uint64_t /*count*/) {}
 };
 
 // Destroying a Watch ends it; its callback does not run afterwards.
@@ -188,10 +180,6 @@ class Watch {
 
 class ObjectStore : public ObjectReader {
  public:
-  ObjectStore();
-  // A store that wraps another passes that store's get_flow_control(), and overrides create_queue.
-  explicit ObjectStore(std::shared_ptr<FlowControl> flow_control) : flow_control_(std::move(flow_control)) {}
-
   // Runs the requests concurrently and in no defined order. Results are in request order. A write
   // that timed out may still apply, but not after a later write of this store to the same object.
   virtual std::vector<WriteResult> write_batch(std::span<const WriteRequest> requests) = 0;
@@ -203,25 +191,6 @@ class ObjectStore : public ObjectReader {
                                               std::function<void(std::string_view)> on_notify) = 0;
   // Does not wait for the watchers.
   virtual void notify_watchers(const ObjectId& object, std::string_view payload) = 0;
-
-  // See store/operation_queue.h. `on_ready` is called, from any thread, when run_callbacks has a completion
-  // to process; it must not block. By default, each operation runs synchronously when it starts.
-  std::unique_ptr<OperationQueue> open_queue(const std::function<void()>& on_ready = {});
-
-  void charge_operations(uint64_t count) final;
-
-  // Never null. Until it is set, it is empty, and all OSDs share one window.
-  std::shared_ptr<const OsdPlacement> get_placement() const;
-  void set_placement(std::shared_ptr<const OsdPlacement> placement);
-  // Whether an OSD of `object` has recently left an operation of this process without a reply.
-  bool is_suspect(const ObjectId& object) const;
-
-  const std::shared_ptr<FlowControl>& get_flow_control() const { return flow_control_; }
-
- private:
-  virtual std::unique_ptr<OperationQueue> create_queue(const std::function<void()>& on_ready);
-
-  std::shared_ptr<FlowControl> flow_control_;
 };
 
 }  // namespace nsrebuild::store

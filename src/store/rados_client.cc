@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,9 +13,8 @@
 #include <thread>
 
 #include "store/ceph_json.h"
-#include "store/monitor_error.h"
-#include "store/operation_observer.h"
 #include "store/placement.h"
+#include "store/rados_auth.h"
 
 namespace nsrebuild::store {
 namespace {
@@ -117,12 +117,18 @@ std::string describe_connect_error(librados::Rados& rados, int error_number, con
       client_name, get_config(rados, "keyring"), describe_errno(error_number));
 }
 
+uint32_t choose_client_count() {
+  constexpr int kCpusPerClient = 4;
+  constexpr int kMaxClientCount = 8;
+  cpu_set_t cpus;
+  const int cpu_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+  return std::clamp(cpu_count / kCpusPerClient, 1, kMaxClientCount);
+}
+
 }  // namespace
 
 RadosClient::RadosClient(const ConnectionOptions& options)
-    : client_name_(resolve_client_name(options)),
-      operation_timeout_(options.operation_timeout),
-      monitor_command_timeout_(options.monitor_timeout * kMonitorCommandTimeoutFactor) {
+    : client_name_(resolve_client_name(options)), operation_timeout_(options.operation_timeout) {
   if (rados_.init2(client_name_.c_str(), "ceph", 0) < 0) {
     refuse_connection(fmt::format("'{}' is not a valid Ceph client name", client_name_));
   }
@@ -176,53 +182,25 @@ librados::IoCtx& RadosClient::get_io_context(PoolId pool, const std::string& rad
 }
 
 std::string RadosClient::run_monitor_command(const nlohmann::json& command) {
-  if (OperationObserver* const observer = get_thread_observer()) observer->record_monitor_command();
   librados::bufferlist output;
   std::string status;
   const int error_number = -rados_.mon_command(command.dump(), {}, &output, &status);
   if (error_number <= 0) return output.to_str();
-  throw make_monitor_error(command.at("prefix").get<std::string>(), client_name_, error_number, status);
-}
-
-nlohmann::json RadosClient::run_monitor_query(nlohmann::json command) {
-  command["format"] = "json";
-  return parse_ceph_json(run_monitor_command(command));
-}
-
-// librados waits for an OSD map without a timeout, and cannot cancel that. So the call runs in a thread that
-// keeps this client alive until a monitor answers.
-int RadosClient::run_with_timeout(std::function<int(librados::Rados&)> fetch_osd_map) {
-  const auto promise = std::make_shared<std::promise<int>>();
-  std::future<int> result = promise->get_future();
-  std::thread thread([self = shared_from_this(), promise, fetch_osd_map = std::move(fetch_osd_map)] {
-    promise->set_value(fetch_osd_map(self->rados_));
-  });
-  if (result.wait_for(monitor_command_timeout_) == std::future_status::timeout) {
-    thread.detach();
-    throw StoreError(
-        fmt::format("no monitor sent the latest OSD map within {} s", monitor_command_timeout_.count()),
-        ETIMEDOUT);
+  if (error_number == EACCES || error_number == EPERM) {
+    status = fmt::format("{} lacks a monitor capability for it, or the monitors forbid it ({})", client_name_,
+                         status);
+  } else if (error_number == ETIMEDOUT) {
+    status = "no monitor quorum answered";
   }
-  thread.join();
-  return result.get();
-}
-
-void RadosClient::wait_for_latest_osd_map() {
-  if (const int result =
-          run_with_timeout([](librados::Rados& rados) { return rados.wait_for_latest_osdmap(); });
-      result < 0)
-    throw StoreError("cannot get the latest OSD map from the monitors", -result);
-}
-
-bool RadosClient::has_pool(const std::string& name) {
-  return run_with_timeout(
-             [name](librados::Rados& rados) { return rados.pool_lookup(name.c_str()) >= 0 ? 1 : 0; }) != 0;
+  throw StoreError(fmt::format("monitor command '{}' failed: {}", command.at("prefix").get<std::string>(),
+                               status.empty() ? describe_errno(error_number) : status),
+                   error_number == EACCES ? EPERM : error_number);
 }
 
 void RadosClient::check_pool_exists(PoolId pool) {
   std::string pool_name;
   if (rados_.pool_reverse_lookup(pool, &pool_name) == 0) return;
-  wait_for_latest_osd_map();
+  rados_.wait_for_latest_osdmap();
   if (const int result = rados_.pool_reverse_lookup(pool, &pool_name); result < 0) {
     throw StoreError(fmt::format("pool {} does not exist", pool), -result);
   }
@@ -305,15 +283,23 @@ void RadosClient::throw_osd_error(int error_number, std::string_view action, std
                    error_number);
 }
 
-void run_commands_concurrently(size_t count, const std::function<void(size_t)>& run_command) {
-  constexpr size_t kMaxConcurrentCommands = 512;
-  std::atomic<size_t> next_index = 0;
-  const auto run_commands = [&] {
-    for (size_t index = next_index++; index < count; index = next_index++) run_command(index);
-  };
-  std::vector<std::future<void>> workers(std::min(kMaxConcurrentCommands, count));
-  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, run_commands);
-  for (std::future<void>& worker : workers) worker.get();
+RadosClientPool::RadosClientPool(const ConnectionOptions& options) {
+  // The first client connects alone: it initializes librados's global state, and a failure is reported once.
+  clients_.push_back(std::make_unique<RadosClient>(options));
+  std::vector<std::future<std::unique_ptr<RadosClient>>> pending_clients(
+      (options.client_count == 0 ? choose_client_count() : options.client_count) - 1);
+  for (auto& pending_client : pending_clients) {
+    pending_client =
+        std::async(std::launch::async, [&options] { return std::make_unique<RadosClient>(options); });
+  }
+  const std::optional<bool> has_capability = has_osd_capability(*clients_.front());
+  for (auto& pending_client : pending_clients) clients_.push_back(pending_client.get());
+  // The monitors give such a key no ticket for the OSDs, so each operation would only time out.
+  if (!has_capability.value_or(true)) {
+    refuse_connection(fmt::format("{} has no OSD capability; the runbook's step 2 lists those that it needs",
+                                  clients_.front()->get_name()));
+  }
+  for (const auto& client : clients_) client->set_osd_access_unknown(!has_capability);
 }
 
 librados::bufferlist make_buffer(std::string_view bytes) {

@@ -8,10 +8,10 @@
 #include <future>
 #include <sstream>
 
-#include "store/inconsistent_pgs.h"
-#include "store/monitor_sessions.h"
-#include "store/pg_placement_cache.h"
+#include "store/ceph_json.h"
+#include "store/pg_mapping.h"
 #include "store/pg_versions.h"
+#include "store/placement.h"
 #include "store/rados_auth.h"
 #include "store/removed_snapshots.h"
 
@@ -19,6 +19,11 @@ namespace nsrebuild::store {
 namespace {
 
 using Json = nlohmann::json;
+
+struct OsdInfo {
+  std::string host;
+  bool is_rotational = false;
+};
 
 FilesystemInfo parse_filesystem(const Json& filesystem) {
   constexpr int kNotJoinableFlag = 1;
@@ -83,13 +88,16 @@ Json find_element(const Json& array, const char* key, const Json& value) {
   return element == array.end() ? Json() : *element;
 }
 
-// Ceph 20 needs the confirmation while any MDS has a health warning. Older monitors accept it.
-Json make_max_mds_command(const std::string& filesystem_name, const std::string& value) {
-  return {{"prefix", "fs set"},
-          {"fs_name", filesystem_name},
-          {"var", "max_mds"},
-          {"val", value},
-          {"yes_i_really_mean_it", true}};
+// Calls `run_command` with each index below `count`. Ceph's commands have no asynchronous form.
+void run_concurrently(size_t count, const std::function<void(size_t)>& run_command) {
+  constexpr size_t kMaxConcurrentCommands = 512;
+  std::atomic<size_t> next_index = 0;
+  const auto run_commands = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++) run_command(index);
+  };
+  std::vector<std::future<void>> workers(std::min(kMaxConcurrentCommands, count));
+  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, run_commands);
+  for (std::future<void>& worker : workers) worker.get();
 }
 
 class RadosCluster : public Cluster {
@@ -119,12 +127,6 @@ class RadosCluster : public Cluster {
     return info;
   }
 
-  // The JSON form of an MDS map omits this flag.
-  bool query_inline_data(const std::string& filesystem_name) override {
-    return run_command({{"prefix", "fs get"}, {"fs_name", filesystem_name}}).find("\ninline_data\tenabled") !=
-           std::string::npos;
-  }
-
   void set_joinable(const std::string& filesystem_name, bool joinable) override {
     const auto set_flag = [&](const char* name, bool value) {
       run_command({{"prefix", "fs set"},
@@ -137,26 +139,10 @@ class RadosCluster : public Cluster {
   }
 
   void set_max_mds(const std::string& filesystem_name, int32_t max_mds) override {
-    run_command(make_max_mds_command(filesystem_name, std::to_string(max_mds)));
-  }
-
-  void probe_max_mds_command(const std::string& filesystem_name) override {
-    probe_monitor_command(clients_->get_first_client(),
-                          make_max_mds_command(filesystem_name, kInvalidArgument));
-  }
-
-  void fail_filesystem(const std::string& filesystem_name) override {
-    run_command({{"prefix", "fs fail"}, {"fs_name", filesystem_name}, {"yes_i_really_mean_it", true}});
-  }
-
-  void fail_mds(uint64_t global_id) override {
-    try {
-      run_command({{"prefix", "mds fail"},
-                   {"role_or_gid", std::to_string(global_id)},
-                   {"yes_i_really_mean_it", true}});
-    } catch (const StoreError& error) {
-      if (error.get_error_number() != EINVAL) throw;  // The id is not in the map.
-    }
+    run_command({{"prefix", "fs set"},
+                 {"fs_name", filesystem_name},
+                 {"var", "max_mds"},
+                 {"val", std::to_string(max_mds)}});
   }
 
   void mark_rank_repaired(const std::string& filesystem_name, Rank rank) override {
@@ -169,7 +155,10 @@ class RadosCluster : public Cluster {
     return pools;
   }
 
-  bool has_pool(const std::string& name) override { return clients_->get_first_client().has_pool(name); }
+  // If its own OSD map lacks the pool, librados only asks a monitor for the number of the latest map.
+  bool has_pool(const std::string& name) override {
+    return clients_->get_first_client().get_rados().pool_lookup(name.c_str()) >= 0;
+  }
 
   std::optional<PoolUsage> get_pool_usage(PoolId pool) override {
     const Json usage = find_element(run_query({{"prefix", "df"}}).at("pools"), "id", pool);
@@ -199,26 +188,27 @@ class RadosCluster : public Cluster {
                      {"val", std::to_string(info.min_size)}});
       }
       run_command({{"prefix", "osd pool application enable"}, {"pool", name}, {"app", kPoolApplication}});
-      // The caller needs them once the new PGs are active, which takes longer.
-      const std::lock_guard lock(prefetch_mutex_);
-      prefetched_placements_ =
-          std::async(std::launch::async, [this, pool = info.id] { return list_pg_placements(pool); });
     }
     return info;
   }
 
   std::vector<PgPlacement> list_pg_placements(PoolId pool) override {
-    const std::vector<PoolInfo> pools = list_pools();
-    const auto info = std::ranges::find(pools, pool, &PoolInfo::id);
-    return placements_.list_pg_placements(info != pools.end() ? *info : get_pool(pool), pools);
+    const PoolInfo info = get_pool(pool);
+    std::map<uint32_t, PgMapping> mappings = map_pgs(pool, info.pg_count);
+    std::map<int32_t, OsdInfo> osds = query_osds();
+    std::vector<PgPlacement> placements;
+    for (const uint32_t pg_index : list_pg_indices_by_position(info.pg_count)) {
+      const PgMapping& mapping = mappings[pg_index];
+      const OsdInfo osd = mapping.primary_osd < 0 ? OsdInfo{} : osds[mapping.primary_osd];
+      placements.push_back({format_pg_id(pool, pg_index), compute_pg_range(pg_index, info.pg_count),
+                            mapping.primary_osd, osd.host, osd.is_rotational,
+                            mapping.acting_osd_count < info.min_size});
+    }
+    return placements;
   }
 
-  std::vector<uint64_t> read_pg_versions(const PgVersionQuery& query) override {
-    return store::read_pg_versions(clients_->get_first_client(), query);
-  }
-
-  std::set<std::string> list_inconsistent_pgs(PoolId pool) override {
-    return store::list_inconsistent_pgs(clients_->get_first_client(), get_pool(pool));
+  std::vector<uint64_t> query_pg_versions(PoolId pool) override {
+    return read_pg_versions(clients_->get_first_client(), pool, get_pool(pool).pg_count);
   }
 
   uint32_t count_up_osds() override { return run_query({{"prefix", "osd stat"}}).at("num_up_osds"); }
@@ -241,10 +231,6 @@ class RadosCluster : public Cluster {
 
   std::vector<MonitorSession> list_possible_clients(const FilesystemInfo& filesystem) override {
     return store::list_possible_clients(clients_->get_first_client(), filesystem, list_pools());
-  }
-
-  IdWatermarks query_id_watermarks(const FilesystemInfo& filesystem) override {
-    return store::query_id_watermarks(clients_->get_first_client(), filesystem);
   }
 
   uint64_t query_active_manager() override { return run_query({{"prefix", "mgr dump"}}).at("active_gid"); }
@@ -278,7 +264,7 @@ class RadosCluster : public Cluster {
 
   void blocklist_addresses(std::span<const std::string> addresses, std::chrono::seconds duration) override {
     // A command takes one address and waits for a Paxos round. Concurrent commands share a round.
-    run_commands_concurrently(addresses.size(), [&](size_t index) {
+    run_concurrently(addresses.size(), [&](size_t index) {
       run_command({{"prefix", "osd blocklist"},
                    {"blocklistop", "add"},
                    {"addr", addresses[index]},
@@ -289,15 +275,17 @@ class RadosCluster : public Cluster {
 
   uint64_t wait_for_latest_osd_map() override {
     const uint64_t epoch = run_query({{"prefix", "osd stat"}}).at("epoch");
-    const auto clients = clients_->list_clients();
-    run_commands_concurrently(clients.size(),
-                              [&](size_t index) { clients[index]->wait_for_latest_osd_map(); });
+    for (const auto& client : clients_->get_clients()) {
+      if (const int result = client->get_rados().wait_for_latest_osdmap(); result < 0) {
+        throw StoreError("cannot get the latest OSD map from the monitors", -result);
+      }
+    }
     return epoch;
   }
 
   std::vector<std::string> get_client_addresses() override {
     std::vector<std::string> addresses;
-    for (const auto& client : clients_->list_clients()) addresses.push_back(client->get_rados().get_addrs());
+    for (const auto& client : clients_->get_clients()) addresses.push_back(client->get_rados().get_addrs());
     return addresses;
   }
 
@@ -306,9 +294,23 @@ class RadosCluster : public Cluster {
     return clients_->get_first_client().run_monitor_command(command);
   }
 
-  Json run_query(const Json& command) { return clients_->get_first_client().run_monitor_query(command); }
+  Json run_query(Json command) {
+    command["format"] = "json";
+    return parse_ceph_json(run_command(command));
+  }
 
   Json query_pools() { return run_query({{"prefix", "osd pool ls"}, {"detail", "detail"}}); }
+
+  std::map<int32_t, OsdInfo> query_osds() {
+    const Json tree = run_query({{"prefix", "osd tree"}});
+    std::map<int32_t, OsdInfo> osds;
+    for (const Json& node : tree.at("nodes")) {
+      if (node.value("device_class", "") == "hdd") osds[node.at("id")].is_rotational = true;
+      if (node.at("type") != "host") continue;
+      for (const Json& osd : node.at("children")) osds[osd].host = node.at("name");
+    }
+    return osds;
+  }
 
   // Returns std::nullopt if the filesystem did not exist at `epoch`, or if the monitors have trimmed that
   // map.
@@ -371,13 +373,23 @@ class RadosCluster : public Cluster {
     }
   }
 
+  // osdmaptool needs one monitor command instead of one per PG, but it cannot read every newer release's map.
+  std::map<uint32_t, PgMapping> map_pgs(PoolId pool, uint32_t pg_count) {
+    std::map<uint32_t, PgMapping> mappings =
+        compute_pg_mappings(run_command({{"prefix", "osd getmap"}}), pool);
+    if (!mappings.empty()) return mappings;
+    for (uint32_t pg_index = 0; pg_index < pg_count; ++pg_index) mappings[pg_index];
+    run_concurrently(pg_count, [&](size_t pg_index) {
+      mappings.at(pg_index) = make_pg_mapping(
+          run_query({{"prefix", "pg map"}, {"pgid", format_pg_id(pool, pg_index)}}).at("acting"));
+    });
+    return mappings;
+  }
+
   const std::shared_ptr<RadosClientPool> clients_;
   std::mutex failure_epochs_mutex_;
   std::map<std::pair<int64_t, uint64_t>, std::pair<uint64_t, bool>>
       failure_epochs_;  // By filesystem id and MDS map epoch.
-  PgPlacementCache placements_{clients_->get_first_client()};
-  std::mutex prefetch_mutex_;
-  std::future<std::vector<PgPlacement>> prefetched_placements_;  // Fills `placements_`. Its result is unused.
 };
 
 }  // namespace

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "store/rados_client_pool.h"
+#include "store/rados_client.h"
 
 namespace nsrebuild::store {
 

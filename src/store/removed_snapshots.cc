@@ -2,10 +2,9 @@
 // map of its latest removal, and the map before that one names the previous removal.
 #include "store/removed_snapshots.h"
 
-#include <absl/time/time.h>
-
 #include <cerrno>
-#include <future>
+
+#include "store/ceph_json.h"
 
 namespace nsrebuild::store {
 namespace {
@@ -13,13 +12,12 @@ namespace {
 // The monitors keep 500 maps of a healthy cluster, and a removal takes two.
 constexpr size_t kMaxRemovalEpochCount = 256;
 
-// The monitors format a map of thousands of OSDs for tenths of a second, and this process parses it as long.
 // Returns null if the monitors have trimmed the map.
 nlohmann::json read_osd_map(RadosClient& client, std::optional<uint64_t> epoch) {
-  nlohmann::json command = {{"prefix", "osd dump"}};
+  nlohmann::json command = {{"prefix", "osd dump"}, {"format", "json"}};
   if (epoch) command["epoch"] = *epoch;
   try {
-    return client.run_monitor_query(command);
+    return parse_ceph_json(client.run_monitor_command(command));
   } catch (const StoreError& error) {
     if (error.get_error_number() != ENOENT) throw;
     return nullptr;
@@ -34,14 +32,6 @@ nlohmann::json find_pool_entry(const nlohmann::json& osd_map, const char* key, P
   return nlohmann::json::object();
 }
 
-// Returns seconds since the epoch, or UINT32_MAX if the time has an unknown format.
-uint32_t parse_map_time(const nlohmann::json& osd_map) {
-  absl::Time time;
-  if (!absl::ParseTime("%Y-%m-%dT%H:%M:%E*S%z", osd_map.value("modified", ""), &time, nullptr))
-    return UINT32_MAX;
-  return static_cast<uint32_t>(absl::ToUnixSeconds(time));
-}
-
 uint64_t read_clone_count(RadosClient& client, const std::string& pool_name) {
   std::list<std::string> names = {pool_name};
   librados::stats_map statistics;
@@ -54,22 +44,20 @@ uint64_t read_clone_count(RadosClient& client, const std::string& pool_name) {
 PoolSnapshotInfo read_pool_snapshots(RadosClient& client, const PoolInfo& pool) {
   PoolSnapshotInfo info{.clone_count = read_clone_count(client, pool.name),
                         .forgotten_removal_id = pool.snap_seq};
-  std::future<nlohmann::json> next_map =
-      std::async(std::launch::deferred, read_osd_map, std::ref(client), std::nullopt);
+  std::optional<uint64_t> epoch;
   for (size_t count = 0; count < kMaxRemovalEpochCount && info.forgotten_removal_id != 0; ++count) {
-    const nlohmann::json later_map = next_map.get();
+    const nlohmann::json later_map = read_osd_map(client, epoch);
     if (later_map.is_null()) break;
     const nlohmann::json entry = find_pool_entry(later_map, "pools", pool.id);
     info.forgotten_removal_id = entry.value("snap_seq", uint64_t{0});
     const uint64_t removal_epoch = entry.value("snap_epoch", uint64_t{0});
     if (removal_epoch <= 1) break;
-    next_map = std::async(std::launch::async, read_osd_map, std::ref(client), removal_epoch - 1);
-    const nlohmann::json removal_map =
-        later_map.at("epoch") == removal_epoch ? later_map : read_osd_map(client, removal_epoch);
+    const nlohmann::json removal_map = read_osd_map(client, removal_epoch);
     if (removal_map.is_null()) break;
     const nlohmann::json queue = find_pool_entry(removal_map, "removed_snaps_queue", pool.id);
     for (const nlohmann::json& interval : queue.value("snaps", nlohmann::json::array()))
-      info.removed_intervals[{interval.at("begin"), interval.at("length")}] = parse_map_time(removal_map);
+      info.removed_intervals.emplace(interval.at("begin"), interval.at("length"));
+    epoch = removal_epoch - 1;
   }
   return info;
 }

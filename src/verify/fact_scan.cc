@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
-#include "evidence/inode_key.h"
-#include "evidence/plausibility.h"
+#include "merge/inode_key.h"
+#include "scan/osd_client.h"
+#include "scan/plausibility.h"
 #include "scan/raw_records.h"
-#include "scan/scan_paths.h"
 #include "verify/records.h"
 
 namespace nsrebuild::verify {
@@ -35,7 +35,7 @@ class FactCollector : public scan::ObjectVisitor {
 
   void visit_base_inode(InodeNumber inode, std::string_view data) override {
     add_to_digest(DigestItem::kBaseInode, inode, data);
-    if (const auto store = evidence::try_decode_base_inode(inode, data)) add_link(0, "", *store);
+    if (const auto store = scan::try_decode_base_inode(inode, data)) add_link(0, "", *store);
   }
 
   void visit_other_object(scan::ObjectKind kind, std::string_view name) override {
@@ -54,7 +54,7 @@ class FactCollector : public scan::ObjectVisitor {
     DirfragCollector(FactCollector& owner, cephfs::DirfragId id, std::string_view header)
         : owner_(owner),
           id_(id),
-          fragment_{id.frag, evidence::try_decode_fnode(header).has_value()},
+          fragment_{id.frag, scan::try_decode_fnode(header).has_value()},
           is_empty_(header.empty()) {
       if (!header.empty()) owner_.add_to_digest(DigestItem::kHeader, id, header);
     }
@@ -65,7 +65,7 @@ class FactCollector : public scan::ObjectVisitor {
       const auto key = cephfs::parse_dentry_key(omap_key);
       cephfs::Dentry& dentry = owner_.dentry_;
       if (!key || !cephfs::is_valid_dentry_name(key->name) ||
-          !evidence::try_decode_dentry(value, key->last, dentry)) {
+          !scan::try_decode_dentry(value, key->last, dentry)) {
         return report_violation(owner_.context_, "corrupt_dentry", id_.inode,
                                 "omap key " + format_link(id_.inode, omap_key));
       }
@@ -94,7 +94,7 @@ class FactCollector : public scan::ObjectVisitor {
   };
 
   void add_fact(InodeNumber inode, const Fact& fact) {
-    facts_.append_record(evidence::get_inode_key(inode), fact);
+    facts_.append_record(merge::get_inode_key(inode), fact);
   }
 
   void add_link(InodeNumber parent, std::string_view name, const cephfs::InodeStore& store) {
@@ -105,7 +105,7 @@ class FactCollector : public scan::ObjectVisitor {
 
   void add_backtrace(InodeNumber inode, std::string_view bytes) {
     add_to_digest(DigestItem::kBacktrace, pool_, inode, bytes);
-    if (!evidence::try_decode_backtrace(bytes, inode, backtrace_) || backtrace_.ancestors.empty()) {
+    if (!scan::try_decode_backtrace(bytes, inode, backtrace_) || backtrace_.ancestors.empty()) {
       return add_fact(inode, StoredBacktrace{});
     }
     const cephfs::BackpointerView& link = backtrace_.ancestors.front();
@@ -133,13 +133,13 @@ class FactCollector : public scan::ObjectVisitor {
 
 }  // namespace
 
-void scan_facts(engine::TaskContext& context, scan::DeviceClient* devices) {
+void scan_facts(engine::TaskContext& context) {
   const store::PoolId pool = deserialize<scan::PoolTask>(context.get_task_parameters()).pool;
   FactCollector collector(context, pool);
   scan::PoolWalker walker(context, collector,
                           [&](uint64_t listed_count) { collector.flush_counters(listed_count); });
-  scan::walk_pool_task(context, devices, deserialize<scan::PathParameters>(context.get_stage_parameters()),
-                       walker, scan::BatchFormat::kRaw, [&](const scan::Batch& batch) {
+  scan::walk_pool_task(context, walker, deserialize<scan::ScanOptions>(context.get_stage_parameters()).path,
+                       scan::BatchFormat::kRaw, [&](const scan::Batch& batch) {
                          scan::replay_raw_records(pool, batch.records, collector);
                        });
 }

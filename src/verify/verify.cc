@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "evidence/inode_key.h"
-#include "scan/scan_paths.h"
+#include "merge/inode_key.h"
+#include "scan/pool_walker.h"
 #include "verify/cycle_check.h"
 #include "verify/fact_scan.h"
 #include "verify/inode_check.h"
@@ -13,7 +13,7 @@
 namespace nsrebuild::verify {
 namespace {
 
-constexpr char kProgressLabel[] = "verify";
+constexpr char kPhase[] = "verify";
 constexpr char kScanFunction[] = "verify_scan";
 constexpr char kInodeFunction[] = "verify_inodes";
 
@@ -24,12 +24,12 @@ void add_violation_counts(const engine::StageResult& result, Report& report) {
   }
 }
 
-void check_base_inodes(engine::DatasetReader& datasets, const evidence::Settings& settings, Report& report) {
+void check_base_inodes(engine::DatasetReader& datasets, const merge::Settings& settings, Report& report) {
   std::vector<InodeNumber> inodes{cephfs::kRootInode};
   for (const cephfs::Rank rank : settings.ranks) inodes.push_back(cephfs::get_mdsdir_inode(rank));
   const std::unique_ptr<engine::Table> facts = datasets.open_table(kFactsDataset);
   for (const InodeNumber inode : inodes) {
-    const uint64_t key = evidence::get_inode_key(inode);
+    const uint64_t key = merge::get_inode_key(inode);
     bool is_present = false;
     facts->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
       is_present |= std::holds_alternative<PrimaryLink>(deserialize<Fact>(payload));
@@ -42,7 +42,7 @@ void check_base_inodes(engine::DatasetReader& datasets, const evidence::Settings
 }
 
 // An MDS marks a rank as damaged if one of its tables is absent, also when it restarts a stopped rank.
-void check_tables(engine::DatasetReader& datasets, const evidence::Settings& settings, Report& report) {
+void check_tables(engine::DatasetReader& datasets, const merge::Settings& settings, Report& report) {
   std::set<std::string> stored_names;
   for (auto cursor = datasets.open_cursor(kTablesDataset, {}); cursor->is_valid(); cursor->advance())
     stored_names.emplace(cursor->get_payload());
@@ -58,28 +58,24 @@ void check_tables(engine::DatasetReader& datasets, const evidence::Settings& set
 
 }  // namespace
 
-void register_tasks(engine::TaskRegistry& registry, scan::DeviceClient* devices) {
-  registry[kScanFunction] = [devices](engine::TaskContext& context) { scan_facts(context, devices); };
+void register_tasks(engine::TaskRegistry& registry) {
+  registry[kScanFunction] = scan_facts;
   registry[kInodeFunction] = check_inodes;
   register_cycle_tasks(registry);
 }
 
-Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const evidence::Settings& settings,
+Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,
                   const scan::ScanOptions& scan_options) {
-  engine::StageResult scanned =
-      runner.run_stage({.name = kScanFunction,
-                        .function = kScanFunction,
-                        .progress_label = kProgressLabel,
-                        .parameters = serialize(scan::make_path_parameters(settings, scan_options)),
-                        .outputs = {kFactsDataset, kTablesDataset, kViolationsDataset},
-                        .tasks = scan::make_pool_tasks(cluster, settings),
-                        .get_task_osd = scan::make_osd_getter(scan_options.path)});
+  engine::StageResult scanned = runner.run_stage({.name = kScanFunction,
+                                                  .function = kScanFunction,
+                                                  .phase = kPhase,
+                                                  .parameters = serialize(scan_options),
+                                                  .tasks = scan::make_pool_tasks(cluster, settings)});
   engine::StageResult checked = runner.run_stage({.name = kInodeFunction,
                                                   .function = kInodeFunction,
-                                                  .progress_label = kProgressLabel,
+                                                  .phase = kPhase,
                                                   .parameters = serialize(settings),
-                                                  .inputs = {kFactsDataset},
-                                                  .outputs = {get_pointer_dataset(0), kViolationsDataset}});
+                                                  .inputs = {kFactsDataset}});
   Report report{.digest = fmt::format("{:016x}{:016x}", scanned.counters[kDigestHighCounter],
                                       scanned.counters[kDigestLowCounter]),
                 .object_count = scanned.counters[kObjectsCounter],

@@ -2,7 +2,6 @@
 
 import re
 import shutil
-from pathlib import Path
 
 import pytest
 
@@ -37,12 +36,6 @@ def pytest_addoption(parser):
         help="the size of the generated namespace in the fault tests (default: %(default)s)",
     )
     parser.addoption(
-        "--device-scans",
-        type=int,
-        default=24,
-        help="the scans of each configuration in test_device_reader.py (default: %(default)s)",
-    )
-    parser.addoption(
         "--seeds",
         default="0:3",
         metavar="FIRST:END",
@@ -52,14 +45,7 @@ def pytest_addoption(parser):
         "--feature-seeds",
         default="0:0",
         metavar="FIRST:END",
-        help="the seeds of test_feature_workload.py, whose crashes vary from run to run (default: none)",
-    )
-    parser.addoption(
-        "--crash-images",
-        type=Path,
-        default=BUILD_DIRECTORY / "crash-images",
-        metavar="DIRECTORY",
-        help="receives each feature seed's result and each failure's image (default: build/crash-images)",
+        help="the seeds of test_feature_workload.py, which has known failures (default: none)",
     )
 
 

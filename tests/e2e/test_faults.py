@@ -120,8 +120,7 @@ def test_every_process_is_killed_in_each_phase(damaged_cluster):
         assert faults.read_result(cluster, status) == expected_result, phase
         assert (interrupted["state"], interrupted["job"]) == ("running", status["job"])
         completed_stages = [stage for stage in interrupted["stages"] if stage["is_complete"]]
-        completed_names = {stage["name"] for stage in completed_stages}  # Concurrent stages end in any order.
-        assert completed_stages == [stage for stage in status["stages"] if stage["name"] in completed_names]
+        assert completed_stages == status["stages"][: len(completed_stages)]
         # `status` lags behind the commits, so the stages' stored end times show what was not repeated.
         phases = list(faults.PHASE_LOG_LINES)
         earlier_phases = set(phases[1 : phases.index(phase)])

@@ -6,7 +6,6 @@ import json
 import pytest
 
 from harness.checks import assert_ranks_active, assert_recovery_changes_nothing, assert_scrub_clean
-from harness.damage import set_omap_value
 from harness.objects import list_dirfrags, read_namespace_versions, read_omap
 
 AGENT_COUNT = 8
@@ -61,32 +60,6 @@ def test_stock_mds_serves_the_undamaged_namespace(start_cluster):
     assert len({status.st_ino for status in statuses}) == namespace["files"] + namespace["directories"]
     assert sum(status.st_size for status in statuses if status.st_mode & 0o100000) == namespace["bytes"]
     assert {status.st_ino >> 40 for status in statuses} == {0, 1, 2, 3, 4}
-    assert_scrub_clean(cluster)
-
-
-def test_snapshots_and_a_second_pool_are_served_and_recovered(start_cluster):
-    cluster = start_cluster(ranks=2, osds=2)
-    cluster.run_monitor_command("osd pool create", pool="second", pg_num=8)
-    cluster.run_monitor_command("fs add_data_pool", fs_name=cluster.filesystem_name, pool="second")
-    options = "--objects", 10000, "--snapshots", 3, "--churn-percent", 5, "--second-pool"
-    namespace = query_lab(cluster, "generate", *options)["namespace"]
-    assert_checker_passes(cluster, namespace)
-    pool = cluster.open_pool(cluster.metadata_pool)
-    keys = [key for key in read_omap(pool, "10000000001.00000000") if key.startswith("deleted-")]
-    set_omap_value(cluster, "10000000001.00000000", keys[0], None)
-    assert query_lab(cluster, "check", expected_code=4)["violations"] == {"missing_entry": 1}
-
-    query_lab(cluster, "damage", "--restore", "--lost-dirfrags", 20)
-    cluster.recover_filesystem("--keep-offline")
-    assert_checker_passes(cluster, namespace)
-    cluster.run_nsrebuild("publish", "--yes")
-    with cluster.mount_client() as client:
-        assert client.getxattr("/scratch_1", "ceph.dir.layout.pool") == b"second"
-        deleted_counts = [
-            sum(name.startswith("deleted-") for name in client.list_directory(f"{root}/scratch_0"))
-            for root in ("/.snap/day-0", "/.snap/day-2", "")
-        ]
-    assert deleted_counts[0] > deleted_counts[1] > deleted_counts[2] == 0
     assert_scrub_clean(cluster)
 
 

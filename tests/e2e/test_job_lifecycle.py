@@ -248,16 +248,8 @@ def test_client_of_a_destroyed_journal_is_blocklisted(start_cluster, monitor_cap
     damage.overwrite_journal(cluster, 0, include_header=True)
     damage.delete_objects(cluster, ["mds0_sessionmap"])
     cluster.run_tool("ceph", "osd", "pool", "create", STATE_POOL)
-    operator_key = cluster.create_key("operator", monitor_capability, "allow rw")
-    ambiguous = cluster.query_nsrebuild("plan", *operator_key)["clients"]["ambiguous"]
-    if monitor_capability != "allow *":
-        # The client's key is unreadable, so the operator decides.
-        assert client.address in [entry["address"] for entry in ambiguous]
-        assert client.address not in cluster.run_monitor_command("osd dump")["blocklist"]
-        cluster.run_nsrebuild(
-            "publish", "--yes", "--keep-offline", "--ambiguous-clients=blocklist", *operator_key
-        )
-    # The test's own connection has a key for other pools too, or began after the failure, so it is spared.
+    cluster.run_nsrebuild("plan", *cluster.create_key("operator", monitor_capability, "allow rw"))
+    # The test's own connection has a key for other pools too, so it is spared.
     assert list(cluster.run_monitor_command("osd dump")["blocklist"]).count(client.address) == 1
     assert cluster.list_objects(cluster.metadata_pool)
 

@@ -52,16 +52,6 @@ def test_half_done_moves_and_later_client_writes_survive(cluster, tree):
     assert_trees_equal(assert_usable(cluster), tree)
 
 
-def test_sigint_pauses_the_retirement_of_a_replaced_job(cluster, tree):
-    publish_source(cluster, tree)
-    command = faults.start_until_logged(cluster, "stage roll_back", "recover", "--yes", "--restart")
-    command.send_signal(signal.SIGINT)
-    assert "repeat the command" in faults.resume_until_exit(command, faults.EXIT_PAUSED)
-    assert cluster.query_nsrebuild("status")["state"] != "running"
-    cluster.recover_filesystem()
-    assert_trees_equal(assert_usable(cluster), tree)
-
-
 def test_half_done_moves_survive_the_loss_of_the_plan(cluster, tree):
     publish_source(cluster, tree)
     for name in cluster.list_objects(STATE_POOL, "fs1.job1"):
@@ -105,18 +95,15 @@ def test_mount_operations_survive_with_no_damage_left(cluster, tree, starts_mds)
 
 
 @pytest.mark.parametrize("state", ["publishing", "reopening", "rolling-back", "replaced"])
-@pytest.mark.parametrize("version", [1, 2])
-def test_interrupted_job_of_an_earlier_format_is_replaced_without_loss(cluster, version, state):
+def test_interrupted_job_of_format_1_is_replaced_without_loss(cluster, state):
     golden.fail_at_fixed_epoch(cluster)
     cluster.run_monitor_command("osd pool create", pool=STATE_POOL, pg_num=8)
-    archive_path = E2E_DIRECTORY.parent / f"data/golden-jobs/format-{version}-interrupted.tar.xz"
-    with tarfile.open(archive_path) as archive:
+    with tarfile.open(E2E_DIRECTORY.parent / "data/golden-jobs/format-1-interrupted.tar.xz") as archive:
         archive.extractall(cluster.directory / "states")
     directory = cluster.directory / "states" / state
     golden.import_state(cluster, directory)
-    # In the other states, the operator has already asked for a new job, which has no usable plan.
-    has_plan = state in ("publishing", "reopening") or (version, state) == (2, "replaced")
-    cluster.recover_filesystem(*(["--restart"] if has_plan else []))
+    # In the last two states, the operator has already asked for a new job.
+    cluster.recover_filesystem(*(["--restart"] if state in ("publishing", "reopening") else []))
     assert describe_tree(assert_usable(cluster)) == json.loads((directory / "answers.json").read_text())
 
 

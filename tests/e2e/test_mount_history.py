@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from harness import checks, damage, faults
+from harness import checks, damage
 from harness.mount import Mount, is_fuse_accessible
 from harness.mount_history import Directory, Recorder, find_violations
 from harness.objects import format_object_name, list_inode_objects, read_object_versions, read_omap
@@ -19,6 +19,7 @@ from harness.tree import assert_no_problems, is_within
 pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
 
 LARGE_DIRECTORY_SIZE = 100_000
+SLOW_PUBLISHER = ("--max-ops", 20)
 
 
 def list_tree(mount):
@@ -98,22 +99,16 @@ def publish_with_faults(cluster, recorder, path, fragments):
 
     def start_publisher_and_signal(signal_number):
         versions = read_object_versions(cluster, cluster.metadata_pool, fragments[1:])
-        # Only the writes are slow: before them, each publisher compares every object with the scan.
-        process = faults.start_until_logged(
-            cluster, faults.WRITE_LOG_LINE, "publish", "--subtree", path, "--yes"
+        process = cluster.start_nsrebuild("publish", "--subtree", path, "--yes", *SLOW_PUBLISHER)
+        wait_until(
+            lambda: read_object_versions(cluster, cluster.metadata_pool, fragments[1:]) != versions,
+            "the publisher writes a fragment",
+            interval=0,
         )
-        with faults.delay_sends(cluster, process.pid):
-            process.send_signal(signal.SIGCONT)
-            wait_until(
-                lambda: read_object_versions(cluster, cluster.metadata_pool, fragments[1:]) != versions,
-                "the publisher writes a fragment",
-                interval=0,
-            )
-            process.send_signal(signal_number)
+        process.send_signal(signal_number)
         wait_for_calls(recorder)
         return process
 
-    faults.enable_shim(cluster)
     paused_publisher = start_publisher_and_signal(signal.SIGSTOP)
     assert recorder.record_operation(recorder.list_directory, "reader", path) == "old"
     recorder.mounts.restart_mount("writer")

@@ -8,7 +8,6 @@ import pytest
 
 from harness import damage, faults
 from harness.checks import assert_usable
-from harness.mount import Mount, is_fuse_accessible, read_entry
 from harness.objects import format_object_name, read_object_versions
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal
@@ -59,7 +58,7 @@ def run_other_application(cluster):
         thread.join()
 
 
-@pytest.mark.parametrize("scan_path", ["device", "agent"])
+@pytest.mark.parametrize("scan_path", ["osd", "agent"])
 def test_change_during_an_uninterrupted_job_is_named_and_nothing_is_published(cluster, scan_path):
     tree = create_damaged_filesystem(cluster)
     metadata, data = cluster.open_pool(cluster.metadata_pool), cluster.open_pool(cluster.data_pool)
@@ -110,17 +109,14 @@ def test_other_application_in_the_same_pools_prevents_no_step(cluster):
         cluster.run_nsrebuild("plan")
         cluster.run_nsrebuild("publish", "--yes", "--keep-offline")
         cluster.recover_filesystem()
-    status = cluster.query_nsrebuild("status")
-    assert status["job"] == 1
+    assert cluster.query_nsrebuild("status")["job"] == 1
     assert_trees_equal(cluster.snapshot_tree(), tree, DATA_FIELDS)
-    comparisons = [stage for stage in status["stages"] if stage["name"].startswith("compare_objects")]
-    assert comparisons and all(stage["counters"]["device_decoded_objects"] > 0 for stage in comparisons)
 
 
 def test_pg_whose_version_probe_times_out_is_waited_for(start_cluster):
     cluster = start_cluster()
     tree = create_damaged_filesystem(cluster)
-    command = faults.start_until_logged(cluster, "stage check_dentry_counts accepts", "recover", "--yes")
+    command = faults.start_until_logged(cluster, "stage plan_system_objects accepts", "recover", "--yes")
     name = format_object_name(tree["/intact/file"].inode, 1)
     cluster.open_pool(cluster.data_pool).remove_object(name)
     # With one OSD, the pool's PGs are then inactive.
@@ -167,22 +163,3 @@ def test_pg_merge_neither_prevents_sealing_nor_hides_a_write(start_cluster, is_w
     else:
         faults.resume_until_exit(command)
         assert_trees_equal(cluster.snapshot_tree(), tree, DATA_FIELDS)
-
-
-@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
-@pytest.mark.parametrize("removes_dirfrag", [False, True])
-def test_mount_write_hides_no_outside_write(cluster, removes_dirfrag):
-    tree = create_damaged_filesystem(cluster)
-    cluster.run_nsrebuild("plan")
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/lost")
-    if removes_dirfrag:
-        damage.delete_dirfrags(cluster, tree["/intact"].inode)
-    with Mount(cluster, "--read-write") as mount:
-        (mount / "lost/new").write_bytes(b"new")
-        (mount / "lost/file").write_bytes(b"shorter")
-        tree.update({path: read_entry(mount / path) for path in ("/lost/new", "/lost/file")})
-    if removes_dirfrag:
-        message = cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
-        assert f"removed object {format_object_name(tree['/intact'].inode)}" in message
-    assert cluster.query_nsrebuild("recover", "--yes")["job"] == 1 + removes_dirfrag
-    assert_trees_equal(assert_usable(cluster), tree, DATA_FIELDS)

@@ -14,7 +14,6 @@ from harness.checks import assert_usable
 from harness.mds_map import attach_data_pool, set_rank_count
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import BUILD_DIRECTORY, E2E_DIRECTORY, run_program, wait_until
-from harness.scan_paths import IS_CLASS_SUPPORTED
 from harness.tree import DATA_FIELDS, assert_trees_equal, exclude_subtree
 
 SOURCE_DIRECTORY = E2E_DIRECTORY.parents[1]
@@ -142,8 +141,6 @@ def test_every_step(prepared_cluster):
     run_section(cluster, "Reopen")
     run_section(cluster, "Let the users back in")
     assert agent.poll() is None and "warn" not in agent.log_path.read_text()
-    agent.terminate()  # In place of the section's clush command, which precedes the removal of the keys.
-    agent.wait(timeout=60)
     run_section(cluster, "Clean up")
 
     assert "nsrebuild" not in cluster.run_tool("ceph", "auth", "ls").stdout
@@ -153,18 +150,16 @@ def test_every_step(prepared_cluster):
     assert_trees_equal(exclude_subtree(tree, "/projects/urgent/new"), cluster.expected_tree, DATA_FIELDS)
 
 
-@pytest.mark.parametrize("scan_path", ["auto", "osd"])
-def test_agent_key_suffices_to_coordinate(prepared_cluster, scan_path):
+def test_agent_key_suffices_to_coordinate(prepared_cluster):
     cluster = prepared_cluster
-    options = ("--yes", "--id", "nsrebuild", "--scan-path", scan_path)
-    command = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["fence"], "recover", *options)
+    command = faults.start_until_logged(
+        cluster, faults.PHASE_LOG_LINES["fence"], "recover", "--yes", "--id", "nsrebuild"
+    )
     command.kill()
     start_agent(cluster)
     status = faults.wait_until_request_ends(cluster)
     assert (status["state"], status["phase"]) == ("succeeded", "finished"), status["outcome"]
-    if scan_path == "auto":
-        assert status["scan"]["device_decoded_object_count"] > 0 and not status["device_fallback_counts"]
-    elif IS_CLASS_SUPPORTED:
+    if "class nsrebuild is disabled" not in (cluster.directory / "log/osd.0.log").read_text(errors="replace"):
         assert status["scan"]["osd_decoded_object_count"] > 0
     assert_trees_equal(assert_usable(cluster), cluster.expected_tree, DATA_FIELDS)
 

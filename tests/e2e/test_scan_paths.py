@@ -7,10 +7,17 @@ from pathlib import Path
 
 import pytest
 
-from harness.process import run_program
-from harness.scan_paths import CLASS_CONF, IS_CLASS_SUPPORTED, PlanResult, start_with_osd_down
+from harness import damage
+from harness.process import BUILD_DIRECTORY, get_ceph_major_version, run_program, wait_until
 
+CLASS_CONF = {
+    "osd_class_dir": BUILD_DIRECTORY / "rados-classes",
+    "osd_class_load_list": "*",
+    "osd_class_default_list": "*",
+}
 REFUSAL_MESSAGE = "class nsrebuild is disabled"
+# On any other release the class must disable itself, and the tests check the fallback's result.
+IS_CLASS_SUPPORTED = get_ceph_major_version() == 16
 
 
 @pytest.fixture
@@ -30,9 +37,68 @@ def read_osd_log(cluster, osd_id):
 
 def run_plan(cluster, scan_path):
     """Returns the fraction of the objects that OSDs decoded, and everything that must not depend on it."""
-    plan = PlanResult(cluster, "--scan-path", scan_path)
-    assert IS_CLASS_SUPPORTED or plan.osd_fraction == 0
-    return plan.osd_fraction, plan.content
+    job = cluster.query_nsrebuild("plan", "--restart", "--scan-path", scan_path)
+    fraction = job["scan"].pop("osd_decoded_object_count") / job["scan"]["listed_object_count"]
+    assert IS_CLASS_SUPPORTED or fraction == 0
+    return fraction, (job["scan"], job["plan"], cluster.read_audit_log())
+
+
+def add_erasure_coded_pool(cluster):
+    cluster.run_tool(
+        "ceph", "osd", "erasure-code-profile", "set", "ec", "k=2", "m=1", "crush-failure-domain=osd"
+    )
+    cluster.run_tool("ceph", "osd", "pool", "create", "ec", 4, 4, "erasure", "ec")
+    cluster.run_tool("ceph", "osd", "pool", "set", "ec", "allow_ec_overwrites", "true")
+    cluster.run_tool("ceph", "fs", "add_data_pool", cluster.filesystem_name, "ec")
+
+
+def build_damaged_tree(cluster):
+    """Uses an erasure-coded pool, a RADOS namespace, truncations, fragments, clones and whiteouts."""
+    add_erasure_coded_pool(cluster)
+    directories = ["/plain", "/erasure", "/namespaced", "/snapshotted", "/large"]
+    with cluster.mount_client() as client:
+        for directory in directories:
+            client.make_directories(directory)
+        client.setxattr("/erasure", "ceph.dir.layout.pool", b"ec", 0)
+        client.setxattr("/namespaced", "ceph.dir.layout.pool_namespace", b"project", 0)
+        for directory in directories:
+            for index in range(300 if directory == "/large" else 20):
+                client.write_file(f"{directory}/{index}", b"data" * index, offset=(index % 3) * (3 << 20))
+        client.truncate("/plain/3", 5)
+        client.sync_fs()
+        cluster.flush_journals()
+        client.mkdir("/snapshotted/.snap/first", 0o755)
+        for index in range(10):
+            client.unlink(f"/snapshotted/{index}")
+            client.write_file(f"/snapshotted/{index + 10}", b"new")
+        lost_directories = [client.get_inode(directory) for directory in directories[:3]]
+    cluster.flush_journals()
+
+    def has_whiteouts():
+        cluster.flush_journals()
+        return cluster.run_mds_command(0, "perf dump")["purge_queue"]["pq_executed"] > 0
+
+    wait_until(has_whiteouts, "the data of the unlinked files is purged")
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.delete_journal(cluster, 0)
+    damage.delete_dirfrags(cluster, *lost_directories)
+
+
+def test_both_paths_give_the_same_plan_and_tree(start_class_cluster):
+    cluster = start_class_cluster(osds=3, conf={"mds_bal_split_size": 100})
+    build_damaged_tree(cluster)
+    cluster.save_checkpoint()
+    results = {}
+    for scan_path in ("osd", "agent"):
+        cluster.restore_checkpoint()
+        fraction, plan = run_plan(cluster, scan_path)
+        assert fraction > 0.8 if scan_path == "osd" and IS_CLASS_SUPPORTED else fraction == 0
+        cluster.run_nsrebuild("publish", "--yes", "--keep-offline")
+        results[scan_path] = plan, cluster.query_nsrebuild("verify", "--scan-path", scan_path)
+    assert results["osd"] == results["agent"]
+    (totals, _, audit_log), report = results["osd"]
+    assert totals["object_counts"]["snapshot_whiteout"] > 0 and audit_log and report["consistent"]
 
 
 @pytest.mark.parametrize(
@@ -51,7 +117,7 @@ def test_osds_with_the_key_layouts_of_older_releases_give_the_same_plan(
         assert fraction > 0.99 if reads_dirfrags else 0.9 < fraction < 0.96
 
 
-def test_all_paths_list_objects_with_unusual_keys(start_class_cluster):
+def test_both_paths_list_objects_with_unusual_keys(start_class_cluster):
     """BlueStore escapes these names, and stores a fragmented object's extent map under further keys."""
     cluster = start_class_cluster()
     cluster.run_lab("generate", "--objects", 1000)
@@ -65,8 +131,6 @@ def test_all_paths_list_objects_with_unusual_keys(start_class_cluster):
     assert actual == run_plan(cluster, "agent")[1]
     if IS_CLASS_SUPPORTED:
         assert fraction > 0.9
-    from_devices = PlanResult(cluster, "--scan-path", "device")
-    assert from_devices.content == actual and from_devices.device_fraction > 0.9
 
 
 def write_untested_osd(directory):
@@ -102,7 +166,15 @@ def test_agent_reads_the_pgs_of_osds_that_lack_or_refuse_the_class(start_class_c
 
 
 def test_objects_that_a_primary_has_not_recovered_are_not_missed(start_class_cluster):
-    cluster = start_with_osd_down(start_class_cluster)
+    """OSD 0 returns as a primary before it has the objects that were written while it was down."""
+    conf = {
+        "osd_pool_default_min_size": 1,
+        "osd_async_recovery_min_cost": 10**6,
+        "osd_recovery_delay_start": 3600,
+    }
+    cluster = start_class_cluster(osds=2, replicas=2, conf=conf)
+    cluster.stop_daemons("osd.0")
+    cluster.run_tool("ceph", "osd", "down", 0)
     cluster.run_lab("generate", "--objects", 400)
     expected = cluster.query_nsrebuild("verify", "--scan-path", "agent")
     cluster.start_daemons("osd.0")

@@ -44,12 +44,6 @@ def change_snapshot(record, label, changes, index=0):
     record.snapshots["falsified"] = snapshot
 
 
-@detected_by(stored_checks.check_undo)
-def keep_state_pointer_without_a_finished_job(record):
-    key = stored_checks.STATE_POINTER_KEY
-    change_snapshot(record, "undone", {key: record.get_snapshot("repaired").objects[key]})
-
-
 def edit_omap(snapshot, object_key, values):
     """Returns the change that sets `values`. None removes a key."""
     stored = snapshot.objects[object_key]
@@ -410,15 +404,3 @@ def report_loss_as_repaired(record):
 @detected_by(loss_checks.check_losses_reported)
 def report_lost_and_found_as_repaired(record):
     lower_severity(record, "lost-found")
-
-
-@detected_by(loss_checks.check_losses_reported)
-def report_uncertain_entries_as_repaired(record):
-    lower_severity(record, "review")
-
-
-@detected_by(loss_checks.check_losses_reported)
-def report_uncertain_entries_without_a_damaged_journal(record):
-    findings = record.blobs[record.select_events("findings")[0]["blob"]]
-    others = [entry for entry in findings if entry["code"] != "journal-damaged"]
-    set_fields(record, "findings", {}, blob=store_blob(record, others))

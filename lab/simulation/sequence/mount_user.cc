@@ -5,10 +5,9 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
-#include "base/errno_error.h"
 #include "lab/simulation/sequence/operation_generator.h"
+#include "mount/errno_error.h"
 #include "mount/filesystem.h"
-#include "recovery/preconditions.h"
 
 namespace nsrebuild::lab {
 namespace {
@@ -73,7 +72,7 @@ class MountUser {
     InodeNumber inode = cephfs::kRootInode;
     for (const auto name : absl::StrSplit(path.path, '/', absl::SkipEmpty()))
       inode = filesystem_.lookup_entry(inode, std::string(name)).node->inode;
-    if (inode != path.inode) throw ErrnoError(ENOENT);
+    if (inode != path.inode) throw mount::ErrnoError(ENOENT);
   }
 
   // Returns the number of the inode that it created, or 0.
@@ -116,7 +115,7 @@ class MountUser {
 void run_mount_user(Site& site, Model& model, const job::Backend& backend,
                     const std::function<bool()>& should_stop) {
   const store::FilesystemInfo info = backend.cluster.get_filesystem(kFilesystemName);
-  mount::Filesystem filesystem(backend, {kFilesystemName}, info, true, recovery::require_write_preconditions);
+  mount::Filesystem filesystem(backend, {kFilesystemName}, info, true);
   MountUser user(site, model, filesystem);
 
   std::atomic<bool> is_unmounted = false;
@@ -124,7 +123,7 @@ void run_mount_user(Site& site, Model& model, const job::Backend& backend,
   const auto renewer = backend.runtime.start_thread([&] {
     while (!is_unmounted) {
       user.call_filesystem(false, [&] { filesystem.renew_lease(); });
-      unmount_event->wait_for(transaction::kMountRenewalInterval);
+      unmount_event->wait_for(publish::kMountRenewalInterval);
     }
   });
   const absl::Cleanup unmount = [&] {

@@ -1,6 +1,5 @@
 """Faults at exact points of a job, through tests/e2e/fault_shim."""
 
-import contextlib
 import hashlib
 import os
 import signal
@@ -17,7 +16,7 @@ WORKER_OPTIONS = ("--threads", 2)
 # A debug log line of the coordinator in each phase.
 PHASE_LOG_LINES = {
     "fence": "phase fence:",
-    "scan": "stage scan_pools accepts",
+    "scan": "phase scan:",
     "resolve": "phase resolve:",
     "connect": "phase connect:",
     "plan": "phase plan:",
@@ -35,15 +34,6 @@ def get_cut_off_path(cluster, pid):
 def enable_shim(cluster):
     """Applies to the programs and daemons that start afterwards."""
     cluster.environment.update(SHIM_ENVIRONMENT, FAULT_CUT_OFF_DIRECTORY=str(cluster.directory / "run"))
-
-
-@contextlib.contextmanager
-def delay_sends(cluster, pid):
-    """Limits each messenger thread of a process that started after enable_shim to 20 sends per second."""
-    path = get_cut_off_path(cluster, pid).with_suffix(".slow")
-    path.touch()
-    yield
-    path.unlink()
 
 
 def inject_fault(cluster, fault, pid):
@@ -108,10 +98,7 @@ def read_result(cluster, status=None):
     status = status or cluster.query_nsrebuild("status")
     return {
         "digest": cluster.query_nsrebuild("verify", *WORKER_OPTIONS)["digest"],
-        # A fault can send a PG to the next scan path.
-        "scan": {
-            key: value for key, value in status["scan"].items() if not key.endswith("_decoded_object_count")
-        },
+        "scan": status["scan"],
         "plan": status["plan"],
         "audit_log": cluster.read_audit_log(),
     }

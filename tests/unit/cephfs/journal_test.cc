@@ -60,12 +60,11 @@ TEST_F(JournalParserTest, ChunkLengthDoesNotMatter) {
   }
 }
 
-TEST_F(JournalParserTest, ReadsEntriesPastWritePositionAndReportsTrailingZeros) {
-  EXPECT_THAT(parse(starts_[1]).lost_ranges, IsEmpty());
+TEST_F(JournalParserTest, ReadsEntriesPastWritePositionAndIgnoresZeroFill) {
   stream_.append(100, '\0');
   const ParseResult result = parse(starts_[1]);
   EXPECT_EQ(result.payloads.size(), 4);
-  EXPECT_THAT(result.lost_ranges, ElementsAre(ByteRange{starts_[4], starts_[4] + 100}));
+  EXPECT_THAT(result.lost_ranges, IsEmpty());
 }
 
 TEST_F(JournalParserTest, CorruptFramingLosesOnlyThatEntry) {

@@ -46,14 +46,14 @@ class ProgressTest : public ::testing::Test {
   std::optional<ProgressPrinter> printer_{std::in_place, stream_};
   ProgressPrinter::Clock::time_point now_ = ProgressPrinter::Clock::now();
   engine::JobStatus status_{.state = engine::RequestState::kRunning,
-                            .progress = {.stages = {{.name = "scan", .progress_label = "scan"}}}};
+                            .progress = {.stages = {{.name = "scan", .phase = "scan"}}}};
   engine::Progress& progress_ = status_.progress;
   bool is_coordinator_live_ = true;
 };
 
 TEST_F(ProgressTest, ShowsRateEtaHostsAndPhases) {
   progress_.stages[0] = {.name = "scan",
-                         .progress_label = "scan",
+                         .phase = "scan",
                          .progress_ppm = 456'000,
                          .remaining_us = 125'000'000,
                          .written_records = 1,
@@ -63,35 +63,14 @@ TEST_F(ProgressTest, ShowsRateEtaHostsAndPhases) {
   progress_.slowest_hosts = {{"b", 120'000}, {"c\033", 200'000}};
   run_for(6);
   progress_.stages[0].end_time_us = 7'500'000;
-  progress_.stages.push_back({.name = "resolve_inodes",
-                              .progress_label = "resolve",
-                              .start_time_us = 7'500'000,
-                              .records_per_second = 950});
+  progress_.stages.push_back({.name = "resolve-inodes", .phase = "resolve", .records_per_second = 950});
   run_for(1);
   const std::string scan = "] scan: 45% of stage scan, 1.23M objects/s, ETA 2 min 5 s, 638 agents";
   EXPECT_THAT(list_lines(),
               ElementsAre(HasSubstr("none on 2 of 640 storage servers (a, b)"), EndsWith(scan),
                           EndsWith(scan + "; slowest hosts: b (12%), c\\x1b (20%)"),
                           EndsWith("] finished scan in 7.5 s"),
-                          EndsWith("] resolve: 0% of stage resolve_inodes, 950 records/s, 638 agents")));
-}
-
-TEST_F(ProgressTest, ShowsTheLargestOfConcurrentStagesAndEachPhaseOnce) {
-  progress_.stages = {
-      {.name = "find_clients", .progress_label = "fence", .task_count = 4, .progress_ppm = 500'000},
-      {.name = "scan", .progress_label = "scan", .start_time_us = 1000, .task_count = 64},
-      {.name = "list_logs", .progress_label = "fence", .start_time_us = 2000, .task_count = 8}};
-  progress_.running_stage_indexes = {0, 1, 2};
-  run_for(1);
-  progress_.stages[0].end_time_us = 1'000'000;
-  progress_.stages[2].end_time_us = 2'000'000;
-  progress_.stages[1].end_time_us = 3'001'000;
-  progress_.running_stage_indexes.clear();
-  status_.state = engine::RequestState::kSucceeded;
-  run_for(1);
-  EXPECT_THAT(list_lines(),
-              ElementsAre(EndsWith("] scan: 0% of stage scan; also 50% of find_clients, 0% of list_logs"),
-                          EndsWith("] finished fence in 2.0 s"), EndsWith("] finished scan in 3.0 s")));
+                          EndsWith("] resolve: 0% of stage resolve-inodes, 950 records/s, 638 agents")));
 }
 
 TEST_F(ProgressTest, StragglerAddsOneLinePerMinuteAndANewReasonIsShown) {

@@ -76,15 +76,12 @@ TEST_P(GeneratedRecoveryTest, SyntheticPlanHasTheInjectedFindings) {
   MemoryStore state_store;
   SyntheticFilesystem filesystem(parameters, state_store);
   const job::RecoveryJob job = run_job(filesystem.get_backend(), recovery::RequestKind::kPlan);
-  const plan::PlanSummary summary = job.read_plan_summary().value();
+  const planner::PlanSummary summary = job.read_plan_summary().value();
   const auto datasets = job.get_engine_job().open_datasets();
 
   const FindingCheck check = check_findings(filesystem.get_history(), summary, *datasets);
   EXPECT_THAT(check.mismatches, IsEmpty());
   EXPECT_EQ(check.cycle_count, parameters.damage.cycle_count);
-
-  // The damage destroys no data object, so every entry is somewhere.
-  EXPECT_FALSE(summary.finding_counts.contains(audit::Finding::kEntriesMissing));
 
   DamageParameters other_damage = parameters.damage;
   ++other_damage.seed;

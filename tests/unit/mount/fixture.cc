@@ -4,8 +4,8 @@
 #include <dirent.h>
 #include <fmt/format.h>
 
-#include "base/errno_error.h"
-#include "tree/dirfrag_reader.h"
+#include "mount/errno_error.h"
+#include "planner/dirfrag_reader.h"
 
 namespace nsrebuild::mount::test {
 namespace {
@@ -50,7 +50,7 @@ class Scrub {
   }
 
   cephfs::Fnode check_fragment(InodeNumber directory, cephfs::Frag frag) {
-    store::ReadRequest request{.object = tree::get_dirfrag_object(kMetadataPool, {directory, frag}),
+    store::ReadRequest request{.object = planner::get_dirfrag_object(kMetadataPool, {directory, frag}),
                                .omap_header = true,
                                .omap_range = store::OmapRange{}};
     Counts fragstat{};
@@ -114,7 +114,7 @@ int get_errno(const std::function<void()>& operation) {
 std::optional<Names> list_names(Filesystem& filesystem, InodeNumber directory) {
   Names names;
   const int error_number = get_errno([&] {
-    filesystem.list_directory(directory).read_entries(0, [&](const tree::ListedEntry& entry, uint64_t) {
+    filesystem.list_directory(directory).read_entries(0, [&](const ListedEntry& entry, uint64_t) {
       EXPECT_TRUE(names.emplace(entry.name, entry.inode).second) << entry.name;
       return true;
     });
@@ -174,7 +174,7 @@ std::string read_file(Filesystem& filesystem, InodeNumber inode) {
 std::vector<std::string> scrub_store(store::ObjectReader& store) {
   Scrub scrub(store);
   for (const InodeNumber inode : {cephfs::kRootInode, cephfs::get_mdsdir_inode(0)}) {
-    const store::ReadRequest request{tree::get_base_inode_object(kMetadataPool, inode), store::ByteRange{}};
+    const store::ReadRequest request{get_base_inode_object(kMetadataPool, inode), store::ByteRange{}};
     scrub.check_directory(cephfs::decode_base_inode(store.read_object(request).data));
   }
   return scrub.problems;

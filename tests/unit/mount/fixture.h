@@ -56,7 +56,7 @@ std::string read_file(Filesystem& filesystem, InodeNumber inode);
 // mdsdir.
 std::vector<std::string> scrub_store(store::ObjectReader& store);
 
-class MountTest : public ::testing::Test {
+class MountTest : public testing::Test {
  protected:
   void generate_filesystem(const lab::DamageParameters& damage = {}) {
     lab::write_filesystem(store_, parameters_, damage);
@@ -78,7 +78,7 @@ class MountTest : public ::testing::Test {
                                        .chain_depth = 3,
                                        .fragment_size = 30};
   lab::MemoryStore store_{{.max_omap_entries = 16}};
-  lab::MemoryCluster cluster_{lab::make_failed_filesystem_state(), &store_};
+  lab::MemoryCluster cluster_;
   job::JobSelector selector_{"cephfs"};
 };
 

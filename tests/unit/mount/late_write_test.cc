@@ -1,6 +1,6 @@
 // Mounts and coordinators that are paused before a write, and wake after a client has changed the object.
+#include "mount/settlement.h"
 #include "tests/unit/mount/fixture.h"
-#include "transaction/finalization.h"
 
 namespace nsrebuild::mount::test {
 namespace {
@@ -44,24 +44,24 @@ class LateWriteTest : public MountTest {
     }
   }
 
-  void finalize_writes(store::ObjectStore& store) {
+  void settle_writes(store::ObjectStore& store) {
     const job::FilesystemWriter writer(job::RecoveryJob::open({store, cluster_}, selector_),
                                        [&](const job::Control& /*control*/) {
                                          if (is_reopened_)
                                            throw Error("the filesystem is reopened", ExitCode::kRefused);
                                        });
-    transaction::finalize_mount_writes(writer, cluster_.get_filesystem("cephfs"));
+    settle_mount_writes(writer, cluster_.get_filesystem("cephfs"));
   }
 
-  // Pauses a finalization before its write at `pause_index`. Meanwhile, another one completes, and clients
-  // apply `client_change` to that write's object. Returns false if the finalization has fewer writes.
+  // Pauses a settlement before its write at `pause_index`. Meanwhile, another one completes, and clients
+  // apply `client_change` to that write's object. Returns false if the settlement has fewer writes.
   bool expect_paused_settlement_changes_nothing(int pause_index, store::WriteRequest client_change) {
     is_reopened_ = false;
     std::map<store::ObjectId, lab::MemoryObject> expected;
     HookedStore store(store_);
     store.before_write = [&](const store::WriteRequest& request) {
       if (!cluster_.get_filesystem("cephfs").uses_pool(request.object.pool) || pause_index-- != 0) return;
-      finalize_writes(store_);
+      settle_writes(store_);
       EXPECT_THAT(scrub_store(store_), testing::IsEmpty());
       is_reopened_ = true;
       // A client leaves most objects alone.
@@ -70,7 +70,7 @@ class LateWriteTest : public MountTest {
       expected = dump_filesystem();
     };
     try {
-      finalize_writes(store);
+      settle_writes(store);
     } catch (const Error& error) {
       EXPECT_TRUE(is_reopened_) << error.what();
     }
@@ -113,7 +113,7 @@ TEST_F(LateWriteTest, APausedMountKeepsTheDataOfAClientOfAnMdsThatTheOperatorSta
     cluster_.set_joinable("cephfs", true);
     store_.write_object({.object = *object, .replace_data = "client"});
   };
-  EXPECT_THROW(handle->file->flush_writes(), transaction::LeaseLostError);
+  EXPECT_THROW(handle->file->flush_writes(), LeaseLostError);
   store.before_write = nullptr;
   EXPECT_EQ(store_.read_object({.object = object.value(), .data = store::ByteRange{}}).data, "client");
 }
@@ -138,7 +138,7 @@ TEST_F(LateWriteTest, ARenameKeepsItsSourceIfAnotherProgramTookTheTargetName) {
   const InodeNumber directory = largest->first;
   const std::string source = largest->second->begin()->first;
   const cephfs::InodeStore stored = filesystem->get_entry(directory).store;
-  const tree::View view{.frag_tree = stored.frag_tree, .dir_hash = stored.inode.dir_hash};
+  const View view{.frag_tree = stored.frag_tree, .dir_hash = stored.inode.dir_hash};
   std::string target = "target";
   while (view.find_frag(target) == view.find_frag(source)) target += "x";
   const InodeNumber other_inode = (*largest->second)[target] =
@@ -149,7 +149,7 @@ TEST_F(LateWriteTest, ARenameKeepsItsSourceIfAnotherProgramTookTheTargetName) {
     if (request.set_omap.contains(key))
       store_.write_object({.object = request.object, .set_omap = {{key, value}}});
   };
-  EXPECT_THROW(filesystem->rename_entry(directory, source, target, false), transaction::LeaseLostError);
+  EXPECT_THROW(filesystem->rename_entry(directory, source, target, false), LeaseLostError);
   EXPECT_EQ(list_tree(*start_mount(store_)), listings);
 }
 

@@ -32,9 +32,9 @@ class LocateTest : public MountTest {
 
   // Returns the file's parent, or 0.
   InodeNumber locate_parent(InodeNumber file, const std::optional<cephfs::Backpointer>& known_link = {}) {
-    tree::ViewResolver views(parameters_.metadata_pool);
+    ViewResolver views(nullptr, parameters_.metadata_pool);
     const auto entry =
-        tree::Tree(store_, views, cluster_.get_filesystem("cephfs")).locate_inode(file, false, known_link);
+        Tree(store_, views, cluster_.get_filesystem("cephfs")).locate_inode(file, false, known_link);
     return entry ? entry->node->parent->inode : 0;
   }
 };

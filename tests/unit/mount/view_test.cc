@@ -58,7 +58,6 @@ TEST_F(ViewTest, NoListingIsMixedAfterAnyWriteOfThePublisher) {
   for (lab::MemoryStore& state : states) {
     ASSERT_THAT(find_mixed_listings(list_tree(*start_mount(state)), old, repaired), testing::IsEmpty());
     // A mount that cannot find the job sees the in-place writes, which shows that the check can fail.
-    job::StatePointer({state, cluster_}, parameters_.metadata_pool).remove_object();
     Filesystem unprotected({state, cluster_}, {"cephfs", "another-pool"}, cluster_.get_filesystem("cephfs"),
                            false);
     unprotected_mixed_count += find_mixed_listings(list_tree(unprotected), old, repaired).size();
@@ -76,9 +75,9 @@ TEST_F(ViewTest, NoListingIsMixedAndDamageStaysFencedAfterPublishingAnySubtree) 
 
   size_t fenced_count = 0;  // Of directories below a published root.
   const auto datasets = job.get_engine_job().open_datasets();
-  for (auto cursor = datasets->open_cursor(plan::kPlannedDirectoriesDataset, {}); cursor->is_valid();
+  for (auto cursor = datasets->open_cursor(planner::kPlannedDirectoriesDataset, {}); cursor->is_valid();
        cursor->advance()) {
-    const std::string path = deserialize<plan::PlannedDirectory>(cursor->get_payload()).path;
+    const std::string path = deserialize<planner::PlannedDirectory>(cursor->get_payload()).path;
     if (!path.starts_with('/')) continue;
     SCOPED_TRACE(path);
     store_ = planned;
@@ -180,7 +179,7 @@ TEST_F(ViewTest, NoMountStartsDuringARollback) {
 }
 
 TEST(ListingTest, ResumesAtEveryOffsetAcrossTheSpillFile) {
-  tree::Listing listing(100'000);
+  Listing listing(100'000);
   constexpr InodeNumber kEntryCount = 3000;
   for (InodeNumber inode = 0; inode < kEntryCount; ++inode) {
     listing.append_entry({inode, 0, std::string(1 + inode % cephfs::kMaxNameLength, 'n')});
@@ -189,7 +188,7 @@ TEST(ListingTest, ResumesAtEveryOffsetAcrossTheSpillFile) {
     InodeNumber expected = 0;
     for (uint64_t offset = 0, previous_offset = 1; offset != previous_offset;) {
       previous_offset = offset;
-      listing.read_entries(offset, [&](const tree::ListedEntry& entry, uint64_t next_offset) {
+      listing.read_entries(offset, [&](const ListedEntry& entry, uint64_t next_offset) {
         EXPECT_EQ(entry.inode, expected);
         EXPECT_EQ(entry.name.size(), 1 + expected % cephfs::kMaxNameLength);
         offset = next_offset;

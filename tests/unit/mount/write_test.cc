@@ -1,11 +1,11 @@
-// Writes through the mount: the fence, crashes and failed writes at every step, and finalization.
+// Writes through the mount: the fence, crashes and failed writes at every step, and settlement.
 #include <random>
 #include <thread>
 
+#include "mount/settlement.h"
+#include "planner/dirfrag_reader.h"
 #include "tests/unit/mount/fixture.h"
 #include "tests/unit/publish/empty_job.h"
-#include "transaction/finalization.h"
-#include "tree/dirfrag_reader.h"
 
 namespace nsrebuild::mount::test {
 namespace {
@@ -16,11 +16,11 @@ using testing::IsEmpty;
 
 class WriteTest : public MountTest {
  protected:
-  void finalize_writes(store::ObjectStore& store, const job::RecoveryJob& job) {
+  void settle_writes(store::ObjectStore& store, const job::RecoveryJob& job) {
     const job::FilesystemWriter writer(
         job::RecoveryJob::open({store, cluster_}, {"cephfs", "", job.get_number()}),
         [](const job::Control&) {});
-    transaction::finalize_mount_writes(writer, cluster_.get_filesystem("cephfs"));
+    settle_mount_writes(writer, cluster_.get_filesystem("cephfs"));
   }
 
   // Returns a directory with several fragments, and its entries. Looks up every inode.
@@ -62,7 +62,7 @@ TEST_F(WriteTest, RefusesWritesBeforeThePlanAndOnAReadOnlyMount) {
 
 TEST_F(WriteTest, RefusesWritesInADirectoryWithACharmap) {
   generate_filesystem();
-  const store::ObjectId object = tree::get_base_inode_object(parameters_.metadata_pool, kRootInode);
+  const store::ObjectId object = get_base_inode_object(parameters_.metadata_pool, kRootInode);
   cephfs::InodeStore root =
       cephfs::decode_base_inode(store_.read_object({.object = object, .data = store::ByteRange{}}).data);
   root.inode.envelope = {20, 6, std::string("\1\1\4\0\0\0\1\0\0\0", 10)};
@@ -78,7 +78,7 @@ TEST_F(WriteTest, ExtendingAFileDoesNotExposeAnUnfinishedTruncation) {
   generate_filesystem();
   run_request(store_, RequestKind::kPlan);
   const InodeNumber inode = write_file(*start_mount(store_, true), kRootInode, "file", "old secret");
-  const store::ObjectId dirfrag = tree::get_dirfrag_object(parameters_.metadata_pool, {kRootInode, {}});
+  const store::ObjectId dirfrag = planner::get_dirfrag_object(parameters_.metadata_pool, {kRootInode, {}});
   cephfs::Dentry dentry = cephfs::decode_dentry(
       store_.read_object({.object = dirfrag, .omap_keys = {"file_head"}}).omap.at(0).second);
   dentry.store.inode.truncate_from = std::exchange(dentry.store.inode.size, 3);  // As a plan leaves it.
@@ -158,7 +158,7 @@ TEST_F(WriteTest, ACrashAtAnyWriteLeavesAConsistentTree) {
     } catch (const store::StoreError&) {
       ++write_count;
     }
-    finalize_writes(store_, job);
+    settle_writes(store_, job);
     ASSERT_THAT(scrub_store(store_), IsEmpty());
     // No inode has an object without a dentry.
     std::set<InodeNumber> linked;
@@ -197,7 +197,7 @@ TEST_F(WriteTest, AnInterruptedTransactionCompletesBeforeTheNextOne) {
     }
     store.before_write = nullptr;
     write_file(*filesystem, directory, "after", "text");
-    finalize_writes(store_, job);
+    settle_writes(store_, job);
     ASSERT_THAT(scrub_store(store_), IsEmpty());
   }
 }
@@ -220,10 +220,10 @@ TEST_F(WriteTest, SettlementResumesAfterACrashAtAnyWrite) {
       if (write_count++ == crash_index) throw store::StoreError("blocklisted", ESHUTDOWN);
     };
     try {
-      finalize_writes(store, job);
+      settle_writes(store, job);
     } catch (const store::StoreError&) {
       ++write_count;
-      finalize_writes(store_, job);
+      settle_writes(store_, job);
     }
     ASSERT_THAT(scrub_store(store_), IsEmpty()) << crash_index;
   }
@@ -270,7 +270,7 @@ TEST_F(WriteTest, ACreationThatFailsWithErofsLeavesNoFile) {
       error_number = filesystem->handle_exception(error, true);
     }
     error_numbers.insert(error_number);
-    finalize_writes(store_, job);
+    settle_writes(store_, job);
     EXPECT_FALSE(error_number == EROFS && list_names(*start_mount(store_), kRootInode)->contains("file"));
   }
   EXPECT_THAT(error_numbers, testing::ElementsAre(0, EIO, EROFS));
@@ -278,7 +278,7 @@ TEST_F(WriteTest, ACreationThatFailsWithErofsLeavesNoFile) {
 
 TEST_F(WriteTest, ADirectoryWithTwoPrimaryDentriesIsFencedUntilPublished) {
   generate_filesystem();
-  const store::ObjectId root = tree::get_dirfrag_object(parameters_.metadata_pool, {kRootInode, {}});
+  const store::ObjectId root = planner::get_dirfrag_object(parameters_.metadata_pool, {kRootInode, {}});
   const auto dentries = store_.read_object({.object = root, .omap_range = store::OmapRange{}}).omap;
   const auto original = std::find_if(dentries.begin(), dentries.end(), [](const auto& entry) {
     return cephfs::decode_dentry(entry.second).store.inode.is_directory();
@@ -313,7 +313,7 @@ TEST_F(WriteTest, ConcurrentWritersLeaveAConsistentTree) {
     });
   }
   threads.clear();
-  finalize_writes(store_, job);
+  settle_writes(store_, job);
   EXPECT_THAT(scrub_store(store_), IsEmpty());
 }
 
@@ -334,19 +334,17 @@ TEST(FileDataTest, MatchesAByteArrayInEveryLayout) {
       const uint64_t offset = random() % 20 * kUnit + random() % 3 * (random() % kUnit) / 2;
       if (random() % 4 == 0) {
         if (offset < expected.size())
-          transaction::truncate_file_objects(make_writer(store),
-                                             {inode.number, inode.layout, expected.size(), offset});
+          truncate_file_objects(make_writer(store), {inode.number, inode.layout, expected.size(), offset});
         expected.resize(offset);
       } else {
         const std::string bytes(1 + random() % (8 * kUnit), static_cast<char>(step));
-        transaction::write_file_extents(make_writer(store), inode,
-                                        {{offset, std::string(bytes.size(), '?')}, {offset, bytes}});
+        write_file_extents(make_writer(store), inode,
+                           {{offset, std::string(bytes.size(), '?')}, {offset, bytes}});
         expected.resize(std::max(expected.size(), offset + bytes.size()));
         expected.replace(offset, bytes.size(), bytes);
       }
       const uint64_t start = random() % (expected.size() + 1);
-      ASSERT_TRUE(transaction::read_file_range(store, inode, start, expected.size() - start) ==
-                  expected.substr(start))
+      ASSERT_TRUE(read_file_range(store, inode, start, expected.size() - start) == expected.substr(start))
           << step;
     }
   }
@@ -357,18 +355,18 @@ TEST(FileDataTest, HidesAndDiscardsTheBytesOfObjectsThatMissedATruncation) {
   lab::MemoryStore store;
   cephfs::Inode inode = cephfs::make_inode(0x10000000000, S_IFREG, {}, {kUnit, 1, kUnit, 2, ""});
   inode.size = inode.max_size_ever = 3 * kUnit;
-  transaction::write_file_extents(make_writer(store), inode, {{0, std::string(inode.size, 'x')}});
+  write_file_extents(make_writer(store), inode, {{0, std::string(inode.size, 'x')}});
   // The file was truncated to 10 bytes, and then its last object was written again.
   inode.truncate_seq = 2;
   inode.truncate_size = 10;
   store.set_truncate_sequence({2, "", cephfs::format_object_name(inode.number, 2)}, 2);
   const std::string expected =
       std::string(10, 'x') + std::string(2 * kUnit - 10, '\0') + std::string(kUnit, 'x');
-  EXPECT_TRUE(transaction::read_file_range(store, inode, 0, inode.size) == expected);
-  EXPECT_TRUE(transaction::read_file_range(store, inode, 20, 5) == expected.substr(20, 5));
-  transaction::discard_hidden_data(make_writer(store), inode, inode.size);
+  EXPECT_TRUE(read_file_range(store, inode, 0, inode.size) == expected);
+  EXPECT_TRUE(read_file_range(store, inode, 20, 5) == expected.substr(20, 5));
+  discard_hidden_data(make_writer(store), inode, inode.size);
   inode.truncate_size = inode.size;
-  EXPECT_TRUE(transaction::read_file_range(store, inode, 0, inode.size) == expected);
+  EXPECT_TRUE(read_file_range(store, inode, 0, inode.size) == expected);
 }
 
 TEST(ReadAheadTest, ReturnsTheRightBytesAndSurvivesFailedPrefetches) {
@@ -379,7 +377,7 @@ TEST(ReadAheadTest, ReturnsTheRightBytesAndSurvivesFailedPrefetches) {
   expected.resize(21'000'001);
   std::generate(expected.begin(), expected.end(), std::minstd_rand());
   inode->size = expected.size();
-  transaction::write_file_extents(make_writer(memory), *inode, {{0, expected}});
+  write_file_extents(make_writer(memory), *inode, {{0, expected}});
   HookedStore store(memory);
   std::atomic<int> background_read_count = 0;
   store.before_read = [&, reader = std::this_thread::get_id()] {

@@ -28,7 +28,7 @@ class FindingTest : public ::testing::Test {
     }
     const RecoveryOutcome second = fs.recover(options);
     EXPECT_EQ(second.summary.object_change_count, 0);
-    for (const rules::AuditRecord& record : second.audit_log) {
+    for (const merge::AuditRecord& record : second.audit_log) {
       if (record.finding == Finding::kDataUncertain &&
           outcome.list_codes(record.inode).contains("data-uncertain"))
         continue;
@@ -37,23 +37,6 @@ class FindingTest : public ::testing::Test {
           << audit::get_finding_info(record.finding).code << " " << record.path;
     }
     EXPECT_EQ(fs.verify_tree().digest, report.digest);
-  }
-
-  // The journal of write_journal starts with a reset, which may have discarded entries. This one does not.
-  void write_complete_journal(const cephfs::MetaBlob& metablob = {}) {
-    fs.write_log(cephfs::get_journal_inode(0),
-                 {cephfs::encode_journal_event({cephfs::UpdateEvent{.metablob = metablob}})});
-  }
-
-  // The snapshot has id 2.
-  void create_snapshot_of_a() {
-    const cephfs::SnapInfo snapshot{.id = 2, .inode = directory_a, .name = "backup"};
-    fs.edit_dentry(kRoot, "a", [&](cephfs::Dentry& dentry) {
-      dentry.store.snap_blob = cephfs::encode_snap_realm({.sequence = 2, .snapshots = {{2, snapshot}}});
-    });
-    fs.write_object({.object = {kMetadataPool, "", cephfs::kSnapTableObjectName},
-                     .replace_data = cephfs::encode_snap_table(
-                         {.last_snap = 2, .snapshots = {{2, snapshot}}, .last_created = 2})});
   }
 
   InodeNumber find_inode(const std::string& path) const {

@@ -53,32 +53,32 @@ class PlanCheckTest : public FindingTest {
   static auto make_extra_change(InodeNumber directory, const planner::EntryChange& change) {
     return [=](engine::TaskContext& context) {
       context.get_output(planner::kEntryChangesDataset)
-          .append_record(evidence::get_inode_key(directory), change);
+          .append_record(merge::get_inode_key(directory), change);
     };
   }
 
-  const rules::PutPrimary second_primary{.name = "second",
+  const merge::PutPrimary second_primary{.name = "second",
                                          .inode = file,
                                          .file_type = DT_REG,
-                                         .source = {evidence::DentryAddress{directory_a, {}, "file"}},
+                                         .source = {merge::DentryAddress{directory_a, {}, "file"}},
                                          .version = 200};
 };
 
 TEST_F(PlanCheckTest, RejectsASecondPrimaryDentry) {
-  expect_rejection("place_inodes", make_extra_change(directory_b, second_primary), "+1 primary");
+  expect_rejection("place-inodes", make_extra_change(directory_b, second_primary), "+1 primary");
 }
 
 TEST_F(PlanCheckTest, RejectsAnInsertionIntoAnUnreachableDirectory) {
-  expect_rejection("place_inodes", make_extra_change(fs.allocate_inode(), second_primary), "not reachable");
+  expect_rejection("place-inodes", make_extra_change(fs.allocate_inode(), second_primary), "not reachable");
 }
 
 TEST_F(PlanCheckTest, RejectsAnInsertionThatAnotherOverwrites) {
-  const rules::PutRemote link{
+  const merge::PutRemote link{
       .name = "renamed",
       .inode = file,
       .file_type = DT_REG,
       .source = {.encoded_dentry = cephfs::encode_dentry(cephfs::make_remote_dentry(file, DT_REG))}};
-  expect_rejection("place_inodes", make_extra_change(directory_c, link), "-1 primary and +1 remote");
+  expect_rejection("place-inodes", make_extra_change(directory_c, link), "-1 primary and +1 remote");
 }
 
 }  // namespace

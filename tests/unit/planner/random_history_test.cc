@@ -14,7 +14,7 @@ class Model {
   explicit Model(const Disk& disk) {
     collect_claims(disk);
     find_existing_inodes(disk);
-    resolve_name_conflicts();
+    settle_names();
     cut_cycles();
     promote_links();
   }
@@ -77,7 +77,7 @@ class Model {
     }
   }
 
-  void resolve_name_conflicts() {
+  void settle_names() {
     std::map<Location, std::tuple<uint64_t, InodeNumber, bool>>
         holders;  // Version, inode, and whether it is a link.
     for (const auto& [inode, location] : tree.primaries) {
@@ -221,8 +221,7 @@ class RandomHistoryTest : public ::testing::TestWithParam<uint64_t> {
     EXPECT_EQ(fs.recover().summary.object_change_count, 0);
 
     fs.get_store() = damaged;
-    const RecoveryOutcome rerun =
-        fs.recover({.ignores_filters = true, .worker = {.thread_count = 7, .memory_limit_bytes = 1 << 20}});
+    const RecoveryOutcome rerun = fs.recover({.worker = {.thread_count = 7, .memory_limit_bytes = 1 << 20}});
     EXPECT_EQ(fs.verify_tree().digest, report.digest);
     EXPECT_EQ(serialize(rerun.audit_log), serialize(outcome.audit_log));
     return tree;

@@ -10,9 +10,7 @@ constexpr store::PoolId kTestStatePool = 100;
 
 inline RecoveryJob create_empty_job(store::ObjectStore& store, store::Cluster& cluster,
                                     uint64_t previous_number = 0) {
-  const Backend backend{store, cluster};
-  return RecoveryJob::create_or_join(backend, {backend, {kTestStatePool}, "cephfs"}, {"cephfs"},
-                                     previous_number);
+  return RecoveryJob::create_or_join({store, cluster}, kTestStatePool, {"cephfs"}, previous_number);
 }
 
 }  // namespace nsrebuild::job

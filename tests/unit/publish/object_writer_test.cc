@@ -9,8 +9,8 @@
 namespace nsrebuild::publish {
 namespace {
 
-using plan::ObjectChange;
-using plan::ValueChange;
+using planner::ObjectChange;
+using planner::ValueChange;
 using testing::PoolContents;
 
 constexpr store::PoolId kPool = 1;

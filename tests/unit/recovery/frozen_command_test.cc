@@ -14,9 +14,6 @@ class FreezingCluster : public lab::MemoryCluster {
 
   std::vector<store::FilesystemInfo> list_filesystems() override { return begin_call().list_filesystems(); }
   std::vector<store::PoolInfo> list_pools() override { return begin_call().list_pools(); }
-  std::vector<uint64_t> read_pg_versions(const store::PgVersionQuery& query) override {
-    return cluster_.read_pg_versions(query);
-  }
   void set_joinable(const std::string& name, bool joinable) override {
     begin_call().set_joinable(name, joinable);
   }

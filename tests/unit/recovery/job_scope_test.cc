@@ -1,11 +1,11 @@
 // Ranks and pools that the MDS map lacks.
-#include "admin/job_scope.h"
+#include "recovery/job_scope.h"
 
 #include <dirent.h>
 
 #include "cephfs/inode_table.h"
 #include "job_fixture.h"
-#include "rules/files/detached_pools.h"
+#include "merge/detached_pools.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -26,9 +26,8 @@ class JobScopeTest : public JobFixture {
   job::RecoveryJob make_format_1_plan(const std::vector<uint32_t>& ranks) {
     const store::FilesystemInfo filesystem = cluster_.get_filesystem("cephfs");
     const job::JobCounter counter(
-        backend_,
-        {recovery::create_state_pool(backend_, filesystem, selector_.get_state_pool_name()), filesystem.id},
-        filesystem.name);
+        backend_, recovery::create_state_pool(backend_, filesystem, selector_.get_state_pool_name()),
+        filesystem.id);
     std::string parameters;
     const auto append_fields = [&](const auto&... fields) { (append_serialized(parameters, fields), ...); };
     append_fields(uint32_t{1}, filesystem.name, filesystem.id, filesystem.last_failure_id,
@@ -78,26 +77,39 @@ TEST_F(JobScopeTest, AllocationByANewRankIsReportedAndItsTableIsRestored) {
 TEST_F(JobScopeTest, Format1PlanThatMissedARankIsRefused) {
   recreate_mds_map();
   const job::RecoveryJob job = make_format_1_plan({0});
-  expect_error(ExitCode::kRefused, "replace it with `nsrebuild recover --restart`",
+  expect_error(ExitCode::kRefused,
+               "rank 1, which the MDS map lacks; replace it with `nsrebuild recover --restart`",
                [&] { run_request(job, RequestKind::kRecover); });
   EXPECT_TRUE(is_unchanged());
   run_request(start_job({.restart = true}), RequestKind::kRecover);
   expect_recovered();
 }
 
+TEST_F(JobScopeTest, Format1PlanThatMissedAPoolIsRefused) {
+  const job::RecoveryJob job = make_format_1_plan({0, 1});
+  EXPECT_NO_THROW(recovery::require_complete_scope(job));
+  cluster_.update_state([](lab::MemoryClusterState& state) {
+    state.pools.push_back({.id = kDetachedPool,
+                           .name = "second",
+                           .may_hold_file_data = true,
+                           .data_filesystem_name = "cephfs"});
+  });
+  expect_error(ExitCode::kRefused, "without pool 'second'", [&] { run_request(job, RequestKind::kRecover); });
+}
+
 TEST(DetachedPoolTest, PoolIdThatOtherEvidenceContradictsIsIgnored) {
-  const evidence::Settings settings{
+  const merge::Settings settings{
       .metadata_pool = 1, .data_pools = {2}, .detached_pools = {{kDetachedPool, "second"}}};
-  evidence::InodeEvidence evidence{.inode = cephfs::kFirstRegularInode};
-  evidence.add_record(evidence::StoredPrimary{
-      {cephfs::kRootInode, {}, "file"}, {.version = 4, .file_type = DT_REG, .layout = {kDetachedPool}}});
+  merge::InodeEvidence evidence{.inode = cephfs::kFirstRegularInode};
+  evidence.add_record(merge::StoredPrimary{{cephfs::kRootInode, {}, "file"},
+                                           {.version = 4, .file_type = DT_REG, .layout = {kDetachedPool}}});
   evidence.add_record(
-      evidence::OwnBacktrace{.object_pool = 2, .parent = cephfs::kRootInode, .name = "file", .version = 2});
-  EXPECT_EQ(rules::find_detached_pool(evidence, settings), std::nullopt);
+      merge::OwnBacktrace{.object_pool = 2, .parent = cephfs::kRootInode, .name = "file", .version = 2});
+  EXPECT_EQ(merge::find_detached_pool(evidence, settings), std::nullopt);
   evidence.stored_primaries.front().summary.size = 1;
-  EXPECT_EQ(rules::find_detached_pool(evidence, settings), kDetachedPool);
-  evidence.add_record(evidence::DataObject{.pool = 2, .stat = evidence::ObjectStat{.size = 1}});
-  EXPECT_EQ(rules::find_detached_pool(evidence, settings), std::nullopt);
+  EXPECT_EQ(merge::find_detached_pool(evidence, settings), kDetachedPool);
+  evidence.add_record(merge::DataObject{.pool = 2, .stat = merge::ObjectStat{.size = 1}});
+  EXPECT_EQ(merge::find_detached_pool(evidence, settings), std::nullopt);
 }
 
 }  // namespace

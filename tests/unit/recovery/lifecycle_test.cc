@@ -2,10 +2,9 @@
 #include <future>
 
 #include "cephfs/journal.h"
-#include "engine/catalog.h"
 #include "job_fixture.h"
-#include "planner/system_objects.h"
 #include "recovery/cleanup.h"
+#include "recovery/system_objects.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -114,7 +113,7 @@ TEST_F(LifecycleTest, RestartRollsBackAPartlyPublishedJob) {
   run_partly(first, RequestKind::kRecover, 20);
   EXPECT_FALSE(is_unchanged());
   const job::RecoveryJob second = start_job({.restart = true});
-  for (const auto& change : read_dataset<plan::ObjectChange>(first, plan::kObjectChangesDataset)) {
+  for (const auto& change : read_dataset<planner::ObjectChange>(first, planner::kObjectChangesDataset)) {
     if (!change.prior_version) continue;
     EXPECT_NE(store_.read_object({.object = change.object}).version, change.prior_version)
         << change.object.name;
@@ -146,28 +145,20 @@ TEST_F(LifecycleTest, StaleJobIsNotRolledBack) {
   expect_recovered();
 }
 
-// Each run of the sealed datasets is damaged in turn.
+// Each run object that survives the plan's commit is damaged in turn.
 TEST_F(LifecycleTest, DamagedPlanStopsPublicationBeforeAnyWrite) {
   const job::RecoveryJob job = make_plan();
   const lab::MemoryStore planned_store = store_;
   const lab::MemoryClusterState planned_cluster = cluster_.get_state();
-  engine::JobContext context{store_, engine::get_system_runtime(), job.get_location()};
-  context.job_id = engine::read_job_key<engine::Control>(context, engine::kControlKey).value().job_id;
-  const engine::Catalog catalog = engine::Catalog::load_log(context);
-  std::vector<engine::RunInfo> runs;
-  for (const engine::Stage& stage : catalog.get_stages()) {
-    for (const auto& [dataset, stage_runs] : stage.runs) {
-      if (catalog.get_sealed_datasets().contains(dataset))
-        runs.insert(runs.end(), stage_runs.begin(), stage_runs.end());
-    }
-  }
+  run_request(job, RequestKind::kRecover);
+  const PoolContents retained = store_.dump_pool(job.get_location().pool);
   int damaged_count = 0;
-  for (const engine::RunInfo& run : runs) {
+  for (const auto& [id, object] : planned_store.dump_pool(job.get_location().pool)) {
+    if (!id.name.starts_with("run") || !retained.contains(id)) continue;
     store_ = planned_store;
     cluster_.update_state([&](lab::MemoryClusterState& state) { state = planned_cluster; });
-    const store::ObjectId id = engine::get_run_object(context, run.object_id);
-    std::string data = store_.read_object({.object = id, .data = store::ByteRange{}}).data;
-    data[run.get_end_offset() - run.get_stored_bytes()] ^= 1;
+    std::string data = object.data;
+    data.front() ^= 1;
     store_.write_object(++damaged_count % 2 == 0 ? store::WriteRequest{.object = id, .remove = true}
                                                  : store::WriteRequest{.object = id, .replace_data = data});
     expect_error(ExitCode::kFailure, "cannot be recomputed",
@@ -219,9 +210,9 @@ TEST_F(LifecycleTest, OldJournalEntriesAreGoneEvenWithoutTheNewHeader) {
     store_.write_object(
         {.object = {parameters_.metadata_pool, "", cephfs::format_object_name(inode, 0)}, .remove = true});
   }
-  const plan::PlanSummary summary = *make_plan().read_plan_summary();
+  const planner::PlanSummary summary = *make_plan().read_plan_summary();
   EXPECT_EQ(summary.object_change_count, 0);
-  for (const evidence::JournalReport& report : summary.journals) {
+  for (const merge::JournalReport& report : summary.journals) {
     EXPECT_EQ(report.entry_count, report.is_purge_queue ? 0 : 1);
   }
 }
@@ -234,7 +225,7 @@ TEST_F(LifecycleTest, CleanupDeletesOnlyAFinishedJobWithAnExportedAuditLog) {
   stop_mds();
   const job::RecoveryJob second = make_plan();
   EXPECT_THAT(job::RecoveryJob::list_numbers(backend_, selector_), ElementsAre(1, 2));
-  EXPECT_FALSE(read_dataset<rules::AuditRecord>(first, rules::kAuditDataset).empty());
+  EXPECT_FALSE(read_dataset<merge::AuditRecord>(first, merge::kAuditDataset).empty());
 
   expect_error(ExitCode::kRefused, "not been exported", [&] { recovery::clean_up_job(first, false); });
   first.get_control_object().update_control([](job::Control& control) { control.is_audit_exported = true; });
@@ -255,8 +246,8 @@ TEST(SnapTableTest, RepairDropsTransactionsAndKeepsPendingPurges) {
                                    .need_to_purge = {{2, {3}}},
                                    .last_created = 7,
                                    .last_destroyed = 7};
-  EXPECT_EQ(planner::repair_snap_table(table, snapshots, 7), expected);
-  EXPECT_EQ(planner::repair_snap_table(expected, snapshots, 7), expected);
+  EXPECT_EQ(recovery::repair_snap_table(table, snapshots, 7), expected);
+  EXPECT_EQ(recovery::repair_snap_table(expected, snapshots, 7), expected);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // Other programs write to the filesystem's pools during a job.
 #include "job_fixture.h"
-#include "lab/simulation/simulator.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -35,53 +34,6 @@ class OutsideWriteTest : public JobFixture {
   static int64_t count_comparison_stages(const job::RecoveryJob& job) {
     return std::ranges::count_if(job.get_engine_job().get_status().progress.stages,
                                  [](const auto& stage) { return stage.name.starts_with("compare_objects"); });
-  }
-
-  // In virtual time, a repair is paused in its comparison for an hour, and `write` follows. An agent starts
-  // after `agent_delay`. Returns the request's outcome.
-  std::string repair_with_takeover(engine::Duration agent_delay, const std::function<void()>& write) {
-    using namespace std::chrono_literals;
-    lab::Simulator simulator(1);
-    bool is_paused = false;
-    HookedStore command_store(store_);
-    const auto wait_while_paused = [&](const auto& /*request*/) {
-      if (is_paused) simulator.sleep_for(1h);
-    };
-    const auto delay_comparison = [&](const store::ReadRequest& request) {
-      if (request.object.pool == parameters_.data_pool) simulator.sleep_for(20ms);
-    };
-    command_store.before_write = wait_while_paused;
-    command_store.before_read = [&](const store::ReadRequest& request) {
-      delay_comparison(request);
-      wait_while_paused(request);
-    };
-    hooked_.before_read = delay_comparison;
-    simulator.run_until_idle([&] {
-      lab::SimulatedProcess& command = simulator.create_exact_process(1);
-      lab::SimulatedProcess& agent = simulator.create_exact_process(1);
-      simulator.start_fiber(&command, [&] {
-        const auto job = job::RecoveryJob::open({command_store, cluster_, command}, selector_);
-        try {
-          recovery::run_request(job, {RequestKind::kRepair}, {});
-        } catch (const Error& error) {
-          EXPECT_EQ(error.get_exit_code(), ExitCode::kRefused) << error.what();
-        }
-      });
-      simulator.start_fiber(&agent, [&] {
-        simulator.sleep_for(agent_delay);
-        const auto job = job::RecoveryJob::open({hooked_, cluster_, agent}, selector_);
-        job.get_engine_job().run_agent(recovery::make_program(job),
-                                       {.should_stop = [&] { return simulator.get_time() > 20min; }});
-      });
-      simulator.sleep_for(5s);
-      EXPECT_EQ(count_comparison_stages(open_job()), 1);
-      EXPECT_EQ(read_phase(), Phase::kPlanning);
-      is_paused = true;
-      write();
-      simulator.sleep_for(30min);
-      is_paused = false;
-    });
-    return open_job().get_engine_job().get_status().outcome;
   }
 
   std::atomic<bool> has_written_ = false;
@@ -134,26 +86,6 @@ TEST_F(OutsideWriteTest, OtherApplicationsPreventNoStep) {
   expect_recovered();
   EXPECT_EQ(open_job().get_number(), 1);
   EXPECT_GE(count_comparison_stages(job), 3);
-}
-
-TEST_F(OutsideWriteTest, TakeoverContinuesTheComparisonAlthoughPgsKeepChanging) {
-  const job::RecoveryJob job = make_plan();
-  const auto change_pgs = [&] {
-    for (int count = 0; count < 100; ++count) write_foreign_objects();
-  };
-  change_pgs();
-  EXPECT_THAT(repair_with_takeover({}, change_pgs), ::testing::HasSubstr("is repaired"));
-  EXPECT_EQ(count_comparison_stages(job), 1);
-}
-
-TEST_F(OutsideWriteTest, LateTakeoverComparesAgain) {
-  const job::RecoveryJob job = make_plan();
-  for (int count = 0; count < 100; ++count) write_foreign_objects();
-  const std::string outcome = repair_with_takeover(std::chrono::minutes(2), [&] {
-    store_.write_object({.object = find_object(parameters_.metadata_pool, "1.", "00000000"), .remove = true});
-  });
-  EXPECT_THAT(outcome, ::testing::HasSubstr("removed object 1.00000000"));
-  EXPECT_EQ(count_comparison_stages(job), 2);
 }
 
 TEST_F(OutsideWriteTest, RemovalOfAnObjectThatTheRepairCreatedIsNamed) {

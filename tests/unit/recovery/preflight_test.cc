@@ -1,4 +1,4 @@
-#include "admin/preflight.h"
+#include "recovery/preflight.h"
 
 #include <fmt/format.h>
 
@@ -17,8 +17,8 @@ TEST_F(PreflightTest, SampleEstimatesTheObjectCount) {
         {.object = {parameters_.data_pool, "", fmt::format("2000000{:04x}.00000001", index)}});
   }
   const auto expected = static_cast<double>(store_.dump_pool(parameters_.data_pool).size());
-  const admin::Preflight preflight =
-      admin::run_preflight(backend_, cluster_.get_filesystem("cephfs"), "state");
+  const recovery::Preflight preflight =
+      recovery::run_preflight(backend_, cluster_.get_filesystem("cephfs"), "state");
   EXPECT_NEAR(preflight.pools[1].object_count, expected, 0.1 * expected);
   EXPECT_NEAR(preflight.pools[1].inode_count, 1500, 750);
 }
@@ -31,31 +31,16 @@ TEST_F(PreflightTest, RefusesTooLittleSpaceUnlessTheEstimateIsIgnored) {
   EXPECT_EQ(start_job({.ignores_space_estimate = true}).get_number(), 1);
 }
 
-TEST_F(PreflightTest, SpaceEstimateCountsLaterObjectsAndTheLossOfTheMetadataPool) {
-  const auto run = [&] { return admin::run_preflight(backend_, cluster_.get_filesystem("cephfs"), "state"); };
-  const admin::Preflight original = run();
-  EXPECT_FALSE(original.is_metadata_lost());
-  for (int index = 1; index <= 100'000; ++index)
-    store_.write_object({.object = {parameters_.data_pool, "", fmt::format("20000000000.{:08x}", index)}});
-  const admin::Preflight larger = run();
-  EXPECT_GT(larger.state_bytes, 2 * original.state_bytes);
-  for (const auto& [object, contents] : store_.dump_pool(original.pools[0].pool.id))
-    store_.write_object({.object = object, .remove = true});
-  EXPECT_TRUE(run().is_metadata_lost());
-  EXPECT_GT(run().state_bytes, 2 * larger.state_bytes);
-}
-
 TEST(PreflightTimeTest, IsBoundByTheBusiestOsdOrByTheThreads) {
-  admin::PoolReport survey{.object_count = 4 * 56'000};
+  recovery::PoolSurvey survey{.object_count = 4 * 56'000};
   for (uint32_t index = 0; index < 4; ++index) {
     survey.placements.push_back({.range = store::compute_pg_range(index, 4),
                                  .primary_osd = static_cast<int32_t>(index % 3),
                                  .is_rotational = true});
   }
-  const admin::Preflight preflight{.pools = {survey}};
+  const recovery::Preflight preflight{.pools = {survey}};
   EXPECT_NEAR(preflight.estimate_seconds(100), 200, 10);  // OSD 0 has two PGs of 100 s each.
   EXPECT_NEAR(preflight.estimate_seconds(1), 400, 10);
-  EXPECT_LT(preflight.estimate_seconds(100, true), 10);
 }
 
 }  // namespace

@@ -4,14 +4,14 @@
 #include "base/path.h"
 #include "job_fixture.h"
 #include "publish/commit_table.h"
-#include "publish/unpublished_subtrees.h"
-#include "transaction/mount_lease.h"
+#include "publish/fenced_subtrees.h"
+#include "publish/object_claim.h"
 
 namespace nsrebuild::testing {
 namespace {
 
-using plan::ObjectChange;
-using plan::PlannedDirectory;
+using planner::ObjectChange;
+using planner::PlannedDirectory;
 
 class PublicationTest : public JobFixture {
  protected:
@@ -64,8 +64,8 @@ class PublicationTest : public JobFixture {
   }
 
   bool is_fenced(const std::string& path) {
-    const auto fenced = publish::list_unpublished_subtrees(job_, 1000).directories;
-    return std::any_of(fenced.begin(), fenced.end(), [&](const publish::UnpublishedSubtree& directory) {
+    const auto fenced = publish::list_fenced_directories(job_, 1000).directories;
+    return std::any_of(fenced.begin(), fenced.end(), [&](const publish::FencedDirectory& directory) {
       return directory.includes_descendants ? is_within_subtree(path, directory.path)
                                             : path == directory.path;
     });
@@ -81,8 +81,8 @@ class PublicationTest : public JobFixture {
 
   const job::RecoveryJob job_ = make_plan();
   const std::vector<PlannedDirectory> directories_ =
-      read_dataset<PlannedDirectory>(job_, plan::kPlannedDirectoriesDataset);
-  const std::vector<ObjectChange> changes_ = read_dataset<ObjectChange>(job_, plan::kObjectChangesDataset);
+      read_dataset<PlannedDirectory>(job_, planner::kPlannedDirectoriesDataset);
+  const std::vector<ObjectChange> changes_ = read_dataset<ObjectChange>(job_, planner::kObjectChangesDataset);
 };
 
 TEST_F(PublicationTest, IsConsistentAfterEveryWrite) {
@@ -124,16 +124,13 @@ TEST_F(PublicationTest, UndoUnpublishesEveryDirectoryBeforeItsFirstWrite) {
 }
 
 TEST_F(PublicationTest, ClaimedObjectKeepsTheWritesOfTheMount) {
-  transaction::MountLease lease(job_, "mount-host");
+  publish::MountLease lease(job_, "mount-host");
   lease.record_client_writes();
   const ObjectChange& change = find_statistics_change();
-  transaction::lock_object(lease, {&change, 1});
+  publish::claim_object(lease, {&change, 1});
   EXPECT_TRUE(has_planned_contents(change));
-  lease.get_writer().update_objects({{change.object}},
-                                    [](size_t /*index*/, const store::ReadResult& /*object*/) {
-                                      return store::WriteRequest{.omap_header = "written by the mount"};
-                                    });
-  transaction::lock_object(lease, {&change, 1});
+  store_.write_object({.object = change.object, .omap_header = "written by the mount"});
+  publish::claim_object(lease, {&change, 1});
 
   expect_error(ExitCode::kRefused, "a client has written", [&] { run_request(job_, RequestKind::kUndo); });
   run_request(job_, RequestKind::kRepair);
@@ -142,7 +139,7 @@ TEST_F(PublicationTest, ClaimedObjectKeepsTheWritesOfTheMount) {
 }
 
 TEST_F(PublicationTest, ReopeningRevokesTheMountLeaseBeforeTheStatistics) {
-  transaction::MountLease lease(job_, "mount-host");
+  publish::MountLease lease(job_, "mount-host");
   EXPECT_TRUE(store_.write_object(lease.make_guarded_write()).applied);
   const store::ObjectId statistics_object = find_statistics_change().object;
   std::atomic<bool> was_blocklisted = false;
@@ -154,19 +151,19 @@ TEST_F(PublicationTest, ReopeningRevokesTheMountLeaseBeforeTheStatistics) {
   EXPECT_FALSE(lease.renew());
   EXPECT_FALSE(store_.write_object(lease.make_guarded_write()).applied);
   expect_error(ExitCode::kRefused, "lost its write lease", [&] { lease.record_client_writes(); });
-  expect_error(ExitCode::kRefused, "phase 'repaired'", [&] { transaction::MountLease(job_, "late-host"); });
+  expect_error(ExitCode::kRefused, "phase 'repaired'", [&] { publish::MountLease(job_, "late-host"); });
 }
 
 TEST_F(PublicationTest, SecondMountIsRefusedUntilTheFirstStopsRenewing) {
-  transaction::MountLease first(job_, "first-host");
+  publish::MountLease first(job_, "first-host");
   HookedStore second_store(store_);
   const job::RecoveryJob second_job = job::RecoveryJob::open({second_store, cluster_}, selector_);
   second_store.before_read = [&](const auto&) { first.renew(); };
-  expect_error(ExitCode::kRefused, "first-host", [&] { transaction::MountLease(second_job, "second-host"); });
+  expect_error(ExitCode::kRefused, "first-host", [&] { publish::MountLease(second_job, "second-host"); });
   EXPECT_TRUE(cluster_.get_state().blocklist.empty());
 
   second_store.before_read = [](const auto&) {};
-  transaction::MountLease second(second_job, "second-host");
+  publish::MountLease second(second_job, "second-host");
   EXPECT_FALSE(cluster_.get_state().blocklist.empty());
   EXPECT_FALSE(first.renew());
   EXPECT_TRUE(second.renew());

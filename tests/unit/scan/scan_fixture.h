@@ -5,10 +5,9 @@
 
 #include "cephfs/backtrace.h"
 #include "engine/job.h"
-#include "evidence/plain_file.h"
 #include "lab/memory/memory_cluster.h"
 #include "lab/memory/memory_store.h"
-#include "scan/client_scan.h"
+#include "merge/plain_file.h"
 #include "scan/scan.h"
 
 namespace nsrebuild::scan {
@@ -22,9 +21,8 @@ constexpr InodeNumber kFile = cephfs::kFirstRegularInode + 0x1000;
 
 struct ScanResult {
   ScanTotals totals;
-  std::map<std::string, uint64_t> device_fallback_counts;
   std::vector<std::pair<InodeNumber, std::string>> evidence;  // Expanded, in dataset order.
-  std::vector<evidence::SystemEvidence> reports;
+  std::vector<merge::SystemEvidence> reports;
   std::vector<std::string> system_objects;
 
   template <class Record>
@@ -32,7 +30,7 @@ struct ScanResult {
     std::vector<Record> records;
     for (const auto& [key_inode, payload] : evidence) {
       if (key_inode != inode) continue;
-      const auto record = deserialize<evidence::Evidence>(payload);
+      const auto record = deserialize<merge::Evidence>(payload);
       if (const auto* typed = std::get_if<Record>(&record)) records.push_back(*typed);
     }
     return records;
@@ -40,55 +38,44 @@ struct ScanResult {
 
   template <class Report>
   Report find_report(const std::function<bool(const Report&)>& matches) const {
-    for (const evidence::SystemEvidence& report : reports) {
+    for (const merge::SystemEvidence& report : reports) {
       if (const auto* typed = std::get_if<Report>(&report); typed && matches(*typed)) return *typed;
     }
     throw Error("no report matches");
   }
 };
 
-// `cluster` has the pools of lab::make_failed_filesystem_state(2, 1).
-inline ScanResult scan_store(store::ObjectStore& store, store::Cluster& cluster, const ScanOptions& options,
-                             const engine::WorkerOptions& worker, DeviceClient* devices,
-                             const std::function<void()>& after_client_scan = {}) {
+// Scans the pools of lab::make_failed_filesystem_state(2, 1).
+inline ScanResult scan_store(store::ObjectStore& store, const ScanOptions& options = {ScanPath::kAgent},
+                             const engine::WorkerOptions& worker = {.thread_count = 2}) {
+  lab::MemoryCluster cluster(lab::make_failed_filesystem_state(2, 1));
   ScanResult result;
   engine::Program program;
-  register_tasks(program.functions, devices);
+  register_tasks(program.functions);
   program.driver = [&](engine::Coordinator& coordinator, std::string_view) {
-    const evidence::Settings settings{kMetadataPool, {kDataPool}, {0, 1}};
-    if (after_client_scan) {
-      scan_recorded_clients(coordinator, cluster, settings);
-      after_client_scan();
-    }
-    result = {run_scan(coordinator, cluster, settings, options).totals};
-    for (auto cursor = coordinator.open_cursor(evidence::kEvidenceDataset, {}); cursor->is_valid();
-         cursor->advance()) {
-      const InodeNumber inode = evidence::get_key_inode(cursor->get_key());
-      evidence::expand_payload(inode, cursor->get_payload(), [&](const evidence::Evidence& record) {
-        result.evidence.emplace_back(inode, serialize(record));
-      });
-    }
-    for (auto cursor = coordinator.open_cursor(evidence::kSystemEvidenceDataset, {}); cursor->is_valid();
-         cursor->advance()) {
-      result.reports.push_back(deserialize<evidence::SystemEvidence>(cursor->get_payload()));
-    }
-    for (auto cursor = coordinator.open_cursor(kSystemObjectsDataset, {}); cursor->is_valid();
-         cursor->advance()) {
-      result.system_objects.emplace_back(cursor->get_payload());
-    }
+    result.totals = run_scan(coordinator, cluster, {kMetadataPool, {kDataPool}, {0, 1}}, options);
     return "";
   };
   const engine::Job job = engine::Job::create_or_join(store, {99, "scan"}, "");
   job.run_request(program, "scan", worker);
-  result.device_fallback_counts = get_device_fallback_counts(job.get_status().progress);
+  const auto datasets = job.open_datasets();
+  for (auto cursor = datasets->open_cursor(merge::kEvidenceDataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    const InodeNumber inode = merge::get_key_inode(cursor->get_key());
+    merge::expand_payload(inode, cursor->get_payload(), [&](const merge::Evidence& record) {
+      result.evidence.emplace_back(inode, serialize(record));
+    });
+  }
+  for (auto cursor = datasets->open_cursor(merge::kSystemEvidenceDataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    result.reports.push_back(deserialize<merge::SystemEvidence>(cursor->get_payload()));
+  }
+  for (auto cursor = datasets->open_cursor(kSystemObjectsDataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    result.system_objects.emplace_back(cursor->get_payload());
+  }
   job.delete_job();
   return result;
-}
-
-inline ScanResult scan_store(store::ObjectStore& store, const ScanOptions& options = {ScanPath::kAgent},
-                             const engine::WorkerOptions& worker = {.thread_count = 2}) {
-  lab::MemoryCluster cluster(lab::make_failed_filesystem_state(2, 1));
-  return scan_store(store, cluster, options, worker, nullptr);
 }
 
 inline cephfs::InodeStore make_inode_store(InodeNumber inode, uint32_t mode = S_IFREG, uint64_t version = 5) {

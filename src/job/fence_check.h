@@ -1,0 +1,38 @@
+// Stops a job whose filesystem an MDS has used.
+#pragma once
+
+#include <atomic>
+
+#include "job/recovery_job.h"
+
+namespace nsrebuild::job {
+
+// Throws Error(kRefused) if `job` is stale. Otherwise returns the filesystem's MDS map.
+store::FilesystemInfo require_not_stale(const RecoveryJob& job);
+
+// Throws the same Error for another `reason`.
+[[noreturn]] void throw_stale_job(const RecoveryJob& job, const std::string& reason);
+
+// For the driver: like require_not_stale, and makes a joinable filesystem not joinable.
+void enforce_fence(engine::Coordinator& coordinator, const RecoveryJob& job);
+
+// For tasks. One per process, so that the load on the monitors does not grow with the task count.
+// Thread-safe.
+class FenceCheck {
+ public:
+  explicit FenceCheck(RecoveryJob job) : job_(std::move(job)) {}
+
+  // Calls require_not_stale, unless a call that began at most `max_age` ago has succeeded. The first call
+  // also fetches the OSD map that blocklists the filesystem's clients.
+  void confirm_fence(engine::Duration max_age);
+
+  const RecoveryJob& get_job() const { return job_; }
+
+ private:
+  static constexpr engine::Duration kNever = engine::Duration::min();
+
+  RecoveryJob job_;
+  std::atomic<engine::Duration> confirmation_time_{kNever};
+};
+
+}  // namespace nsrebuild::job

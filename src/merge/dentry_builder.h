@@ -1,0 +1,26 @@
+// Applies entry changes to decoded dentries. Fields that a change does not concern keep their bytes.
+#pragma once
+
+#include <optional>
+
+#include "cephfs/dirfrag.h"
+#include "merge/entry_change.h"
+#include "merge/settings.h"
+
+namespace nsrebuild::merge {
+
+// `source` is the decoded change.source, if there is one. The result has the old_inodes and the snap realm
+// that keep the inode's snapshots as they were.
+cephfs::Dentry build_primary_dentry(const PutPrimary& change, std::optional<cephfs::Dentry> source,
+                                    const Settings& settings);
+cephfs::Dentry build_remote_dentry(const PutRemote& change, cephfs::Dentry source);
+cephfs::Dentry build_snapshot_dentry(const SnapshotCopy& copy, std::optional<cephfs::Dentry> source,
+                                     const Settings& settings);
+
+void apply_ownership(const Ownership& ownership, cephfs::Inode& inode);
+void apply_statistics(const UpdateStatistics& change, cephfs::Dentry& dentry);
+
+// Sets the counts from `usage`, and raises the recursive time to its ctime_ceiling.
+void set_statistics(const Usage& usage, cephfs::FragStat& fragstat, cephfs::NestStat& rstat);
+
+}  // namespace nsrebuild::merge

@@ -1,0 +1,15 @@
+// Finds the data pools that the filesystem uses although its MDS map lacks them. The scan did not read them.
+#pragma once
+
+#include <optional>
+
+#include "merge/inode_evidence.h"
+#include "merge/settings.h"
+
+namespace nsrebuild::merge {
+
+// Returns the pool of `settings.detached_pools` that the inode's newest layout or backtrace names, unless
+// other evidence shows that pool id to be corrupt.
+std::optional<int64_t> find_detached_pool(const InodeEvidence& evidence, const Settings& settings);
+
+}  // namespace nsrebuild::merge

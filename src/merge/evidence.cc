@@ -1,0 +1,167 @@
+#include "merge/evidence.h"
+
+#include <algorithm>
+
+namespace nsrebuild::merge {
+namespace {
+
+// Corrupt statistics may hold any value, so sums wrap around.
+void add_scaled_usage(Usage& total, const Usage& other, uint64_t factor) {
+  for (const auto field : {&Usage::entry_files, &Usage::entry_directories, &Usage::bytes, &Usage::files,
+                           &Usage::directories, &Usage::snapshots}) {
+    total.*field = static_cast<int64_t>(static_cast<uint64_t>(total.*field) +
+                                        factor * static_cast<uint64_t>(other.*field));
+  }
+}
+
+Usage make_primary_usage(bool is_directory, const cephfs::NestStat& accounted, uint32_t ctime_ceiling) {
+  return {is_directory ? 0 : 1,         is_directory ? 1 : 0,     accounted.byte_count, accounted.file_count,
+          accounted.subdirectory_count, accounted.snapshot_count, ctime_ceiling};
+}
+
+cephfs::NestStat make_file_rstat(uint64_t size) {
+  return {.byte_count = static_cast<int64_t>(size), .file_count = 1};
+}
+
+uint32_t get_inode_flags(const cephfs::Inode& inode) {
+  uint32_t flags = 0;
+  if (inode.truncate_pending != 0) flags |= InodeSummary::kTruncatePending;
+  if (inode.is_regular_file() && !inode.client_ranges.empty()) flags |= InodeSummary::kOpenForWriting;
+  if (inode.truncate_from != 0) flags |= InodeSummary::kTruncateUntrimmed;
+  if (inode.inline_version != cephfs::kNoInlineData) flags |= InodeSummary::kInlineData;
+  if (!have_same_counts(inode.rstat, inode.accounted_rstat)) flags |= InodeSummary::kPendingStatistics;
+  if (inode.is_directory() && cephfs::has_name_encoding(inode)) flags |= InodeSummary::kNameEncoding;
+  if (inode.is_directory() && !inode.fscrypt_auth.empty()) flags |= InodeSummary::kEncrypted;
+  // The MDS empties a stray that only snapshots use without updating its rstat.
+  const bool is_emptied_stray = inode.nlink == 0 && inode.size == 0;
+  if (!inode.is_directory() && !is_emptied_stray &&
+      !have_same_counts(inode.rstat, make_file_rstat(inode.size))) {
+    flags |= InodeSummary::kWrongStatistics;
+  }
+  return flags;
+}
+
+void summarize_snap_realm(const cephfs::InodeStore& store, InodeSummary& summary) {
+  const cephfs::SnapRealm realm = cephfs::decode_snap_realm(store.snap_blob);
+  if (realm.sequence < kSnapIdLimit) {
+    summary.realm_sequence = realm.sequence;
+    if (realm.sequence > 1) summary.newest_snap_id = std::max(summary.newest_snap_id, realm.sequence);
+  }
+  if (!realm.past_parent_snapshots.empty() && (summary.directory || !store.old_inodes.empty())) {
+    summary.flags |= InodeSummary::kNeededBySnapshots;
+  }
+  VersionSummary& versions = *summary.versions;
+  versions.parent_since = realm.current_parent_since;
+  versions.past_parent_snap_ids.assign(realm.past_parent_snapshots.begin(),
+                                       realm.past_parent_snapshots.end());
+  versions.is_global = (realm.flags & cephfs::kSnapRealmParentIsGlobal) != 0;
+  if (!summary.directory) return;
+  for (const auto& [snap_id, snapshot] : realm.snapshots) summary.directory->snapshots.push_back(snapshot);
+}
+
+VersionSummary summarize_old_inodes(const cephfs::Dentry& dentry) {
+  VersionSummary versions{.oldest_snap_id = std::min(dentry.first, dentry.store.oldest_snap)};
+  for (const auto& [last, old_inode] : dentry.store.old_inodes) {
+    versions.oldest_snap_id = std::min(versions.oldest_snap_id, old_inode.first);
+    if (last < kSnapIdLimit) versions.last_old_inode_id = last;
+  }
+  return versions;
+}
+
+}  // namespace
+
+Usage& Usage::operator+=(const Usage& other) {
+  add_scaled_usage(*this, other, 1);
+  ctime_ceiling = std::max(ctime_ceiling, other.ctime_ceiling);
+  return *this;
+}
+
+Usage& Usage::operator-=(const Usage& other) {
+  add_scaled_usage(*this, other, UINT64_MAX);
+  return *this;
+}
+
+cephfs::Time make_time(uint64_t nanoseconds) {
+  constexpr uint64_t kSecond = 1'000'000'000;
+  return {static_cast<uint32_t>(nanoseconds / kSecond), static_cast<uint32_t>(nanoseconds % kSecond)};
+}
+
+uint32_t round_up_seconds(cephfs::Time time) {
+  return time.seconds + (time.nanoseconds != 0 && time.seconds != UINT32_MAX ? 1 : 0);
+}
+
+bool have_same_counts(const cephfs::NestStat& left, const cephfs::NestStat& right) {
+  return left.byte_count == right.byte_count && left.file_count == right.file_count &&
+         left.subdirectory_count == right.subdirectory_count && left.snapshot_count == right.snapshot_count;
+}
+
+Usage get_dentry_usage(const cephfs::Dentry& dentry) {
+  if (!dentry.is_primary()) return {.entry_files = 1};
+  const cephfs::Inode& inode = dentry.store.inode;
+  return make_primary_usage(inode.is_directory(), inode.accounted_rstat,
+                            round_up_seconds(inode.accounted_rstat.ctime));
+}
+
+Usage get_summary_usage(const InodeSummary& summary) {
+  return make_primary_usage(
+      summary.directory.has_value(),
+      summary.accounted_rstat ? *summary.accounted_rstat : make_file_rstat(summary.size),
+      summary.ctime_ceiling);
+}
+
+FragmentSummary::Fnode summarize_fnode(const cephfs::Fnode& fnode) {
+  return {fnode.version, fnode.fragstat, fnode.accounted_fragstat, fnode.rstat, fnode.accounted_rstat};
+}
+
+CompactLayout compact_layout(const cephfs::FileLayout& layout) {
+  if (layout.pool < 0 || layout == cephfs::make_default_layout(layout.pool)) return {layout.pool};
+  return {layout.pool, layout};
+}
+
+cephfs::FileLayout expand_layout(const CompactLayout& layout) {
+  if (layout.custom) return *layout.custom;
+  return layout.pool < 0 ? cephfs::FileLayout{} : cephfs::make_default_layout(layout.pool);
+}
+
+SnapshotReference make_snapshot_reference(InodeNumber parent, std::string_view name, SnapId last,
+                                          const cephfs::Dentry& dentry) {
+  const cephfs::Inode& inode = dentry.store.inode;
+  const bool has_data = dentry.is_primary() && inode.is_regular_file() && inode.size > 0 &&
+                        inode.inline_version == cephfs::kNoInlineData;
+  return {parent, std::string(name), {dentry.first, last}, dentry.remote_type, has_data};
+}
+
+InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
+  const cephfs::Inode& inode = dentry.store.inode;
+  InodeSummary summary{.version = inode.version,
+                       .file_type = cephfs::get_dentry_type(inode.mode),
+                       .flags = get_inode_flags(inode),
+                       .link_count = inode.nlink,
+                       .size = inode.size,
+                       .truncate_sequence = inode.truncate_seq,
+                       .layout = compact_layout(inode.layout),
+                       .ctime_ceiling = round_up_seconds(
+                           std::max({inode.ctime, inode.rstat.ctime, inode.accounted_rstat.ctime}))};
+  if (inode.is_directory() || !have_same_counts(inode.accounted_rstat, make_file_rstat(inode.size))) {
+    summary.accounted_rstat = inode.accounted_rstat;
+  }
+  if (dentry.first >= kSnapIdLimit) {
+    summary.flags |= InodeSummary::kInvalidFirst;
+  } else if (dentry.first > cephfs::kFirstSnapId) {
+    summary.newest_snap_id = dentry.first - 1;
+  }
+  if (inode.is_directory()) {
+    summary.directory = {inode.dir_hash, dentry.store.frag_tree, inode.dirstat, inode.rstat,
+                         Ownership{inode.uid, inode.gid, inode.mode & ALLPERMS}};
+    summary.directory->xattr_version = inode.xattr_version;
+  }
+  summary.birth_seconds = inode.btime.seconds;
+  if (inode.is_symlink()) summary.symlink_target = dentry.store.symlink_target;
+  summary.first = std::max(dentry.first, cephfs::kFirstSnapId);
+  if (!dentry.store.snap_blob.empty() || !dentry.store.old_inodes.empty())
+    summary.versions = summarize_old_inodes(dentry);
+  if (!dentry.store.snap_blob.empty()) summarize_snap_realm(dentry.store, summary);
+  return summary;
+}
+
+}  // namespace nsrebuild::merge

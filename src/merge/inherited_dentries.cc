@@ -1,0 +1,73 @@
+#include "merge/inherited_dentries.h"
+
+#include <utility>
+
+#include "merge/attributes.h"
+
+namespace nsrebuild::merge {
+namespace {
+
+bool is_outdated(const InheritedDentry& inherited, const AttributeChoice& newest) {
+  if (newest.summary == nullptr) return false;
+  // An MDS that removes a name also journals a newer version of its inode.
+  if (inherited.kind == InheritedDentry::kLinkedByMount) return newest.stored == nullptr;
+  return inherited.source_version > 0 && newest.summary->version >= inherited.source_version;
+}
+
+// Each job has its own directories in lost+found, and only the latest one may have begun the move.
+void remove_superseded_moves(std::vector<InheritedDentry>& records) {
+  const auto is_primary_move = [](const InheritedDentry& record) {
+    return record.kind == InheritedDentry::kMoved &&
+           cephfs::decode_dentry(record.encoded_dentry).is_primary();
+  };
+  std::pair<uint64_t, uint64_t> latest;  // The version and the job number.
+  bool proves_existence = false;
+  for (const InheritedDentry& record : records) {
+    if (!is_primary_move(record)) continue;
+    latest = std::max(latest, {record.version, record.job_number});
+    proves_existence |= record.proves_existence;
+  }
+  std::erase_if(records, [&](const InheritedDentry& record) {
+    return is_primary_move(record) && std::pair(record.version, record.job_number) < latest;
+  });
+  for (InheritedDentry& record : records)
+    record.proves_existence |= proves_existence && is_primary_move(record);
+}
+
+}  // namespace
+
+void adopt_inherited_dentries(InodeEvidence& evidence) {
+  if (evidence.inherited_dentries.empty()) return;
+  std::vector<InheritedDentry> records = std::exchange(evidence.inherited_dentries, {});
+  for (const InheritedDentry& record : records)
+    evidence.is_unlinked_by_mount |= record.kind == InheritedDentry::kUnlinkedByMount;
+  const AttributeChoice newest = choose_attributes(evidence);
+  std::erase_if(records, [&](const InheritedDentry& record) { return is_outdated(record, newest); });
+  if (records.size() > 1) remove_superseded_moves(records);
+
+  for (InheritedDentry& record : records) {
+    const cephfs::Dentry dentry = cephfs::decode_dentry(record.encoded_dentry);
+    if (!dentry.is_primary()) {
+      evidence.add_record(JournalRemote{.parent = record.parent,
+                                        .name = std::move(record.name),
+                                        .version = record.version,
+                                        .file_type = dentry.remote_type,
+                                        .rank = kEarlierJobRank,
+                                        .encoded_dentry = std::move(record.encoded_dentry)});
+      continue;
+    }
+    // A clean record does not bring back an inode whose objects and links a client has deleted since.
+    JournalPrimary primary{.parent = record.parent,
+                           .name = std::move(record.name),
+                           .summary = summarize_inode(dentry),
+                           .is_dirty = record.proves_existence || !evidence.stored_remotes.empty() ||
+                                       !evidence.journal_remotes.empty(),
+                           .rank = kEarlierJobRank,
+                           .encoded_dentry = std::move(record.encoded_dentry)};
+    evidence.has_unfinished_move |= record.proves_existence;
+    primary.summary.version = record.version;
+    evidence.add_record(std::move(primary));
+  }
+}
+
+}  // namespace nsrebuild::merge

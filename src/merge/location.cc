@@ -1,0 +1,192 @@
+#include "merge/location.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/text.h"
+
+namespace nsrebuild::merge {
+namespace {
+
+bool have_same_location(const Claim& left, const Claim& right) {
+  return left.parent == right.parent && left.name == right.name;
+}
+
+void sort_distinct_claims(std::vector<Claim>& claims) {
+  const auto get_identity = [](const Claim& claim) {
+    return std::tie(claim.source, claim.parent, claim.name);
+  };
+  std::sort(claims.begin(), claims.end(), [&](const Claim& left, const Claim& right) {
+    const auto order = get_identity(left) <=> get_identity(right);
+    return order != 0 ? order < 0 : is_stronger_claim(left, right);
+  });
+  claims.erase(std::unique(claims.begin(), claims.end(),
+                           [&](const Claim& left, const Claim& right) {
+                             return get_identity(left) == get_identity(right);
+                           }),
+               claims.end());
+  std::sort(claims.begin(), claims.end(), is_stronger_claim);
+}
+
+// Base inodes and stray directories have one possible location, whatever the claims say.
+Claim find_fixed_location(InodeNumber inode, const std::vector<Claim>& claims) {
+  Claim fixed;
+  if (cephfs::is_stray_directory(inode)) {
+    fixed.parent = cephfs::get_mdsdir_inode(cephfs::get_inode_rank(inode));
+    fixed.name = cephfs::format_stray_directory_name(inode);
+  }
+  const auto found = std::find_if(claims.begin(), claims.end(),
+                                  [&](const Claim& claim) { return have_same_location(claim, fixed); });
+  return found == claims.end() ? fixed : *found;
+}
+
+// Returns the dentry that only descendants contradict, although the inode's own backtrace confirms it.
+const Claim* find_overridden_dentry(const std::vector<Claim>& claims, const Claim& winner) {
+  if (winner.source != Source::kDescendantBacktrace) return nullptr;
+  const auto find_source = [&](Source source) {
+    const auto found = std::find_if(claims.begin(), claims.end(), [&](const Claim& claim) {
+      return claim.source == source && is_valid_location(claim);
+    });
+    return found == claims.end() ? nullptr : &*found;
+  };
+  const Claim* dentry = find_source(Source::kDentry);
+  const Claim* backtrace = find_source(Source::kOwnBacktrace);
+  const Claim* journal = find_source(Source::kJournal);
+  const bool is_confirmed = dentry != nullptr && backtrace != nullptr &&
+                            have_same_location(*dentry, *backtrace) &&
+                            (journal == nullptr || have_same_location(*dentry, *journal));
+  return is_confirmed && !have_same_location(*dentry, winner) ? dentry : nullptr;
+}
+
+// Returns where the renames that only peers recorded lead from the winning claim, or nullopt if none applies.
+// Their versions do not order them, but each names the location that it ends.
+std::optional<Claim> follow_peer_renames(const InodeEvidence& evidence, const std::vector<Claim>& claims,
+                                         const Claim& winner, const Settings& settings) {
+  std::vector<PeerRename> renames = evidence.peer_renames;
+  // The inode was renamed back if the peer's journal has it at the source again.
+  std::erase_if(renames, [&newest = evidence.journal_primary](const PeerRename& rename) {
+    return newest && newest->rank == rename.rank && newest->journal_offset > rename.journal_offset &&
+           newest->parent == rename.source_parent && newest->name == rename.source_name;
+  });
+  if (renames.empty()) return std::nullopt;
+  absl::c_sort(renames, [](const PeerRename& left, const PeerRename& right) {
+    return std::tie(left.rank, left.journal_offset) < std::tie(right.rank, right.journal_offset);
+  });
+  Claim location = winner;
+  for (const PeerRename& rename : renames) {
+    const Claim destination{rename.parent, rename.name, winner.version + 1, Source::kJournal, rename.rank};
+    // If the leader's record of the rename survives, the winning claim is later than the rename.
+    const bool has_leader_record = absl::c_any_of(claims, [&](const Claim& claim) {
+      const bool is_replica = claim.source == Source::kDescendantBacktrace ||
+                              (claim.source == Source::kJournal && claim.source_object != rename.leader_rank);
+      return !is_replica && claim.version > rename.version && have_same_location(claim, destination);
+    });
+    if (location.parent == rename.source_parent && location.name == rename.source_name &&
+        !has_leader_record && is_valid_location(destination) &&
+        absl::c_linear_search(settings.incomplete_journal_ranks, rename.leader_rank)) {
+      location = destination;
+    }
+  }
+  return have_same_location(location, winner) ? std::nullopt : std::optional(location);
+}
+
+// Whether a lost journal entry may have renamed the directory away from `winner` while a peer rank had a
+// replica.
+bool may_have_lost_peer_rename(const InodeEvidence& evidence, const Claim& winner, const Settings& settings) {
+  return settings.ranks.size() > 1 && !settings.incomplete_journal_ranks.empty() &&
+         evidence.peer_renames.empty() && !evidence.has_pending_backtrace &&
+         !cephfs::is_stray_directory(winner.parent) &&
+         absl::c_none_of(evidence.claims, [&](const Claim& claim) {
+           return claim.source == Source::kJournal && have_same_location(claim, winner) &&
+                  !absl::c_linear_search(settings.incomplete_journal_ranks, claim.source_object);
+         });
+}
+
+// A rename does not raise the version of a peer rank's replica, so the backtraces that the peer writes have
+// the new location at an old version. Each rename also rewrites the directory's own backtrace with a version
+// above all earlier claims, so a claim that is as new as that backtrace is of a later location.
+void resolve_stale_replica_rename(const InodeEvidence& evidence, const Settings& settings,
+                                  Resolution& resolution) {
+  const Claim winner = *resolution.location;
+  if (!may_have_lost_peer_rename(evidence, winner, settings)) return;
+  const auto find_claim = [&](Source source, bool is_at_winner) {
+    const auto found = absl::c_find_if(resolution.claims, [&](const Claim& claim) {
+      return claim.source == source && have_same_location(claim, winner) == is_at_winner &&
+             is_valid_location(claim) && !cephfs::is_stray_directory(claim.parent);
+    });
+    return found == resolution.claims.end() ? nullptr : &*found;
+  };
+  const Claim* backtrace = find_claim(Source::kOwnBacktrace, true);
+  const Claim* agreeing = find_claim(Source::kDescendantBacktrace, true);
+  const Claim* contradicting = find_claim(Source::kDescendantBacktrace, false);
+  if (backtrace == nullptr || contradicting == nullptr) return;
+  // A stronger source at that location has the authoritative version, which has lost.
+  if (absl::c_any_of(resolution.claims, [&](const Claim& claim) {
+        return (claim.source == Source::kDentry || claim.source == Source::kOwnBacktrace) &&
+               have_same_location(claim, *contradicting);
+      })) {
+    return;
+  }
+  const bool is_as_new_as_backtrace = contradicting->version >= backtrace->version;
+  if (is_as_new_as_backtrace && backtrace->version < winner.version) {
+    resolution.findings.push_back(
+        {Finding::kDescendantOverride, "a peer rank recorded a rename at a stale version"});
+    resolution.rule = settings.prefer_dentries ? Rule::kPreferDentries : Rule::kPeerRename;
+    if (settings.prefer_dentries) return;
+    resolution.location = *contradicting;
+    resolution.location->version = winner.version + 1;
+  } else if (is_as_new_as_backtrace || (agreeing != nullptr && contradicting->version >= agreeing->version)) {
+    // Both locations have one version, which does not order them.
+    resolution.findings.push_back(
+        {Finding::kDescendantOverride, fmt::format("it may have been renamed to '{}' in directory {:#x}",
+                                                   escape_name(contradicting->name), contradicting->parent)});
+  }
+}
+
+}  // namespace
+
+bool is_valid_location(const Claim& claim) {
+  const bool is_valid_parent = cephfs::is_regular_inode(claim.parent) || claim.parent == cephfs::kRootInode ||
+                               claim.parent == cephfs::kLostAndFoundInode ||
+                               cephfs::is_stray_directory(claim.parent);
+  return is_valid_parent && cephfs::is_valid_dentry_name(claim.name);
+}
+
+void resolve_location(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
+  std::vector<Claim>& claims = resolution.claims = evidence.claims;
+  sort_distinct_claims(claims);
+  if (!claims.empty()) resolution.max_version = claims.front().version;
+  if (cephfs::is_base_inode(evidence.inode) || cephfs::is_stray_directory(evidence.inode)) {
+    resolution.location = find_fixed_location(evidence.inode, claims);
+    return;
+  }
+
+  const auto winner = std::find_if(claims.begin(), claims.end(), is_valid_location);
+  if (winner == claims.end()) return;
+  if (const auto renamed = follow_peer_renames(evidence, claims, *winner, settings)) {
+    resolution.location = *claims.insert(claims.begin(), *renamed);
+    resolution.rule = Rule::kPeerRename;
+    return;
+  }
+  resolution.location = *winner;
+  const auto runner_up = std::find_if(winner, claims.end(), [&](const Claim& claim) {
+    return !have_same_location(claim, *winner) && is_valid_location(claim);
+  });
+  if (runner_up == claims.end()) return;
+  resolution.rule = get_deciding_rule(*winner, *runner_up);
+
+  if (const Claim* dentry = find_overridden_dentry(claims, *winner)) {
+    resolution.findings.push_back({Finding::kDescendantOverride});
+    if (settings.prefer_dentries) {
+      resolution.location = *dentry;
+      resolution.rule = Rule::kPreferDentries;
+    }
+  } else {
+    resolve_stale_replica_rename(evidence, settings, resolution);
+  }
+}
+
+}  // namespace nsrebuild::merge

@@ -1,0 +1,20 @@
+// Applies every rule that needs only one inode's evidence.
+#pragma once
+
+#include "merge/inode_evidence.h"
+#include "merge/resolution.h"
+#include "merge/settings.h"
+
+namespace nsrebuild::merge {
+
+// list_needed_stats(evidence) must have returned nothing.
+Resolution resolve_inode(const InodeEvidence& evidence, const Settings& settings);
+
+// Whether the inode is a file with one correct dentry, a matching backtrace and no claim from another
+// source. Nearly all inodes are, and later stages do not hear of them.
+bool is_intact_file(const Resolution& resolution);
+
+// Reconstructs the resolution of an intact file. `evidence` needs only its dentry and its backtraces.
+Resolution resolve_intact_file(const InodeEvidence& evidence, const Settings& settings);
+
+}  // namespace nsrebuild::merge

@@ -1,0 +1,56 @@
+// Reads dentries, listings and base inodes, each from one view. Thread-safe.
+#pragma once
+
+#include <deque>
+
+#include "mount/dentry_cache.h"
+
+namespace nsrebuild::mount {
+
+class DirectoryReader {
+ public:
+  DirectoryReader(store::ObjectReader& store, ViewResolver& views, store::PoolId metadata_pool)
+      : store_(store), views_(views), metadata_pool_(metadata_pool) {}
+
+  // Throws EIO if the dentry is undecodable, or may have been lost with its dirfrag. `view_kind`, unless it
+  // is null, receives the kind of the view that was read.
+  std::optional<cephfs::Dentry> find_dentry(const Node& directory, std::string_view name,
+                                            ViewKind* view_kind = nullptr);
+  // Returns ".", ".." and the surviving entries. Throws EIO if the directory is damaged and none survives.
+  Listing list_directory(const Node& directory);
+  // Whether a directory that is not fenced has an entry. Does not use the cache.
+  bool has_entries(const Node& directory);
+  // A base inode that is lost or undecodable is replaced by one that only root can access.
+  cephfs::InodeStore read_base_inode(InodeNumber inode, ViewKind* view_kind = nullptr);
+
+  void invalidate_directory(InodeNumber directory) { cache_.invalidate_directory(directory); }
+  void invalidate_all_directories() { cache_.invalidate_all_directories(); }
+
+ private:
+  struct FragmentScan;
+  using EntryConsumer = std::function<void(const ListedEntry&)>;
+
+  // These return std::nullopt, null or false if the view changed during the read.
+  std::optional<std::string> read_dentry(const View& view, std::string_view name);
+  std::optional<std::string> read_base_inode_data(ViewKind kind, InodeNumber inode);
+  bool scan_directory(const View& view, const EntryConsumer& consume);
+
+  // Caches and consumes the valid head dentries of `page`. Returns false if the page is damaged.
+  bool consume_page(const View& view, cephfs::Frag frag, const DentryCache::Stamp& stamp,
+                    store::ReadResult& page, const EntryConsumer& consume);
+  void prefetch_listings(const View& view);
+  void queue_for_prefetch(const std::vector<InodeNumber>& directories);
+
+  store::ObjectReader& store_;
+  ViewResolver& views_;
+  store::PoolId metadata_pool_;
+  DentryCache cache_{views_.get_runtime()};
+
+  // The key of each dirfrag that the latest uncached lookup found.
+  BoundedCache<std::string, std::string> last_read_keys_{1 << 20};
+  std::mutex prefetch_mutex_;
+  std::deque<InodeNumber> prefetch_queue_;  // Subdirectories not yet listed, in depth-first order.
+  engine::Duration listed_at_{};
+};
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,41 @@
+// Reads, writes and truncates the striped objects of a regular file.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cephfs/inode.h"
+#include "job/filesystem_writer.h"
+
+namespace nsrebuild::mount {
+
+struct FileExtent {
+  uint64_t offset = 0;
+  std::string bytes;
+};
+
+// Returns `length` bytes from `offset`, which must lie within inode.size. Holes read as zeros. Throws EIO if
+// the layout is invalid.
+std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& inode, uint64_t offset,
+                            uint64_t length);
+
+// Later extents overwrite earlier ones. The layout must be valid.
+void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
+                        const std::vector<FileExtent>& extents);
+
+// Removes the bytes below `end_offset` that only inode.truncate_size hides. Reads return the same afterwards.
+void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
+                         uint64_t end_offset);
+
+struct Truncation {
+  cephfs::InodeNumber inode = 0;
+  cephfs::FileLayout layout;
+  uint64_t old_size = 0;
+  uint64_t new_size = 0;
+  NSREBUILD_FIELDS(inode, layout, old_size, new_size)
+};
+
+// Discards the data in [new_size, old_size). Object 0 is kept for its backtrace. Idempotent.
+void truncate_file_objects(const job::FilesystemWriter& writer, const Truncation& truncation);
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,62 @@
+#include "mount/plan.h"
+
+#include "merge/inode_key.h"
+
+namespace nsrebuild::mount {
+
+Plan::Plan(job::RecoveryJob job, planner::PlanSummary summary)
+    : job_(std::move(job)),
+      summary_(std::move(summary)),
+      commits_(job_.get_store(), job_.get_location()),
+      datasets_(job_.get_engine_job().open_datasets()),
+      directories_(datasets_->open_table(planner::kPlannedDirectoriesDataset)),
+      changes_(datasets_->open_table(planner::kObjectChangesDataset)) {
+  for (auto cursor = datasets_->open_cursor(planner::kSnapshotsDataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    snapshot_directories_.insert(deserialize<cephfs::SnapInfo>(cursor->get_payload()).inode);
+  }
+}
+
+std::shared_ptr<const planner::PlannedDirectory> Plan::find_directory(InodeNumber inode) {
+  if (auto cached = cached_directories_.find_value(inode)) return std::move(*cached);
+  const uint64_t key = merge::get_inode_key(inode);
+  std::shared_ptr<const planner::PlannedDirectory> directory;
+  size_t heap_bytes = 0;
+  const std::lock_guard lock(directories_mutex_);
+  directories_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
+    directory = std::make_shared<planner::PlannedDirectory>(deserialize<planner::PlannedDirectory>(payload));
+    heap_bytes = sizeof(*directory) + 2 * payload.size();
+  });
+  cached_directories_.insert_value(inode, directory, heap_bytes);
+  return directory;
+}
+
+void Plan::read_changes(InodeNumber inode, uint64_t index,
+                        const std::function<void(planner::ObjectChange&)>& consume) {
+  const uint64_t key = merge::get_object_key(inode, index);
+  const std::lock_guard lock(changes_mutex_);
+  changes_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
+    auto change = deserialize<planner::ObjectChange>(payload);
+    if (change.inode == inode && change.index == index) consume(change);
+  });
+}
+
+std::optional<publish::DentryPosition> Plan::find_move_source(InodeNumber inode) {
+  if (auto cached = move_sources_.find_value(inode)) return std::move(*cached);
+  std::optional<publish::DentryPosition> source = publish::find_move_source(job_, inode);
+  move_sources_.insert_value(inode, source, source ? source->omap_key.size() : 0);
+  return source;
+}
+
+bool Plan::may_be_unpublished(InodeNumber directory) {
+  return find_directory(directory) && !published_directories_.find_value(directory);
+}
+
+bool Plan::is_unpublished(InodeNumber directory) {
+  if (!may_be_unpublished(directory)) return false;
+  if (!commits_.is_published(*find_directory(directory))) return true;
+  published_directories_.insert_value(directory, true);
+  return false;
+}
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,57 @@
+// Random access to a committed plan and to the progress of its publication. Thread-safe.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "job/recovery_job.h"
+#include "mount/bounded_cache.h"
+#include "publish/commit_table.h"
+#include "publish/move_log.h"
+
+namespace nsrebuild::mount {
+
+using cephfs::InodeNumber;
+
+class Plan {
+ public:
+  Plan(job::RecoveryJob job, planner::PlanSummary summary);
+
+  const job::RecoveryJob& get_job() const { return job_; }
+  const planner::PlanSummary& get_summary() const { return summary_; }
+  // The directories that have snapshots in the repaired tree.
+  const std::set<InodeNumber>& get_snapshot_directories() const { return snapshot_directories_; }
+
+  // Returns null for a directory that the plan does not repair.
+  std::shared_ptr<const planner::PlannedDirectory> find_directory(InodeNumber inode);
+  // Calls `consume` for each part of the changes to the objects `<inode>.<index>` and
+  // `<inode>.<index>.inode`.
+  void read_changes(InodeNumber inode, uint64_t index,
+                    const std::function<void(planner::ObjectChange&)>& consume);
+  // Returns where the primary dentry of `inode` was, if it moves. Requires a published directory.
+  std::optional<publish::DentryPosition> find_move_source(InodeNumber inode);
+
+  // Whether `directory` is planned and no commit of it has been seen.
+  bool may_be_unpublished(InodeNumber directory);
+  // Like may_be_unpublished, but reads the commit before it returns true.
+  bool is_unpublished(InodeNumber directory);
+
+ private:
+  job::RecoveryJob job_;
+  planner::PlanSummary summary_;
+  publish::CommitTable commits_;
+  std::unique_ptr<engine::DatasetReader> datasets_;
+  std::mutex directories_mutex_;
+  std::unique_ptr<engine::Table> directories_;
+  std::mutex changes_mutex_;
+  std::unique_ptr<engine::Table> changes_;
+  std::set<InodeNumber> snapshot_directories_;
+  BoundedCache<InodeNumber, std::shared_ptr<const planner::PlannedDirectory>> cached_directories_{32 << 20};
+  BoundedCache<InodeNumber, std::optional<publish::DentryPosition>> move_sources_{8 << 20};
+  BoundedCache<InodeNumber, bool> published_directories_{8 << 20};
+};
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,171 @@
+#include "mount/settlement.h"
+
+#include <fmt/format.h>
+
+#include "job/control.h"
+#include "mount/tree.h"
+#include "mount/write_log.h"
+#include "store/omap_paging.h"
+
+namespace nsrebuild::mount {
+namespace {
+
+size_t get_depth(const Node& node) {
+  size_t depth = 0;
+  for (const Node* ancestor = node.parent.get(); ancestor != nullptr; ancestor = ancestor->parent.get())
+    ++depth;
+  return depth;
+}
+
+// Sets the statistics of a directory's inode to the sums over its dirfrags.
+void gather_statistics(const std::vector<cephfs::Fnode>& fnodes, cephfs::Inode& inode) {
+  cephfs::FragStat& dirstat = inode.dirstat;
+  dirstat.file_count = dirstat.subdirectory_count = 0;
+  for (const cephfs::Fnode& fnode : fnodes) {
+    dirstat.file_count += fnode.fragstat.file_count;
+    dirstat.subdirectory_count += fnode.fragstat.subdirectory_count;
+    dirstat.mtime = std::max(dirstat.mtime, fnode.fragstat.mtime);
+    dirstat.change_attr = std::max(dirstat.change_attr, fnode.fragstat.change_attr);
+  }
+  if (dirstat.mtime > inode.ctime) inode.mtime = inode.ctime = dirstat.mtime;
+  inode.change_attr = std::max(inode.change_attr, dirstat.change_attr);
+
+  const int64_t snapshot_count = inode.rstat.snapshot_count;  // The mount changes no snapshot.
+  inode.rstat.byte_count = inode.rstat.file_count = 0;
+  inode.rstat.subdirectory_count = 1;
+  for (const cephfs::Fnode& fnode : fnodes) add_statistics(inode.rstat, fnode.rstat);
+  inode.rstat.snapshot_count = snapshot_count;
+}
+
+class Settlement {
+ public:
+  Settlement(const job::FilesystemWriter& writer, const store::FilesystemInfo& filesystem)
+      : writer_(writer),
+        store_(writer.get_job().get_store()),
+        filesystem_(filesystem),
+        views_(nullptr, filesystem.metadata_pool),
+        tree_(store_, views_, filesystem) {}
+
+  // The orphan directory stays unchanged, so a repeated call skips the inodes that it has moved.
+  void move_orphans(const store::ObjectId& orphan_directory) {
+    store::for_each_omap_entry(store_, orphan_directory, "",
+                               [&](const std::string&, const std::string& value) {
+                                 move_to_stray_directory(cephfs::decode_dentry(value));
+                               });
+  }
+
+  void queue_directory(InodeNumber inode) {
+    const NodePtr node = locate_directory(inode);
+    queue_[{get_depth(*node), inode}] = node;
+  }
+
+  void settle_statistics() {
+    while (!queue_.empty()) {
+      const auto deepest = queue_.extract(std::prev(queue_.end()));
+      const Node& node = *deepest.mapped();
+      settle_directory(node);
+      if (node.parent) queue_.try_emplace({deepest.key().first - 1, node.parent->inode}, node.parent);
+    }
+  }
+
+ private:
+  NodePtr locate_directory(InodeNumber inode) {
+    const std::optional<Entry> entry = tree_.locate_inode(inode, true);
+    if (!entry || !entry->node->directory) {
+      throw Error(
+          fmt::format("cannot find directory {:#x}, which the mount modified, through its backtrace", inode));
+    }
+    return entry->node;
+  }
+
+  Transaction start_transaction() {
+    return {store_, views_, filesystem_, [](InodeNumber, uint64_t) {}};
+  }
+
+  void commit_record(const TransactionRecord& record) {
+    // A transient error: the delayed write of an earlier coordinator can change an object.
+    if (!apply_transaction(writer_, record)) {
+      throw store::StoreError("an object changed while the mount's writes were being settled", ETIMEDOUT);
+    }
+    for (const InodeNumber directory : record.modified_directories)
+      tree_.get_reader().invalidate_directory(directory);
+  }
+
+  void move_to_stray_directory(const cephfs::Dentry& dentry) {
+    const cephfs::Inode& inode = dentry.store.inode;
+    const NodePtr stray = locate_directory(get_orphan_stray_directory(inode.number));
+    queue_[{get_depth(*stray), stray->inode}] = stray;
+    const std::string name = cephfs::format_stray_dentry_name(inode.number);
+    Transaction transaction = start_transaction();
+    if (transaction.find_dentry(*stray, name)) return;
+    transaction.relink_inode(*stray, name, dentry, inode.ctime);
+    TransactionRecord record = transaction.finish_record();
+    std::reverse(record.steps.begin(), record.steps.end());  // The dentry marks the move as complete.
+    commit_record(record);
+  }
+
+  // Writes the directory's inode, and then marks its dirfrags' statistics as accounted.
+  void settle_directory(const Node& node) {
+    std::vector<store::ReadRequest> requests;
+    for (const cephfs::Frag frag : node.directory->frag_tree.get_leaves()) {
+      requests.push_back({.object = views_.get_object(node.inode, frag), .omap_header = true});
+    }
+    const std::vector<store::ReadResult> results = store_.read_batch(requests);
+    std::vector<cephfs::Fnode> fnodes;
+    fnodes.reserve(results.size());
+    for (const store::ReadResult& result : results)
+      fnodes.push_back(cephfs::decode_fnode(result.omap_header));
+
+    Transaction transaction = start_transaction();
+    bool is_changed = false;
+    const auto updated = transaction.update_inode(node, [&](cephfs::InodeStore& store) {
+      const cephfs::Inode stored = store.inode;
+      gather_statistics(fnodes, store.inode);
+      is_changed = store.inode != stored;
+    });
+    if (!updated)
+      throw Error(fmt::format("directory {:#x} moved while its statistics were settled", node.inode));
+    TransactionRecord record = is_changed ? transaction.finish_record() : TransactionRecord{};
+    for (size_t index = 0; index < fnodes.size(); ++index) {
+      cephfs::Fnode& fnode = fnodes[index];
+      if (fnode.accounted_fragstat == fnode.fragstat && fnode.accounted_rstat == fnode.rstat) continue;
+      fnode.fragstat.version = updated->inode.dirstat.version;
+      fnode.rstat.version = updated->inode.rstat.version;
+      fnode.accounted_fragstat = fnode.fragstat;
+      fnode.accounted_rstat = fnode.rstat;
+      record.steps.push_back({.object = requests[index].object,
+                              .require_version = results[index].version,
+                              .omap_header = cephfs::encode_fnode(fnode)});
+    }
+    if (!record.steps.empty()) commit_record(record);
+  }
+
+  const job::FilesystemWriter& writer_;
+  store::ObjectReader& store_;
+  const store::FilesystemInfo& filesystem_;
+  ViewResolver views_;
+  Tree tree_;
+  std::map<std::pair<size_t, InodeNumber>, NodePtr> queue_;  // By depth.
+};
+
+}  // namespace
+
+void settle_mount_writes(const job::FilesystemWriter& writer, const store::FilesystemInfo& filesystem) {
+  store::ObjectStore& store = writer.get_job().get_store();
+  const engine::JobLocation& location = writer.get_job().get_location();
+  const store::ObjectId control_object = job::ControlObject(store, location).get_object_id();
+  bool has_orphans = false;
+  const std::vector<InodeNumber> directories = read_modified_directories(store, control_object, has_orphans);
+  if (directories.empty() && !has_orphans) return;
+  store.write_object(
+      {.object = control_object, .require_exists = true, .remove_omap_keys = replay_write_log(writer)});
+
+  Settlement settlement(writer, filesystem);
+  for (uint32_t index = 0; has_orphans && index < kOrphanDirectoryCount; ++index) {
+    settlement.move_orphans(get_orphan_directory_object(location, kFirstOrphanDirectory + index));
+  }
+  for (const InodeNumber directory : directories) settlement.queue_directory(directory);
+  settlement.settle_statistics();
+}
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,264 @@
+#include "mount/transaction.h"
+
+#include "cephfs/backtrace.h"
+#include "mount/errno_error.h"
+#include "scan/plausibility.h"
+
+namespace nsrebuild::mount {
+namespace {
+
+void count_dentry(cephfs::Fnode& fnode, const cephfs::Dentry& dentry, int64_t sign) {
+  const bool is_directory = dentry.is_primary() && dentry.store.inode.is_directory();
+  (is_directory ? fnode.fragstat.subdirectory_count : fnode.fragstat.file_count) += sign;
+  if (dentry.is_primary()) add_statistics(fnode.rstat, dentry.store.inode.accounted_rstat, sign);
+}
+
+void account_inode(cephfs::Inode& inode) {
+  if (!inode.is_directory()) inode.rstat.byte_count = static_cast<int64_t>(inode.size);
+  inode.rstat.ctime = std::max(inode.rstat.ctime, inode.ctime);
+  inode.accounted_rstat = inode.rstat;
+}
+
+store::ReadRequest make_read_request(const WriteStep& step) {
+  store::ReadRequest request{.object = step.object,
+                             .xattrs = true,
+                             .omap_header = step.omap_header.has_value(),
+                             .omap_keys = step.remove_omap_keys};
+  if (step.replace_data) request.data.emplace();
+  for (const auto& [key, value] : step.set_omap) request.omap_keys.push_back(key);
+  return request;
+}
+
+// `object` is the result of make_read_request.
+bool is_step_applied(const WriteStep& step, const store::ReadResult& object) {
+  return object.data == step.replace_data.value_or("") &&
+         object.omap_header == step.omap_header.value_or("") &&
+         std::map(object.omap.begin(), object.omap.end()) == step.set_omap &&
+         std::includes(object.xattrs.begin(), object.xattrs.end(), step.set_xattrs.begin(),
+                       step.set_xattrs.end());
+}
+
+// Returns whether the object has the step's contents afterwards.
+bool apply_step(const job::FilesystemWriter& writer, const WriteStep& step) {
+  const store::WriteRequest change{.object = step.object,
+                                   .replace_data = step.replace_data,
+                                   .set_xattrs = step.set_xattrs,
+                                   .omap_header = step.omap_header,
+                                   .remove_omap_keys = step.remove_omap_keys,
+                                   .set_omap = step.set_omap,
+                                   .ignores_full_flag = true};
+  const bool has_guard = step.require_absent || step.require_version;
+  if (step.require_version && writer.write_object({step.require_version, change})) return true;
+  bool is_applied = false;
+  writer.update_objects({make_read_request(step)}, [&](size_t /*index*/, const store::ReadResult& object) {
+    const bool is_written =
+        step.require_absent ? !object.exists || job::is_placeholder(object) : !has_guard && object.exists;
+    is_applied = is_written || !has_guard || is_step_applied(step, object);
+    return is_written ? std::optional(change) : std::nullopt;
+  });
+  return is_applied;
+}
+
+// Applies `step` to a dirfrag in which another program has changed other entries. Otherwise that program
+// could leave an inode both linked and orphaned. Returns whether the step's entries are stored afterwards.
+bool rebase_step(const job::FilesystemWriter& writer, const WriteStep& step,
+                 const std::map<std::string, std::string>& prior_entries) {
+  bool is_applied = false;
+  const auto make_change = [&](size_t /*index*/,
+                               const store::ReadResult& object) -> std::optional<store::WriteRequest> {
+    const std::map stored_entries(object.omap.begin(), object.omap.end());
+    std::optional<cephfs::Fnode> fnode = scan::try_decode_fnode(object.omap_header);
+    is_applied = fnode && (stored_entries == step.set_omap || stored_entries == prior_entries);
+    if (!is_applied || stored_entries == step.set_omap) return std::nullopt;
+    for (const auto& [key, value] : prior_entries) count_dentry(*fnode, cephfs::decode_dentry(value), -1);
+    for (const auto& [key, value] : step.set_omap) count_dentry(*fnode, cephfs::decode_dentry(value), 1);
+    const cephfs::Fnode planned = cephfs::decode_fnode(step.omap_header.value());
+    fnode->version = std::max(fnode->version + 1, planned.version);
+    fnode->fragstat.mtime = std::max(fnode->fragstat.mtime, planned.fragstat.mtime);
+    fnode->rstat.ctime = std::max(fnode->rstat.ctime, planned.rstat.ctime);
+    return store::WriteRequest{.omap_header = cephfs::encode_fnode(*fnode),
+                               .remove_omap_keys = step.remove_omap_keys,
+                               .set_omap = step.set_omap,
+                               .ignores_full_flag = true};
+  };
+  writer.update_objects({make_read_request(step)}, make_change);
+  return is_applied;
+}
+
+}  // namespace
+
+void add_statistics(cephfs::NestStat& total, const cephfs::NestStat& delta, int64_t sign) {
+  total.byte_count += sign * delta.byte_count;
+  total.file_count += sign * delta.file_count;
+  total.subdirectory_count += sign * delta.subdirectory_count;
+  total.snapshot_count += sign * delta.snapshot_count;
+  total.ctime = std::max(total.ctime, delta.ctime);
+}
+
+bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record) {
+  for (const WriteStep& step : record.steps) {
+    if (apply_step(writer, step)) continue;
+    const auto prior = record.prior_entries.find(step.object);
+    if (prior == record.prior_entries.end() || !rebase_step(writer, step, prior->second)) return false;
+  }
+  if (record.truncation) truncate_file_objects(writer, *record.truncation);
+  return true;
+}
+
+Transaction::Transaction(store::ObjectReader& store, ViewResolver& views,
+                         const store::FilesystemInfo& filesystem, PrepareFunction prepare_object)
+    : store_(store), views_(views), filesystem_(filesystem), prepare_object_(std::move(prepare_object)) {}
+
+std::optional<cephfs::Dentry> Transaction::find_dentry(const Node& directory, const std::string& name) {
+  return load_fragment(directory, name).dentries.at(cephfs::format_dentry_key(name));
+}
+
+uint64_t Transaction::set_dentry(const Node& directory, const std::string& name,
+                                 std::optional<cephfs::Dentry> dentry,
+                                 std::optional<cephfs::Time> modified_at) {
+  Fragment& fragment = load_fragment(directory, name);
+  if (!fragment.step_index) {
+    fragment.step_index = record_.steps.size();
+    record_.steps.emplace_back();
+    record_.modified_directories.insert(directory.inode);
+  }
+  cephfs::Fnode& fnode = fragment.fnode;
+  const std::string key = cephfs::format_dentry_key(name);
+  std::optional<cephfs::Dentry>& stored = fragment.dentries.at(key);
+  if (stored) count_dentry(fnode, *stored, -1);
+  stored = std::move(dentry);
+  ++fnode.version;
+  if (stored && stored->is_primary()) {
+    cephfs::Inode& inode = stored->store.inode;
+    // If an unlink is interrupted, any later change to the inode must be as new as its orphan.
+    inode.version = std::max(is_orphan_directory(directory.inode) ? 0 : fnode.version, inode.version + 1);
+    fnode.version = std::max(fnode.version, inode.version);
+    account_inode(inode);
+  }
+  if (stored) {
+    count_dentry(fnode, *stored, 1);
+    fragment.step.set_omap[key] = cephfs::encode_dentry(*stored);
+  } else {
+    fragment.step.set_omap.erase(key);
+    fragment.step.remove_omap_keys.push_back(key);
+  }
+  if (modified_at) {
+    fnode.fragstat.mtime = std::max(fnode.fragstat.mtime, *modified_at);
+    fnode.rstat.ctime = std::max(fnode.rstat.ctime, *modified_at);
+    ++fnode.fragstat.change_attr;
+  }
+  return fnode.version;
+}
+
+std::optional<cephfs::InodeStore> Transaction::update_inode(
+    const Node& node, const std::function<void(cephfs::InodeStore&)>& update) {
+  if (node.parent) {
+    std::optional<cephfs::Dentry> dentry = find_dentry(*node.parent, node.name);
+    if (!dentry || !dentry->is_primary() || dentry->store.inode.number != node.inode) return std::nullopt;
+    update(dentry->store);
+    dentry->store.inode.version = set_dentry(*node.parent, node.name, dentry);
+    return std::move(dentry->store);
+  }
+  prepare_object_(node.inode, 0);
+  const store::ObjectId object = get_base_inode_object(filesystem_.metadata_pool, node.inode);
+  const store::ReadResult result = store_.read_object({.object = object, .data = store::ByteRange{}});
+  cephfs::InodeStore store = cephfs::decode_base_inode(result.data);
+  update(store);
+  ++store.inode.version;
+  account_inode(store.inode);
+  record_.steps.push_back({.object = object,
+                           .require_version = result.version,
+                           .replace_data = cephfs::encode_base_inode(store)});
+  record_.modified_directories.insert(node.inode);
+  return store;
+}
+
+uint64_t Transaction::create_inode(const Node& directory, const std::string& name,
+                                   const cephfs::Dentry& dentry) {
+  cephfs::Dentry linked = dentry;
+  cephfs::Inode& inode = linked.store.inode;
+  inode.backtrace_version = std::max(load_fragment(directory, name).fnode.version, inode.version) + 1;
+  cephfs::Inode versioned = inode;
+  versioned.version = inode.backtrace_version;
+  WriteStep step = make_backtrace_step(directory, name, versioned);
+  step.require_absent = true;
+  if (inode.is_directory()) {
+    step.omap_header = cephfs::encode_fnode({});
+  } else if (inode.layout.pool != filesystem_.data_pools.front()) {
+    // The MDS finds an inode by number through the first data pool.
+    record_.steps.push_back(step);
+    record_.steps.back().object.pool = filesystem_.data_pools.front();
+  }
+  step.set_xattrs[cephfs::kLayoutXattr] = cephfs::encode_layout(inode.layout);
+  record_.steps.push_back(std::move(step));
+  return set_dentry(directory, name, linked, inode.ctime);
+}
+
+void Transaction::relink_inode(const Node& directory, const std::string& name, const cephfs::Dentry& dentry,
+                               cephfs::Time modified_at) {
+  cephfs::Inode inode = dentry.store.inode;
+  inode.version = set_dentry(directory, name, dentry, modified_at);
+  prepare_object_(inode.number, 0);
+  WriteStep step = make_backtrace_step(directory, name, inode);
+  // A repeated step must not invalidate the guard of a later write to the same object as a dirfrag. A file's
+  // object cannot be guarded, because data writes change its version.
+  if (inode.is_directory()) {
+    const store::ReadResult result = store_.read_object({step.object});
+    step.require_absent = !result.exists;
+    if (result.exists) step.require_version = result.version;
+  }
+  record_.steps.push_back(std::move(step));
+}
+
+TransactionRecord Transaction::finish_record() {
+  for (auto& [object, fragment] : fragments_) {
+    if (!fragment.step_index) continue;
+    fragment.step.omap_header = cephfs::encode_fnode(fragment.fnode);
+    std::erase_if(fragment.stored_entries, [&step = fragment.step](const auto& entry) {
+      return !step.set_omap.contains(entry.first) &&
+             std::ranges::count(step.remove_omap_keys, entry.first) == 0;
+    });
+    record_.prior_entries[object] = std::move(fragment.stored_entries);
+    record_.steps[*fragment.step_index] = std::move(fragment.step);
+  }
+  return std::move(record_);
+}
+
+Transaction::Fragment& Transaction::load_fragment(const Node& directory, const std::string& name) {
+  const cephfs::Frag frag = views_.get_view(directory).find_frag(name);
+  const store::ObjectId object = views_.get_object(directory.inode, frag);
+  const std::string key = cephfs::format_dentry_key(name);
+  const auto [found, is_new] = fragments_.try_emplace(object);
+  Fragment& fragment = found->second;
+  if (fragment.dentries.contains(key)) return fragment;
+
+  if (is_new && !is_orphan_directory(directory.inode)) prepare_object_(directory.inode, frag.value);
+  const store::ReadResult result =
+      store_.read_object({.object = object, .omap_header = is_new, .omap_keys = {key}});
+  if (!result.exists && !is_orphan_directory(directory.inode)) throw ErrnoError(EIO);
+  if (is_new) {
+    fragment.step = {.object = object, .require_absent = !result.exists};
+    if (result.exists) {
+      fragment.step.require_version = result.version;
+      fragment.fnode = cephfs::decode_fnode(result.omap_header);
+    }
+  }
+  fragment.stored_entries.insert(result.omap.begin(), result.omap.end());
+  std::optional<cephfs::Dentry>& dentry = fragment.dentries[key];
+  if (!result.omap.empty()) dentry = cephfs::decode_dentry(result.omap[0].second);
+  return fragment;
+}
+
+WriteStep Transaction::make_backtrace_step(const Node& directory, const std::string& name,
+                                           const cephfs::Inode& inode) const {
+  const store::PoolId pool = inode.is_directory() ? filesystem_.metadata_pool : inode.layout.pool;
+  cephfs::Backtrace backtrace{inode.number, {{directory.inode, name, inode.version}}, pool, inode.old_pools};
+  std::erase(backtrace.old_pools, pool);
+  for (const Node* node = &directory; node->parent; node = node->parent.get()) {
+    backtrace.ancestors.push_back({node->parent->inode, node->name, node->directory->inode.version});
+  }
+  return {.object = {pool, "", cephfs::format_object_name(inode.number, 0)},
+          .set_xattrs = {{cephfs::kBacktraceXattr, cephfs::encode_backtrace(backtrace)}}};
+}
+
+}  // namespace nsrebuild::mount

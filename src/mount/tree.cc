@@ -1,0 +1,157 @@
+#include "mount/tree.h"
+
+#include <algorithm>
+#include <set>
+
+#include "mount/errno_error.h"
+
+namespace nsrebuild::mount {
+
+// The search for one inode. Its candidate paths are `hint` and then its own backtraces.
+struct Tree::Search {
+  InodeNumber inode = 0;
+  bool is_directory = false;
+  Ancestors hint;  // The path according to a descendant's backtrace. Empty once it has been tried.
+  std::optional<std::vector<std::vector<cephfs::Backpointer>>> own_paths;  // Unset until they are read.
+
+  void discard_candidate_path() {
+    if (hint.empty()) own_paths->pop_back();
+    hint = {};
+  }
+};
+
+DirectoryLocks::Guard DirectoryLocks::lock_directories(const std::vector<InodeNumber>& directories) {
+  std::set<size_t> stripes;
+  for (const InodeNumber directory : directories) stripes.insert(get_stripe(directory));
+  Guard guard;
+  for (const size_t stripe : stripes) guard.emplace_back(mutexes_[stripe]);
+  return guard;
+}
+
+Tree::Tree(store::ObjectReader& store, ViewResolver& views, const store::FilesystemInfo& filesystem)
+    : store_(store),
+      views_(views),
+      filesystem_(filesystem),
+      reader_(store, views, filesystem.metadata_pool) {}
+
+std::optional<Entry> Tree::find_entry(const NodePtr& directory, std::string_view name) {
+  ViewKind view_kind{};
+  std::optional<cephfs::Dentry> dentry = reader_.find_dentry(*directory, name, &view_kind);
+  if (!dentry) return std::nullopt;
+  if (dentry->is_primary()) {
+    return Entry{make_node(directory, std::string(name), dentry->store), std::move(dentry->store),
+                 view_kind == ViewKind::kCurrent};
+  }
+  std::optional<Entry> entry = locate_inode(dentry->remote_inode, false);
+  if (!entry || entry->store.inode.is_directory()) throw ErrnoError(EIO);
+  entry->is_final &= view_kind == ViewKind::kCurrent;
+  return entry;
+}
+
+std::optional<Entry> Tree::reload_entry(const NodePtr& node) {
+  if (!node->parent) return locate_inode(node->inode, true);
+  if (auto entry = find_primary(node->parent, node->name, node->inode)) return entry;
+  // The lock excludes a rename that has moved the dentry but not yet rewritten the backtrace.
+  const DirectoryLocks::Guard guard = locks_.lock_directories({node->parent->inode});
+  return locate_inode(node->inode, node->directory != nullptr);
+}
+
+// A depth-first search with its own stack, because the depth of a directory has no limit.
+std::optional<Entry> Tree::locate_inode(InodeNumber inode, bool is_directory,
+                                        const std::optional<cephfs::Backpointer>& known_link) {
+  if (std::optional<Entry> entry = find_known_inode(inode)) return entry;
+  std::deque<Search> stack{{inode, is_directory, known_link ? Ancestors(&*known_link, 1) : Ancestors()}};
+  std::map<InodeNumber, NodePtr> located;
+  // The (inode, parent) links that were followed since an inode was last located. Stale links form cycles.
+  std::set<std::pair<InodeNumber, InodeNumber>> followed_links;
+  while (!stack.empty()) {
+    Search& search = stack.back();
+    const Ancestors path = get_candidate_path(search);
+    std::optional<Entry> entry;
+    if (path.empty()) {
+      if (views_.has_plan()) {
+        entry = find_primary(make_orphan_directory_node(search.inode),
+                             cephfs::format_stray_dentry_name(search.inode), search.inode);
+      }
+    } else if (const auto parent = located.find(path[0].parent); parent != located.end()) {
+      if (parent->second->directory) entry = find_primary(parent->second, path[0].name, search.inode);
+    } else if (followed_links.emplace(search.inode, path[0].parent).second) {
+      if (const std::optional<Entry> known = find_known_inode(path[0].parent)) {
+        located[path[0].parent] = known->node;
+      } else {
+        stack.push_back({path[0].parent, true, path.subspan(1)});
+      }
+      continue;
+    }
+
+    if (entry) located_nodes_.insert_value(search.inode, entry->node, 2 * sizeof(cephfs::InodeStore));
+    if (entry && search.inode == inode) return entry;
+    if (entry && located.emplace(search.inode, entry->node).second) followed_links.clear();
+    if (entry || path.empty()) {
+      stack.pop_back();
+    } else {
+      search.discard_candidate_path();
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Entry> Tree::find_known_inode(InodeNumber inode) {
+  if (cephfs::is_base_inode(inode)) {
+    ViewKind view_kind{};
+    cephfs::InodeStore store = reader_.read_base_inode(inode, &view_kind);
+    return Entry{make_node(nullptr, "", store), std::move(store), view_kind == ViewKind::kCurrent};
+  }
+  const std::optional<NodePtr> node = located_nodes_.find_value(inode);
+  return node ? find_primary((*node)->parent, (*node)->name, inode) : std::nullopt;
+}
+
+Tree::Ancestors Tree::get_candidate_path(Search& search) {
+  if (!search.hint.empty()) return search.hint;
+  if (!search.own_paths) search.own_paths = read_backtrace_paths(search.inode, search.is_directory);
+  return search.own_paths->empty() ? Ancestors() : search.own_paths->back();
+}
+
+std::optional<Entry> Tree::find_primary(const NodePtr& directory, std::string_view name, InodeNumber inode) {
+  ViewKind view_kind{};
+  std::optional<cephfs::Dentry> dentry;
+  try {
+    dentry = reader_.find_dentry(*directory, name, &view_kind);
+  } catch (const ErrnoError& error) {
+    if (error.code().value() != EIO) throw;
+  }
+  if (!dentry || !dentry->is_primary() || dentry->store.inode.number != inode) return std::nullopt;
+  return Entry{make_node(directory, std::string(name), dentry->store), std::move(dentry->store),
+               view_kind == ViewKind::kCurrent};
+}
+
+std::optional<cephfs::Backtrace> Tree::read_backtrace(store::PoolId pool, InodeNumber inode) {
+  store::ReadResult result =
+      store_.read_object({.object = {pool, "", cephfs::format_object_name(inode, 0)}, .xattrs = true});
+  try {
+    return cephfs::decode_backtrace(result.xattrs[cephfs::kBacktraceXattr]);
+  } catch (const cephfs::DecodeError&) {
+    return std::nullopt;
+  }
+}
+
+// The newest path is last. Any of a file's copies may be stale: a rename rewrites only that in its own pool.
+std::vector<std::vector<cephfs::Backpointer>> Tree::read_backtrace_paths(InodeNumber inode,
+                                                                         bool is_directory) {
+  std::vector<std::vector<cephfs::Backpointer>> paths;
+  if (cephfs::is_stray_directory(inode)) {
+    paths.emplace_back().push_back({cephfs::get_mdsdir_inode(cephfs::get_inode_rank(inode)),
+                                    cephfs::format_stray_directory_name(inode)});
+    return paths;
+  }
+  for (const store::PoolId pool :
+       is_directory ? std::vector{filesystem_.metadata_pool} : filesystem_.data_pools) {
+    std::optional<cephfs::Backtrace> backtrace = read_backtrace(pool, inode);
+    if (backtrace && !backtrace->ancestors.empty()) paths.push_back(std::move(backtrace->ancestors));
+  }
+  std::stable_sort(paths.begin(), paths.end(),
+                   [](const auto& left, const auto& right) { return left[0].version < right[0].version; });
+  return paths;
+}
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,71 @@
+// Chooses between a directory's old and repaired view, and validates reads against that choice. Thread-safe.
+//
+// The publisher overwrites objects in place and commits the directory afterwards. A reader therefore chooses
+// a view, reads, and then confirms that neither the plan nor the commit appeared in the meantime.
+#pragma once
+
+#include <map>
+
+#include "mount/job_monitor.h"
+#include "mount/node.h"
+
+namespace nsrebuild::mount {
+
+enum class ViewKind : uint8_t {
+  kBeforePlan,  // The stored objects. They do not change until a plan is committed.
+  kPrior,       // The stored objects overlaid with the plan's prior values, until the directory is published.
+  kCurrent,     // The stored objects, which only a read-write mount changes.
+};
+
+struct View {
+  ViewKind kind = ViewKind::kCurrent;
+  InodeNumber directory = 0;
+  cephfs::FragTree frag_tree;
+  uint8_t dir_hash = 0;
+
+  cephfs::Frag find_frag(std::string_view name) const {
+    return frag_tree.splits.empty() ? cephfs::Frag{}
+                                    : frag_tree.find_leaf(cephfs::hash_dentry_name(dir_hash, name));
+  }
+};
+
+// The values that publication overwrites in one object; std::nullopt is absence.
+struct PriorValues {
+  bool exists = false;
+  std::optional<std::string> data;         // Set if it changes.
+  std::optional<std::string> omap_header;  // Set if it changes.
+  std::map<std::string, std::optional<std::string>> omap;
+};
+
+class ViewResolver {
+ public:
+  // Without a `monitor`, every view is kCurrent.
+  ViewResolver(JobMonitor* monitor, store::PoolId metadata_pool)
+      : monitor_(monitor), metadata_pool_(metadata_pool) {}
+
+  ViewKind get_view_kind(InodeNumber directory);
+  View get_view(const Node& directory);
+  // Whether reads that completed before this call belong to the view.
+  bool confirm_view(ViewKind kind, InodeNumber directory);
+
+  // Returns null unless `kind` is kPrior and the plan changes `object`, which is `<inode>.<index>[.inode]`.
+  std::shared_ptr<const PriorValues> find_prior_values(ViewKind kind, const store::ObjectId& object,
+                                                       InodeNumber inode, uint64_t index);
+  store::ObjectId get_object(InodeNumber directory, cephfs::Frag frag);
+  engine::Runtime& get_runtime() const {
+    return monitor_ != nullptr ? monitor_->get_runtime() : engine::get_system_runtime();
+  }
+  bool has_plan() { return monitor_ != nullptr && monitor_->get_plan() != nullptr; }
+
+ private:
+  // Returns the fragtree in the dentry of `directory` at `position`, if the plan changes or removes it.
+  std::optional<cephfs::FragTree> find_overwritten_frag_tree(InodeNumber directory,
+                                                             const publish::DentryPosition& position);
+  cephfs::FragTree get_prior_frag_tree(const Node& directory);
+
+  JobMonitor* monitor_;
+  store::PoolId metadata_pool_;
+  BoundedCache<std::string, std::shared_ptr<const PriorValues>> prior_values_{128 << 20};
+};
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,158 @@
+#include "mount/write_log.h"
+
+#include <fmt/format.h>
+
+#include "mount/errno_error.h"
+#include "publish/object_claim.h"
+#include "store/omap_paging.h"
+
+namespace nsrebuild::mount {
+namespace {
+
+constexpr uint32_t kLogFormatVersion = 2;
+constexpr std::string_view kSlotPrefix = "log/";
+constexpr std::string_view kModifiedPrefix = "modified/";
+constexpr char kReservedInodeCountKey[] = "reserved_inode_count";
+constexpr uint64_t kInodeReservationSize = 1024;
+
+std::string format_slot_key(size_t slot) { return fmt::format("{}{}", kSlotPrefix, slot); }
+
+}  // namespace
+
+std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, bool has_mds_run) {
+  const job::RecoveryJob& job = writer.get_job();
+  std::vector<std::string> keys;
+  store::for_each_omap_entry(
+      job.get_store(), job.get_control_object().get_object_id(), kSlotPrefix,
+      [&](const std::string& key, std::string_view value) {
+        if (const uint64_t version = consume_varint(value); version == 0 || version > kLogFormatVersion) {
+          throw Error(fmt::format("the mount's log has format version {}; expected 1 to {}", version,
+                                  kLogFormatVersion));
+        }
+        auto record = deserialize<TransactionRecord>(value);
+        if (has_mds_run) {
+          record.truncation.reset();
+          record.prior_entries.clear();
+          std::erase_if(record.steps, [&](const WriteStep& step) {
+            return !step.require_version && step.object.pool != job.get_location().pool;
+          });
+        }
+        apply_transaction(writer, record);
+        keys.push_back(key);
+      });
+  return keys;
+}
+
+std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
+                                                   const store::ObjectId& control_object, bool& has_orphans) {
+  std::vector<InodeNumber> directories;
+  store::for_each_omap_entry(store, control_object, kModifiedPrefix,
+                             [&](const std::string&, std::string_view value) {
+                               directories.push_back(deserialize<InodeNumber>(value));
+                             });
+  has_orphans = std::erase_if(directories, is_orphan_directory) > 0;
+  return directories;
+}
+
+WriteLog::WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease)
+    : store_(lease.get_job().get_store()), plan_(std::move(plan)), lease_(lease) {
+  const store::ObjectId control_object = lease_.make_guarded_write().object;
+  write_control_keys({}, replay_write_log(lease_.get_writer()));
+  const store::ReadResult result =
+      store_.read_object({.object = control_object, .omap_keys = {kReservedInodeCountKey}});
+  if (!result.omap.empty()) allocated_count_ = reserved_count_ = deserialize<uint64_t>(result.omap[0].second);
+}
+
+void WriteLog::complete_pending(const std::function<void(const TransactionRecord&)>& on_applied) {
+  const std::lock_guard lock(pending_mutex_);
+  for (auto pending = pending_.begin(); pending != pending_.end(); pending = pending_.erase(pending)) {
+    log_transaction(pending->first, pending->second);
+    finish_transaction(pending->first, pending->second);
+    on_applied(pending->second);
+  }
+}
+
+bool WriteLog::has_pending_transactions() {
+  const std::lock_guard lock(pending_mutex_);
+  return !pending_.empty();
+}
+
+void WriteLog::claim_objects(InodeNumber inode, uint64_t index) {
+  const planner::InodeRange& created = plan_->get_summary().mount_inodes;
+  if (inode - created.start < created.length || claimed_objects_.find_value({inode, index})) return;
+  std::map<store::ObjectId, std::vector<planner::ObjectChange>> parts_by_object;
+  plan_->read_changes(inode, index, [&](planner::ObjectChange& change) {
+    parts_by_object[change.object].push_back(std::move(change));
+  });
+  for (const auto& [object, parts] : parts_by_object) {
+    record_client_writes();
+    publish::claim_object(lease_, parts);
+  }
+  claimed_objects_.insert_value({inode, index}, true);
+}
+
+InodeNumber WriteLog::allocate_inode() {
+  const planner::InodeRange& range = plan_->get_summary().mount_inodes;
+  const std::lock_guard lock(allocation_mutex_);
+  if (allocated_count_ >= range.length) throw ErrnoError(ENOSPC);
+  if (allocated_count_ == reserved_count_) {
+    write_control_keys({{kReservedInodeCountKey, serialize(reserved_count_ + kInodeReservationSize)}});
+    reserved_count_ += kInodeReservationSize;
+  }
+  return range.start + allocated_count_++;
+}
+
+void WriteLog::commit_transaction(size_t slot, const TransactionRecord& record) {
+  record_client_writes();
+  try {
+    log_transaction(slot, record);
+    if (finish_transaction(slot, record)) return;
+  } catch (const store::StoreError& error) {
+    const std::lock_guard lock(pending_mutex_);
+    pending_.emplace(slot, record);
+    throw InterruptedWriteError(error);
+  }
+  throw InterruptedWriteError(
+      LeaseLostError("another process wrote to a directory that this mount was changing"));
+}
+
+bool WriteLog::finish_transaction(size_t slot, const TransactionRecord& record) {
+  bool is_applied = false;
+  try {
+    is_applied = apply_transaction(lease_.get_writer(), record);
+  } catch (const Error& error) {
+    if (error.get_exit_code() != ExitCode::kRefused) throw;
+    throw InterruptedWriteError(LeaseLostError(error.what()));
+  }
+  // If the lease is lost by now, the next holder finds the transaction applied.
+  store::WriteRequest request = lease_.make_guarded_write();
+  request.remove_omap_keys = {format_slot_key(slot)};
+  store_.write_object(request);
+  return is_applied;
+}
+
+void WriteLog::record_client_writes() {
+  if (has_recorded_writes_) return;
+  lease_.record_client_writes();
+  has_recorded_writes_ = true;
+}
+
+void WriteLog::write_control_keys(std::map<std::string, std::string> values,
+                                  std::vector<std::string> removed_keys) {
+  store::WriteRequest request = lease_.make_guarded_write();
+  request.set_omap = std::move(values);
+  request.remove_omap_keys = std::move(removed_keys);
+  if (!store_.write_object(request).applied)
+    throw LeaseLostError("its write lease was revoked or taken over");
+}
+
+void WriteLog::log_transaction(size_t slot, const TransactionRecord& record) {
+  std::map<std::string, std::string> values{
+      {format_slot_key(slot), serialize(kLogFormatVersion) + serialize(record)}};
+  for (const InodeNumber directory : record.modified_directories) {
+    values.emplace(fmt::format("{}{:x}", kModifiedPrefix, directory), serialize(directory));
+  }
+  write_control_keys(std::move(values));
+}
+
+}  // namespace nsrebuild::mount

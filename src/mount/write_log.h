@@ -1,0 +1,66 @@
+// The redo log of the writing mount, in the omap of the job's control object. Thread-safe.
+//
+// A transaction is logged by a write that applies only while the lease is held, and is applied afterwards.
+// The next lease holder, or reopening, applies the logged transactions again. Each directory lock has one log
+// slot, which is cleared before its transaction is acknowledged.
+#pragma once
+
+#include "mount/plan.h"
+#include "mount/transaction.h"
+#include "publish/mount_lease.h"
+
+namespace nsrebuild::mount {
+
+class LeaseLostError : public Error {
+ public:
+  using Error::Error;
+};
+
+// Applies the logged transactions. Returns the keys of their slots, which the caller must remove before any
+// other write to the filesystem. With `has_mds_run`, it omits the writes that could overwrite a client's.
+std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, bool has_mds_run = false);
+
+// Returns every directory that a mount has modified, except orphan directories. `has_orphans` receives
+// whether one of those was modified.
+std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
+                                                   const store::ObjectId& control_object, bool& has_orphans);
+
+class WriteLog {
+ public:
+  // Completes the transactions of the previous holder.
+  WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease);
+
+  // Completes the transactions that an error interrupted. Call it after taking the directory locks and before
+  // reading. `on_applied` is called for each.
+  void complete_pending(const std::function<void(const TransactionRecord&)>& on_applied);
+  bool has_pending_transactions();
+  // Takes an object `<inode>.<index>` over from the publisher.
+  void claim_objects(InodeNumber inode, uint64_t index);
+  // Never returns a number twice, across mounts. Throws ENOSPC when the plan's range is exhausted.
+  InodeNumber allocate_inode();
+  // Requires the lock with the stripe `slot`. After an exception the transaction may still take effect.
+  void commit_transaction(size_t slot, const TransactionRecord& record);
+
+ private:
+  void record_client_writes();
+  void write_control_keys(std::map<std::string, std::string> values,
+                          std::vector<std::string> removed_keys = {});
+  void log_transaction(size_t slot, const TransactionRecord& record);
+  // Applies the transaction in `slot`, and clears the slot. Returns the result of apply_transaction.
+  bool finish_transaction(size_t slot, const TransactionRecord& record);
+
+  store::ObjectStore& store_;
+  std::shared_ptr<Plan> plan_;
+  publish::MountLease& lease_;
+  std::atomic<bool> has_recorded_writes_ = false;
+  BoundedCache<std::pair<InodeNumber, uint64_t>, bool> claimed_objects_{8 << 20};
+
+  std::mutex pending_mutex_;
+  std::map<size_t, TransactionRecord> pending_;
+
+  std::mutex allocation_mutex_;
+  uint64_t allocated_count_ = 0;
+  uint64_t reserved_count_ = 0;
+};
+
+}  // namespace nsrebuild::mount

@@ -1,0 +1,41 @@
+#include "planner/emitter.h"
+#include "planner/object_builder.h"
+#include "planner/plan_check.h"
+#include "planner/stages.h"
+
+namespace nsrebuild::planner {
+
+void build_objects(engine::TaskContext& context) {
+  constexpr size_t kBytesPerEdit = 4096;
+  constexpr size_t kMaxEditsPerBatch = 1024;  // Hard drives must reach a checkpoint within seconds.
+  const size_t edits_per_batch = std::min(kMaxEditsPerBatch, context.get_memory_budget() / kBytesPerEdit);
+  Emitter emitter(context);
+  const merge::Settings& settings = emitter.get_settings();
+  const auto cursor = context.open_cursor(kObjectEditsDataset, context.get_range());
+  while (cursor->is_valid()) {
+    std::vector<ObjectWork> batch;
+    uint64_t last_key = cursor->get_key();
+    for (size_t edit_count = 0;
+         cursor->is_valid() && (edit_count < edits_per_batch || cursor->get_key() == last_key);
+         cursor->advance(), ++edit_count) {
+      auto record = deserialize<ObjectEdit>(cursor->get_payload());
+      if (batch.empty() || !(batch.back().target == record.target)) batch.push_back({record.target});
+      batch.back().edits.push_back(std::move(record.edit));
+      last_key = cursor->get_key();
+    }
+
+    ReadBatch reads;
+    for (const ObjectWork& work : batch) request_prior_contents(work, settings, reads);
+    reads.execute(context.get_store());
+    for (const ObjectWork& work : batch) {
+      for (const ObjectChange& part : build_object_change(work, settings, reads, context.get_store())) {
+        context.get_output(kObjectChangesDataset)
+            .append_record(merge::get_object_key(part.inode, part.index), part);
+        emit_encoded_balances(part, emitter);
+      }
+    }
+    if (cursor->is_valid() && !context.checkpoint(cursor->get_key())) return;
+  }
+}
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,61 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "engine/groups.h"
+#include "planner/snapshot_planner.h"
+#include "planner/stages.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+// An id that no directory has belongs to a removed snapshot, unless the snap table never recorded it.
+void check_unknown_id(cephfs::SnapId id, bool has_clones, Emitter& emitter) {
+  const merge::SnapshotHistory& history = emitter.get_parameters().snapshot_history;
+  if (id <= history.table_last_snap_id || id > history.last_snap_id || history.is_removed(id)) return;
+  if (!has_clones && (!history.has_damaged_journal || id <= history.forgotten_removal_id)) return;
+  const std::string detail = fmt::format("snapshot {} (name and directory unknown){}", id,
+                                         has_clones ? "; its clones stay in the data pools" : "");
+  emitter.emit_findings({{.record = {.inode = cephfs::kRootInode, .file_type = DT_DIR},
+                          .notes = {{Finding::kSnapshotLost, detail}}}});
+}
+
+void check_snapshot(cephfs::SnapId id, const DirectorySnapshot& snapshot, const std::set<SnapshotMark>& marks,
+                    bool has_clones, Emitter& emitter) {
+  // The OSDs trim the clones of a removed snapshot before the OSD map forgets its id.
+  const bool may_be_removed = snapshot.may_be_removed && !has_clones;
+  if (marks.contains(SnapshotMark::kIncomplete))
+    emit_snapshot_finding(emitter, Finding::kSnapshotIncomplete, id, snapshot);
+  if (may_be_removed) {
+    emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot,
+                          ": if it was removed, files that changed since its creation read as zeros");
+  } else if (marks.contains(SnapshotMark::kUncertain) && !marks.contains(SnapshotMark::kIncomplete)) {
+    emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot);
+  }
+}
+
+}  // namespace
+
+void check_snapshots(engine::TaskContext& context) {
+  Emitter emitter(context);
+  engine::GroupReader<DirectorySnapshot> snapshots(context, kDirectorySnapshotsDataset);
+  engine::GroupReader<SnapshotMark> mark_reader(context, kSnapshotMarksDataset);
+  const auto cloned_ids = context.open_cursor(merge::kClonedSnapIdsDataset, context.get_range());
+  const auto check_ids = [&](std::span<const uint64_t> ids) {
+    for (const cephfs::SnapId id : ids) {
+      if (cloned_ids->is_valid() && cloned_ids->get_key() < id) cloned_ids->seek_forward(id);
+      const bool has_clones = cloned_ids->is_valid() && cloned_ids->get_key() == id;
+      std::set<SnapshotMark> marks;
+      mark_reader.read_group(id, [&](SnapshotMark mark) { marks.insert(mark); });
+      if (const std::optional<DirectorySnapshot> snapshot = snapshots.read_last(id)) {
+        check_snapshot(id, *snapshot, marks, has_clones, emitter);
+      } else {
+        check_unknown_id(id, has_clones, emitter);
+      }
+    }
+  };
+  engine::for_each_key_batch(
+      context, {kDirectorySnapshotsDataset, kSnapshotMarksDataset, merge::kClonedSnapIdsDataset}, check_ids);
+}
+
+}  // namespace nsrebuild::planner

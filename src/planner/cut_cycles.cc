@@ -1,0 +1,67 @@
+// Every cycle has an edge whose child is not deeper than its parent, whatever number "depth" assigns to each
+// directory. With the length of the directory's own backtrace as its depth, such edges are rare: they are
+// near renamed and rebuilt directories. Walking up from them alone therefore finds every cycle.
+#include <absl/container/flat_hash_map.h>
+
+#include <tuple>
+
+#include "engine/groups.h"
+#include "planner/emitter.h"
+#include "planner/stages.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+// Cuts the edge with the weakest source, then the lowest version, then the lowest inode.
+void cut_cycle(const Ancestry& ancestry, InodeNumber member, Emitter& emitter) {
+  const auto get_strength = [&](InodeNumber inode) {
+    const merge::Claim& link = ancestry.find_row(inode)->link;
+    return std::tuple(-static_cast<int>(link.source), link.version, inode);
+  };
+  InodeNumber weakest = member;
+  for (InodeNumber inode = ancestry.find_row(member)->link.parent; inode != member;
+       inode = ancestry.find_row(inode)->link.parent) {
+    if (get_strength(inode) < get_strength(weakest)) weakest = inode;
+  }
+  const merge::Claim& link = ancestry.find_row(weakest)->link;
+  emitter.emit_record(kVerdictsDataset, weakest,
+                      merge::Verdict{.kind = merge::Verdict::kEvicted,
+                                     .reason = Finding::kCycle,
+                                     .parent = link.parent,
+                                     .name = link.name,
+                                     .rule = merge::Rule::kWeakestEdge});
+}
+
+}  // namespace
+
+void cut_cycles(engine::TaskContext& context) {
+  Emitter emitter(context);
+  Ancestry ancestry(context, context.get_memory_budget());
+  engine::GroupReader<uint32_t> child_depths(context, kChildDepthsDataset);
+  engine::GroupReader<DirectoryRow> rows(context, kDirectoryRowsDataset);
+  engine::for_each_key_batch(context, {kChildDepthsDataset}, [&](std::span<const uint64_t> keys) {
+    std::vector<uint64_t> start_keys;
+    for (const uint64_t key : keys) {
+      uint32_t min_child_depth = UINT32_MAX;
+      child_depths.read_group(key,
+                              [&](uint32_t depth) { min_child_depth = std::min(min_child_depth, depth); });
+      const std::optional<DirectoryRow> row = rows.read_last(key);
+      if (row && min_child_depth <= row->depth) start_keys.push_back(key);
+    }
+    ancestry.load_ancestors(start_keys);
+    absl::flat_hash_map<InodeNumber, uint64_t> visitors;  // The start key of the walk that came first.
+    for (const uint64_t start_key : start_keys) {
+      InodeNumber inode = get_key_inode(start_key);
+      while (const DirectoryRow* row = ancestry.find_row(inode)) {
+        const auto [visitor, is_new] = visitors.emplace(inode, start_key);
+        if (!is_new) {
+          if (visitor->second == start_key) cut_cycle(ancestry, inode, emitter);
+          break;
+        }
+        inode = row->link.parent;
+      }
+    }
+  });
+}
+
+}  // namespace nsrebuild::planner

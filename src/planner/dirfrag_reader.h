@@ -1,0 +1,34 @@
+// Batched reads of chosen keys of dirfrags. The filesystem is fenced, so they hold what the scan saw.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cephfs/frag.h"
+#include "store/object_store.h"
+
+namespace nsrebuild::planner {
+
+store::ObjectId get_dirfrag_object(int64_t metadata_pool, cephfs::DirfragId dirfrag);
+
+// Returns the value of `key` in result.omap, or null.
+const std::string* find_omap_value(const store::ReadResult& result, std::string_view key);
+
+// Combines what several callers need from the same object into one read.
+class ReadBatch {
+ public:
+  store::ReadRequest& get_request(const store::ObjectId& object);
+  void execute(store::ObjectReader& reader);
+  // `object` must have been requested before execute().
+  const store::ReadResult& get_result(const store::ObjectId& object) const {
+    return results_[indexes_.at(object)];
+  }
+
+ private:
+  std::map<store::ObjectId, size_t> indexes_;
+  std::vector<store::ReadRequest> requests_;
+  std::vector<store::ReadResult> results_;
+};
+
+}  // namespace nsrebuild::planner

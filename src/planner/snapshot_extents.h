@@ -1,0 +1,18 @@
+// Reads from the snap sets and clones of a file's objects what its snapshots see of its data.
+#pragma once
+
+#include "merge/snapshot_views.h"
+#include "store/object_store.h"
+
+namespace nsrebuild::planner {
+
+struct ExtentRequest {
+  const merge::Resolution* file = nullptr;
+  merge::SnapIds snap_ids;  // If empty, nothing is read.
+};
+
+// Returns one result for each request. Reads in batches of bounded size.
+std::vector<merge::DataExtents> read_data_extents(store::ObjectReader& reader,
+                                                  std::span<const ExtentRequest> requests);
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,87 @@
+// Connects the rules for snapshots to the planner's datasets, in resolve_inodes and place_inodes.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "engine/groups.h"
+#include "merge/inode_evidence.h"
+#include "planner/emitter.h"
+#include "planner/realm_reader.h"
+#include "planner/snapshot_records.h"
+
+namespace nsrebuild::planner {
+
+// Emits `finding` at the snapshot's path, <directory>/.snap/<name>.
+void emit_snapshot_finding(Emitter& emitter, Finding finding, cephfs::SnapId id,
+                           const DirectorySnapshot& snapshot, std::string_view detail_suffix = {});
+
+// Emits marks, each once.
+class MarkEmitter {
+ public:
+  explicit MarkEmitter(engine::TaskContext& context) : context_(context) {}
+  void emit_mark(cephfs::SnapId id, SnapshotMark mark);
+
+ private:
+  engine::TaskContext& context_;
+  absl::flat_hash_set<std::pair<cephfs::SnapId, SnapshotMark>> emitted_;
+};
+
+class SnapshotResolver {
+ public:
+  SnapshotResolver(engine::TaskContext& context, Emitter& emitter)
+      : context_(context),
+        emitter_(emitter),
+        history_(emitter.get_parameters().snapshot_history),
+        marks_(context) {}
+
+  // `id` is implied by a dentry's `first`, which may be invalid.
+  void record_implied_id(cephfs::SnapId id) {
+    newest_id_ = std::max(newest_id_, id);
+    if (id > history_.table_last_snap_id && history_.is_table_readable)
+      marks_.emit_mark(id, SnapshotMark::kUnlisted);
+  }
+  // Drops the removed snapshots from `resolution`, and emits its other snapshots and its realm record.
+  void resolve_snapshots(const merge::InodeEvidence& evidence, merge::Resolution& resolution);
+  // Call before each checkpoint.
+  void report_maxima();
+
+ private:
+  void record_confirmed_id(cephfs::SnapId id);
+  void emit_directory_snapshots(const merge::InodeEvidence& evidence, const merge::Resolution& resolution);
+
+  engine::TaskContext& context_;
+  Emitter& emitter_;
+  const merge::SnapshotHistory& history_;
+  MarkEmitter marks_;
+  cephfs::SnapId newest_id_ = 0;
+  cephfs::SnapId confirmed_id_ = 0;
+};
+
+struct PlacedInode {
+  merge::Resolution resolution;
+  std::vector<merge::Verdict> verdicts;
+  merge::Placement placement;
+};
+
+class SnapshotPlacer {
+ public:
+  SnapshotPlacer(engine::TaskContext& context, Emitter& emitter);
+
+  // Sets each `placement`, and emits the snapshot dentries, findings and marks that go with it.
+  void place_inodes(std::span<PlacedInode> inodes);
+
+ private:
+  void load_realms(std::span<const PlacedInode> inodes);
+  std::map<InodeNumber, std::vector<merge::EntryLocation>> read_journaled_removals(
+      std::span<const PlacedInode> inodes);
+  void emit_views(merge::SnapshotViews views);
+
+  engine::TaskContext& context_;
+  Emitter& emitter_;
+  const merge::SnapshotHistory& history_;
+  RealmReader realms_;
+  MarkEmitter marks_;
+  std::unique_ptr<engine::Table> journaled_removals_;
+};
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,35 @@
+// The planner's intermediate datasets about snapshots. In a filesystem that never had one they are empty,
+// apart from the realm records of damaged directories.
+#pragma once
+
+#include "merge/snapshot_state.h"
+#include "planner/plan.h"
+
+namespace nsrebuild::planner {
+
+// Key: merge::get_inode_key() of the directory. merge::RealmRecord, unless its DirectoryRow implies it.
+constexpr std::string_view kRealmRecordsDataset = "realm_records";
+// Key: merge::get_inode_key() of the inode. merge::EntryLocation: see SnapshotContext::journaled_removals.
+constexpr std::string_view kJournaledRemovalsDataset = "journaled_removals";
+
+// Key: the snapshot id. DirectorySnapshot, for each snapshot that a directory has or gets back.
+constexpr std::string_view kDirectorySnapshotsDataset = "directory_snapshots";
+struct DirectorySnapshot {
+  InodeNumber directory = 0;
+  std::string name;
+  bool may_be_removed = false;  // The directory's realm predates a removal of an unknown snapshot.
+  NSREBUILD_FIELDS(directory, name, may_be_removed)
+};
+
+// Key: the snapshot id. SnapshotMark, with duplicates.
+constexpr std::string_view kSnapshotMarksDataset = "snapshot_marks";
+enum class SnapshotMark : uint8_t {
+  kIncomplete,
+  kUncertain,
+  kUnlisted,  // A dentry or a realm shows that the id was used, and the snap table does not.
+};
+
+// The highest snapshot id in any evidence other than a head dentry's `first`.
+constexpr std::string_view kConfirmedSnapIdMaximum = "confirmed_snap_id";
+
+}  // namespace nsrebuild::planner

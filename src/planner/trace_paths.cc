@@ -1,0 +1,243 @@
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "cephfs/backtrace.h"
+#include "engine/groups.h"
+#include "merge/fragments.h"
+#include "merge/missing_entries.h"
+#include "planner/emitter.h"
+#include "planner/losses.h"
+#include "planner/lost_attributes.h"
+#include "planner/plan_check.h"
+#include "planner/stages.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+using Chain = std::span<const Ancestor>;
+
+using merge::Usage;
+
+// Returns the first component of `path` if that is a directory, otherwise "/".
+std::string get_project_name(std::string_view path, bool is_directory) {
+  if (!path.starts_with('/')) return "/";
+  const size_t end = path.find('/', 1);
+  return (end == std::string_view::npos && !is_directory) || path.size() == 1
+             ? "/"
+             : std::string(path.substr(1, end - 1));
+}
+
+// The effect of a directory's entry changes.
+struct EntryTotals {
+  Usage usage;
+  const merge::DirectoryState* directory = nullptr;
+  std::map<cephfs::Frag, Usage> fragment_changes;
+  std::vector<uint32_t> new_entry_hashes;
+  DirectoryMark mark;
+
+  void add_entry(std::string_view name, const Usage& entry_usage, bool is_repair) {
+    usage += entry_usage;
+    fragment_changes[merge::find_name_leaf(*directory, name)] += entry_usage;
+    new_entry_hashes.push_back(cephfs::hash_dentry_name(directory->dir_hash, name));
+    mark.is_repair |= is_repair;
+  }
+
+  void add_change(const EntryChange& change) {
+    if (const auto* removal = std::get_if<merge::RemoveEntry>(&change)) {
+      usage -= removal->usage;
+      fragment_changes[removal->frag] -= removal->usage;
+      mark.is_repair |= removal->is_repair;
+    } else if (const auto* primary = std::get_if<merge::PutPrimary>(&change)) {
+      add_entry(primary->name, primary->usage, primary->is_repair);
+    } else if (const auto* remote = std::get_if<merge::PutRemote>(&change)) {
+      add_entry(remote->name, {.entry_files = 1}, true);
+    } else if (const auto* snapshot = std::get_if<merge::PutSnapshotDentry>(&change)) {
+      add_entry(snapshot->name, {}, true);
+    } else if (const auto* own = std::get_if<DirectoryMark>(&change)) {
+      mark.is_repair |= own->is_repair || own->is_relocated;
+      mark.is_relocated = own->is_relocated;
+    }
+  }
+};
+
+class PathTracer {
+ public:
+  explicit PathTracer(engine::TaskContext& context)
+      : context_(context),
+        emitter_(context),
+        ancestry_(context, context.get_memory_budget()),
+        changes_(context, kEntryChangesDataset),
+        requests_(context, kPathRequestsDataset),
+        resolutions_(context, kResolutionsDataset) {}
+
+  void trace_range() {
+    engine::for_each_key_batch(
+        context_, {kEntryChangesDataset, kPathRequestsDataset}, [&](std::span<const uint64_t> keys) {
+          ancestry_.load_ancestors(keys);
+          for (const uint64_t key : keys) trace_directory(key);
+          losses_.flush_losses(context_);
+          for (const auto& [inode, delta] : std::exchange(deltas_, {})) {
+            emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{SubtreeDelta{delta}});
+          }
+          for (auto& [name, project] : std::exchange(projects_, {})) {
+            project.name = name;
+            context_.get_output(kProjectFindingsDataset)
+                .append_record(XXH3_64bits(name.data(), name.size()), project);
+          }
+        });
+  }
+
+ private:
+  // Key 0 holds the requests of inodes that have no parent; its chain is empty.
+  void trace_directory(uint64_t key) {
+    const std::vector<Ancestor> chain = ancestry_.list_chain(get_key_inode(key));
+    if (is_reachable(chain)) {
+      total_entry_changes(key, chain);
+    } else {
+      changes_.read_group(key, [&](const EntryChange& change) { check_unreachable_change(chain, change); });
+    }
+    requests_.read_group(key, [&](PathRequest&& request) {
+      std::visit([&](auto& alternative) { serve_request(alternative, chain); }, request);
+    });
+  }
+
+  void total_entry_changes(uint64_t key, Chain chain) {
+    std::optional<merge::Resolution> resolution;
+    EntryTotals totals;
+    changes_.read_group(key, [&](EntryChange&& change) {
+      if (!resolution) {
+        resolution = resolutions_.read_last(key).value();
+        totals = {merge::sum_stored_usage(*resolution), &resolution->directory};
+      }
+      totals.add_change(change);
+    });
+    if (!resolution) return;
+
+    const bool has_incomplete_journal = !emitter_.get_settings().incomplete_journal_ranks.empty();
+    report_missing_entries(
+        merge::count_missing_entries(*resolution, totals.fragment_changes, has_incomplete_journal), chain);
+    Usage delta = totals.usage;
+    if (resolution->summary) delta -= merge::get_summary_usage(*resolution->summary);
+    for (const Ancestor& ancestor : chain) deltas_[ancestor.inode] += delta;
+    const InodeNumber inode = resolution->inode;
+    const cephfs::FragTree frag_tree = merge::split_rebuilt_leaves(*resolution, totals.new_entry_hashes);
+    emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{RepairedEntries{totals.usage, frag_tree}});
+    if (!totals.mark.is_repair) return;
+    PlannedDirectory planned{inode, format_path(chain, ""), {}, totals.mark.is_relocated, frag_tree};
+    for (const Ancestor& ancestor : chain.subspan(1)) planned.ancestors.push_back(ancestor.inode);
+    emitter_.emit_entry_change(inode, std::move(planned));
+  }
+
+  void report_missing_entries(const merge::MissingEntries& missing, Chain chain) {
+    if (missing.entry_count == 0 && !missing.is_count_lost) return;
+    if (chain.back().inode != cephfs::kRootInode || chain.front().row->is_deleted) return;
+    const std::string path = format_path(chain, "");
+    // The buckets of a replaced job, and their parents, count entries that this job puts into its own
+    // buckets.
+    constexpr size_t kBucketDepth = 3;
+    if (path.starts_with("/lost+found") && chain.size() - 1 <= kBucketDepth &&
+        chain.front().row->ownership.value_or(merge::Ownership{}).uid == 0) {
+      return;
+    }
+    if (missing.is_count_lost) losses_.add_loss(LossKind::kUncounted, path, {1});
+    if (missing.entry_count == 0) return;
+    losses_.add_loss(LossKind::kMissing, path, {missing.entry_count, missing.bytes});
+    emitter_.emit_audit_record(
+        {.finding = Finding::kEntriesMissing,
+         .inode = chain.front().inode,
+         .file_type = DT_DIR,
+         .path = path,
+         .detail = fmt::format("{} entries missing, {} of them directories", missing.entry_count,
+                               missing.entry_count - missing.file_count)});
+    ProjectSummary& project = projects_[get_project_name(path, true)];
+    ++project.finding_counts[Finding::kEntriesMissing];
+    project.missing_entry_count += missing.entry_count;
+  }
+
+  // `chain` leads to the inode's parent, or to its previous one if it goes to lost+found.
+  void count_losses(const merge::FindingGroup& findings, Chain chain) {
+    const merge::AuditRecord& record = findings.record;
+    const auto get_directory_path = [&] {
+      return chain.empty() ? record.path
+                           : format_path(chain, record.file_type == DT_DIR ? findings.name : "");
+    };
+    uint64_t lost_bytes = 0;
+    for (const merge::FindingNote& note : findings.notes) lost_bytes = std::max(lost_bytes, note.lost_bytes);
+    if (lost_bytes > 0) losses_.add_loss(LossKind::kLostData, get_directory_path(), {1, lost_bytes});
+    if (!starts_inaccessible_subtree(findings, chain)) return;
+    if (record.file_type == DT_DIR) {
+      emitter_.emit_record(kTotalsDataset, record.inode,
+                           TotalsRecord{InaccessibleSubtree{get_directory_path(), !record.path.empty()}});
+    } else {
+      losses_.add_loss(LossKind::kInaccessible, get_directory_path(), {1, record.size});
+    }
+  }
+
+  void serve_request(const BacktraceRequest& request, Chain chain) {
+    cephfs::Backtrace backtrace{.inode = request.inode, .pool = request.object_pool};
+    if (!chain.empty()) backtrace.ancestors.push_back({chain.front().inode, request.name, request.version});
+    for (size_t index = 0; index + 1 < chain.size(); ++index) {
+      const merge::Claim& link = chain[index].row->link;
+      backtrace.ancestors.push_back({link.parent, link.name, link.version});
+    }
+    XattrEdit edit{request.file ? chain.front().inode : request.inode};
+    if (request.file) {
+      backtrace.pool = request.file->layout.pool;
+      backtrace.old_pools = request.file->old_pools;
+      if (backtrace.pool == request.object_pool) {
+        edit.xattrs[cephfs::kLayoutXattr] = cephfs::encode_layout(merge::expand_layout(request.file->layout));
+        if (request.file->symlink_target)
+          edit.xattrs[cephfs::kSymlinkXattr] = cephfs::encode_symlink_target(*request.file->symlink_target);
+        if (!request.loss_marker.empty()) edit.xattrs[merge::kLossMarkerXattr] = request.loss_marker;
+      }
+    } else if (request.directory_layout.pool >= 0) {
+      edit.xattrs[cephfs::kLayoutXattr] =
+          cephfs::encode_layout(merge::expand_layout(request.directory_layout));
+    }
+    edit.xattrs[cephfs::kBacktraceXattr] = cephfs::encode_backtrace(backtrace);
+    emitter_.emit_object_edit({request.inode, 0, request.object_pool}, std::move(edit));
+  }
+
+  void serve_request(AuditRequest& request, Chain chain) {
+    merge::AuditRecord& record = request.findings.record;
+    const std::string path = chain.empty() ? "" : format_path(chain, request.findings.name);
+    const bool is_lost = !record.path.empty();
+    const std::string project =
+        get_project_name(path.empty() ? record.path : path, record.file_type == DT_DIR);
+    add_lost_attribute_findings(request, chain, emitter_);
+    count_losses(request.findings, chain);
+    const std::optional<merge::Ownership> likely_ownership = record.likely_ownership;
+    for (merge::FindingNote& note : request.findings.notes) {
+      (is_lost || note.finding == Finding::kDentryRemoved ? record.previous_path : record.path) = path;
+      record.finding = note.finding;
+      record.detail = std::move(note.detail);
+      record.lost_bytes = note.lost_bytes;
+      const bool is_about_owner =
+          note.finding == Finding::kAttributesLost || note.finding == Finding::kOwnerInferred;
+      record.likely_ownership = is_about_owner ? likely_ownership : std::nullopt;
+      emitter_.emit_audit_record(record);
+      ProjectSummary& summary = projects_[project];
+      ++summary.finding_counts[note.finding];
+      if (note.finding == Finding::kAttributesLost && record.file_type == DT_REG && record.size == 0)
+        ++summary.possible_symlink_count;
+    }
+  }
+
+  engine::TaskContext& context_;
+  Emitter emitter_;
+  Ancestry ancestry_;
+  LossCounter losses_;
+  engine::GroupReader<EntryChange> changes_;
+  engine::GroupReader<PathRequest> requests_;
+  engine::GroupReader<merge::Resolution> resolutions_;
+  absl::flat_hash_map<InodeNumber, Usage> deltas_;
+  absl::flat_hash_map<std::string, ProjectSummary> projects_;
+};
+
+}  // namespace
+
+void trace_paths(engine::TaskContext& context) { PathTracer(context).trace_range(); }
+
+}  // namespace nsrebuild::planner

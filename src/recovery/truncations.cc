@@ -1,0 +1,128 @@
+#include "recovery/truncations.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "cephfs/journal.h"
+#include "mount/tree.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+constexpr char kListFunction[] = "list_truncated_files";
+
+// The stage's parameters are the name of its output dataset.
+void filter_audit_log(engine::TaskContext& context) {
+  for (auto cursor = context.open_cursor(merge::kAuditDataset, context.get_range()); cursor->is_valid();
+       cursor->advance()) {
+    const auto record = deserialize<merge::AuditRecord>(cursor->get_payload());
+    if (record.finding == audit::Finding::kTruncateInterrupted) {
+      context.get_output(context.get_stage_parameters())
+          .append_record(cursor->get_key(), TruncatedFile{record.inode, record.winner});
+    }
+  }
+}
+
+// Every bit is context, so replay dirties nothing. The MDS journals the inode when the truncation ends.
+class TruncationEventBuilder {
+ public:
+  TruncationEventBuilder(store::ObjectReader& reader, const store::FilesystemInfo& filesystem)
+      : reader_(reader),
+        max_file_size_(filesystem.max_file_size),
+        views_(nullptr, filesystem.metadata_pool),
+        tree_(reader, views_, filesystem) {}
+
+  void add_truncation(const TruncatedFile& file) {
+    const cephfs::InodeNumber number = file.inode;
+    std::optional<cephfs::Backpointer> known_link;
+    if (file.link) known_link = {file.link->parent, file.link->name};
+    const std::optional<mount::Entry> entry = tree_.locate_inode(number, false, known_link);
+    if (!entry) {
+      spdlog::warn("inode {:#x} is not in the repaired tree, so its truncation is not resumed", number);
+      return;
+    }
+    std::vector<const mount::Node*> path;  // From the file up to, but excluding, its base inode.
+    for (const mount::Node* node = entry->node.get(); node->parent; node = node->parent.get()) {
+      path.push_back(node);
+    }
+    // What stays in a stray directory of another rank, or has no link, is reachable only through snapshots.
+    const cephfs::InodeNumber base = path.back()->parent->inode;
+    if (base != cephfs::kRootInode && base != cephfs::get_mdsdir_inode(0)) return;
+    const cephfs::Inode& stored = entry->store.inode;
+    // The limit bounds the MDS's work if truncate_from is corrupt.
+    const uint64_t truncate_from = std::min(stored.truncate_from, max_file_size_);
+    if (stored.nlink == 0 || stored.truncate_size >= truncate_from) return;
+
+    for (size_t index = path.size(); --index > 0;) {
+      if (added_directories_.insert(path[index]->inode).second) add_full_bit(*path[index]);
+    }
+    cephfs::Inode& inode = add_full_bit(*entry->node).store.inode;
+    inode.truncate_from = truncate_from;
+    inode.truncate_pending = 1;
+    event_.metablob.truncate_start.push_back(number);
+  }
+
+  const cephfs::UpdateEvent& get_event() const { return event_; }
+
+ private:
+  cephfs::FullBit& add_full_bit(const mount::Node& node) {
+    const mount::Node& parent = *node.parent;
+    const cephfs::Frag frag = views_.get_view(parent).find_frag(node.name);
+    cephfs::Dirlump& lump = event_.metablob.add_lump({parent.inode, frag});
+    if (lump.full_bits.empty()) {
+      lump.fnode = cephfs::decode_fnode(
+          reader_.read_object({.object = views_.get_object(parent.inode, frag), .omap_header = true})
+              .omap_header);
+    }
+    const cephfs::Dentry dentry = tree_.get_reader().find_dentry(parent, node.name).value();
+    return lump.full_bits.emplace_back(cephfs::FullBit{.name = node.name,
+                                                       .first = dentry.first,
+                                                       .version = dentry.store.inode.version,
+                                                       .store = dentry.store,
+                                                       .state = 0,
+                                                       .alternate_name = dentry.alternate_name});
+  }
+
+  store::ObjectReader& reader_;
+  uint64_t max_file_size_;
+  mount::ViewResolver views_;
+  mount::Tree tree_;
+  std::set<cephfs::InodeNumber> added_directories_;
+  cephfs::UpdateEvent event_{.description = "truncate"};
+};
+
+}  // namespace
+
+void register_truncation_task(engine::TaskRegistry& registry) { registry[kListFunction] = filter_audit_log; }
+
+std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
+                                                 const planner::PlanSummary& summary,
+                                                 const std::string& progress_phase) {
+  if (!summary.finding_counts.contains(audit::Finding::kTruncateInterrupted)) return {};
+  const std::string name = fmt::format("{}.{}", kListFunction, progress_phase);
+  runner.run_stage({.name = name,
+                    .function = kListFunction,
+                    .phase = progress_phase,
+                    .parameters = name,
+                    .inputs = {std::string(merge::kAuditDataset)}});
+  std::vector<TruncatedFile> files;
+  for (auto cursor = runner.open_cursor(name, {}); cursor->is_valid(); cursor->advance()) {
+    files.push_back(deserialize<TruncatedFile>(cursor->get_payload()));
+  }
+  return files;
+}
+
+std::map<std::string, std::string> make_root_journal(store::ObjectReader& reader,
+                                                     const store::FilesystemInfo& filesystem,
+                                                     const std::vector<TruncatedFile>& files) {
+  TruncationEventBuilder builder(reader, filesystem);
+  for (const TruncatedFile& file : files) builder.add_truncation(file);
+  std::vector payloads{cephfs::encode_journal_event(cephfs::make_initial_event(0))};
+  if (!builder.get_event().metablob.truncate_start.empty()) {
+    payloads.push_back(cephfs::encode_journal_event({builder.get_event()}));
+  }
+  return cephfs::make_journal_objects(cephfs::get_journal_inode(0), filesystem.metadata_pool, payloads);
+}
+
+}  // namespace nsrebuild::recovery

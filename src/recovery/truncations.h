@@ -1,0 +1,33 @@
+// Hands interrupted truncations back to the MDS, which trims the objects with the file's snapshot context.
+//
+// An MDS resumes a truncation only from a `truncate_start` journal event. The stored dentry has
+// truncate_pending cleared, so that no client waits forever if that event is lost, and keeps truncate_from,
+// so that a later recovery writes the event again.
+#pragma once
+
+#include "engine/job.h"
+#include "planner/plan.h"
+#include "store/cluster.h"
+
+namespace nsrebuild::recovery {
+
+struct TruncatedFile {
+  cephfs::InodeNumber inode = 0;
+  std::optional<merge::Claim> link;  // The primary dentry that won. It locates a file that has no backtrace.
+  NSREBUILD_FIELDS(inode, link)
+};
+
+void register_truncation_task(engine::TaskRegistry& registry);
+
+// Returns the inodes with Finding::kTruncateInterrupted, in key order. Call it once per `progress_phase`.
+std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
+                                                 const planner::PlanSummary& summary,
+                                                 const std::string& progress_phase);
+
+// Returns the objects of a fresh journal of rank 0, which has the whole tree after a reset. It resumes those
+// truncations of `files` that are unfinished in the repaired tree that `reader` shows.
+std::map<std::string, std::string> make_root_journal(store::ObjectReader& reader,
+                                                     const store::FilesystemInfo& filesystem,
+                                                     const std::vector<TruncatedFile>& files);
+
+}  // namespace nsrebuild::recovery

@@ -1,0 +1,250 @@
+#include "scan/client_survey.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include "cephfs/journal.h"
+#include "scan/pool_walker.h"
+#include "store/omap_paging.h"
+
+namespace nsrebuild::scan {
+namespace {
+
+constexpr char kPhase[] = "fence";
+constexpr char kFindStage[] = "find_clients";
+constexpr char kListStage[] = "list_journal_objects";
+constexpr char kFindListedStage[] = "find_clients_in_listed_objects";
+constexpr char kClientsDataset[] = "recorded_clients";        // Key: a global id. An address, or empty.
+constexpr char kJournalObjectsDataset[] = "journal_objects";  // Key: a journal's inode. An object index.
+
+// A journal ends before this many consecutive absent objects.
+constexpr uint64_t kProbeCount = 64;
+// A header that covers more objects is taken as corrupt.
+constexpr uint64_t kMaxJournalObjectCount = 1 << 18;
+
+using ObjectIndexes = std::set<uint64_t>;
+
+std::array<cephfs::InodeNumber, 2> list_journal_inodes(cephfs::Rank rank) {
+  return {cephfs::get_journal_inode(rank), cephfs::get_backup_journal_inode(rank)};
+}
+
+std::string format_listing_counter(cephfs::Rank rank) { return fmt::format("needs_listing.{}", rank); }
+
+// The scan reports the bytes that are corrupt, and refuses those of a newer release.
+bool try_decoding(const std::function<void()>& decode) {
+  try {
+    decode();
+    return true;
+  } catch (const cephfs::IncompatibleEncodingError&) {
+    return false;
+  } catch (const cephfs::DecodeError&) {
+    return false;
+  }
+}
+
+class RankSurvey {
+ public:
+  explicit RankSurvey(engine::TaskContext& context)
+      : context_(context),
+        pool_(deserialize<store::PoolId>(context.get_stage_parameters())),
+        rank_(deserialize<cephfs::Rank>(context.get_task_parameters())) {}
+
+  void read_located_objects() {
+    read_session_map();
+    bool has_header = false;
+    for (const cephfs::InodeNumber inode : list_journal_inodes(rank_)) {
+      const std::optional<cephfs::JournalHeader> header = read_header(inode);
+      if (header) read_journal(inode, header->layout.object_size, probe_journal(inode, *header));
+      has_header |= header.has_value();
+    }
+    if (!has_header || is_restarted_) context_.add_counter(format_listing_counter(rank_), 1);
+  }
+
+  void read_listed_objects() {
+    for (const cephfs::InodeNumber inode : list_journal_inodes(rank_)) {
+      const std::optional<cephfs::JournalHeader> header = read_header(inode);
+      const uint64_t object_size = header ? header->layout.object_size : cephfs::kJournalObjectSize;
+      ObjectIndexes indexes;
+      for (auto cursor = context_.open_cursor(kJournalObjectsDataset, {inode, inode}); cursor->is_valid();
+           cursor->advance()) {
+        const auto index = deserialize<uint64_t>(cursor->get_payload());
+        if (index != 0 && index < UINT64_MAX / object_size / 2) indexes.insert(index);
+      }
+      read_journal(inode, object_size, indexes);
+    }
+  }
+
+ private:
+  store::ObjectId get_object(cephfs::InodeNumber inode, uint64_t index) const {
+    return {pool_, "", cephfs::format_object_name(inode, index)};
+  }
+
+  void read_session_map() {
+    constexpr std::string_view kKeyPrefix = "client.";
+    const store::ObjectId object{pool_, "", cephfs::format_session_map_object_name(rank_)};
+    store::for_each_omap_entry(
+        context_.get_store(), object, "", [&](const std::string& key, const std::string& value) {
+          uint64_t id = 0;
+          if (key.starts_with(kKeyPrefix) && absl::SimpleAtoi(key.substr(kKeyPrefix.size()), &id))
+            add_record(id, "");
+          try_decoding([&] { add_client(cephfs::decode_session(value).client); });
+        });
+  }
+
+  std::optional<cephfs::JournalHeader> read_header(cephfs::InodeNumber inode) const {
+    const std::string data =
+        context_.get_store().read_object({get_object(inode, 0), store::ByteRange{}}).data;
+    cephfs::JournalHeader header;
+    if (!try_decoding([&] { header = cephfs::decode_journal_header(data); })) return std::nullopt;
+    const uint64_t object_count =
+        (header.write_position - header.trimmed_position) / header.layout.object_size;
+    if (header.write_position > INT64_MAX || object_count > kMaxJournalObjectCount) return std::nullopt;
+    return header;
+  }
+
+  // The header is saved lazily, and a reset leaves the old stream just below the new one.
+  ObjectIndexes probe_journal(cephfs::InodeNumber inode, const cephfs::JournalHeader& header) const {
+    ObjectIndexes indexes;
+    const auto probe_objects = [&](uint64_t block) {
+      std::vector<store::ReadRequest> requests;
+      for (uint64_t offset = 0; offset < kProbeCount; ++offset)
+        requests.push_back({get_object(inode, block * kProbeCount + offset)});
+      const std::vector<store::ReadResult> results = context_.get_store().read_batch(requests);
+      const size_t previous_count = indexes.size();
+      for (uint64_t offset = 0; offset < kProbeCount; ++offset) {
+        if (results[offset].exists) indexes.insert(block * kProbeCount + offset);
+      }
+      return indexes.size() > previous_count;
+    };
+    const uint64_t block_size = header.layout.object_size * kProbeCount;
+    uint64_t block = header.trimmed_position / block_size;
+    while (probe_objects(block) || block <= header.write_position / block_size) ++block;
+    block = header.trimmed_position / block_size;
+    while (block > 0 && probe_objects(block - 1)) --block;
+    indexes.erase(0);
+    return indexes;
+  }
+
+  void read_journal(cephfs::InodeNumber inode, uint64_t object_size, const ObjectIndexes& indexes) {
+    if (indexes.empty()) return;
+    cephfs::JournalParser parser(
+        *indexes.begin() * object_size, [&](uint64_t position, std::string_view payload) {
+          try_decoding([&] {
+            const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+            // A reset without the old header starts a new stream in the first objects, far from the old one.
+            is_restarted_ |= std::holds_alternative<cephfs::ResetJournalEvent>(event.body) &&
+                             position / object_size < kProbeCount;
+            add_event(event);
+          });
+        });
+    for (const uint64_t index : indexes) {
+      const store::ReadRequest request{get_object(inode, index), store::ByteRange{0, object_size}};
+      parser.add_chunk(index * object_size, context_.get_store().read_object(request).data);
+    }
+    parser.finish(0);
+  }
+
+  // A closed session counts too: its client may have been evicted with dirty data.
+  void add_event(const cephfs::JournalEvent& event) {
+    std::visit(
+        [this](const auto& body) {
+          if constexpr (requires { body.client; }) add_client(body.client);
+          if constexpr (requires { body.clients; }) add_clients(body.clients);
+          if constexpr (requires { body.metablob; }) add_metablob(body.metablob);
+          if constexpr (requires { body.client_map; }) {
+            if (!body.client_map.empty()) add_clients(cephfs::decode_client_map(body.client_map));
+          }
+        },
+        event.body);
+  }
+
+  void add_metablob(const cephfs::MetaBlob& metablob) {
+    add_client({metablob.client});
+    for (const auto& [request, oldest_id] : metablob.client_requests) add_client({request.client});
+    for (const auto& [request, oldest_id] : metablob.client_flushes) add_client({request.client});
+    for (const auto& [dirfrag, lump] : metablob.lumps) {
+      for (const cephfs::FullBit& bit : lump.full_bits) {
+        for (const auto& [id, range] : bit.store.inode.client_ranges) add_record(id, "");
+      }
+    }
+  }
+
+  void add_clients(const std::map<int64_t, cephfs::EntityInstance>& clients) {
+    for (const auto& [id, client] : clients) add_client(client);
+  }
+
+  void add_client(const cephfs::EntityInstance& client) {
+    if (client.name.type != cephfs::kClientEntity) return;
+    add_record(client.name.number, cephfs::format_entity_address(client.address).value_or(""));
+  }
+
+  void add_record(uint64_t id, const std::string& address) {
+    if (records_[id].insert(address).second) context_.get_output(kClientsDataset).append_payload(id, address);
+  }
+
+  engine::TaskContext& context_;
+  store::PoolId pool_;
+  cephfs::Rank rank_;
+  RecordedClients records_;
+  bool is_restarted_ = false;
+};
+
+void list_journal_objects(engine::TaskContext& context) {
+  const store::HashRange range{static_cast<uint32_t>(context.get_range().first),
+                               static_cast<uint32_t>(context.get_range().last)};
+  const store::PoolId pool = deserialize<PoolTask>(context.get_task_parameters()).pool;
+  context.get_store().list_objects(pool, range, [&](const store::ListPage& page) {
+    for (const store::ObjectId& id : page.objects) {
+      const ClassifiedObject object = classify_object(true, id.rados_namespace, id.name);
+      if (object.kind == ObjectKind::kLog)
+        context.get_output(kJournalObjectsDataset).append_record(object.id.inode, object.id.index);
+    }
+    return page.next_position <= range.last && context.checkpoint(page.next_position);
+  });
+}
+
+engine::StageSpec make_rank_stage(const char* name, store::PoolId pool,
+                                  const std::vector<cephfs::Rank>& ranks) {
+  engine::StageSpec stage{.name = name,
+                          .function = name,
+                          .phase = kPhase,
+                          .parameters = serialize(pool),
+                          .side_inputs = {kJournalObjectsDataset}};
+  for (const cephfs::Rank rank : ranks)
+    stage.tasks.push_back({serialize(rank), {0, 0}, "", fmt::format("sessions of rank {}", rank)});
+  return stage;
+}
+
+}  // namespace
+
+void register_client_survey_tasks(engine::TaskRegistry& registry) {
+  registry[kFindStage] = [](engine::TaskContext& context) { RankSurvey(context).read_located_objects(); };
+  registry[kListStage] = list_journal_objects;
+  registry[kFindListedStage] = [](engine::TaskContext& context) {
+    RankSurvey(context).read_listed_objects();
+  };
+}
+
+RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
+                                        const merge::Settings& settings) {
+  std::vector<cephfs::Rank> ranks = settings.ranks;
+  const engine::StageResult located =
+      runner.run_stage(make_rank_stage(kFindStage, settings.metadata_pool, ranks));
+  std::erase_if(ranks,
+                [&](cephfs::Rank rank) { return !located.counters.contains(format_listing_counter(rank)); });
+  if (!ranks.empty()) {
+    runner.run_stage({.name = kListStage,
+                      .function = kListStage,
+                      .phase = kPhase,
+                      .tasks = make_pool_tasks(cluster, {.metadata_pool = settings.metadata_pool})});
+    runner.run_stage(make_rank_stage(kFindListedStage, settings.metadata_pool, ranks));
+  }
+  RecordedClients clients;
+  for (auto cursor = runner.open_cursor(kClientsDataset, {}); cursor->is_valid(); cursor->advance()) {
+    std::set<std::string>& addresses = clients[cursor->get_key()];
+    if (!cursor->get_payload().empty()) addresses.emplace(cursor->get_payload());
+  }
+  return clients;
+}
+
+}  // namespace nsrebuild::scan

@@ -1,0 +1,25 @@
+// Finds the filesystem's former clients in its session maps and journals, before the scan.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "engine/stage.h"
+#include "merge/settings.h"
+#include "store/cluster.h"
+
+namespace nsrebuild::scan {
+
+// The addresses of each client, by its global id, as `osd blocklist add` takes them. A client that only its
+// requests or a corrupt session name has none.
+using RecordedClients = std::map<uint64_t, std::set<std::string>>;
+
+void register_client_survey_tasks(engine::TaskRegistry& registry);
+
+// Reads every surviving journal entry, even if it has expired or precedes a reset. Lists the metadata pool
+// only if a journal's header does not locate its objects.
+RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
+                                        const merge::Settings& settings);
+
+}  // namespace nsrebuild::scan

@@ -1,0 +1,229 @@
+#include "scan/system_scan.h"
+
+#include <algorithm>
+#include <map>
+
+#include "cephfs/inode_table.h"
+#include "cephfs/purge_queue.h"
+#include "scan/encoding_refusal.h"
+#include "scan/log_reader.h"
+#include "scan/metablob_extractor.h"
+#include "scan/scan.h"
+#include "scan/snap_table_replay.h"
+
+namespace nsrebuild::scan {
+namespace {
+
+constexpr cephfs::Rank kTableServerRank = 0;
+
+enum class SystemTaskKind : uint8_t { kJournal, kPurgeQueue, kTables };
+
+struct SystemTask {
+  SystemTaskKind kind = SystemTaskKind::kTables;
+  cephfs::Rank rank = 0;
+  merge::PoolOccupancies occupancies;  // kTables passes these on to the planner.
+  NSREBUILD_FIELDS(kind, rank, occupancies)
+};
+
+// The stream offsets of prepared peer updates whose outcome is not known yet, by leader and request.
+using UndecidedUpdates = std::map<int32_t, std::map<cephfs::RequestId, std::vector<uint64_t>>>;
+
+class SystemScanner {
+ public:
+  explicit SystemScanner(engine::TaskContext& context)
+      : context_(context),
+        reader_(context.get_store()),
+        settings_(deserialize<merge::Settings>(context.get_stage_parameters())),
+        output_(context.get_output(merge::kEvidenceDataset)) {}
+
+  // A peer's prepared update takes effect only if its request committed, so it is extracted in a second pass.
+  void scan_journal(cephfs::Rank rank) {
+    const LogReader journal = open_log(rank, false);
+    MetablobExtractor extractor(rank, output_);
+    bool is_reset = false;
+    SnapTableReplay snap_table(rank == kTableServerRank ? read_snap_table() : std::nullopt);
+    const merge::JournalReport report =
+        journal.read_entries([&](uint64_t position, std::string_view payload) {
+          const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+          if (const auto* update = std::get_if<cephfs::TableServerEvent>(&event.body))
+            snap_table.apply_event(*update);
+          is_reset |= std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
+          const cephfs::MetaBlob* metablob = event.get_metablob();
+          if (metablob == nullptr) return;
+          check_metablob(*metablob);
+          const auto* update = std::get_if<cephfs::PeerUpdateEvent>(&event.body);
+          if (update != nullptr) track_peer_update(*update, position);
+          if (update == nullptr || update->operation != cephfs::PeerOperation::kPrepare) {
+            extractor.extract_metablob(*metablob, position);
+          }
+        });
+    for (auto& [leader, requests] : undecided_) {
+      const bool is_leader_complete = requests.empty() || accept_committed_requests(leader);
+      for (const auto& [request, positions] : requests) {
+        // Nearly all requests commit, so one whose outcome may have been lost is accepted.
+        if (!is_leader_complete || journal.has_loss_from(report, positions.front()))
+          accept_positions(positions);
+      }
+    }
+    std::sort(accepted_positions_.begin(), accepted_positions_.end());
+    journal.reread_entries(accepted_positions_, [&](uint64_t position, std::string_view payload) {
+      extractor.extract_peer_update(
+          std::get<cephfs::PeerUpdateEvent>(cephfs::decode_journal_event(payload).body), position);
+    });
+    extractor.flush_evidence();
+    if (is_reset || journal.has_loss_from(report, 0))
+      context_.get_output(merge::kIncompleteJournalsDataset).append_payload(rank, {});
+    if (rank == kTableServerRank) write_snap_table(snap_table, !journal.has_loss_from(report, 0));
+    write_log_report(report);
+  }
+
+  void scan_purge_queue(cephfs::Rank rank) {
+    EvidenceWriter writer(output_);
+    write_log_report(open_log(rank, true).read_entries([&](uint64_t, std::string_view payload) {
+      const cephfs::PurgeItem item = cephfs::decode_purge_item(payload);
+      require_plausible(is_linkable_inode(item.inode), "inode number");
+      if (item.action == cephfs::PurgeAction::kPurgeFile) {
+        const std::set<cephfs::SnapId> ids(item.snap_ids.begin(), item.snap_ids.end());
+        writer.write_record(item.inode, merge::Deletion{merge::SnapIds(ids.begin(), ids.end())});
+      } else if (item.action == cephfs::PurgeAction::kPurgeDirectory) {
+        writer.write_record(item.inode, merge::Deletion{});
+      }
+    }));
+  }
+
+  void scan_tables() {
+    for (const cephfs::Rank rank : settings_.ranks) scan_inode_table(rank);
+    if (!absl::c_binary_search(settings_.ranks, kTableServerRank))
+      write_snap_table(SnapTableReplay(read_snap_table()), true);
+  }
+
+ private:
+  LogReader open_log(cephfs::Rank rank, bool is_purge_queue) {
+    return {reader_, context_, settings_.metadata_pool, rank, is_purge_queue};
+  }
+
+  void track_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position) {
+    if (update.operation == cephfs::PeerOperation::kPrepare) {
+      undecided_[update.leader_rank][update.request_id].push_back(position);
+    } else {
+      decide_request(update.leader_rank, update.request_id,
+                     update.operation == cephfs::PeerOperation::kCommit);
+    }
+  }
+
+  void decide_request(int32_t leader, const cephfs::RequestId& request, bool is_committed) {
+    const auto node = undecided_[leader].extract(request);
+    if (node && is_committed) accept_positions(node.mapped());
+  }
+
+  void accept_positions(const std::vector<uint64_t>& positions) {
+    accepted_positions_.insert(accepted_positions_.end(), positions.begin(), positions.end());
+  }
+
+  // Accepts the undecided requests that the journal of `leader` committed. Returns whether it is complete.
+  bool accept_committed_requests(int32_t leader) {
+    if (!std::binary_search(settings_.ranks.begin(), settings_.ranks.end(), static_cast<uint32_t>(leader))) {
+      return false;
+    }
+    const LogReader journal = open_log(leader, false);
+    const merge::JournalReport report = journal.read_entries([&](uint64_t, std::string_view payload) {
+      const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+      if (const auto* update = std::get_if<cephfs::UpdateEvent>(&event.body)) {
+        if (update->had_peers) decide_request(leader, update->request_id, true);
+      } else if (const auto* committed = std::get_if<cephfs::CommittedEvent>(&event.body)) {
+        decide_request(leader, committed->request_id, true);
+      }
+    });
+    return !journal.has_loss_from(report, 0);
+  }
+
+  // Returns whether the metadata object `name` exists and `decode` accepts its data.
+  bool read_table(std::string name, const std::function<void(std::string_view)>& decode) {
+    const store::ReadRequest request{{settings_.metadata_pool, "", std::move(name)}, store::ByteRange{}};
+    const std::string data = reader_.read_object(request).data;
+    return try_decode_object(request.object, [&] { decode(data); });
+  }
+
+  void scan_inode_table(cephfs::Rank rank) {
+    merge::InodeTableReport report{rank};
+    report.is_readable = read_table(cephfs::format_inode_table_object_name(rank), [&](std::string_view data) {
+      const cephfs::InodeRange allowed = cephfs::get_rank_inode_range(rank);
+      for (const cephfs::InodeRange& range : cephfs::decode_inode_table(data).free_ranges) {
+        const uint64_t offset = range.start - allowed.start;
+        require_plausible(offset < allowed.length && range.length <= allowed.length - offset, "free range");
+        report.free_ranges.emplace_back(range.start, range.length);
+      }
+    });
+    if (!report.is_readable) report.free_ranges.clear();
+    write_report(report);
+  }
+
+  std::optional<cephfs::SnapTable> read_snap_table() {
+    cephfs::SnapTable table;
+    const bool is_readable = read_table(cephfs::kSnapTableObjectName, [&](std::string_view data) {
+      table = cephfs::decode_snap_table(data);
+      require_plausible(table.last_snap < merge::kSnapIdLimit, "last_snap");
+      for (const auto& [id, snapshot] : table.snapshots) {
+        require_plausible(id == snapshot.id && id <= table.last_snap && is_tree_inode(snapshot.inode),
+                          "snapshot");
+      }
+    });
+    return is_readable ? std::optional(std::move(table)) : std::nullopt;
+  }
+
+  void write_snap_table(const SnapTableReplay& table, bool is_journal_complete) {
+    write_report(table.make_report(is_journal_complete));
+    EvidenceWriter writer(output_);
+    for (const auto& [id, snapshot] : table.get_snapshots()) {
+      writer.write_record(snapshot.inode, merge::TableSnapshot{snapshot});
+    }
+  }
+
+  void write_log_report(const merge::JournalReport& report) {
+    context_.add_counter(kJournalEntriesCounter, report.entry_count);
+    write_report(report);
+  }
+
+  void write_report(const merge::SystemEvidence& report) {
+    context_.get_output(merge::kSystemEvidenceDataset).append_record(0, report);
+  }
+
+  engine::TaskContext& context_;
+  store::ObjectReader& reader_;
+  merge::Settings settings_;
+  engine::Output& output_;
+  UndecidedUpdates undecided_;
+  std::vector<uint64_t> accepted_positions_;
+};
+
+}  // namespace
+
+std::vector<engine::TaskSpec> make_system_tasks(const merge::Settings& settings,
+                                                const merge::PoolOccupancies& occupancies) {
+  std::vector<engine::TaskSpec> tasks;
+  const auto add_task = [&](const SystemTask& task, std::string description) {
+    tasks.push_back({serialize(task), {0, 0}, "", std::move(description)});
+  };
+  for (const cephfs::Rank rank : settings.ranks) {
+    add_task({SystemTaskKind::kJournal, rank}, fmt::format("journal of rank {}", rank));
+    add_task({SystemTaskKind::kPurgeQueue, rank}, fmt::format("purge queue of rank {}", rank));
+  }
+  add_task({SystemTaskKind::kTables, 0, occupancies}, "inode tables and snap table");
+  return tasks;
+}
+
+void run_system_task(engine::TaskContext& context) {
+  const auto task = deserialize<SystemTask>(context.get_task_parameters());
+  SystemScanner scanner(context);
+  switch (task.kind) {
+    case SystemTaskKind::kJournal:
+      return scanner.scan_journal(task.rank);
+    case SystemTaskKind::kPurgeQueue:
+      return scanner.scan_purge_queue(task.rank);
+    case SystemTaskKind::kTables:
+      context.get_output(merge::kPoolOccupanciesDataset).append_record(0, task.occupancies);
+      return scanner.scan_tables();
+  }
+}
+
+}  // namespace nsrebuild::scan

@@ -1,0 +1,19 @@
+// The third stage of the scan: journals, purge queues and tables.
+#pragma once
+
+#include "engine/stage.h"
+#include "merge/absent_objects.h"
+#include "merge/settings.h"
+
+namespace nsrebuild::scan {
+
+constexpr char kJournalEntriesCounter[] = "journal_entries";
+
+// Returns one task for each journal and each purge queue, and one for the tables.
+std::vector<engine::TaskSpec> make_system_tasks(const merge::Settings& settings,
+                                                const merge::PoolOccupancies& occupancies);
+
+// The stage's parameters are the serialized merge::Settings. It reads kSystemObjectsDataset.
+void run_system_task(engine::TaskContext& context);
+
+}  // namespace nsrebuild::scan
