@@ -19,6 +19,17 @@ store::FilesystemInfo require_not_stale(const RecoveryJob& job) {
   return filesystem;
 }
 
+void require_current_format(const RecoveryJob& job) {
+  const JobParameters& parameters = job.get_parameters();
+  if (parameters.format_version == kJobFormatVersion) return;
+  throw Error(
+      fmt::format("job {} was planned by an earlier release, whose rules could give a wrong tree; replace "
+                  "it with `nsrebuild recover --restart{}{}`",
+                  job.get_number(), parameters.settings.prefer_dentries ? " --prefer-dentries" : "",
+                  parameters.settings.infer_owners ? " --infer-owners" : ""),
+      ExitCode::kRefused);
+}
+
 void enforce_fence(engine::Coordinator& coordinator, const RecoveryJob& job) {
   if (!require_not_stale(job).joinable) return;
   coordinator.confirm_lease();

@@ -13,6 +13,10 @@ store::FilesystemInfo require_not_stale(const RecoveryJob& job);
 // Throws the same Error for another `reason`.
 [[noreturn]] void throw_stale_job(const RecoveryJob& job, const std::string& reason);
 
+// Throws Error(kRefused) if an earlier release planned `job`. A plan does not show whether a rule that was
+// corrected since has applied.
+void require_current_format(const RecoveryJob& job);
+
 // For the driver: like require_not_stale, and makes a joinable filesystem not joinable.
 void enforce_fence(engine::Coordinator& coordinator, const RecoveryJob& job);
 

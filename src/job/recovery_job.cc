@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "job/format_1.h"
+#include "job/format_2.h"
 #include "job/writer_registry.h"
 
 namespace nsrebuild::job {
@@ -26,7 +27,9 @@ uint64_t read_format_version(std::string_view bytes, uint32_t max_version, std::
 }
 
 JobParameters decode_parameters(std::string_view bytes) {
-  if (read_format_version(bytes, kJobFormatVersion, "job") == 1) return format_1::decode_parameters(bytes);
+  const uint64_t version = read_format_version(bytes, kJobFormatVersion, "job");
+  if (version == 1) return format_1::decode_parameters(bytes);
+  if (version == 2) return format_2::decode_parameters(bytes);
   return deserialize<JobParameters>(bytes);
 }
 
@@ -220,9 +223,9 @@ void RecoveryJob::delete_state() const {
 }
 
 planner::PlanSummary decode_plan_summary(std::string_view bytes) {
-  if (read_format_version(bytes, planner::kPlanFormatVersion, "plan") == 1) {
-    return format_1::decode_plan_summary(bytes);
-  }
+  const uint64_t version = read_format_version(bytes, planner::kPlanFormatVersion, "plan");
+  if (version == 1) return format_1::decode_plan_summary(bytes);
+  if (version == 2) return format_2::decode_plan_summary(bytes);
   return deserialize<planner::PlanSummary>(bytes);
 }
 

@@ -20,7 +20,7 @@ using cephfs::InodeNumber;
 using cephfs::InodeRange;
 
 // Covers PlanSummary, the records of kPlanDatasets and merge::Evidence.
-constexpr uint32_t kPlanFormatVersion = 2;
+constexpr uint32_t kPlanFormatVersion = 3;
 
 // ObjectChange, under merge::get_object_key(inode, index). Each object has one, or one per part.
 constexpr std::string_view kObjectChangesDataset = "plan_objects";

@@ -47,6 +47,7 @@ MountLease::MountLease(job::RecoveryJob job, const std::string& host)
       lease_id_(job_.get_backend().runtime.generate_random() | 1),
       writer_(job_, lease_id_, [job = job_](const job::Control&) { job::require_not_stale(job); }) {
   job::require_not_stale(job_);
+  job::require_current_format(job_);
   store::Cluster& cluster = job_.get_backend().cluster;
   const job::MountHolder self{lease_id_, host, cluster.get_client_addresses()};
   while (true) {

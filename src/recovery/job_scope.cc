@@ -58,33 +58,4 @@ merge::Settings query_job_scope(const job::Backend& backend, const store::Filesy
   return settings;
 }
 
-void require_complete_scope(const job::RecoveryJob& job) {
-  const job::JobParameters& parameters = job.get_parameters();
-  if (parameters.format_version > 1) return;
-  const auto refuse_plan = [&](const std::string& omission) {
-    throw Error(
-        fmt::format("job {} was planned by nsrebuild 0.1 without {}; replace it with `nsrebuild recover "
-                    "--restart`",
-                    job.get_number(), omission),
-        ExitCode::kRefused);
-  };
-  const job::Backend& backend = job.get_backend();
-  const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(parameters.filesystem_name);
-  for (const uint32_t rank : wait_for_job_ranks(backend, filesystem)) {
-    // Such a job omits a stopped rank only if its journal is empty.
-    if (absl::c_binary_search(parameters.settings.ranks, rank) ||
-        filesystem.stopped_ranks.contains(static_cast<store::Rank>(rank))) {
-      continue;
-    }
-    refuse_plan(fmt::format("the journal of rank {}, which the MDS map lacks", rank));
-  }
-  const bool changes_layouts =
-      job.read_plan_summary().value().finding_counts.contains(audit::Finding::kLayoutChanged);
-  for (const store::PoolInfo& pool : list_detached_pools(backend.cluster, filesystem)) {
-    if (changes_layouts || pool.data_filesystem_name == filesystem.name) {
-      refuse_plan(fmt::format("pool '{}', which the MDS map lacks and files may use", pool.name));
-    }
-  }
-}
-
 }  // namespace nsrebuild::recovery

@@ -9,8 +9,4 @@ namespace nsrebuild::recovery {
 // Returns settings in which only the fields about the filesystem's name, pools and ranks are set.
 merge::Settings query_job_scope(const job::Backend& backend, const store::FilesystemInfo& filesystem);
 
-// Throws Error(kRefused) if the job's sealed plan has format 1 and has missed a rank or may have missed a
-// pool.
-void require_complete_scope(const job::RecoveryJob& job);
-
 }  // namespace nsrebuild::recovery

@@ -32,7 +32,10 @@ job::RecoveryJob open_job_for_publication(const job::Backend& backend, const job
                             job.get_number(), job::get_phase_name(phase)),
                 ExitCode::kRefused);
   }
-  if (phase < job::Phase::kActivating) job::require_not_stale(job);
+  if (phase < job::Phase::kActivating) {
+    job::require_not_stale(job);
+    job::require_current_format(job);
+  }
   if (const auto reason = read_outside_write(job)) job::throw_stale_job(job, *reason);
   if (request.kind == RequestKind::kPublishSubtree) require_repaired_path(job, request.subtree_path);
   return job;

@@ -13,7 +13,6 @@
 #include "recovery/abandon.h"
 #include "recovery/fence.h"
 #include "recovery/inherited_evidence.h"
-#include "recovery/job_scope.h"
 #include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
 #include "recovery/rank_registration.h"
@@ -102,7 +101,7 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
         ExitCode::kRefused);
   }
   if (coordinator.get_value(job::kPlanValue)) {
-    if (phase < Phase::kActivating) require_complete_scope(job);
+    if (phase < Phase::kActivating) job::require_current_format(job);
     require_no_outside_write(coordinator, job);
   } else {
     make_plan(coordinator, job);

@@ -9,11 +9,12 @@ import tarfile
 import pytest
 
 from harness import golden
+from harness.checks import assert_usable
 from harness.faults import EXIT_REFUSED, hash_pool
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import E2E_DIRECTORY
 
-ARCHIVE_NAMES = ["format-1"]
+ARCHIVE_NAMES = ["format-1", "format-2"]
 
 
 @pytest.fixture(params=ARCHIVE_NAMES)
@@ -56,37 +57,37 @@ def test_repaired_job_is_undone(cluster, states):
     cluster.run_nsrebuild("cleanup")
 
 
+def assert_restart_required(cluster, *command):
+    hashes = [hash_pool(cluster, pool) for pool in golden.FILESYSTEM_POOLS]
+    assert "--restart" in cluster.run_nsrebuild(*command, expected_code=EXIT_REFUSED).stderr
+    assert [hash_pool(cluster, pool) for pool in golden.FILESYSTEM_POOLS] == hashes
+
+
 def test_new_job_keeps_the_earlier_audit_log(cluster, states):
     import_and_query_job(cluster, states / "repaired")
     audit_log = cluster.run_nsrebuild("audit").stdout
+    assert_restart_required(cluster, "publish", "--yes")
     # The import has changed the PG versions that the job recorded.
-    assert "another program" in cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
-    assert cluster.query_nsrebuild("recover", "--yes")["job"] == 2
+    assert "another program" in cluster.run_nsrebuild("recover", "--yes").stderr
+    assert cluster.query_nsrebuild("status")["job"] == 2
     assert cluster.snapshot_tree()["/fenced/file"].size == 4
     assert cluster.run_nsrebuild("audit", "--job", 1).stdout == audit_log
 
 
-def test_plan_that_missed_a_pool_or_a_rank_is_refused(cluster, states):
-    def assert_refused(omission):
-        message = cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
-        assert omission in message and "--restart" in message
-
-    golden.import_state(cluster, states / "mounted")
-    cluster.run_monitor_command("osd pool create", pool="second", pg_num=1)
-    for verb in ("add_data_pool", "rm_data_pool"):
-        cluster.run_monitor_command(f"fs {verb}", fs_name=cluster.filesystem_name, pool="second")
-    assert_refused("pool 'second'")
-    cluster.open_pool(cluster.metadata_pool).write_full("mds1_sessionmap", b"")
-    assert_refused("rank 1")
-
-
 @pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
-def test_mount_continues_the_write_log(cluster, states):
+def test_mount_writes_are_read_and_survive_the_required_restart(cluster, states):
     import_and_query_job(cluster, states / "mounted")
-    with Mount(cluster, "--read-write") as mount:
+    assert_restart_required(cluster, "publish", "--yes")
+    (cluster.directory / "unused").mkdir()
+    assert_restart_required(cluster, "mount", "--read-write", cluster.directory / "unused")
+    with Mount(cluster) as mount:
         assert (mount / "published/file").read_bytes() == b"data"
         assert (mount / "published/new").read_bytes() == b"new"
-        (mount / "published/newer").write_bytes(b"")
-        assert (mount / "published/newer").stat().st_ino > (mount / "published/new").stat().st_ino
-        with pytest.raises(OSError):
-            (mount / "fenced/new").write_bytes(b"")
+        inode = (mount / "published/new").stat().st_ino
+    cluster.recover_filesystem("--restart")
+    with cluster.mount_client() as client:
+        assert client.read_file("/published/new") == b"new"
+        assert client.get_inode("/published/new") == inode
+        client.write_file("/published/newer", b"")
+        assert client.get_inode("/published/newer") != inode
+    assert_usable(cluster)

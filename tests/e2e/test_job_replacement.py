@@ -95,15 +95,18 @@ def test_mount_operations_survive_with_no_damage_left(cluster, tree, starts_mds)
 
 
 @pytest.mark.parametrize("state", ["publishing", "reopening", "rolling-back", "replaced"])
-def test_interrupted_job_of_format_1_is_replaced_without_loss(cluster, state):
+@pytest.mark.parametrize("version", [1, 2])
+def test_interrupted_job_of_an_earlier_format_is_replaced_without_loss(cluster, version, state):
     golden.fail_at_fixed_epoch(cluster)
     cluster.run_monitor_command("osd pool create", pool=STATE_POOL, pg_num=8)
-    with tarfile.open(E2E_DIRECTORY.parent / "data/golden-jobs/format-1-interrupted.tar.xz") as archive:
+    archive_path = E2E_DIRECTORY.parent / f"data/golden-jobs/format-{version}-interrupted.tar.xz"
+    with tarfile.open(archive_path) as archive:
         archive.extractall(cluster.directory / "states")
     directory = cluster.directory / "states" / state
     golden.import_state(cluster, directory)
-    # In the last two states, the operator has already asked for a new job.
-    cluster.recover_filesystem(*(["--restart"] if state in ("publishing", "reopening") else []))
+    # In the other states, the operator has already asked for a new job, which has no usable plan.
+    has_plan = state in ("publishing", "reopening") or (version, state) == (2, "replaced")
+    cluster.recover_filesystem(*(["--restart"] if has_plan else []))
     assert describe_tree(assert_usable(cluster)) == json.loads((directory / "answers.json").read_text())
 
 

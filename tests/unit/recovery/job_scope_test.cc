@@ -77,24 +77,11 @@ TEST_F(JobScopeTest, AllocationByANewRankIsReportedAndItsTableIsRestored) {
 TEST_F(JobScopeTest, Format1PlanThatMissedARankIsRefused) {
   recreate_mds_map();
   const job::RecoveryJob job = make_format_1_plan({0});
-  expect_error(ExitCode::kRefused,
-               "rank 1, which the MDS map lacks; replace it with `nsrebuild recover --restart`",
+  expect_error(ExitCode::kRefused, "replace it with `nsrebuild recover --restart`",
                [&] { run_request(job, RequestKind::kRecover); });
   EXPECT_TRUE(is_unchanged());
   run_request(start_job({.restart = true}), RequestKind::kRecover);
   expect_recovered();
-}
-
-TEST_F(JobScopeTest, Format1PlanThatMissedAPoolIsRefused) {
-  const job::RecoveryJob job = make_format_1_plan({0, 1});
-  EXPECT_NO_THROW(recovery::require_complete_scope(job));
-  cluster_.update_state([](lab::MemoryClusterState& state) {
-    state.pools.push_back({.id = kDetachedPool,
-                           .name = "second",
-                           .may_hold_file_data = true,
-                           .data_filesystem_name = "cephfs"});
-  });
-  expect_error(ExitCode::kRefused, "without pool 'second'", [&] { run_request(job, RequestKind::kRecover); });
 }
 
 TEST(DetachedPoolTest, PoolIdThatOtherEvidenceContradictsIsIgnored) {
