@@ -40,6 +40,7 @@ class MemoryCluster : public store::Cluster {
   void fail_filesystem(const std::string& filesystem_name);
 
   std::vector<store::FilesystemInfo> list_filesystems() override;
+  bool query_inline_data(const std::string& /*filesystem_name*/) override { return false; }
   void set_joinable(const std::string& filesystem_name, bool joinable) override;
   // Starts and stops ranks at once if the filesystem is joinable. It writes no object.
   void set_max_mds(const std::string& filesystem_name, int32_t max_mds) override;

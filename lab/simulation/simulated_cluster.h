@@ -13,6 +13,7 @@ class SimulatedCluster : public store::Cluster {
   std::vector<store::FilesystemInfo> list_filesystems() override {
     return call_monitor(&Cluster::list_filesystems);
   }
+  bool query_inline_data(const std::string& /*filesystem_name*/) override { return false; }
   void set_joinable(const std::string& filesystem_name, bool joinable) override {
     node_.run_operation(1, [&](size_t) { cluster_.set_joinable(filesystem_name, joinable); });
   }

@@ -73,6 +73,7 @@ enum class Finding : uint8_t {
   kPossiblyDeleted,
   kLeaked,
   kInodeReused,
+  kMtimeUncertain,
 };
 
 enum class Severity : uint8_t {

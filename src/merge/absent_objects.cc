@@ -54,21 +54,42 @@ LossMarker parse_loss_marker(const std::string& text) {
 }
 
 bool is_backtrace_object(const DataObject& object, int64_t pool) {
-  return object.index == 0 && object.pool == pool && object.rados_namespace.empty();
+  return can_hold_backtrace(object) && object.pool == pool;
 }
 
-BacktraceObject classify_backtrace_object(const InodeEvidence& evidence, int64_t pool,
-                                          const Settings& settings) {
-  if (absl::c_any_of(evidence.data_objects,
-                     [&](const DataObject& object) { return is_backtrace_object(object, pool); })) {
-    return BacktraceObject::kPresent;
-  }
+// Neither a client nor an MDS leaves such an object: a write gives it data, and a truncation a truncate_seq.
+bool is_recreated_object(const DataObject& object, const InodeEvidence& evidence) {
+  return !was_written(object) && object.stat->truncate_sequence == 0 &&
+         absl::c_none_of(evidence.backtraces,
+                         [&](const OwnBacktrace& backtrace) { return backtrace.object_pool == object.pool; });
+}
+
+BacktraceObject classify_absent_backtrace_object(const InodeEvidence& evidence, int64_t pool,
+                                                 const Settings& settings) {
   if (evidence.has_pending_backtrace || evidence.stored_primaries.empty()) return BacktraceObject::kUnwritten;
   // The MDS writes the copy in the first data pool together with the backtrace in the file's own pool.
   const bool has_copy = absl::c_any_of(
       evidence.backtraces, [&](const OwnBacktrace& backtrace) { return backtrace.inode_pool == pool; });
   return has_copy || settings.incomplete_journal_ranks.empty() ? BacktraceObject::kLost
                                                                : BacktraceObject::kAbsent;
+}
+
+// Sets backtrace_object and is_first_object_recreated.
+void classify_backtrace_object(const InodeEvidence& evidence, const Settings& settings,
+                               IncompleteFile& file) {
+  const cephfs::FileLayout layout = expand_layout(file.layout);
+  const auto first = absl::c_find_if(evidence.data_objects, [&](const DataObject& object) {
+    return is_backtrace_object(object, layout.pool);
+  });
+  const bool exists = first != evidence.data_objects.end();
+  const bool holds_contents = exists && file.size > 0 && is_in_layout(*first, layout);
+  file.is_first_object_recreated = holds_contents && is_recreated_object(*first, evidence);
+  if (!exists || file.is_first_object_recreated) {
+    file.backtrace_object = classify_absent_backtrace_object(evidence, layout.pool, settings);
+  } else if (holds_contents && !file.has_loss_marker && settings.may_have_emptied_files &&
+             absl::c_none_of(evidence.data_objects, was_written)) {
+    file.backtrace_object = BacktraceObject::kEmptied;
+  }
 }
 
 // Returns how many of the first `file_size` bytes of a file are in object `index`.
@@ -92,17 +113,17 @@ std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence
   IncompleteFile file{
       .layout = resolution.file.layout,
       .size = resolution.file_type == DT_REG && !is_inline ? resolution.file.size : 0,
-      .backtrace_object = classify_backtrace_object(evidence, layout.pool, settings),
       .has_loss_marker = absl::c_any_of(evidence.backtraces, [&](const OwnBacktrace& backtrace) {
         return backtrace.has_loss_marker && backtrace.object_pool == layout.pool;
       })};
+  classify_backtrace_object(evidence, settings, file);
   const bool has_backtrace_object = file.backtrace_object == BacktraceObject::kPresent;
   const uint64_t object_count = file.size > 0 ? cephfs::get_object_count(layout, file.size) : 0;
   for (const DataObject& object : evidence.data_objects) {
-    if (is_in_layout(object, layout) && object.index < object_count &&
-        (!file.has_loss_marker || was_written(object) || !is_backtrace_object(object, layout.pool))) {
+    const bool counts_as_absent = is_backtrace_object(object, layout.pool) && !was_written(object) &&
+                                  (file.has_loss_marker || !has_backtrace_object);
+    if (is_in_layout(object, layout) && object.index < object_count && !counts_as_absent)
       file.object_indexes.push_back(object.index);
-    }
   }
   if (has_backtrace_object && file.object_indexes.size() == object_count) return std::nullopt;
   return file;
@@ -111,7 +132,9 @@ std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence
 std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
                                                    absl::FunctionRef<bool(uint64_t)> is_in_damaged_pg,
                                                    std::string_view stored_marker) {
-  if (file.size == 0) return std::nullopt;
+  if (!file.may_have_finding()) return std::nullopt;
+  if (file.size == 0)
+    return FindingNote{Finding::kPossiblyDeleted, "it has no object, as after its deletion or replacement"};
   const cephfs::FileLayout layout = expand_layout(file.layout);
   const BacktraceObject first = file.backtrace_object;
   const uint64_t examined_count =

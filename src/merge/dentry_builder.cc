@@ -188,6 +188,13 @@ cephfs::Dentry build_remote_dentry(const PutRemote& change, cephfs::Dentry sourc
   return source;
 }
 
+void set_alternate_name(std::string alternate_name, cephfs::Dentry& dentry) {
+  dentry.alternate_name = std::move(alternate_name);
+  if (dentry.alternate_name.empty() || (!dentry.has_legacy_marker && dentry.envelope.version >= 2)) return;
+  dentry.has_legacy_marker = false;
+  dentry.envelope = cephfs::Dentry{}.envelope;
+}
+
 void apply_ownership(const Ownership& ownership, cephfs::Inode& inode) {
   inode.uid = ownership.uid;
   inode.gid = ownership.gid;

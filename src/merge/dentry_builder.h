@@ -17,6 +17,8 @@ cephfs::Dentry build_remote_dentry(const PutRemote& change, cephfs::Dentry sourc
 cephfs::Dentry build_snapshot_dentry(const SnapshotCopy& copy, std::optional<cephfs::Dentry> source,
                                      const Settings& settings);
 
+// Raises the encoding of `dentry` if it has no field for `alternate_name`.
+void set_alternate_name(std::string alternate_name, cephfs::Dentry& dentry);
 void apply_ownership(const Ownership& ownership, cephfs::Inode& inode);
 void apply_statistics(const UpdateStatistics& change, cephfs::Dentry& dentry);
 

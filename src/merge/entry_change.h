@@ -58,8 +58,9 @@ struct PutPrimary {
   std::optional<CompactLayout> directory_layout;
   std::vector<cephfs::SnapInfo> restored_snapshots;
   std::optional<SnapshotEdit> snapshots;
+  DentrySource replaced_link;  // The inode's own hard link of this name, which has its alternate name.
   NSREBUILD_FIELDS(name, inode, file_type, usage, is_repair, source, version, link_count, is_renamed, first,
-                   file, dir_hash, directory_layout, restored_snapshots, snapshots)
+                   file, dir_hash, directory_layout, restored_snapshots, snapshots, replaced_link)
 };
 
 struct PutRemote {

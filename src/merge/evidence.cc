@@ -1,6 +1,7 @@
 #include "merge/evidence.h"
 
 #include <algorithm>
+#include <ratio>
 
 namespace nsrebuild::merge {
 namespace {
@@ -23,8 +24,17 @@ cephfs::NestStat make_file_rstat(uint64_t size) {
   return {.byte_count = static_cast<int64_t>(size), .file_count = 1};
 }
 
+// An MDS raises change_attr with each update, and gave inodes a higher backtrace_version before they had
+// btime.
+bool is_injected(const cephfs::Inode& inode) {
+  return inode.btime == cephfs::Time{} && inode.change_attr == 0 &&
+         (inode.number == cephfs::kRootInode
+              ? inode.version == 1
+              : cephfs::is_regular_inode(inode.number) && inode.backtrace_version == 1);
+}
+
 uint32_t get_inode_flags(const cephfs::Inode& inode) {
-  uint32_t flags = 0;
+  uint32_t flags = is_injected(inode) ? InodeSummary::kInjected : 0U;
   if (inode.truncate_pending != 0) flags |= InodeSummary::kTruncatePending;
   if (inode.is_regular_file() && !inode.client_ranges.empty()) flags |= InodeSummary::kOpenForWriting;
   if (inode.truncate_from != 0) flags |= InodeSummary::kTruncateUntrimmed;
@@ -57,6 +67,15 @@ void summarize_snap_realm(const cephfs::InodeStore& store, InodeSummary& summary
   versions.is_global = (realm.flags & cephfs::kSnapRealmParentIsGlobal) != 0;
   if (!summary.directory) return;
   for (const auto& [snap_id, snapshot] : realm.snapshots) summary.directory->snapshots.push_back(snapshot);
+}
+
+OpenFileSummary summarize_open_file(const cephfs::Inode& inode) {
+  const auto to_nanoseconds = [](cephfs::Time time) {
+    return uint64_t{time.seconds} * std::nano::den + time.nanoseconds;
+  };
+  OpenFileSummary file{to_nanoseconds(inode.mtime), to_nanoseconds(inode.ctime), inode.time_warp_seq != 0};
+  for (const auto& [id, range] : inode.client_ranges) file.writer_ids.push_back(id);
+  return file;
 }
 
 VersionSummary summarize_old_inodes(const cephfs::Dentry& dentry) {
@@ -156,6 +175,7 @@ InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
     summary.directory->xattr_version = inode.xattr_version;
   }
   summary.birth_seconds = inode.btime.seconds;
+  if ((summary.flags & InodeSummary::kOpenForWriting) != 0) summary.open_file = summarize_open_file(inode);
   if (inode.is_symlink()) summary.symlink_target = dentry.store.symlink_target;
   summary.first = std::max(dentry.first, cephfs::kFirstSnapId);
   if (!dentry.store.snap_blob.empty() || !dentry.store.old_inodes.empty())

@@ -9,9 +9,9 @@
 
 namespace nsrebuild::merge {
 
-// Sorts evidence.data_objects, and returns the indexes of those whose `stat` is missing but needed. For a
-// file that agrees with its attributes, those are only the last object set that holds data. The caller reads
-// those objects, removes the ones that do not exist, and repeats until nothing is returned.
+// Sorts evidence.data_objects, and returns the indexes of those whose `stat` is missing or incomplete but
+// needed. For a file that agrees with its attributes, those are only the last object set that holds data. The
+// caller reads those objects, removes the ones that do not exist, and repeats until nothing is returned.
 std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& settings);
 
 // Whether any data object is known to be nonempty.

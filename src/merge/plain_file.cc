@@ -192,7 +192,8 @@ bool PlainFile::is_consistent(const Settings& settings) const {
          dentry_.pool == settings.data_pools.front() && first_object_.pool == dentry_.pool &&
          first_object_.parent == parent && first_object_.version <= dentry_.version &&
          first_object_.name == dentry_.address.name && cephfs::is_valid_dentry_name(dentry_.address.name) &&
-         absl::c_all_of(other_objects_, is_in_layout);
+         absl::c_all_of(other_objects_, is_in_layout) &&
+         (first_object_.stat.size > 0 || dentry_.size == 0 || !settings.may_have_emptied_files);
 }
 
 bool PlainFile::is_intact() {

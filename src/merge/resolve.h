@@ -10,6 +10,9 @@ namespace nsrebuild::merge {
 // list_needed_stats(evidence) must have returned nothing.
 Resolution resolve_inode(const InodeEvidence& evidence, const Settings& settings);
 
+// The layout of a directory after the repair. Its pool is -1 if it sets none.
+CompactLayout get_directory_layout(const Resolution& resolution);
+
 // Whether the inode is a file with one correct dentry, a matching backtrace and no claim from another
 // source. Nearly all inodes are, and later stages do not hear of them.
 bool is_intact_file(const Resolution& resolution);

@@ -28,7 +28,7 @@ struct DisplacedInode {
 std::vector<DisplacedInode> split_reused_number(InodeEvidence& evidence, const Settings& settings);
 InodeEvidence make_renumbered_evidence(DisplacedInode displaced, InodeNumber former_number,
                                        InodeNumber new_number);
-void add_reuse_findings(const InodeEvidence& evidence, Resolution& resolution);
+void add_reuse_findings(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution);
 
 // Applies the verdicts of kind kReparented to `resolution`, and removes them. Returns whether its location
 // changed.

@@ -32,8 +32,14 @@ struct Settings {
   // By id, the names of the pools that could be data pools but are not in the MDS map.
   std::map<int64_t, std::string> detached_pools;
   std::vector<uint32_t> incomplete_journal_ranks;  // The planner sets these from kIncompleteJournalsDataset.
+  bool has_inline_data = false;  // The MDS map enables inline data, or the planner has found a file with it.
+  // The planner sets it if a lost journal entry may have deleted a file that snapshots use. The MDS then
+  // keeps object 0, and removes its data.
+  bool may_have_emptied_files = false;
+  uint64_t max_file_size = uint64_t{1} << 40;  // From the MDS map.
   NSREBUILD_FIELDS(metadata_pool, data_pools, ranks, pool_snap_sequence, prefer_dentries, infer_owners,
-                   pool_snapshots, filesystem_name, inactive_ranks, detached_pools, incomplete_journal_ranks)
+                   pool_snapshots, filesystem_name, inactive_ranks, detached_pools, incomplete_journal_ranks,
+                   has_inline_data, may_have_emptied_files, max_file_size)
 };
 
 }  // namespace nsrebuild::merge

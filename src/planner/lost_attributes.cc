@@ -40,8 +40,11 @@ void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor
   if (has_ancestor(chain, &DirectoryRow::is_encrypted)) {
     findings.notes.push_back({.finding = Finding::kEncryptionContextLost, .lost_bytes = record.size});
   }
+  if (record.file_type == DT_REG && record.size == 0 && emitter.get_settings().has_inline_data)
+    findings.notes.push_back(
+        {Finding::kDataUncertain, "it may have had inline data, which was in its dentry"});
   // A hard link in one user's directory may name another user's file.
-  if (!emitter.get_settings().infer_owners || !request.has_one_name ||
+  if (!emitter.get_settings().infer_owners || !request.has_one_name || findings.keeps_attributes ||
       has_finding(findings, Finding::kLinkPromoted))
     return;
   if (const std::optional<merge::Ownership> owner = infer_file_owner(chain)) {
@@ -58,6 +61,8 @@ bool starts_inaccessible_subtree(const merge::FindingGroup& findings, std::span<
   }
   if (!has_finding(findings, Finding::kAttributesLost) || has_finding(findings, Finding::kOwnerInferred))
     return false;
+  // The default of cephfs-data-scan is 0755.
+  if (findings.keeps_attributes && findings.record.file_type == DT_DIR) return false;
   return findings.record.inode == cephfs::kRootInode ||
          (!chain.empty() && chain.back().inode == cephfs::kRootInode &&
           !has_ancestor(chain, &DirectoryRow::is_root_only));

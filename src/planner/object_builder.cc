@@ -45,13 +45,12 @@ const merge::PutSnapshotDentry* find_snapshot_copy(const Edit& edit) {
   return snapshot != nullptr && snapshot->copy ? snapshot : nullptr;
 }
 
-// Returns the stored dentry that `edit` copies, unless it is a base inode.
-const merge::DentryAddress* find_source_address(const Edit& edit) {
-  const merge::DentrySource* source = nullptr;
-  if (const auto* primary = std::get_if<merge::PutPrimary>(&edit)) source = &primary->source;
-  if (const auto* remote = std::get_if<merge::PutRemote>(&edit)) source = &remote->source;
-  if (const merge::PutSnapshotDentry* snapshot = find_snapshot_copy(edit)) source = &snapshot->copy->source;
-  return source != nullptr && source->address && source->address->parent != 0 ? &*source->address : nullptr;
+std::vector<const merge::DentrySource*> list_sources(const Edit& edit) {
+  if (const auto* primary = std::get_if<merge::PutPrimary>(&edit))
+    return {&primary->source, &primary->replaced_link};
+  if (const auto* remote = std::get_if<merge::PutRemote>(&edit)) return {&remote->source};
+  if (const merge::PutSnapshotDentry* snapshot = find_snapshot_copy(edit)) return {&snapshot->copy->source};
+  return {};
 }
 
 std::optional<ValueChange> compare_values(const std::string* prior, std::optional<std::string> planned) {
@@ -93,7 +92,10 @@ class ObjectBuilder {
   }
   void operator()(const merge::PutPrimary& edit) {
     if (edit.snapshots && edit.snapshots->is_first_inferred) inferred_heads_.insert(edit.name);
-    put_head(edit.name, merge::build_primary_dentry(edit, read_source(edit.source), settings_), edit.version);
+    Dentry dentry = merge::build_primary_dentry(edit, read_source(edit.source), settings_);
+    if (std::optional<Dentry> link = read_source(edit.replaced_link))
+      merge::set_alternate_name(std::move(link->alternate_name), dentry);
+    put_head(edit.name, std::move(dentry), edit.version);
   }
   void operator()(const merge::PutRemote& edit) {
     if (edit.resets_first) inferred_heads_.insert(edit.name);
@@ -158,7 +160,14 @@ class ObjectBuilder {
                             address.name);
   }
 
+  // A client lists a case-insensitive directory by its alternate names, and fails on an empty one.
+  void complete_alternate_name(std::string_view name, Dentry& dentry) const {
+    if (fragment_ != nullptr && fragment_->has_character_map && dentry.alternate_name.empty())
+      merge::set_alternate_name(std::string(name), dentry);
+  }
+
   void put_head(const std::string& name, Dentry dentry, uint64_t version) {
+    complete_alternate_name(name, dentry);
     heads_[name] = std::move(dentry);
     max_version_ = std::max(max_version_, version);
     has_new_heads_ = true;
@@ -218,6 +227,7 @@ class ObjectBuilder {
       for (size_t index = 0; index < disjoint.copies.size(); ++index) {
         const merge::SnapshotCopy& copy = *copies_.at(name)[index];
         Dentry dentry = merge::build_snapshot_dentry(copy, read_source(copy.source), settings_);
+        complete_alternate_name(name, dentry);
         for (const merge::SnapRange range : disjoint.copies[index]) {
           dentry.first = range.first;
           planned_values_[format_dentry_key(name, range.last)] = cephfs::encode_dentry(dentry);
@@ -310,9 +320,11 @@ void request_prior_contents(const ObjectWork& work, const merge::Settings& setti
       request.omap_keys.push_back(std::move(*key));
     if (const merge::PutSnapshotDentry* snapshot = find_snapshot_copy(edit))
       request.omap_keys.push_back(format_dentry_key(snapshot->name));
-    if (const merge::DentryAddress* source = find_source_address(edit)) {
-      reads.get_request(get_dirfrag_object(settings.metadata_pool, {source->parent, source->frag}))
-          .omap_keys.push_back(format_dentry_key(source->name));
+    for (const merge::DentrySource* source : list_sources(edit)) {
+      const std::optional<merge::DentryAddress>& address = source->address;
+      if (!address || address->parent == 0) continue;  // A base inode is in the target object.
+      reads.get_request(get_dirfrag_object(settings.metadata_pool, {address->parent, address->frag}))
+          .omap_keys.push_back(format_dentry_key(address->name));
     }
   }
 }

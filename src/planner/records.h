@@ -149,7 +149,8 @@ struct FragmentEdit {
   uint64_t min_version = 0;
   uint64_t dirstat_version = 0;  // Of the directory's inode.
   uint64_t rstat_version = 0;
-  NSREBUILD_FIELDS(role, stored, min_version, dirstat_version, rstat_version)
+  bool has_character_map = false;  // Of the directory.
+  NSREBUILD_FIELDS(role, stored, min_version, dirstat_version, rstat_version, has_character_map)
 };
 struct XattrEdit {
   InodeNumber directory = 0;  // ObjectChange::directory

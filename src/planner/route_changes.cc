@@ -70,6 +70,7 @@ class DirectoryRouter {
       edit.dirstat_version = resolution_.summary->directory->dirstat.version;
       edit.rstat_version = resolution_.summary->directory->rstat.version;
     }
+    edit.has_character_map = make_directory_row(resolution_).has_character_map();
     emitter_.emit_object_edit(get_target(frag), std::move(edit));
   }
 

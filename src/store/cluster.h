@@ -117,6 +117,8 @@ class Cluster {
   virtual std::vector<FilesystemInfo> list_filesystems() = 0;
   // Throws Error with ExitCode::kRefused, naming the existing filesystems, if there is none called `name`.
   virtual FilesystemInfo get_filesystem(const std::string& name);
+  // The MDS map's flag inline_data.
+  virtual bool query_inline_data(const std::string& filesystem_name) = 0;
   // Making a filesystem joinable also reverts `fs set down true`, under which every rank would stop again.
   virtual void set_joinable(const std::string& filesystem_name, bool joinable) = 0;
   virtual void set_max_mds(const std::string& filesystem_name, int32_t max_mds) = 0;

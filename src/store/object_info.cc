@@ -48,6 +48,13 @@ bool names_head(FieldReader reader) {
   return reader.read_integer<uint64_t>() == kHeadSnapId;
 }
 
+// `reader` is at an osd_reqid_t. Returns 0 unless its entity is a client.
+uint64_t read_client_id(FieldReader reader) {
+  constexpr uint8_t kClientEntityType = 8;
+  reader.skip_bytes(2 + sizeof(uint32_t));  // versions, payload length
+  return reader.read_integer<uint8_t>() == kClientEntityType ? reader.read_integer<uint64_t>() : 0;
+}
+
 }  // namespace
 
 std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
@@ -65,8 +72,10 @@ std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
   reader.read_integer<uint64_t>();  // version, before its epoch
   const auto write_epoch = reader.read_integer<uint32_t>();
   reader.skip_bytes(kEversionSize);  // prior_version
-  reader.skip_structure();           // last_reqid
-  ObjectInfo info{.size = reader.read_integer<uint64_t>(), .write_epoch = write_epoch};
+  const uint64_t writer_id = read_client_id(reader);
+  reader.skip_structure();  // last_reqid
+  ObjectInfo info{
+      .size = reader.read_integer<uint64_t>(), .write_epoch = write_epoch, .writer_id = writer_id};
   info.mtime_ns = uint64_t{reader.read_integer<uint32_t>()} * std::nano::den;
   info.mtime_ns += reader.read_integer<uint32_t>();
   if (is_head) {

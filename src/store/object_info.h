@@ -13,6 +13,7 @@ struct ObjectInfo {
   uint64_t mtime_ns = 0;
   uint32_t truncate_sequence = 0;
   uint32_t write_epoch = 0;
+  uint64_t writer_id = 0;  // The global id of the last writer, or 0 if that was a daemon.
 };
 
 // nullopt if `bytes` is truncated or has an incompatible encoding. Does not allocate or throw.

@@ -127,6 +127,12 @@ class RadosCluster : public Cluster {
     return info;
   }
 
+  // The JSON form of an MDS map omits this flag.
+  bool query_inline_data(const std::string& filesystem_name) override {
+    return run_command({{"prefix", "fs get"}, {"fs_name", filesystem_name}}).find("\ninline_data\tenabled") !=
+           std::string::npos;
+  }
+
   void set_joinable(const std::string& filesystem_name, bool joinable) override {
     const auto set_flag = [&](const char* name, bool value) {
       run_command({{"prefix", "fs set"},

@@ -39,6 +39,12 @@ class FindingTest : public ::testing::Test {
     EXPECT_EQ(fs.verify_tree().digest, report.digest);
   }
 
+  // The journal of write_journal starts with a reset, which may have discarded entries. This one does not.
+  void write_complete_journal(const cephfs::MetaBlob& metablob = {}) {
+    fs.write_log(cephfs::get_journal_inode(0),
+                 {cephfs::encode_journal_event({cephfs::UpdateEvent{.metablob = metablob}})});
+  }
+
   InodeNumber find_inode(const std::string& path) const {
     return tree.contains(path) ? tree.at(path).get_inode_number() : 0;
   }

@@ -23,6 +23,14 @@ TEST(ObjectInfoTest, DecodesARealRecordAndRejectsEveryPrefix) {
     EXPECT_FALSE(decode_object_info(record.substr(0, size))) << size;
 }
 
+TEST(ObjectInfoTest, NamesTheLastWriterOnlyIfItIsAClient) {
+  std::string record = boost::algorithm::unhex(std::string(kRecordHex));
+  EXPECT_EQ(decode_object_info(record).value().writer_id, 0x11a3);
+  constexpr char kMdsEntityType = 2;
+  record[record.find("\x08\xa3\x11")] = kMdsEntityType;
+  EXPECT_EQ(decode_object_info(record).value().writer_id, 0);
+}
+
 TEST(ObjectInfoTest, CloneHasASnapshotListInPlaceOfTheLockHolder) {
   std::string record = boost::algorithm::unhex(std::string(kRecordHex));
   record.replace(record.find("\xfe\xff"), 8, boost::algorithm::unhex(std::string("0200000000000000")));

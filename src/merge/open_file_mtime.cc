@@ -1,0 +1,60 @@
+#include "merge/open_file_mtime.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "merge/file_layout.h"
+
+namespace nsrebuild::merge {
+namespace {
+
+bool holds_file_data(const DataObject& object, const InodeSummary& summary) {
+  return object.stat && object.stat->size > 0 && is_in_layout(object, expand_layout(summary.layout));
+}
+
+// Setting the times also sets the ctime, so only a write after the ctime is known to follow it.
+bool has_unrecorded_mtime(const DataObject& object, const InodeSummary& summary) {
+  const OpenFileSummary& file = *summary.open_file;
+  return holds_file_data(object, summary) &&
+         object.stat->mtime_ns > (file.has_explicit_mtime ? file.ctime_ns : file.mtime_ns);
+}
+
+// Object 0 also receives backtraces, and the xattrs of cephfs-data-scan, which is a client too.
+bool is_last_write_of_data(const DataObject& object, const OpenFileSummary& file) {
+  return !can_hold_backtrace(object) ||
+         absl::c_linear_search(file.writer_ids, object.stat->writer_id.value_or(0));
+}
+
+}  // namespace
+
+bool may_have_lost_close(const InodeSummary* summary, const Settings& settings) {
+  return summary != nullptr && summary->open_file && !settings.incomplete_journal_ranks.empty();
+}
+
+std::optional<size_t> find_unknown_writer(const std::vector<DataObject>& objects,
+                                          const InodeSummary& summary) {
+  const auto found = absl::c_find_if(objects, [&](const DataObject& object) {
+    return can_hold_backtrace(object) && has_unrecorded_mtime(object, summary) && !object.stat->writer_id;
+  });
+  return found == objects.end() ? std::nullopt : std::optional<size_t>(found - objects.begin());
+}
+
+void resolve_open_file_mtime(const std::vector<DataObject>& objects, Resolution& resolution) {
+  const InodeSummary& summary = *resolution.summary;
+  uint64_t& write_mtime_ns = resolution.file.mtime_ns;
+  uint64_t newest_mtime_ns = 0;
+  for (const DataObject& object : objects) {
+    if (!holds_file_data(object, summary)) continue;
+    newest_mtime_ns = std::max(newest_mtime_ns, object.stat->mtime_ns);
+    if (has_unrecorded_mtime(object, summary) && is_last_write_of_data(object, *summary.open_file))
+      write_mtime_ns = std::max(write_mtime_ns, object.stat->mtime_ns);
+  }
+  // A rename, link or chmod raises the ctime without recording the client's writes. So a write before the
+  // ctime may still be later than the call that set the mtime.
+  if (newest_mtime_ns <= std::max(write_mtime_ns, summary.open_file->mtime_ns)) return;
+  resolution.findings.push_back(
+      {Finding::kMtimeUncertain,
+       fmt::format("its last write was no later than {}", round_up_seconds(make_time(newest_mtime_ns)))});
+}
+
+}  // namespace nsrebuild::merge
