@@ -13,6 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kSpecFile = "cluster.json";
+// In a monitor's data directory: the address that its monitor map has.
+constexpr const char* kMonitorAddressFile = "lab_address";
 // A UNIX socket path has at most 107 bytes, and the admin sockets are in run/.
 constexpr size_t kMaxDirectoryLength = 85;
 
@@ -25,6 +27,11 @@ std::string read_first_line(const fs::path& path) {
   std::string line;
   std::getline(std::ifstream(path), line);
   return line;
+}
+
+void write_configuration(const ClusterSpec& spec, const fs::path& directory) {
+  write_file(directory / "ceph.conf", format_ceph_conf(spec, directory));
+  write_file(directory / kSpecFile, nlohmann::json(spec).dump(2));
 }
 
 }  // namespace
@@ -51,8 +58,7 @@ Host Host::create_directory(const fs::path& directory, const ClusterSpec& spec) 
   }
   fs::create_directories(path / "run");
   fs::create_directories(path / "log");
-  write_file(path / "ceph.conf", format_ceph_conf(spec, fs::canonical(path)));
-  write_file(path / kSpecFile, nlohmann::json(spec).dump(2));
+  write_configuration(spec, fs::canonical(path));
   return Host(path);
 }
 
@@ -64,6 +70,30 @@ Host::Host(const fs::path& directory) {
   }
   directory_ = fs::canonical(directory);
   spec_ = nlohmann::json::parse(std::ifstream(directory_ / kSpecFile));
+}
+
+void Host::set_monitor_address(const std::string& address) {
+  spec_.monitor_addresses = {address};
+  write_configuration(spec_, directory_);
+}
+
+void Host::update_monitor_map() const {
+  const Daemon monitor{"mon", 0};
+  const std::string& address = spec_.monitor_addresses.front();
+  const fs::path address_file = directory_ / monitor.get_name() / kMonitorAddressFile;
+  if (read_first_line(address_file) == address) return;
+  const fs::path monmap = directory_ / "run" / (monitor.get_name() + ".monmap");
+  const auto run_monitor = [&](const char* option) {
+    CommandLine command_line = make_command_line(monitor);
+    command_line.insert(command_line.end(), {option, monmap});
+    run_tool(command_line, get_log_file(monitor));
+  };
+  run_monitor("--extract-monmap");
+  run_tool({"monmaptool", "--rm", monitor.get_id(), monmap}, get_log_file(monitor));
+  run_tool({"monmaptool", "--addv", monitor.get_id(), fmt::format("[v2:{}]", address), monmap},
+           get_log_file(monitor));
+  run_monitor("--inject-monmap");
+  write_file(address_file, address);
 }
 
 void Host::create_keyring(const std::vector<Daemon>& daemons) const {
@@ -100,6 +130,7 @@ void Host::format_daemon(const Daemon& daemon) const {
     run_tool(monmaptool, get_log_file(daemon));
     command_line.insert(command_line.end(), {"--mkfs", "--monmap", monmap});
     run_tool(command_line, get_log_file(daemon));
+    write_file(data_directory / kMonitorAddressFile, spec_.monitor_addresses.at(daemon.index));
   } else if (daemon.type == "osd") {
     command_line.insert(command_line.end(), {"--mkfs", "--no-mon-config", "--osd-uuid", generate_uuid()});
     run_tool(command_line, get_log_file(daemon));

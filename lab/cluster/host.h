@@ -43,6 +43,10 @@ class Host {
   const ClusterSpec& get_spec() const { return spec_; }
   const std::filesystem::path& get_directory() const { return directory_; }
   ConnectionOptions get_connection_options() const { return {.conf_path = directory_ / "ceph.conf"}; }
+  // Rewrites cluster.json and ceph.conf for a cluster with one monitor. No daemon may be running.
+  void set_monitor_address(const std::string& address);
+  // Gives the stopped monitor's map the configured address, if the map has another, as in a restored copy.
+  void update_monitor_map() const;
 
   // Writes keys for client.admin and `daemons`. The monitors import them when they are formatted.
   void create_keyring(const std::vector<Daemon>& daemons) const;

@@ -23,19 +23,27 @@ bool is_port_free(uint16_t port) {
   const sockaddr_in address{
       .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
   const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  // As for the monitor, a connection in TIME_WAIT does not occupy the port.
+  const int enabled = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   const bool is_free = bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
   close(descriptor);
   return is_free;
 }
 
-uint16_t find_free_port() {
+uint16_t get_monitor_port(const ClusterSpec& spec) {
+  const std::string& address = spec.monitor_addresses.front();
+  return static_cast<uint16_t>(std::stoi(address.substr(address.rfind(':') + 1)));
+}
+
+std::string find_free_address(const ClusterSpec& spec) {
   std::random_device random;
   uint16_t port = 0;
   wait_until("a loopback port is free", [&] {
     port = std::uniform_int_distribution(kFirstMonitorPort, kLastMonitorPort)(random);
     return is_port_free(port);
   });
-  return port;
+  return fmt::format("{}:{}", spec.bind_address, port);
 }
 
 std::vector<Daemon> list_daemons(const ClusterSpec& spec, const DaemonSelection& selection) {
@@ -63,10 +71,28 @@ void require_running(const Host& host, const std::vector<Daemon>& daemons) {
 // A client that finds no monitor listening backs off for seconds, so the first connection waits for this.
 void start_monitor(const Host& host) {
   const Daemon monitor{"mon", 0};
-  const std::string& address = host.get_spec().monitor_addresses.front();
-  const auto port = static_cast<uint16_t>(std::stoi(address.substr(address.rfind(':') + 1)));
   host.start_daemon(monitor);
-  wait_until("the monitor listens", [&] { return !is_port_free(port); });
+  wait_until("the monitor listens", [&] {
+    require_running(host, {monitor});
+    return !is_port_free(get_monitor_port(host.get_spec()));
+  });
+}
+
+void restart_monitor(Host& host) {
+  const ClusterSpec& spec = host.get_spec();
+  if (!std::filesystem::exists(host.get_connection_options().conf_path) ||
+      !is_port_free(get_monitor_port(spec))) {
+    for (const Daemon& daemon : list_daemons(spec, {})) {
+      if (host.is_daemon_running(daemon)) {
+        throw Error(fmt::format("the monitor needs a new port, but {} is running; stop the cluster first",
+                                daemon.get_name()),
+                    ExitCode::kRefused);
+      }
+    }
+    host.set_monitor_address(find_free_address(spec));
+  }
+  host.update_monitor_map();
+  start_monitor(host);
 }
 
 void bootstrap_cluster(const Host& host) {
@@ -112,7 +138,7 @@ Host create_local_cluster(const std::filesystem::path& directory, ClusterSpec sp
                 ExitCode::kUsage);
   }
   spec.fsid = generate_uuid();
-  spec.monitor_addresses = {fmt::format("{}:{}", spec.bind_address, find_free_port())};
+  spec.monitor_addresses = {find_free_address(spec)};
   Host host = Host::create_directory(directory, spec);
   try {
     bootstrap_cluster(host);
@@ -123,11 +149,11 @@ Host create_local_cluster(const std::filesystem::path& directory, ClusterSpec sp
   return host;
 }
 
-void restart_local_daemons(const Host& host, const DaemonSelection& selection) {
+void restart_local_daemons(Host& host, const DaemonSelection& selection) {
   std::vector<Daemon> daemons = list_daemons(host.get_spec(), selection);
   std::erase_if(daemons, [&](const Daemon& daemon) { return host.is_daemon_running(daemon); });
   if (daemons.empty()) return;
-  if (daemons.front().type == "mon") start_monitor(host);
+  if (daemons.front().type == "mon") restart_monitor(host);
   MonitorClient monitor(host.get_connection_options());
   const auto get_osd_map = [&] { return monitor.run_command({{"prefix", "osd dump"}}); };
   const int previous_epoch = get_osd_map().at("epoch");

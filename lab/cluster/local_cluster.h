@@ -13,7 +13,8 @@ namespace nsrebuild::lab {
 Host create_local_cluster(const std::filesystem::path& directory, ClusterSpec spec);
 
 // Starts the selected Ceph daemons that are not running, and waits for the OSDs among them. It does not wait
-// for MDS ranks: the filesystem may be damaged or not joinable.
-void restart_local_daemons(const Host& host, const DaemonSelection& selection);
+// for MDS ranks: the filesystem may be damaged or not joinable. The monitor gets a new port if another
+// process listens on its port, or if ceph.conf is absent, as in a copy that must not share the original's.
+void restart_local_daemons(Host& host, const DaemonSelection& selection);
 
 }  // namespace nsrebuild::lab

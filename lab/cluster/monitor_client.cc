@@ -10,6 +10,7 @@ namespace nsrebuild::lab {
 namespace {
 
 constexpr const char* kMarkerKey = "nsrebuild/lab";
+constexpr const char* kUnsetFsid = "00000000-0000-0000-0000-000000000000";
 
 const char* get_pointer_or_null(const std::string& text) { return text.empty() ? nullptr : text.c_str(); }
 
@@ -26,7 +27,17 @@ MonitorClient::MonitorClient(const ConnectionOptions& options) {
   if (!options.keyring_path.empty()) rados_.conf_set("keyring", options.keyring_path.c_str());
   rados_.conf_set("client_mount_timeout", "20");
   rados_.conf_set("rados_mon_op_timeout", "60");
+  // librados accepts any cluster that answers at the monitor's address, and then overwrites the option.
+  std::string expected_fsid;
+  std::string actual_fsid;
+  check_result(rados_.conf_get("fsid", expected_fsid), "read the option fsid");
   check_result(rados_.connect(), "connect to the monitors");
+  check_result(rados_.cluster_fsid(&actual_fsid), "read the cluster's fsid");
+  if (expected_fsid != kUnsetFsid && actual_fsid != expected_fsid) {
+    throw Error(fmt::format("the monitor belongs to cluster {}, but the configuration has fsid {}",
+                            actual_fsid, expected_fsid),
+                ExitCode::kRefused);
+  }
 }
 
 nlohmann::json MonitorClient::run_command(nlohmann::json command) {

@@ -12,11 +12,13 @@ using store::ConnectionOptions;
 
 class MonitorClient {
  public:
+  // Throws an Error with ExitCode::kRefused if the configuration has an fsid, and the cluster has another.
   explicit MonitorClient(const ConnectionOptions& options);
 
   // Runs a command such as {{"prefix", "fs get"}, {"fs_name", "cephfs"}}. Returns its JSON output, or null if
   // it has none. Throws if it fails.
   nlohmann::json run_command(nlohmann::json command);
+  librados::Rados& get_rados() { return rados_; }
 
  private:
   librados::Rados rados_;
