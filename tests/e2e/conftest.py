@@ -2,12 +2,14 @@
 
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 
 pytest.register_assert_rewrite("cases", "harness")
 
 from harness.cluster import Cluster  # noqa: E402
+from harness.known_issues import mark_expected_failures  # noqa: E402
 from harness.process import BUILD_DIRECTORY  # noqa: E402
 
 
@@ -45,7 +47,14 @@ def pytest_addoption(parser):
         "--feature-seeds",
         default="0:0",
         metavar="FIRST:END",
-        help="the seeds of test_feature_workload.py, which has known failures (default: none)",
+        help="the seeds of test_feature_workload.py, whose crashes vary from run to run (default: none)",
+    )
+    parser.addoption(
+        "--crash-images",
+        type=Path,
+        default=BUILD_DIRECTORY / "crash-images",
+        metavar="DIRECTORY",
+        help="receives each feature seed's result and each failure's image (default: build/crash-images)",
     )
 
 
@@ -53,6 +62,10 @@ def pytest_generate_tests(metafunc):
     for fixture, option in (("workload_seed", "seeds"), ("feature_seed", "feature_seeds")):
         if fixture in metafunc.fixturenames:
             metafunc.parametrize(fixture, range(*map(int, metafunc.config.getoption(option).split(":"))))
+
+
+def pytest_collection_modifyitems(items):
+    mark_expected_failures(items)
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -1,15 +1,19 @@
-"""The loss checker accepts the findings of a real recovery, and fails without any one of them."""
+"""The loss checkers accept the findings of a real recovery, and fail on each missing or false one."""
 
 import dataclasses
+import posixpath
 import time
 
 from harness import damage
 from harness.evidence import Evidence
+from harness.false_losses import FalseLossChecker
 from harness.losses import LossChecker, read_findings
 from harness.objects import format_object_name
+from harness.tree import LOST_AND_FOUND
 from harness.views import HEAD, read_views
 
 SNAPSHOT = "/snapshotted/.snap/snap-000000001"
+INTACT_SNAPSHOT = "/intact/.snap/snap-000000002"
 # The unexplained differences if the findings with a code are suppressed, as (kind, path).
 DIFFERENCES_BY_CODE = {
     "attributes-lost": {("uid", "/owned/file"), ("mode", "/owned/file")},
@@ -19,6 +23,8 @@ DIFFERENCES_BY_CODE = {
     "no-backtrace": {("name in lost+found", "/lost+found/no-backtrace")},
     "snapshot-incomplete": {("missing name", f"{SNAPSHOT}/deleted")},
 }
+FILE_LOSS_CODES = ("attributes-lost", "data-missing", "link-count")
+DIRECTORY_LOSS_CODES = ("dentry-corrupt", "entries-missing", "snapshot-entries-lost", "snapshot-lost")
 
 
 def create_files(client):
@@ -26,11 +32,14 @@ def create_files(client):
         client.make_directories(f"/{directory}")
         client.write_file(f"/{directory}/file", b"data")
     client.chown("/owned/file", 1000, 1000)
+    client.make_directories("/intact")
+    client.write_file("/intact/file", b"data")
     client.write_file("/data/linked", b"data")
     client.link("/data/linked", "/owned/link")
     client.write_file("/snapshotted/deleted")
     client.sync_fs()
     client.mkdir(SNAPSHOT, 0o755)
+    client.mkdir(INTACT_SNAPSHOT, 0o755)
     client.unlink("/snapshotted/deleted")
 
 
@@ -81,3 +90,65 @@ def test_checker_fails_on_a_suppressed_finding_and_on_a_changed_tree(cluster):
         assert_unexplained(checker, findings, field, "/data/linked")
     tree["/data/new"] = entry
     assert_unexplained(checker, [], "unexpected name", "/data/new")
+
+
+def make_finding(code, severity, view, path, detail=""):
+    inode = hex(view.tree[path].inode)
+    return {"code": code, "severity": severity, "inode": inode, "path": path, "detail": detail}
+
+
+def test_checker_fails_on_a_false_loss_and_on_an_uncertain_snapshot(cluster):
+    checker = damage_and_recover(cluster)
+    findings = read_findings(cluster)
+    head, snapshot = checker.actual_views[HEAD], checker.actual_views[posixpath.basename(INTACT_SNAPSHOT)]
+    snapshots_detail = f"snapshots {snapshot.snap_id}"
+    false_findings = [
+        *(make_finding(code, "lost", head, "/intact/file") for code in FILE_LOSS_CODES),
+        *(make_finding(code, "lost", head, "/intact", snapshots_detail) for code in DIRECTORY_LOSS_CODES),
+        make_finding("snapshot-incomplete", "lost", snapshot, INTACT_SNAPSHOT),
+        make_finding("entries-missing", "lost", head, LOST_AND_FOUND),
+        make_finding("journal-damaged", "lost", head, "/", "rank 0: 0 entries salvaged"),
+    ]
+    # Damage to another rank's journal or to another directory proves none of them.
+    checker.original.journal_objects[1] = {}
+    checker.surviving.corrupt_directories.add(head.tree["/data"].inode)
+    assert FalseLossChecker(checker).list_false_findings(findings + false_findings) == false_findings
+
+    path = f"{INTACT_SNAPSHOT}/file"
+    snapshot.tree[path] = dataclasses.replace(snapshot.tree[path], uid=1)
+    findings += [
+        make_finding("snapshot-uncertain", "review", snapshot, INTACT_SNAPSHOT),
+        make_finding("snapshot-entry-inferred", "review", head, "/intact", snapshots_detail),
+        make_finding("snapshot-entry-inferred", "review", head, "/intact/file", "snapshots 999"),
+    ]
+    assert_unexplained(checker, findings, "uid", path)
+    findings.append(make_finding("snapshot-entry-inferred", "review", head, "/intact/file", snapshots_detail))
+    assert checker.classify_differences(findings)[None] == []
+
+    del checker.actual_views[posixpath.basename(INTACT_SNAPSHOT)]
+    assert_unexplained(checker, findings, "missing snapshot", INTACT_SNAPSHOT)
+
+
+def test_uncertain_findings_explain_only_times_in_range_and_names_of_their_directory(cluster):
+    """The damage loses no journal, so the recovery itself reports neither code."""
+    checker = damage_and_recover(cluster)
+    findings, head = read_findings(cluster), checker.actual_views[HEAD]
+    assert not {"mtime-uncertain", "entries-uncertain"} & {finding["code"] for finding in findings}
+
+    def assert_explained_only_by(finding, kind):
+        assert checker.classify_differences([*findings, finding])[None] == []
+        assert_unexplained(checker, findings, kind, "/intact/file")
+        for changes in ({"severity": "repaired"}, {"inode": "0x2", "path": "/other"}):
+            assert_unexplained(checker, [*findings, {**finding, **changes}], kind, "/intact/file")
+
+    entry = head.tree["/intact/file"]
+    finding = make_finding("mtime-uncertain", "review", head, "/intact/file")
+    for field in ("mtime", "ctime"):
+        head.tree["/intact/file"] = dataclasses.replace(entry, **{field: checker.crash_time})
+        assert_explained_only_by(finding, field)
+        for value in (0, getattr(entry, field) - 1, checker.crash_time + 1):
+            head.tree["/intact/file"] = dataclasses.replace(entry, **{field: value})
+            assert_unexplained(checker, [*findings, finding], field, "/intact/file")
+
+    del head.tree["/intact/file"]
+    assert_explained_only_by(make_finding("entries-uncertain", "review", head, "/intact"), "missing name")

@@ -4,8 +4,10 @@ import collections
 import dataclasses
 import errno
 import hashlib
+import math
 import posixpath
 import stat
+import time
 
 from harness.times import read_times
 from harness.tree import ALL_FIELDS, LOST_AND_FOUND, Entry, exclude_subtree, list_differences, make_entry
@@ -35,6 +37,12 @@ class View:
     root: str  # "/" or "<directory>/.snap/<name>".
     snap_id: int
     tree: dict
+
+
+def get_location(view, path):
+    """The root of a view has the parent 0."""
+    directory, name = posixpath.split(path)
+    return 0 if path == view.root else view.tree[directory].inode, name
 
 
 def compute_content_digest(data):
@@ -113,16 +121,20 @@ def merge_views(views):
 def mask_new_values(views, old_views, start_time):
     """Returns `views` without what differs between two runs of the same operations on copies of `old_views`.
 
-    That is the times after `start_time`, new inode numbers, and lost+found in new snapshots of the root.
+    That is the times from `start_time` to now, new inode numbers, and lost+found in new root snapshots.
     It is also a directory's times in a new snapshot and the root's ctime in any, which depend on when the MDS
     last gathered the fnodes.
     """
     old_inodes = {entry.inode for entry in merge_views(old_views).values()}
     new_inodes = {}
+    end_time = time.time_ns()
+    # The MDS keeps or replaces an uninitialized mtime in the future, depending on the client's caps.
+    future_inodes = {entry.inode for entry in merge_views(old_views).values() if entry.mtime > end_time}
 
     def mask_entry(entry, is_in_new_snapshot):
         threshold = 0 if is_in_new_snapshot and entry.is_directory else start_time
-        values = {field: "new" for field in TIME_FIELDS if getattr(entry, field) >= threshold}
+        limit = math.inf if entry.inode in future_inodes else end_time
+        values = {field: "new" for field in TIME_FIELDS if threshold <= getattr(entry, field) <= limit}
         if entry.inode == ROOT_INODE:
             values["ctime"] = "new"
         if entry.inode not in old_inodes:

@@ -1,0 +1,177 @@
+"""The feature workload's corrections and its rule for later use can fail. These tests need no cluster."""
+
+import collections
+import dataclasses
+import stat
+import time
+
+import pytest
+
+from harness import stock_defects
+from harness.decoding import Dentry, InodeCopy
+from harness.evidence import Evidence, select_uncommitted_copies
+from harness.later_use import LaterResult, judge_later_use
+from harness.views import HEAD, HEAD_SNAP_ID, ROOT_INODE, View, ViewEntry, mask_new_values
+
+LINKED_INODE, STRAY_DIRECTORY = 0x10000000000, 0x600
+START_TIME = time.time_ns() - 10**9
+RECORDED_TIME = START_TIME - 10**9
+YEAR_2100 = 4_102_444_800 * 10**9
+
+
+def make_views(root_time, **values):
+    entry = ViewEntry(ROOT_INODE, stat.S_IFDIR, 0o755, 0, 0, 0, 0, b"0", {}, *[root_time] * 3, *[None] * 4)
+    return {HEAD: View("/", HEAD_SNAP_ID, {"/": dataclasses.replace(entry, **values)})}
+
+
+def make_evidence(primary_parent):
+    """The root has a hard link to an inode whose primary dentry is in `primary_parent`."""
+    evidence = Evidence.__new__(Evidence)
+    root = InodeCopy(ROOT_INODE, HEAD_SNAP_ID, *[0] * 6, RECORDED_TIME, RECORDED_TIME, *[0] * 5)
+    evidence.copies = collections.defaultdict(set, {ROOT_INODE: {root}})
+    evidence.fragment_mtimes = collections.defaultdict(dict)
+    evidence.versions = {LINKED_INODE: {(primary_parent, "primary"): 1}}
+    evidence.occupants = {(ROOT_INODE, "link"): {LINKED_INODE}}
+    evidence.linked_inodes = {LINKED_INODE}
+    return evidence
+
+
+@pytest.mark.parametrize(
+    "replayed_time, recovered_time, primary_parent, is_accepted",
+    [
+        (RECORDED_TIME, START_TIME + 1, STRAY_DIRECTORY, True),
+        (START_TIME, RECORDED_TIME, STRAY_DIRECTORY, True),
+        (RECORDED_TIME, YEAR_2100, STRAY_DIRECTORY, False),
+        (START_TIME, YEAR_2100, STRAY_DIRECTORY, False),
+        (START_TIME, RECORDED_TIME + 1, STRAY_DIRECTORY, False),
+        (RECORDED_TIME, START_TIME + 1, ROOT_INODE, False),
+    ],
+    ids=["moved", "not moved", "2100", "2100 and moved by replay", "unrecorded", "no stray"],
+)
+def test_reintegration_time(replayed_time, recovered_time, primary_parent, is_accepted):
+    views, evidence = make_views(replayed_time), make_evidence(primary_parent)
+    stock_defects.correct_reintegration_times(views, make_views(recovered_time), evidence, START_TIME)
+    assert views[HEAD].tree["/"].mtime == (recovered_time if is_accepted else replayed_time)
+
+
+@pytest.mark.parametrize(
+    "fnode_time, request_time, is_committed, is_accepted",
+    [
+        (START_TIME, START_TIME, True, True),
+        (START_TIME, START_TIME, False, False),
+        (START_TIME, RECORDED_TIME, True, False),
+        (RECORDED_TIME, START_TIME, True, False),
+    ],
+    ids=["committed", "rolled back", "no request", "no fnode"],
+)
+def test_directory_time_of_a_committed_request(fnode_time, request_time, is_committed, is_accepted):
+    """The recovered root has START_TIME."""
+    views, evidence = make_views(RECORDED_TIME), make_evidence(ROOT_INODE)
+    copy = InodeCopy(LINKED_INODE, HEAD_SNAP_ID, *[0] * 6, request_time, *[0] * 6)
+    evidence.copies[LINKED_INODE] = {copy}
+    evidence.uncommitted_copies = set() if is_committed else {copy}
+    evidence.fragment_mtimes[ROOT_INODE] = {0: fnode_time}
+    evidence.dentries = {}
+    stock_defects.correct_directory_times(views, make_views(START_TIME), evidence)
+    assert views[HEAD].tree["/"].mtime == (START_TIME if is_accepted else RECORDED_TIME)
+
+
+@pytest.mark.parametrize(
+    "backtrace_time, data_time, recovered_time, is_accepted",
+    [
+        (START_TIME, RECORDED_TIME - 1, RECORDED_TIME, True),
+        (START_TIME, RECORDED_TIME + 5000, RECORDED_TIME + 5999, True),
+        (START_TIME, RECORDED_TIME + 5000, RECORDED_TIME, False),
+        (START_TIME, RECORDED_TIME - 1, RECORDED_TIME + 1, False),
+        (START_TIME - 5000, RECORDED_TIME - 1, RECORDED_TIME, False),
+    ],
+    ids=["recorded", "later write", "later write ignored", "unrecorded", "replay has another time"],
+)
+def test_mtime_of_an_empty_first_object(backtrace_time, data_time, recovered_time, is_accepted):
+    views, evidence = make_views(START_TIME), make_evidence(ROOT_INODE)
+    mtimes = {ROOT_INODE: (backtrace_time, data_time)}
+    stock_defects.correct_backtrace_mtimes(views, make_views(recovered_time), evidence, mtimes)
+    entry = views[HEAD].tree["/"]
+    assert entry.mtime == entry.ctime == (recovered_time if is_accepted else START_TIME)
+
+
+@pytest.mark.parametrize(
+    "mtime, expected", [(START_TIME, "new"), (YEAR_2100, YEAR_2100)], ids=["now", "2100"]
+)
+def test_later_use_masks_no_future_time(mtime, expected):
+    masked_views = mask_new_values(make_views(mtime), make_views(RECORDED_TIME), START_TIME)
+    assert masked_views[HEAD].tree["/"].mtime == expected
+
+
+@pytest.mark.parametrize(
+    "dirty_flags, expected_ctime",
+    [([], RECORDED_TIME), ([False], RECORDED_TIME), ([True], START_TIME)],
+    ids=["only prepared", "clean context", "committed earlier"],
+)
+def test_ctime_of_a_prepared_rename(dirty_flags, expected_ctime):
+    """A prepared rename has the ctime START_TIME, and so has one other record for each of `dirty_flags`."""
+    views, evidence = make_views(RECORDED_TIME, file_type=stat.S_IFREG, ctime=START_TIME), make_evidence(0)
+    (older,) = evidence.copies[ROOT_INODE]
+    newer = dataclasses.replace(older, version=1, ctime=START_TIME)
+    evidence.copies[ROOT_INODE].add(newer)
+    prepared = Dentry("journal 0", (STRAY_DIRECTORY, "stray"), 2, HEAD_SNAP_ID, 1, ROOT_INODE, (newer,))
+    others = [dataclasses.replace(prepared, is_dirty=is_dirty) for is_dirty in dirty_flags]
+    evidence.uncommitted_copies = select_uncommitted_copies([*others, prepared], [prepared])
+    stock_defects.correct_rolled_back_ctimes(views, evidence)
+    assert views[HEAD].tree["/"].ctime == expected_ctime
+
+
+def test_snapshot_name_needs_its_directory_inode():
+    views = make_views(0, snapshot_names=[]) | {"snap-1": make_views(0)[HEAD]}
+    names = ["_snap-1_1", "_snap-1_2", "_snap-2_1"]
+    stock_defects.correct_snapshot_names(views, make_views(0, snapshot_names=names))
+    assert views[HEAD].tree["/"].snapshot_names == ["_snap-1_1"]
+
+
+RESULTS = {
+    ".": LaterResult([], False),
+    "a": LaterResult(["size of '/file' (10000000001): 1, expected 0"], True),
+    "b": LaterResult(["size of '/file' (10000000001): 2, expected 0"], True),
+    "x": LaterResult(["MdsCrashError in add_rank FAILED ceph_assert(first)\nlog"], True, is_complete=False),
+    "y": LaterResult(["MdsCrashError in add_rank FAILED ceph_assert(second)\nlog"], True, is_complete=False),
+}
+
+
+@pytest.mark.parametrize(
+    "recovered_runs, stock_runs, is_own",
+    [
+        (".", "a", False),
+        ("a", "a", False),
+        ("aaaaaa", ".....a", False),
+        ("a...", "...", False),
+        ("aaaaaa", "......", True),
+        ("a..aaa", "......", True),
+        ("ababab", "......", True),
+        ("aaaaaa", "bbbbbb", True),
+        ("axxxxx", "......", True),
+        ("x", "x", False),
+        ("xxxxxx", "yyyyyy", True),
+    ],
+)
+def test_attribution_of_a_problem_in_later_use(recovered_runs, stock_runs, is_own):
+    """Each character is a key of RESULTS, and stands for one run."""
+    recovered, stock = ((RESULTS[key] for key in runs) for runs in (recovered_runs, stock_runs))
+    verdict = judge_later_use(lambda: next(recovered), lambda: next(stock))
+    assert bool(verdict.list_problems(is_own=True)) == is_own
+    assert [*recovered, *stock] == []
+
+
+@pytest.mark.parametrize(
+    "recovered_runs, stock_runs, expected_frequencies",
+    [
+        ("aaaaaa", "......", "[recovered 6/6, stock 0/6]"),
+        ("aaaaaa", "xxxxxx", "[recovered 6/6, stock 0/0 and 6 ended by an error]"),
+        ("aaxa.a", "x.x...", "[recovered 4/5 and 1 ended by an error, stock 0/4 and 2 ended by an error]"),
+        ("xxxxxx", "yyy...", "[recovered 6/6, stock 0/6]"),
+    ],
+)
+def test_frequency_counts_only_comparable_runs(recovered_runs, stock_runs, expected_frequencies):
+    """Without a complete stock run the problem still counts, and its text shows that it has no control."""
+    recovered, stock = ((RESULTS[key] for key in runs) for runs in (recovered_runs, stock_runs))
+    (problem,) = judge_later_use(lambda: next(recovered), lambda: next(stock)).list_problems(is_own=True)
+    assert problem.endswith(expected_frequencies)
