@@ -15,7 +15,7 @@ PREFIX ?= /usr/local
 FUZZ_SECONDS ?= 600
 NINJA = ninja -C build -j$(JOBS)
 
-.PHONY: all demo test test-ceph-18 unit-test e2e-test package install bench lint fuzz clean
+.PHONY: all demo test test-ceph-18 test-programs unit-test e2e-test package install bench lint fuzz clean
 .NOTPARALLEL:
 
 all: configure-build
@@ -34,12 +34,13 @@ test: unit-test e2e-test
 test-ceph-18:
 	tests/run-in-debian-13 make test JOBS=$(JOBS)
 
-unit-test: configure-test
+test-programs: configure-test
 	$(NINJA)
+
+unit-test: test-programs
 	tests/run-unit
 
-e2e-test: configure-test
-	$(NINJA)
+e2e-test: test-programs
 	tests/run-e2e
 
 package: configure-build

@@ -1,5 +1,6 @@
 """Fixtures and command-line options of the end-to-end tests."""
 
+import ctypes
 import re
 import shutil
 from pathlib import Path
@@ -10,7 +11,9 @@ pytest.register_assert_rewrite("cases", "harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.known_issues import mark_expected_failures  # noqa: E402
-from harness.process import BUILD_DIRECTORY  # noqa: E402
+from harness.process import BUILD_DIRECTORY, run_program  # noqa: E402
+
+CLONE_NEWNET = 0x40000000
 
 
 def pytest_addoption(parser):
@@ -72,6 +75,13 @@ def pytest_collection_modifyitems(items):
 def pytest_runtest_makereport(item):
     if (yield).get_result().failed:
         item.has_failed = True
+
+
+@pytest.fixture(scope="session", autouse=True)
+def isolate_network():
+    """Gives each worker its own loopback, if permitted, so that no cluster can take another one's ports."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
+        run_program("ip", "link", "set", "lo", "up")
 
 
 @pytest.fixture
