@@ -26,7 +26,7 @@ Control Participant::poll_control() {
   const Duration read_time = context_.runtime.get_monotonic_time();
   // A failed read restarts the observation: the coordinator's writes were probably failing too.
   const std::optional<Control> previous = std::exchange(observed_control_, std::nullopt);
-  Control control = read_control(context_);
+  Control control = late_object_remover_.read_control();
   observed_control_ = control;
   const Duration now = context_.runtime.get_monotonic_time();
   if (control != previous) unchanged_since_ = now;

@@ -1,6 +1,7 @@
 // One process's part in a job: a worker, and a term as coordinator whenever the process holds the lease.
 #pragma once
 
+#include "engine/late_object_remover.h"
 #include "engine/term.h"
 #include "engine/worker.h"
 
@@ -9,8 +10,9 @@ namespace nsrebuild::engine {
 // Not thread-safe.
 class Participant {
  public:
-  Participant(JobContext context, const Program& program, const WorkerOptions& options, bool is_agent)
-      : context_(std::move(context)),
+  Participant(const JobContext& context, const Program& program, const WorkerOptions& options, bool is_agent)
+      : late_object_remover_(context),
+        context_(context.replace_store(late_object_remover_)),
         program_(program),
         options_(options),
         wakeup_(context_.runtime.create_event()),
@@ -32,6 +34,7 @@ class Participant {
   // Returns the outcome of `request`: that it is paused, unless it has ended before.
   Outcome pause_request(std::string_view request, std::optional<uint64_t> request_number);
 
+  LateObjectRemover late_object_remover_;  // Destroyed after every thread that writes has ended.
   const JobContext context_;
   const Program& program_;
   const WorkerOptions& options_;

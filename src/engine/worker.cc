@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "engine/job_object.h"
+
 namespace nsrebuild::engine {
 namespace {
 
@@ -140,7 +142,13 @@ void Worker::send_heartbeat() {
   const std::string report = encode_record(build_report());
   lock.unlock();
   const store::ObjectId inbox = get_inbox_object(context_, info_.id);
-  context_.store.write_object({.object = inbox, .set_omap = {{get_inbox_key(info_.id), report}}});
+  store::WriteRequest write{
+      .object = inbox, .require_exists = !is_first, .set_omap = {{get_inbox_key(info_.id), report}}};
+  if (!context_.store.write_object(write).applied) {
+    if (read_control(context_).is_deleted) return;
+    write.require_exists = false;
+    context_.store.write_object(write);
+  }
   if (is_urgent) context_.store.notify_watchers(inbox, report);
   if (!is_first)
     receive_assignment(context_.store.read_object({.object = mailbox, .data = store::ByteRange{}}).data);
