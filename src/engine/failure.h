@@ -14,6 +14,8 @@ enum class FailureKind {
   kCorruptRun,   // The run is recomputed, unless it is sealed.
   kBlocklisted,  // This process ends, and the others continue the job.
   kFatal,        // The request fails.
+  // The cause may be the host's key, memory or file descriptors. Other hosts retry a task; a driver fails.
+  kHostDependent,
 };
 
 struct Failure {

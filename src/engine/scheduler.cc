@@ -18,6 +18,8 @@ constexpr int kProgressSmoothingFactor = 8;
 constexpr Duration kMinAgeForYield = std::chrono::milliseconds(100);
 // After this long, an unanswered yield request no longer counts as work for an idle thread.
 constexpr Duration kYieldTimeout = std::chrono::milliseconds(300);
+// A task that fails on this many workers that have completed other work is itself the cause.
+constexpr int kMaxExclusionsPerTask = 3;
 
 bool do_pieces_overlap(const std::deque<Piece>& left, const std::deque<Piece>& right) {
   return std::find_first_of(left.begin(), left.end(), right.begin(), right.end(),
@@ -53,6 +55,10 @@ void Scheduler::run_round() {
   const Duration now = runtime_.get_monotonic_time();
   for (Report& report : channel_.take_reports()) handle_report(report, now);
   if (stage_.is_complete()) return;
+  if (exclusion_error_ &&
+      std::ranges::none_of(workers_, [](const auto& entry) { return entry.second.is_usable(); })) {
+    throw Error(*exclusion_error_);
+  }
   const bool is_balance_due = now >= next_balance_time_;
   if (is_balance_due || !queue_.is_empty()) {
     std::vector<WorkerState*> idle_threads = list_idle_threads(now);
@@ -107,6 +113,11 @@ void Scheduler::handle_failure(const RunningAttempt& attempt, const Failure& fai
   const uint32_t task_index = attempt.ordered_pieces[attempt.piece_index].task_index;
   const std::string reason =
       fmt::format("{} on {}: {}", describe_task(stage_, task_index), worker.info.host, failure.message);
+  if (failure.kind == FailureKind::kHostDependent && !std::exchange(worker.is_excluded, true)) {
+    exclusion_error_.emplace(reason, failure.exit_code);
+    if (worker.has_commit && ++exclusion_counts_[task_index] >= kMaxExclusionsPerTask)
+      throw Error(*exclusion_error_);
+  }
   if (task_errors_.insert_or_assign(task_index, reason).second) spdlog::warn("retrying {}", reason);
   queue_.mark_failed(task_index);
   worker.retry_time = now + kRetryDelay;
@@ -133,6 +144,7 @@ void Scheduler::accept_commit(AttemptId id, Commit commit) {
       queue_.mark_splittable(piece.task_index);
     }
   }
+  workers_[attempt.worker_id].has_commit = true;
   changed_workers_.insert(attempt.worker_id);
   accept_commit_(std::move(commit));
 }
@@ -164,12 +176,13 @@ void Scheduler::remove_attempt(AttemptId id) {
 // Lists each worker's first idle thread, then each one's second, and so on: work spreads over the hosts.
 std::vector<Scheduler::WorkerState*> Scheduler::list_idle_threads(Duration now) {
   const bool has_agents = std::any_of(workers_.begin(), workers_.end(), [](const auto& entry) {
-    return entry.second.is_live && entry.second.info.is_agent;
+    return entry.second.is_usable() && entry.second.info.is_agent;
   });
   std::vector<std::pair<size_t, WorkerState*>> threads;  // The load that each thread would add to.
   for (auto& [id, worker] : workers_) {
     const bool is_preferred = id == launch_.preferred_worker;
-    if (!worker.is_live || now < worker.retry_time || (has_agents && !worker.info.is_agent && !is_preferred))
+    if (!worker.is_usable() || now < worker.retry_time ||
+        (has_agents && !worker.info.is_agent && !is_preferred))
       continue;
     for (size_t load = worker.attempt_ids.size() + worker.blocked_thread_count;
          load < worker.info.thread_count; ++load) {

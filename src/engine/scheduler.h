@@ -55,10 +55,15 @@ class Scheduler {
   struct WorkerState {
     WorkerInfo info;
     bool is_live = false;
+    bool has_commit = false;
+    bool is_excluded =
+        false;  // After a failure that may depend on its host, it gets no attempt of this stage.
     uint32_t blocked_thread_count = 0;
     uint64_t acknowledged_sequence = 0;
     Duration retry_time{};  // After a transient failure, the worker gets no attempt until then.
     std::set<AttemptId> attempt_ids;
+
+    bool is_usable() const { return is_live && !is_excluded; }
   };
 
   void handle_report(Report& report, Duration now);
@@ -91,6 +96,8 @@ class Scheduler {
   std::set<AttemptId> stalled_attempts_;
   std::map<uint32_t, int> copy_counts_;          // By task.
   std::map<uint32_t, std::string> task_errors_;  // By task: a transient error with no commit since.
+  std::map<uint32_t, int> exclusion_counts_;     // By task: the excluded workers that had committed before.
+  std::optional<Error> exclusion_error_;         // The cause of the latest exclusion.
   Duration next_balance_time_{};
   Duration mean_progress_interval_{};  // A moving average over all attempts.
 };

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -284,6 +285,11 @@ void RadosClient::throw_osd_error(int error_number, std::string_view action, std
 }
 
 RadosClientPool::RadosClientPool(const ConnectionOptions& options) {
+  // Each client has a socket for each OSD, which exceeds the usual soft limit of 1,024 file descriptors.
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
   // The first client connects alone: it initializes librados's global state, and a failure is reported once.
   clients_.push_back(std::make_unique<RadosClient>(options));
   std::vector<std::future<std::unique_ptr<RadosClient>>> pending_clients(

@@ -331,6 +331,59 @@ TEST_F(JobFaultTest, PausedAgentCostsAtMost15Seconds) {
   });
 }
 
+TEST_F(JobFaultTest, ProcessesThatResumeAfterTheDeletionLeaveNoObject) {
+  parameters_.item_count = 2'400;
+  run_script([&] {
+    auto nodes = start_agents(41);
+    nodes.back() = start_command().node;
+    // The interval is no multiple of the heartbeat interval, so each process stops at another point.
+    for (lab::SimulatedNode* node : nodes) {
+      node->get_process().pause_process();
+      simulator_.sleep_for(milliseconds(37));
+    }
+    start_agents(1);
+    wait_for_success();
+    job_.delete_job();
+    for (lab::SimulatedNode* node : nodes) node->thaw_node();
+    simulator_.sleep_for(seconds(60));
+    for (const auto& [object, contents] : store_.dump_pool(kStatePool)) ADD_FAILURE() << object.name;
+  });
+}
+
+// The parameter is the number of healthy agents.
+class BrokenAgentTest : public JobFaultTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static void fail_task(TaskContext& /*context*/) { throw store::StoreError("no capability", EPERM); }
+
+  void start_broken_agent() {
+    Program program = program_;
+    for (auto& [name, function] : program.functions) function = fail_task;
+    start_process(
+        [program](const Job& job, const WorkerOptions& options) { job.run_agent(program, options); },
+        "broken");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(HealthyAgentCount, BrokenAgentTest, testing::Values(0, 2, 8));
+
+TEST_P(BrokenAgentTest, OtherHostsRunItsTasks) {
+  run_script([&] {
+    start_broken_agent();
+    start_agents(GetParam());
+    start_command();
+    wait_for_success();
+  });
+}
+
+TEST_P(BrokenAgentTest, ErrorOnEveryHostFailsTheRequestAndNamesAHost) {
+  program_.functions["generate"] = fail_task;
+  run_script([&] {
+    start_agents(GetParam());
+    const Command& command = wait_for_command(start_command());
+    EXPECT_EQ(command.exit_code, ExitCode::kFailure);
+    EXPECT_THAT(*command.outcome, testing::ContainsRegex("on (host[0-9]|admin): no capability"));
+  });
+}
+
 TEST_F(JobFaultTest, JobResumesFromCheckpointsAfterEveryProcessCrashes) {
   run_script([&] {
     start_agents(4);
