@@ -21,8 +21,8 @@ with timestamp 0, so damage to the object that held the reset left nothing to co
 dropped. The missing fact was in Ceph's `Journaler`: it deletes the objects ahead of its write position (5 by
 default, at least 2) before it writes. So leftovers always follow absent objects, and a garbled, truncated or single
 missing object is damage inside the live stream. The case `leftovers_of_a_forced_journal_reset` asserts that gap on the
-real tool. What remains ambiguous is two or more whole objects missing directly after a reset. There the entries are
-dropped and reported, because a discarded journal's versions would beat every change made since.
+real tool. What remains ambiguous is two or more whole objects missing directly after a reset. There the
+[header's mtime decides](bug-discarded-journal-entries.md), because a discarded journal's versions would beat every change made since.
 
 **Peer updates.** A prepared update counts if its own journal commits it, and not if it rolls it back. Otherwise the
 leader's journal decides: the update counts if the leader committed the request, or if either journal has lost bytes

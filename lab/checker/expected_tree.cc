@@ -15,23 +15,32 @@ std::optional<Location> ExpectedTree::find_location(const Node& node) const {
   const uint64_t version = get_inode_version(tree.get_random(node.get_index()));
   const std::optional<Rename> rename = history_.find_rename(node);
 
-  // The highest version wins, then the strongest source, the lowest parent inode and the lowest name.
+  // The highest version wins, then the strongest source, the dentry that the own backtrace names, the lowest
+  // parent inode and the lowest name.
+  const bool has_backtrace = node.file || history_.has_backtrace_object(node.get_directory());
+  const std::string& backtrace_name = rename && rename->is_backtrace_flushed ? rename->name : name;
+  const uint64_t backtrace_parent =
+      rename && rename->is_backtrace_flushed ? rename->destination : parent.index;
   std::optional<Location> winner;
+  bool is_winner_confirmed = false;
   uint64_t winner_parent_inode = 0;
   bool has_attributes = false;
   const auto add_claim = [&](const Directory& directory, const std::string& claimed_name,
                              uint64_t claimed_version, EvidenceSource source) {
     has_attributes = has_attributes || source >= EvidenceSource::kDentry;
     const uint64_t parent_inode = get_inode_number(directory);
-    if (winner && std::tie(claimed_version, source, winner_parent_inode, winner->name) <
-                      std::tie(winner->version, winner->source, parent_inode, claimed_name)) {
+    const bool is_confirmed = source == EvidenceSource::kDentry && has_backtrace &&
+                              directory.index == backtrace_parent && claimed_name == backtrace_name;
+    if (winner &&
+        std::tie(claimed_version, source, is_confirmed, winner_parent_inode, winner->name) <
+            std::tie(winner->version, winner->source, is_winner_confirmed, parent_inode, claimed_name)) {
       return;
     }
     winner = Location{directory.index, claimed_name, claimed_version, source};
     winner_parent_inode = parent_inode;
+    is_winner_confirmed = is_confirmed;
   };
 
-  const bool has_backtrace = node.file || history_.has_backtrace_object(node.get_directory());
   if (has_backtrace && !(rename && rename->is_backtrace_flushed)) {
     add_claim(parent, name, get_backtrace_version(tree, node), EvidenceSource::kOwnBacktrace);
   }

@@ -66,6 +66,13 @@ std::string encode_journal_entry(uint64_t position, std::string_view payload) {
   return wire::encode(load_integer<uint64_t>(kSentinel, 0), payload, position);
 }
 
+bool is_partial_journal_entry(std::string_view bytes) {
+  if (!kSentinel.starts_with(bytes.substr(0, kSentinel.size()))) return false;
+  if (bytes.size() < kEntryHeaderLength) return true;
+  const size_t length = load_integer<uint32_t>(bytes, kSentinel.size());
+  return length <= kMaxJournalPayloadLength && bytes.size() < kJournalEntryOverhead + length;
+}
+
 std::map<std::string, std::string> make_journal_objects(InodeNumber inode, int64_t metadata_pool,
                                                         const std::vector<std::string>& payloads,
                                                         uint64_t position) {
@@ -82,8 +89,11 @@ std::map<std::string, std::string> make_journal_objects(InodeNumber inode, int64
   return objects;
 }
 
-JournalParser::JournalParser(uint64_t start_position, EntryHandler handler)
-    : handler_(std::move(handler)), buffer_position_(start_position), valid_end_(start_position) {}
+JournalParser::JournalParser(uint64_t start_position, EntryHandler handler, uint8_t stream_format)
+    : handler_(std::move(handler)),
+      stream_format_(stream_format),
+      buffer_position_(start_position),
+      valid_end_(start_position) {}
 
 void JournalParser::add_chunk(uint64_t position, std::string_view bytes) {
   const uint64_t buffer_end = buffer_position_ + buffer_.size();
@@ -93,22 +103,48 @@ void JournalParser::add_chunk(uint64_t position, std::string_view bytes) {
   } else {
     bytes.remove_prefix(std::min<uint64_t>(buffer_end - position, bytes.size()));
   }
-  const size_t last_nonzero = bytes.find_last_not_of('\0');
-  if (last_nonzero != std::string_view::npos)
-    nonzero_end_ = buffer_position_ + buffer_.size() + last_nonzero + 1;
   buffer_.append(bytes);
+  if (!bytes.empty()) data_end_ = buffer_position_ + buffer_.size();
   parse_buffer(/*is_final=*/false);
 }
 
 std::vector<ByteRange> JournalParser::finish(uint64_t write_position) {
   parse_buffer(/*is_final=*/true);
-  const uint64_t end = std::max(write_position, nonzero_end_);
+  const uint64_t end = std::max(write_position, data_end_);
   if (end > valid_end_) lost_ranges_.push_back({valid_end_, end});
   return std::move(lost_ranges_);
 }
 
 // Unless `is_final`, stops at a candidate entry whose end has not arrived. Otherwise empties the buffer.
 void JournalParser::parse_buffer(bool is_final) {
+  if (stream_format_ == kLegacyStreamFormat) {
+    parse_legacy_entries(is_final);
+  } else {
+    parse_resilient_entries(is_final);
+  }
+  if (is_final) cursor_ = buffer_.size();
+  // Discarding a constant fraction at a time keeps the total cost of moving bytes linear.
+  if (cursor_ >= buffer_.size() / 4) {
+    buffer_.erase(0, cursor_);
+    buffer_position_ += std::exchange(cursor_, 0);
+  }
+}
+
+void JournalParser::parse_legacy_entries(bool is_final) {
+  constexpr size_t kLengthSize = get_entry_overhead(kLegacyStreamFormat);
+  const std::string_view bytes = buffer_;
+  while (!is_legacy_framing_lost_ && bytes.size() - cursor_ >= kLengthSize) {
+    const size_t length = load_integer<uint32_t>(bytes, cursor_);
+    is_legacy_framing_lost_ = length == 0 || length > kMaxJournalPayloadLength;
+    if (is_legacy_framing_lost_ || kLengthSize + length > bytes.size() - cursor_) break;
+    deliver_entry(buffer_position_ + cursor_, bytes.substr(cursor_ + kLengthSize, length));
+    cursor_ += kLengthSize + length;
+  }
+  is_legacy_framing_lost_ |= is_final;
+  if (is_legacy_framing_lost_) cursor_ = bytes.size();
+}
+
+void JournalParser::parse_resilient_entries(bool is_final) {
   const std::string_view bytes = buffer_;
   while (bytes.size() - cursor_ >= kJournalEntryOverhead) {
     cursor_ = std::min(bytes.find(kSentinel, cursor_), bytes.size() - kSentinel.size());
@@ -126,12 +162,6 @@ void JournalParser::parse_buffer(bool is_final) {
       ++cursor_;
     }
   }
-  if (is_final) cursor_ = buffer_.size();
-  // Discarding a constant fraction at a time keeps the total cost of moving bytes linear.
-  if (cursor_ >= buffer_.size() / 4) {
-    buffer_.erase(0, cursor_);
-    buffer_position_ += std::exchange(cursor_, 0);
-  }
 }
 
 void JournalParser::deliver_entry(uint64_t position, std::string_view payload) {
@@ -141,7 +171,7 @@ void JournalParser::deliver_entry(uint64_t position, std::string_view payload) {
     return;  // The range is reported when the next valid entry or finish() ends it.
   }
   if (position > valid_end_) lost_ranges_.push_back({valid_end_, position});
-  valid_end_ = position + kJournalEntryOverhead + payload.size();
+  valid_end_ = position + get_entry_overhead(stream_format_) + payload.size();
   ++entry_count_;
 }
 

@@ -27,6 +27,7 @@ JournalPointer decode_journal_pointer(std::string_view bytes);
 std::string encode_journal_pointer(const JournalPointer& pointer);
 
 constexpr uint64_t kJournalObjectSize = 4 << 20;  // Unless the header's layout has another.
+constexpr uint8_t kResilientStreamFormat = 1;
 
 struct JournalHeader {
   uint64_t trimmed_position = 0;
@@ -34,7 +35,7 @@ struct JournalHeader {
   uint64_t unused_position = 0;
   uint64_t write_position = 0;  // Saved lazily: valid entries may follow it.
   FileLayout layout;
-  uint8_t stream_format = 1;
+  uint8_t stream_format = kResilientStreamFormat;
   Envelope envelope{2, 2};
 
   bool operator==(const JournalHeader&) const = default;
@@ -48,12 +49,21 @@ std::string encode_journal_header(const JournalHeader& header);
 // size.
 JournalHeader make_journal_header(int64_t metadata_pool, uint64_t position = kJournalObjectSize);
 
+// With mds_journal_format = 0, an entry is a u32 length and the payload, so none is found after a lost byte.
+constexpr uint8_t kLegacyStreamFormat = 0;
+
 constexpr size_t kJournalEntryOverhead = 20;
+constexpr size_t get_entry_overhead(uint8_t stream_format) {
+  return stream_format == kLegacyStreamFormat ? sizeof(uint32_t) : kJournalEntryOverhead;
+}
 // A larger length is treated as corrupt, which bounds the memory of JournalParser.
 constexpr size_t kMaxJournalPayloadLength = 256 << 20;
 
 // Returns `payload` framed as the entry that starts at stream offset `position`.
 std::string encode_journal_entry(uint64_t position, std::string_view payload);
+
+// Whether `bytes` can be the start of an entry that is longer than `bytes`.
+bool is_partial_journal_entry(std::string_view bytes);
 
 // Returns, by object name, the data of every object of the journal or purge queue `inode` that holds exactly
 // `payloads` from `position` on, header included. The objects that follow these must not exist. An MDS
@@ -80,7 +90,8 @@ class JournalParser {
   using EntryHandler = std::function<void(uint64_t position, std::string_view payload)>;
 
   // `start_position` is the header's expire_position or, without a header, the start of the first object.
-  JournalParser(uint64_t start_position, EntryHandler handler);
+  JournalParser(uint64_t start_position, EntryHandler handler,
+                uint8_t stream_format = kResilientStreamFormat);
 
   // Adds the stream's bytes at `position`. Chunks are in ascending order, and the offsets between two chunks
   // are a gap: a missing or short object. Bytes before start_position are ignored.
@@ -88,8 +99,7 @@ class JournalParser {
 
   // Ends the stream and returns the ascending, maximal ranges that held no valid entry. Pass the header's
   // write_position, or 0 without a header. After the last entry, the stream is lost up to `write_position` or
-  // to its last byte that is not zero, whichever is later: a range that starts at or after `write_position`
-  // and get_end_position() is a torn tail.
+  // to its last byte, whichever is later. Zeros count too: Ceph never pads a journal object.
   std::vector<ByteRange> finish(uint64_t write_position);
 
   uint64_t get_entry_count() const { return entry_count_; }
@@ -98,14 +108,18 @@ class JournalParser {
 
  private:
   void parse_buffer(bool is_final);
+  void parse_resilient_entries(bool is_final);
+  void parse_legacy_entries(bool is_final);
   void deliver_entry(uint64_t position, std::string_view payload);
 
   EntryHandler handler_;
+  uint8_t stream_format_;
+  bool is_legacy_framing_lost_ = false;
   std::string buffer_;
   uint64_t buffer_position_;  // The stream offset of buffer_[0].
   size_t cursor_ = 0;         // No further entry starts before this index of buffer_.
   uint64_t valid_end_;
-  uint64_t nonzero_end_ = 0;
+  uint64_t data_end_ = 0;
   uint64_t entry_count_ = 0;
   std::vector<ByteRange> lost_ranges_;
 };

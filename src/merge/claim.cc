@@ -11,9 +11,9 @@ std::string_view get_source_name(Source source) {
 }
 
 std::string_view get_rule_name(Rule rule) {
-  constexpr std::array kNames = {"only-location",   "highest-version", "strongest-source",
-                                 "lowest-parent",   "lowest-name",     "lowest-inode",
-                                 "prefer-dentries", "weakest-edge",    "peer-rename"};
+  constexpr std::array kNames = {"only-location", "highest-version", "strongest-source", "lowest-parent",
+                                 "lowest-name",   "lowest-inode",    "prefer-dentries",  "weakest-edge",
+                                 "peer-rename",   "own-backtrace",   "latest-change"};
   return kNames.at(static_cast<size_t>(rule));
 }
 

@@ -36,6 +36,8 @@ enum class Rule : uint8_t {
   kPreferDentries,
   kWeakestEdge,
   kPeerRename,
+  kOwnBacktrace,
+  kLatestChange,
 };
 
 std::string_view get_source_name(Source source);

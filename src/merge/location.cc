@@ -43,22 +43,63 @@ Claim find_fixed_location(InodeNumber inode, const std::vector<Claim>& claims) {
   return found == claims.end() ? fixed : *found;
 }
 
+// Returns the strongest valid claim of `source`, or null.
+const Claim* find_source_claim(const std::vector<Claim>& claims, Source source) {
+  const auto found = absl::c_find_if(
+      claims, [&](const Claim& claim) { return claim.source == source && is_valid_location(claim); });
+  return found == claims.end() ? nullptr : &*found;
+}
+
+// Of the stored dentries with the highest version, moves the one that the own backtrace names to the front.
+// Returns whether that changes their order.
+bool break_dentry_tie(std::vector<Claim>& claims) {
+  const auto strongest = absl::c_find_if(claims, is_valid_location);
+  const Claim* backtrace = find_source_claim(claims, Source::kOwnBacktrace);
+  if (backtrace == nullptr || strongest->source != Source::kDentry) return false;
+  const auto confirmed = std::find_if(strongest, claims.end(), [&](const Claim& claim) {
+    return claim.source == Source::kDentry && claim.version == strongest->version &&
+           have_same_location(claim, *backtrace);
+  });
+  if (confirmed == claims.end() || confirmed == strongest) return false;
+  std::rotate(strongest, confirmed, std::next(confirmed));
+  return true;
+}
+
 // Returns the dentry that only descendants contradict, although the inode's own backtrace confirms it.
 const Claim* find_overridden_dentry(const std::vector<Claim>& claims, const Claim& winner) {
   if (winner.source != Source::kDescendantBacktrace) return nullptr;
-  const auto find_source = [&](Source source) {
-    const auto found = std::find_if(claims.begin(), claims.end(), [&](const Claim& claim) {
-      return claim.source == source && is_valid_location(claim);
-    });
-    return found == claims.end() ? nullptr : &*found;
-  };
-  const Claim* dentry = find_source(Source::kDentry);
-  const Claim* backtrace = find_source(Source::kOwnBacktrace);
-  const Claim* journal = find_source(Source::kJournal);
+  const Claim* dentry = find_source_claim(claims, Source::kDentry);
+  const Claim* backtrace = find_source_claim(claims, Source::kOwnBacktrace);
+  const Claim* journal = find_source_claim(claims, Source::kJournal);
   const bool is_confirmed = dentry != nullptr && backtrace != nullptr &&
                             have_same_location(*dentry, *backtrace) &&
                             (journal == nullptr || have_same_location(*dentry, *journal));
   return is_confirmed && !have_same_location(*dentry, winner) ? dentry : nullptr;
+}
+
+// `cephfs-data-scan` restarts an inode's versions below those of its backtraces, and leaves it without a
+// btime. Returns the journal's claim if it moves such an inode away from its stored dentry, and `winner` is a
+// backtrace from before that move.
+const Claim* find_rename_after_version_reset(const InodeEvidence& evidence, const std::vector<Claim>& claims,
+                                             const Claim& winner, const Settings& settings) {
+  const Claim* dentry = find_source_claim(claims, Source::kDentry);
+  const Claim* journal = find_source_claim(claims, Source::kJournal);
+  if (winner.source < Source::kOwnBacktrace || dentry == nullptr || journal == nullptr ||
+      journal->version <= dentry->version || have_same_location(*journal, *dentry) ||
+      have_same_location(*journal, winner)) {
+    return nullptr;
+  }
+  const bool is_at_source = have_same_location(winner, *dentry);
+  const bool is_earlier = settings.prefer_dentries
+                              ? is_at_source || winner.source == Source::kDescendantBacktrace
+                              : is_at_source && evidence.journal_primary->summary.birth_seconds == 0;
+  return is_earlier ? journal : nullptr;
+}
+
+void report_possible_rename(const Claim& destination, Resolution& resolution) {
+  resolution.findings.push_back(
+      {Finding::kDescendantOverride, fmt::format("it may have been renamed to '{}' in directory {:#x}",
+                                                 escape_name(destination.name), destination.parent)});
 }
 
 // Returns where the renames that only peers recorded lead from the winning claim, or nullopt if none applies.
@@ -106,11 +147,11 @@ bool may_have_lost_peer_rename(const InodeEvidence& evidence, const Claim& winne
 }
 
 // A rename does not raise the version of a peer rank's replica, so the backtraces that the peer writes have
-// the new location at an old version. Each rename also rewrites the directory's own backtrace with a version
-// above all earlier claims, so a claim that is as new as that backtrace is of a later location.
-void resolve_stale_replica_rename(const InodeEvidence& evidence, const Settings& settings,
-                                  Resolution& resolution) {
-  const Claim winner = *resolution.location;
+// the new location at an old version. A directory that was renamed and renamed back leaves the same claims,
+// so the newest version stays.
+void report_stale_replica_rename(const InodeEvidence& evidence, const Settings& settings,
+                                 Resolution& resolution) {
+  const Claim& winner = *resolution.location;
   if (!may_have_lost_peer_rename(evidence, winner, settings)) return;
   const auto find_claim = [&](Source source, bool is_at_winner) {
     const auto found = absl::c_find_if(resolution.claims, [&](const Claim& claim) {
@@ -130,19 +171,9 @@ void resolve_stale_replica_rename(const InodeEvidence& evidence, const Settings&
       })) {
     return;
   }
-  const bool is_as_new_as_backtrace = contradicting->version >= backtrace->version;
-  if (is_as_new_as_backtrace && backtrace->version < winner.version) {
-    resolution.findings.push_back(
-        {Finding::kDescendantOverride, "a peer rank recorded a rename at a stale version"});
-    resolution.rule = settings.prefer_dentries ? Rule::kPreferDentries : Rule::kPeerRename;
-    if (settings.prefer_dentries) return;
-    resolution.location = *contradicting;
-    resolution.location->version = winner.version + 1;
-  } else if (is_as_new_as_backtrace || (agreeing != nullptr && contradicting->version >= agreeing->version)) {
-    // Both locations have one version, which does not order them.
-    resolution.findings.push_back(
-        {Finding::kDescendantOverride, fmt::format("it may have been renamed to '{}' in directory {:#x}",
-                                                   escape_name(contradicting->name), contradicting->parent)});
+  if (contradicting->version >= backtrace->version ||
+      (agreeing != nullptr && contradicting->version >= agreeing->version)) {
+    report_possible_rename(*contradicting, resolution);
   }
 }
 
@@ -164,28 +195,33 @@ void resolve_location(const InodeEvidence& evidence, const Settings& settings, R
     return;
   }
 
-  const auto winner = std::find_if(claims.begin(), claims.end(), is_valid_location);
-  if (winner == claims.end()) return;
-  if (const auto renamed = follow_peer_renames(evidence, claims, *winner, settings)) {
+  const bool is_tie_broken = break_dentry_tie(claims);
+  const auto strongest = absl::c_find_if(claims, is_valid_location);
+  if (strongest == claims.end()) return;
+  const Claim winner = *strongest;
+  if (const auto renamed = follow_peer_renames(evidence, claims, winner, settings)) {
     resolution.location = *claims.insert(claims.begin(), *renamed);
     resolution.rule = Rule::kPeerRename;
     return;
   }
-  resolution.location = *winner;
-  const auto runner_up = std::find_if(winner, claims.end(), [&](const Claim& claim) {
-    return !have_same_location(claim, *winner) && is_valid_location(claim);
+  resolution.location = winner;
+  const auto runner_up = std::find_if(strongest, claims.end(), [&](const Claim& claim) {
+    return !have_same_location(claim, winner) && is_valid_location(claim);
   });
   if (runner_up == claims.end()) return;
-  resolution.rule = get_deciding_rule(*winner, *runner_up);
+  resolution.rule = is_tie_broken ? Rule::kOwnBacktrace : get_deciding_rule(winner, *runner_up);
 
-  if (const Claim* dentry = find_overridden_dentry(claims, *winner)) {
+  if (const Claim* journal = find_rename_after_version_reset(evidence, claims, winner, settings)) {
+    resolution.location = *journal;
+    resolution.rule = Rule::kLatestChange;
+  } else if (const Claim* dentry = find_overridden_dentry(claims, winner)) {
     resolution.findings.push_back({Finding::kDescendantOverride});
     if (settings.prefer_dentries) {
       resolution.location = *dentry;
       resolution.rule = Rule::kPreferDentries;
     }
   } else {
-    resolve_stale_replica_rename(evidence, settings, resolution);
+    report_stale_replica_rename(evidence, settings, resolution);
   }
 }
 

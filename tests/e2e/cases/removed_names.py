@@ -1,6 +1,6 @@
 """Names that a rename or an unlink removed, although the newest version of their inode still has them."""
 
-from cases import Expectation, create_files, flush_changes, register_case, stop_flushed
+from cases import Expectation, create_files, flush_changes, register_case, stop_flushed, stop_unflushed
 from harness import damage, objects
 from harness.process import wait_until
 
@@ -127,3 +127,25 @@ def rename_that_only_backtraces_of_a_peer_record(cluster):
     for rank in range(2):
         damage.delete_journal(cluster, rank)
     return Expectation(tree, {"moved", "descendant-override"})
+
+
+def write_flushed_file(cluster, client, path):
+    """Stores the file's backtrace and the dirfrag of its parent, and nothing above."""
+    client.write_file(path, path.encode())
+    client.sync_fs()
+    cluster.run_mds_command(0, "flush_path", path=path)
+
+
+@register_case(ranks=2)
+def directory_renamed_and_renamed_back(cluster):
+    """A descendant's backtrace has the temporary name, at a version above that of the own backtrace."""
+    client = cluster.mount_client()
+    create_files(client, "/home/run", 1)
+    flush_changes(cluster, client)
+    client.rename("/home/run", "/home/run.tmp")
+    write_flushed_file(cluster, client, "/home/run.tmp/new")
+    client.rename("/home/run.tmp", "/home/run")
+    write_flushed_file(cluster, client, "/home/other")
+    tree = stop_unflushed(cluster, client)
+    damage.delete_journal(cluster, 0)
+    return Expectation(tree, {"descendant-override"})

@@ -60,11 +60,12 @@ TEST_F(JournalParserTest, ChunkLengthDoesNotMatter) {
   }
 }
 
-TEST_F(JournalParserTest, ReadsEntriesPastWritePositionAndIgnoresZeroFill) {
+TEST_F(JournalParserTest, ReadsEntriesPastWritePositionAndReportsTrailingZeros) {
+  EXPECT_THAT(parse(starts_[1]).lost_ranges, IsEmpty());
   stream_.append(100, '\0');
   const ParseResult result = parse(starts_[1]);
   EXPECT_EQ(result.payloads.size(), 4);
-  EXPECT_THAT(result.lost_ranges, IsEmpty());
+  EXPECT_THAT(result.lost_ranges, ElementsAre(ByteRange{starts_[4], starts_[4] + 100}));
 }
 
 TEST_F(JournalParserTest, CorruptFramingLosesOnlyThatEntry) {

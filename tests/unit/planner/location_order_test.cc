@@ -1,0 +1,50 @@
+// Histories in which the versions of an inode's claims do not give their order.
+#include "finding_fixture.h"
+
+namespace nsrebuild::testing {
+namespace {
+
+class LocationOrderTest : public FindingTest {
+ protected:
+  // Journals the rename of /a/file to /c/renamed, at a version between the dentry's and the backtrace's.
+  void journal_rename_below_backtrace(cephfs::Time btime) {
+    fs.edit_dentry(directory_a, "file", [&](cephfs::Dentry& dentry) { dentry.store.inode.btime = btime; });
+    fs.write_backtrace(kDataPool, file, {{directory_a, "file", 5000}, {kRoot, "a", 1}});
+    cephfs::MetaBlob metablob;
+    metablob.add_lump({directory_c}).full_bits = {make_full_bit(directory_a, "file", "renamed", 500)};
+    metablob.add_lump({directory_a}).null_bits = {{.name = "file", .version = 500}};
+    fs.write_journal(metablob);
+  }
+};
+
+TEST_F(LocationOrderTest, JournalRenamesAnInodeThatDataScanHasInjected) {
+  journal_rename_below_backtrace({});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/c/renamed"), file);
+}
+
+TEST_F(LocationOrderTest, JournalRenamesAnInodeIfDentriesArePreferred) {
+  journal_rename_below_backtrace({1000, 0});
+  recover_and_verify({.prefer_dentries = true});
+  EXPECT_EQ(find_inode("/c/renamed"), file);
+}
+
+// The metadata pool was rolled back to before a second rename.
+TEST_F(LocationOrderTest, NewerBacktraceRevertsAJournaledRename) {
+  journal_rename_below_backtrace({1000, 0});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), file);
+}
+
+TEST_F(LocationOrderTest, OwnBacktraceDecidesBetweenDentriesOfOneVersion) {
+  fs.write_dentry(directory_a, "copy", fs.read_dentry(directory_a, "file"));
+  fs.write_dentry(kRoot, "copy", fs.read_dentry(directory_a, "b"));
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_EQ(find_inode("/a/b"), directory_b);
+  EXPECT_EQ(find_inode("/a/copy"), 0);
+  EXPECT_EQ(find_inode("/copy"), 0);
+}
+
+}  // namespace
+}  // namespace nsrebuild::testing
