@@ -1,6 +1,7 @@
 #include "scan/evidence_extractor.h"
 
 #include <algorithm>
+#include <climits>
 #include <map>
 
 #include "merge/snapshot_layout.h"
@@ -8,10 +9,31 @@
 #include "scan/plausibility.h"
 
 namespace nsrebuild::scan {
+namespace {
+
+// A client may write the xattrs of a data object, so these limits bound the work that one object causes.
+constexpr size_t kMaxLayoutBytes = 128 << 10;
+constexpr size_t kMaxDataBacktraceBytes = 128 << 10;
+constexpr size_t kBacktraceEntryBytes = 26;  // Without the name.
+
+// Drops the entries beyond kMaxDataBacktraceBytes. The directories' own backtraces have them too.
+void truncate_ancestors(std::vector<cephfs::BackpointerView>& ancestors) {
+  size_t byte_count = 0;
+  ancestors.erase(std::find_if(ancestors.begin(), ancestors.end(),
+                               [&](const cephfs::BackpointerView& entry) {
+                                 byte_count += kBacktraceEntryBytes + entry.name.size();
+                                 return byte_count > kMaxDataBacktraceBytes;
+                               }),
+                  ancestors.end());
+}
+
+}  // namespace
 
 std::optional<merge::CompactLayout> extract_layout(std::string_view bytes) {
   cephfs::FileLayout layout;
-  if (bytes.empty() || !try_decode([&] { layout = cephfs::decode_layout(bytes); })) return std::nullopt;
+  if (bytes.empty() || bytes.size() > kMaxLayoutBytes ||
+      !try_decode([&] { layout = cephfs::decode_layout(bytes); }))
+    return std::nullopt;
   if (!cephfs::is_valid_layout(layout)) return std::nullopt;
   return merge::compact_layout(layout);
 }
@@ -19,7 +41,7 @@ std::optional<merge::CompactLayout> extract_layout(std::string_view bytes) {
 std::optional<std::string> extract_symlink_target(std::optional<std::string_view> bytes) {
   std::optional<std::string> target;
   if (bytes) try_decode([&] { target = cephfs::decode_symlink_target(*bytes); });
-  return target;
+  return target && target->size() <= PATH_MAX ? target : std::nullopt;
 }
 
 class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
@@ -131,7 +153,13 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
     return totals_.counts.count_object(is_first ? Category::kDataWithoutBacktrace
                                                 : Category::kDataBeyondFirstObject);
   }
-  decode_own_backtrace(id.inode, *attributes, *attributes->backtrace);
+  try {
+    decode_own_backtrace(id.inode, *attributes, *attributes->backtrace, true);
+  } catch (const cephfs::IncompatibleEncodingError&) {
+    // A newer MDS would have written such a backtrace to the first data pool too.
+    if (!is_secondary_pool_) throw;
+    decode_own_backtrace(id.inode, {.has_loss_marker = attributes->has_loss_marker}, "", true);
+  }
   if (const auto plain = plain_encoder_.encode_first_object(id.inode, own_backtrace_, data_object_)) {
     writer_.write_payload(id.inode, *plain);
   } else {
@@ -144,10 +172,11 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
 }
 
 void EvidenceExtractor::decode_own_backtrace(cephfs::InodeNumber inode, const ObjectAttributes& attributes,
-                                             std::string_view bytes) {
+                                             std::string_view bytes, bool is_data_object) {
   merge::OwnBacktrace& record = own_backtrace_;
   record.is_corrupt = !try_decode_backtrace(bytes, inode, backtrace_);
   if (record.is_corrupt) backtrace_ = {.pool = pool_};
+  if (is_data_object && bytes.size() > kMaxDataBacktraceBytes) truncate_ancestors(backtrace_.ancestors);
   if (!backtrace_.ancestors.empty()) chain_writer_.prefetch_claims(get_chain(inode));
   record.object_pool = pool_;
   record.has_loss_marker = attributes.has_loss_marker;
@@ -182,7 +211,7 @@ std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::Dirfrag
                                                                  std::string_view header) {
   append_to_manifest(totals_.manifest, "", cephfs::ObjectId{dirfrag.inode, dirfrag.frag.value});
   if (attributes.backtrace) {
-    decode_own_backtrace(dirfrag.inode, attributes, *attributes.backtrace);
+    decode_own_backtrace(dirfrag.inode, attributes, *attributes.backtrace, false);
     writer_.write_record(dirfrag.inode, own_backtrace_);
     write_ancestors(dirfrag.inode);
   }

@@ -28,8 +28,10 @@ class EvidenceExtractor : public ObjectVisitor {
     std::set<int64_t> writer_ids;  // For kWritersDataset.
   };
 
-  EvidenceExtractor(int64_t pool, engine::Output& evidence, ChainWriter& chain_writer)
-      : pool_(pool), writer_(evidence), chain_writer_(chain_writer) {}
+  // With `is_secondary_pool`, an xattr in an incompatible encoding makes the backtrace corrupt.
+  EvidenceExtractor(int64_t pool, engine::Output& evidence, ChainWriter& chain_writer,
+                    bool is_secondary_pool = false)
+      : pool_(pool), is_secondary_pool_(is_secondary_pool), writer_(evidence), chain_writer_(chain_writer) {}
 
   void visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
                          const ObjectAttributes* attributes) override;
@@ -50,12 +52,13 @@ class EvidenceExtractor : public ObjectVisitor {
 
   // Sets backtrace_ and own_backtrace_.
   void decode_own_backtrace(cephfs::InodeNumber inode, const ObjectAttributes& attributes,
-                            std::string_view bytes);
+                            std::string_view bytes, bool is_data_object);
   // These two use backtrace_. get_chain needs it to have an entry.
   AncestorChain get_chain(cephfs::InodeNumber inode) const;
   void write_ancestors(cephfs::InodeNumber inode);
 
   int64_t pool_;
+  bool is_secondary_pool_;
   EvidenceWriter writer_;
   ChainWriter& chain_writer_;
   Totals totals_;

@@ -5,6 +5,7 @@
 
 #include "scan/evidence_extractor.h"
 #include "scan/raw_records.h"
+#include "store/placement.h"
 
 namespace nsrebuild::scan {
 namespace {
@@ -73,7 +74,8 @@ class BatchBuilder : private engine::Output {
     if (is_extracted) return;
     batch_.records.resize(records_size);
     batch_.deferred_objects.push_back(
-        {request_.pool, std::string(object.rados_namespace), std::string(object.name)});
+        {request_.pool, std::string(object.rados_namespace),
+         std::string(object.name) + (object.has_locator ? store::kLocatorNameSuffix : "")});
   }
 
   bool extract_object(PgReader::Object& object) {

@@ -58,7 +58,8 @@ std::vector<uint32_t> compute_positions(const store::ListPage& page, uint64_t fi
 std::vector<engine::TaskSpec> make_pool_tasks(store::Cluster& cluster, const merge::Settings& settings) {
   std::vector<engine::TaskSpec> tasks;
   append_pool_tasks(cluster, {settings.metadata_pool, true}, tasks);
-  for (const store::PoolId pool : settings.data_pools) append_pool_tasks(cluster, {pool, false}, tasks);
+  for (const store::PoolId pool : settings.data_pools)
+    append_pool_tasks(cluster, {pool, false, pool != settings.data_pools.front()}, tasks);
   return tasks;
 }
 

@@ -17,7 +17,9 @@ namespace nsrebuild::scan {
 struct PoolTask {
   store::PoolId pool = -1;
   bool is_metadata_pool = false;
-  NSREBUILD_FIELDS(pool, is_metadata_pool)
+  bool is_secondary_pool = false;  // A data pool other than the first.
+  static constexpr size_t kRequiredFieldCount = 2;
+  NSREBUILD_FIELDS(pool, is_metadata_pool, is_secondary_pool)
 };
 
 // Returns one task for each PG. Throws Error unless the tasks of each pool tile its hash space.

@@ -59,7 +59,7 @@ void run_pool_task(engine::TaskContext& context) {
                                                  context.get_memory_budget() / 2);
   }
   EvidenceExtractor extractor(task.pool, context.get_output(merge::kEvidenceDataset),
-                              *static_cast<ChainWriter*>(chain_writer.get()));
+                              *static_cast<ChainWriter*>(chain_writer.get()), task.is_secondary_pool);
   const auto parameters = deserialize<PoolStageParameters>(context.get_stage_parameters());
   CloneReader clone_reader(context, parameters.may_have_clones);
   uint64_t next_position = context.get_range().first;

@@ -12,6 +12,10 @@ namespace nsrebuild::store {
 
 uint32_t reverse_bits(uint32_t value);
 
+// A listing appends this to the name of an object that has a locator key. A read of the bare name would reach
+// another object.
+constexpr char kLocatorNameSuffix[] = " (with a locator key)";
+
 // The listing position of an object that has no locator key.
 uint32_t compute_position(std::string_view rados_namespace, std::string_view name);
 

@@ -72,6 +72,7 @@ void list_rados_objects(RadosClient& client, PoolId pool, HashRange range,
     }
     page.objects.reserve(items.size());
     for (auto item = items.begin(); item != page_end; ++item) {
+      if (!item->locator.empty()) item->oid += kLocatorNameSuffix;
       page.objects.push_back({pool, std::move(item->nspace), std::move(item->oid)});
     }
     items.erase(items.begin(), page_end);
