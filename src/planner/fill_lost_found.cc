@@ -87,8 +87,8 @@ class LostFoundBuilder {
   bool is_reusable_directory(InodeNumber inode) {
     if (inode == cephfs::kLostAndFoundInode) return false;
     const auto row = open_key<DirectoryRow>(kDirectoryRowsDataset, inode).read_last(get_inode_key(inode));
-    const bool has_attributes = row && row->ownership && row->ownership->permissions != 0;
-    return row && row->accepts_entries() && (!has_attributes || row->ownership->uid == 0);
+    return row && row->accepts_entries() &&
+           (row->has_lost_attributes || row->ownership.value_or(merge::Ownership{}).uid == 0);
   }
 
   // Reuses a directory of root's that has `name`. If something else has it, a numeric suffix is added.

@@ -27,19 +27,22 @@ void check_journal(const merge::JournalReport& report, std::vector<merge::Findin
       {report.is_purge_queue ? Finding::kPurgeQueueDamaged : Finding::kJournalDamaged, detail});
 }
 
+uint64_t count_free_inodes(const cephfs::InodeTable& table) {
+  uint64_t free_count = 0;
+  for (const InodeRange range : table.free_ranges) free_count += range.length;
+  return free_count;
+}
+
 // A stored free list is kept, since it also excludes inodes that were allocated and left no evidence.
 cephfs::InodeTable load_inode_table(const merge::InodeTableReport& report, InodeNumber highest_inode,
                                     std::vector<merge::FindingNote>& findings) {
   const InodeRange rank_range = cephfs::get_rank_inode_range(report.rank);
   cephfs::InodeTable table;
   for (const auto& [start, length] : report.free_ranges) table.free_ranges.push_back({start, length});
-  const bool is_usable =
-      report.is_readable &&
-      absl::c_any_of(table.free_ranges,
-                     [](InodeRange range) { return range.length >= 4 * kMountInodeCount; }) &&
-      table.free_ranges.front().start >= rank_range.start &&
-      table.free_ranges.back().start + table.free_ranges.back().length <=
-          rank_range.start + rank_range.length;
+  const bool is_usable = report.is_readable && count_free_inodes(table) >= 4 * kMountInodeCount &&
+                         table.free_ranges.front().start >= rank_range.start &&
+                         table.free_ranges.back().start + table.free_ranges.back().length <=
+                             rank_range.start + rank_range.length;
   if (!is_usable) {
     findings.push_back({Finding::kInodeTable, fmt::format("rank {}: unreadable", report.rank)});
     return cephfs::make_inode_table(report.rank);
@@ -61,13 +64,14 @@ void mark_used_blocks(engine::DatasetReader& reader, InodeTables& tables) {
   }
 }
 
+// Reserves fewer than `count` numbers if no free range is that long: a client can create objects with any
+// numbers.
 InodeRange reserve_inodes(cephfs::InodeTable& table, uint64_t count) {
-  const auto range =
-      absl::c_find_if(table.free_ranges, [&](InodeRange free) { return free.length >= count; });
-  if (range == table.free_ranges.end()) {
-    throw Error(fmt::format("the inode table has no {} consecutive free numbers", count), ExitCode::kRefused);
-  }
-  const InodeRange reserved{range->start, count};
+  const auto range = absl::c_max_element(table.free_ranges, [&](InodeRange left, InodeRange right) {
+    return std::min(left.length, count) < std::min(right.length, count);
+  });
+  if (range == table.free_ranges.end()) throw Error("an inode table has no free number", ExitCode::kRefused);
+  const InodeRange reserved{range->start, std::min(range->length, count)};
   table.mark_used(reserved);
   return reserved;
 }
