@@ -38,10 +38,14 @@ std::vector<uint32_t> wait_for_job_ranks(const job::Backend& backend,
 }  // namespace
 
 merge::Settings query_job_scope(const job::Backend& backend, const store::FilesystemInfo& filesystem) {
-  merge::Settings settings{.metadata_pool = filesystem.metadata_pool,
-                           .data_pools = filesystem.data_pools,
-                           .ranks = wait_for_job_ranks(backend, filesystem),
-                           .filesystem_name = filesystem.name};
+  merge::Settings settings{
+      .metadata_pool = filesystem.metadata_pool,
+      .data_pools = filesystem.data_pools,
+      .ranks = wait_for_job_ranks(backend, filesystem),
+      .filesystem_name = filesystem.name,
+      .has_inline_data = backend.cluster.query_inline_data(filesystem.name),
+      // A recreated MDS map has the default limit, whatever the files' sizes.
+      .max_file_size = filesystem.is_recreated ? uint64_t{INT64_MAX} : filesystem.max_file_size};
   absl::c_set_difference(settings.ranks, filesystem.in_ranks, std::back_inserter(settings.inactive_ranks),
                          std::less<int64_t>());
   for (const store::PoolInfo& pool : list_detached_pools(backend.cluster, filesystem)) {
