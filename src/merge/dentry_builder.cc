@@ -115,6 +115,15 @@ void copy_old_inodes(const SnapshotEdit& edit, cephfs::Dentry& dentry) {
   if (edit.first != 0) dentry.first = edit.first;
 }
 
+// Gives an old_inode to the snapshots up to `last_snap_id` that read a directory's recorded head attributes.
+void preserve_snapshot_attributes(SnapId last_snap_id, cephfs::Dentry& dentry) {
+  const cephfs::InodeStore& store = dentry.store;
+  const SnapId first =
+      std::max(dentry.first, store.old_inodes.empty() ? 0 : store.old_inodes.rbegin()->first + 1);
+  if (first <= last_snap_id && store.inode.ctime != cephfs::Time{})
+    copy_old_inodes({.old_inodes = {{{first, last_snap_id}}}, .oldest_snap_id = first}, dentry);
+}
+
 void update_snap_realm(const SnapshotEdit& edit, cephfs::InodeStore& store) {
   if (!edit.realm_snap_ids && edit.removed_snapshots.empty()) return;
   cephfs::SnapRealm realm = store.snap_blob.empty() ? cephfs::SnapRealm{.created = edit.last_snap_id}
@@ -214,24 +223,21 @@ void set_statistics(const Usage& usage, cephfs::FragStat& fragstat, cephfs::Nest
 void apply_statistics(const UpdateStatistics& change, cephfs::Dentry& dentry) {
   cephfs::InodeStore& store = dentry.store;
   cephfs::Inode& inode = store.inode;
-  const SnapId first =
-      std::max(dentry.first, store.old_inodes.empty() ? 0 : store.old_inodes.rbegin()->first + 1);
-  if (first <= change.last_snap_id && inode.ctime != cephfs::Time{} &&
-      change.newest_fragment_mtime > inode.dirstat.mtime) {
-    copy_old_inodes({.old_inodes = {{{first, change.last_snap_id}}}, .oldest_snap_id = first}, dentry);
-  }
+  const bool changes_mtime = change.newest_fragment_mtime > inode.dirstat.mtime;
+  if (changes_mtime) preserve_snapshot_attributes(change.last_snap_id, dentry);
   store.frag_tree = change.frag_tree;
   set_statistics(change.usage, inode.dirstat, inode.rstat);
   inode.accounted_rstat = inode.rstat;
+  // The MDS stores an old_inode whenever it gathers statistics. The journal event of a later rename lacks the
+  // one that the rename makes, so without a stored one, the snapshots follow the head after a failover.
+  if (!changes_mtime) preserve_snapshot_attributes(change.last_snap_id, dentry);
   if (inode.ctime == cephfs::Time{}) {
     const bool has_mtime = change.newest_fragment_mtime != cephfs::Time{};
     inode.ctime = inode.mtime = inode.atime = inode.btime =
         has_mtime ? change.newest_fragment_mtime : inode.rstat.ctime;
   }
   // The MDS does the same when it gathers the fragments' statistics.
-  if (change.newest_fragment_mtime > inode.dirstat.mtime) {
-    inode.ctime = inode.mtime = inode.dirstat.mtime = change.newest_fragment_mtime;
-  }
+  if (changes_mtime) inode.ctime = inode.mtime = inode.dirstat.mtime = change.newest_fragment_mtime;
 }
 
 }  // namespace nsrebuild::merge

@@ -16,7 +16,8 @@ struct PoolSnapshots {
   bool may_have_clones = false;     // If not, the scan reads only the snap sets of whiteouts.
   std::vector<SnapRange> removed;   // From the OSD maps.
   SnapId forgotten_removal_id = 0;  // The highest id that was removed before the oldest of those maps, or 0.
-  NSREBUILD_FIELDS(may_have_clones, removed, forgotten_removal_id)
+  std::vector<uint32_t> removal_seconds;  // For each of `removed`, the time of the OSD map that lists it.
+  NSREBUILD_FIELDS(may_have_clones, removed, forgotten_removal_id, removal_seconds)
 };
 
 struct Settings {

@@ -13,11 +13,14 @@ namespace {
 void check_unknown_id(cephfs::SnapId id, bool has_clones, Emitter& emitter) {
   const merge::SnapshotHistory& history = emitter.get_parameters().snapshot_history;
   if (id <= history.table_last_snap_id || id > history.last_snap_id || history.is_removed(id)) return;
-  if (!has_clones && (!history.has_damaged_journal || id <= history.forgotten_removal_id)) return;
-  const std::string detail = fmt::format("snapshot {} (name and directory unknown){}", id,
-                                         has_clones ? "; its clones stay in the data pools" : "");
-  emitter.emit_findings({{.record = {.inode = cephfs::kRootInode, .file_type = DT_DIR},
-                          .notes = {{Finding::kSnapshotLost, detail}}}});
+  if (!has_clones && (!history.has_damaged_journal || id <= history.pools.forgotten_removal_id)) return;
+  // A removal takes an id too. Only a clone proves that the id was a snapshot's.
+  const std::string detail = fmt::format(
+      "snapshot {} (name and directory unknown); {}", id,
+      has_clones ? "its clones stay in the data pools" : "it is lost, or the id is that of a removal");
+  emitter.emit_findings(
+      {{.record = {.inode = cephfs::kRootInode, .file_type = DT_DIR},
+        .notes = {{has_clones ? Finding::kSnapshotLost : Finding::kSnapshotUncertain, detail}}}});
 }
 
 void check_snapshot(cephfs::SnapId id, const DirectorySnapshot& snapshot, const std::set<SnapshotMark>& marks,
@@ -26,7 +29,10 @@ void check_snapshot(cephfs::SnapId id, const DirectorySnapshot& snapshot, const 
   const bool may_be_removed = snapshot.may_be_removed && !has_clones;
   if (marks.contains(SnapshotMark::kIncomplete))
     emit_snapshot_finding(emitter, Finding::kSnapshotIncomplete, id, snapshot);
-  if (may_be_removed) {
+  if (emitter.get_parameters().snapshot_history.is_removed(id)) {
+    emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot,
+                          ": an OSD map lists its id as removed, so the OSDs may trim its clones");
+  } else if (may_be_removed) {
     emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot,
                           ": if it was removed, files that changed since its creation read as zeros");
   } else if (marks.contains(SnapshotMark::kUncertain) && !marks.contains(SnapshotMark::kIncomplete)) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cephfs/frag.h"
+#include "merge/evidence.h"
 #include "store/object_store.h"
 
 namespace nsrebuild::planner {
@@ -14,6 +15,15 @@ store::ObjectId get_dirfrag_object(int64_t metadata_pool, cephfs::DirfragId dirf
 
 // Returns the value of `key` in result.omap, or null.
 const std::string* find_omap_value(const store::ReadResult& result, std::string_view key);
+
+// `result` has the key of `name`, or the data if `object` is that of a base inode. Throws if the key is
+// absent.
+cephfs::Dentry decode_stored_head(const store::ObjectId& object, const store::ReadResult& result,
+                                  const std::string& name, bool is_base_inode);
+
+// Reads the primary dentry of `inode` that the scan found at `address`.
+cephfs::Dentry read_stored_primary(store::ObjectReader& reader, int64_t metadata_pool,
+                                   cephfs::InodeNumber inode, const merge::DentryAddress& address);
 
 // Combines what several callers need from the same object into one read.
 class ReadBatch {

@@ -135,17 +135,9 @@ class ObjectBuilder {
   }
 
   Dentry read_stored_head(const store::ObjectId& object, const std::string& name) const {
-    if (target_.is_base_inode && object == change_.object) {
-      return cephfs::make_primary_dentry(cephfs::decode_base_inode(prior_.data));
-    }
-    const std::string* value = find_omap_value(reads_.get_result(object), format_dentry_key(name));
-    if (value == nullptr) {
-      throw Error(
-          fmt::format("dentry '{}' disappeared from object {} after the scan; nothing may write to the "
-                      "filesystem's pools during a job",
-                      escape_name(name), object.name));
-    }
-    return cephfs::decode_dentry(*value);
+    const bool is_base_inode = target_.is_base_inode && object == change_.object;
+    return decode_stored_head(object, is_base_inode ? prior_ : reads_.get_result(object), name,
+                              is_base_inode);
   }
 
   std::optional<Dentry> read_source(const merge::DentrySource& source) const {

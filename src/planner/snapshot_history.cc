@@ -17,31 +17,13 @@ using cephfs::SnapId;
 // skips more ids than a journal can hold.
 constexpr SnapId kSkippedSnapIdCount = 1 << 20;
 
-struct SystemReports {
-  merge::SnapTableReport table;
-  bool has_damaged_journal = false;
-};
-
-SystemReports read_reports(engine::DatasetReader& reader) {
-  SystemReports reports;
+merge::SnapTableReport read_table_report(engine::DatasetReader& reader) {
+  merge::SnapTableReport report;
   engine::GroupReader<merge::SystemEvidence>(reader, merge::kSystemEvidenceDataset, {})
       .read_group(0, [&](merge::SystemEvidence&& record) {
-        if (auto* table = std::get_if<merge::SnapTableReport>(&record)) reports.table = std::move(*table);
-        if (const auto* log = std::get_if<merge::JournalReport>(&record);
-            log != nullptr && !log->is_purge_queue)
-          reports.has_damaged_journal |= log->is_header_lost || !log->lost_ranges.empty();
+        if (auto* table = std::get_if<merge::SnapTableReport>(&record)) report = std::move(*table);
       });
-  return reports;
-}
-
-std::vector<merge::SnapRange> merge_ranges(std::vector<merge::SnapRange> ranges) {
-  absl::c_sort(ranges);
-  std::vector<merge::SnapRange> merged;
-  for (const merge::SnapRange range : ranges) {
-    if (merged.empty() || merged.back().last + 1 < range.first) merged.push_back(range);
-    merged.back().last = std::max(merged.back().last, range.last);
-  }
-  return merged;
+  return report;
 }
 
 SnapId find_highest_cloned_id(engine::DatasetReader& reader) {
@@ -56,22 +38,21 @@ SnapId find_highest_cloned_id(engine::DatasetReader& reader) {
 }  // namespace
 
 merge::SnapshotHistory read_snapshot_history(engine::DatasetReader& reader, const merge::Settings& settings) {
-  const auto [table, has_damaged_journal] = read_reports(reader);
-  const merge::PoolSnapshots& pools = settings.pool_snapshots;
-  std::vector<merge::SnapRange> removed = pools.removed;
-  for (const SnapId id : table.removed_ids) removed.push_back({id, id});
+  const merge::SnapTableReport table = read_table_report(reader);
+  const std::vector<uint32_t>& incomplete_ranks = settings.incomplete_journal_ranks;
   return {.is_table_readable = table.is_readable,
-          .is_table_complete = table.is_complete,
-          .has_damaged_journal = has_damaged_journal,
+          // A reset of the journal discards the table's events too.
+          .is_table_complete = table.is_complete && !absl::c_linear_search(incomplete_ranks, 0),
+          .has_damaged_journal = !incomplete_ranks.empty(),
           .table_last_snap_id = std::max(SnapId{1}, table.replayed_last_snap_id),
           .table_last_removal_id = table.last_removal_id,
-          .removed = merge_ranges(std::move(removed)),
-          .forgotten_removal_id = pools.forgotten_removal_id};
+          .table_removed_ids = table.removed_ids,
+          .pools = settings.pool_snapshots};
 }
 
 void plan_snap_table(engine::DatasetReader& reader, const engine::StageResult& resolved, PlanSummary& summary,
                      StageParameters& parameters) {
-  merge::SnapTableReport table = read_reports(reader).table;
+  merge::SnapTableReport table = read_table_report(reader);
   merge::SnapshotHistory& history = parameters.snapshot_history;
   const SnapId newest_snap_id = get_count(resolved.maxima, kNewestSnapIdMaximum);
   if (!table.is_readable) {
@@ -86,7 +67,7 @@ void plan_snap_table(engine::DatasetReader& reader, const engine::StageResult& r
   const SnapId confirmed_id =
       std::max({get_count(resolved.maxima, kConfirmedSnapIdMaximum), find_highest_cloned_id(reader),
                 parameters.settings.pool_snap_sequence});
-  const bool is_table_current = table.is_complete && confirmed_id <= history.table_last_snap_id;
+  const bool is_table_current = history.is_table_complete && confirmed_id <= history.table_last_snap_id;
   if (is_table_current) history.max_first = history.table_last_snap_id + 1;
   history.has_snapshots = get_count(resolved.record_counts, kDirectorySnapshotsDataset) > 0;
   history.last_snap_id = is_table_current

@@ -18,7 +18,8 @@ struct DirectorySnapshot {
   InodeNumber directory = 0;
   std::string name;
   bool may_be_removed = false;  // The directory's realm predates a removal of an unknown snapshot.
-  NSREBUILD_FIELDS(directory, name, may_be_removed)
+  cephfs::Time creation_time;
+  NSREBUILD_FIELDS(directory, name, may_be_removed, creation_time)
 };
 
 // Key: the snapshot id. SnapshotMark, with duplicates.

@@ -59,8 +59,10 @@ merge::PoolSnapshots survey_pool_snapshots(const job::Backend& backend, const me
                                 may_pool_show_clones(backend, pool, has_sampled_clone);
     if (!is_first) continue;
     snapshots.forgotten_removal_id = info.forgotten_removal_id;
-    for (const auto& [first, length] : info.removed_intervals)
-      snapshots.removed.push_back({first, first + length - 1});
+    for (const auto& [interval, seconds] : info.removed_intervals) {
+      snapshots.removed.push_back({interval.first, interval.first + interval.second - 1});
+      snapshots.removal_seconds.push_back(seconds);
+    }
   }
   return snapshots;
 }

@@ -7,6 +7,12 @@
 namespace nsrebuild::scan {
 namespace {
 
+struct CloneRead {
+  size_t head_index = 0;
+  merge::SnapIds snap_ids;
+  size_t tried_count = 0;
+};
+
 cephfs::InodeNumber get_inode(const store::ObjectId& object) {
   return cephfs::parse_object_name(object.name)->inode;
 }
@@ -30,6 +36,21 @@ void CloneReader::read_clones(std::span<const store::ReadRequest> requests,
                               std::span<const store::ReadResult> heads) {
   store::ReadQueue snap_sets(context_.get_store());
   store::ReadQueue clones(context_.get_store());
+  // An OSD refuses a read at the id of a removed snapshot, which the clone lists until it is trimmed.
+  std::vector<CloneRead> retries;
+  const auto request_clone = [&](CloneRead read) {
+    const store::ObjectId& object = requests[read.head_index].object;
+    const cephfs::SnapId id = read.snap_ids[read.tried_count++];
+    clones.add_read({.object = object, .xattrs = true, .snap_id = id},
+                    [&, read = std::move(read)](const store::ReadResult& result) {
+                      if (result.exists) {
+                        write_backtrace(object, heads[read.head_index],
+                                        {read.snap_ids.front(), read.snap_ids.back()}, result);
+                      } else if (read.tried_count < read.snap_ids.size()) {
+                        retries.push_back(read);
+                      }
+                    });
+  };
   const auto request_clones = [&](size_t index, const store::SnapSet& snap_set) {
     for (const store::Clone& clone : snap_set.clones) {
       for (const cephfs::SnapId id : clone.snap_ids) {
@@ -37,11 +58,7 @@ void CloneReader::read_clones(std::span<const store::ReadRequest> requests,
           context_.get_output(merge::kClonedSnapIdsDataset).append_payload(id, {});
       }
       if (clone.snap_ids.empty() || !requests[index].object.rados_namespace.empty()) continue;
-      const merge::SnapRange range{clone.snap_ids.front(), clone.snap_ids.back()};
-      clones.add_read({.object = requests[index].object, .xattrs = true, .snap_id = range.first},
-                      [&, index, range](const store::ReadResult& result) {
-                        write_backtrace(requests[index].object, heads[index], range, result);
-                      });
+      request_clone({index, clone.snap_ids});
     }
   };
   for (size_t index = 0; index < heads.size(); ++index) {
@@ -54,7 +71,9 @@ void CloneReader::read_clones(std::span<const store::ReadRequest> requests,
     });
   }
   snap_sets.finish_reads();
-  clones.finish_reads();
+  for (clones.finish_reads(); !retries.empty(); clones.finish_reads()) {
+    for (CloneRead& read : std::exchange(retries, {})) request_clone(std::move(read));
+  }
 }
 
 void CloneReader::write_backtrace(const store::ObjectId& object, const store::ReadResult& head,

@@ -80,7 +80,9 @@ struct PoolUsage {
 
 struct PoolSnapshotInfo {
   uint64_t clone_count = 0;  // An estimate like those of PoolUsage; 0 without ceph-mgr.
-  std::set<std::pair<uint64_t, uint64_t>> removed_intervals;  // (first id, length)
+  // By (first id, length), the time of the oldest OSD map that lists the interval, in seconds since the
+  // epoch.
+  std::map<std::pair<uint64_t, uint64_t>, uint32_t> removed_intervals;
   uint64_t forgotten_removal_id = 0;  // The highest id that was removed before the oldest OSD map, or 0.
 };
 

@@ -2,6 +2,8 @@
 // map of its latest removal, and the map before that one names the previous removal.
 #include "store/removed_snapshots.h"
 
+#include <absl/time/time.h>
+
 #include <cerrno>
 
 #include "store/ceph_json.h"
@@ -32,6 +34,14 @@ nlohmann::json find_pool_entry(const nlohmann::json& osd_map, const char* key, P
   return nlohmann::json::object();
 }
 
+// Returns seconds since the epoch, or UINT32_MAX if the time has an unknown format.
+uint32_t parse_map_time(const nlohmann::json& osd_map) {
+  absl::Time time;
+  if (!absl::ParseTime("%Y-%m-%dT%H:%M:%E*S%z", osd_map.value("modified", ""), &time, nullptr))
+    return UINT32_MAX;
+  return static_cast<uint32_t>(absl::ToUnixSeconds(time));
+}
+
 uint64_t read_clone_count(RadosClient& client, const std::string& pool_name) {
   std::list<std::string> names = {pool_name};
   librados::stats_map statistics;
@@ -56,7 +66,7 @@ PoolSnapshotInfo read_pool_snapshots(RadosClient& client, const PoolInfo& pool) 
     if (removal_map.is_null()) break;
     const nlohmann::json queue = find_pool_entry(removal_map, "removed_snaps_queue", pool.id);
     for (const nlohmann::json& interval : queue.value("snaps", nlohmann::json::array()))
-      info.removed_intervals.emplace(interval.at("begin"), interval.at("length"));
+      info.removed_intervals[{interval.at("begin"), interval.at("length")}] = parse_map_time(removal_map);
     epoch = removal_epoch - 1;
   }
   return info;

@@ -1,15 +1,17 @@
 // The snap table, snapshot ids and removed snapshots.
-#include "finding_fixture.h"
 #include "scan/snap_table_replay.h"
+#include "snapshot_fixture.h"
 
 namespace nsrebuild::testing {
 namespace {
 
 using cephfs::SnapMutation;
 using cephfs::TableOperation;
+using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::Key;
+using ::testing::Not;
 
 template <class... Integers>
 std::string encode_integers(Integers... values) {
@@ -59,32 +61,104 @@ TEST(SnapTableReplayTest, AssignsNoIdAfterAMissingEvent) {
 }
 
 // /a has snapshot 2.
-class SnapshotFindingTest : public FindingTest {
+class SnapshotFindingTest : public SnapshotFixture {
  protected:
   void SetUp() override {
-    const cephfs::SnapInfo snapshot{.id = 2, .inode = directory_a, .name = "backup"};
-    fs.edit_dentry(kRoot, "a", [&](cephfs::Dentry& dentry) {
-      dentry.store.snap_blob = cephfs::encode_snap_realm({.sequence = 2, .snapshots = {{2, snapshot}}});
-    });
-    table = {.last_snap = 2, .snapshots = {{2, snapshot}}, .last_created = 2};
-    write_table();
+    create_snapshot("a");
     FindingTest::SetUp();
   }
 
-  void write_table() {
-    fs.write_object({.object = {kMetadataPool, "", cephfs::kSnapTableObjectName},
-                     .replace_data = cephfs::encode_snap_table(table)});
+  // Stores a later copy of a dentry as /a/moved, from snapshot 3 on.
+  void link_after_snapshot(InodeNumber source_parent, const std::string& name) {
+    cephfs::Dentry dentry = fs.read_dentry(source_parent, name);
+    dentry.first = 3;
+    dentry.store.oldest_snap = 2;
+    dentry.store.old_inodes[2] = {2, dentry.store.inode};
+    dentry.store.inode.version += 100;
+    fs.write_dentry(directory_a, "moved", dentry);
   }
-
-  // As after a removal that no OSD map lists any more.
-  void set_pool_snap_sequence(uint64_t sequence) {
-    fs.get_cluster().update_state([&](lab::MemoryClusterState& state) {
-      for (store::PoolInfo& pool : state.pools) pool.snap_seq = pool.id == kDataPool ? sequence : 0;
-    });
-  }
-
-  cephfs::SnapTable table;
 };
+
+// Only a lost journal entry could have had a dentry for /c in the snapshot.
+TEST_F(SnapshotFindingTest, LossBelowADirectoryThatWasMovedInMakesTheSnapshotOnlyUncertain) {
+  fs.add_file(directory_c, "empty", "");
+  link_after_snapshot(kRoot, "c");
+  fs.remove_dentry(kRoot, "c");
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  fs.write_journal({});
+  recover_and_verify();
+  EXPECT_THAT(outcome.list_codes(directory_a), Not(Contains("snapshot-incomplete")));
+  EXPECT_THAT(outcome.list_codes(directory_a), Contains("snapshot-uncertain"));
+  EXPECT_THAT(outcome.list_codes(directory_c), Not(Contains("snapshot-entries-lost")));
+  EXPECT_THAT(outcome.list_codes(directory_c), Contains("snapshot-entry-inferred"));
+}
+
+// /a/new is in the snapshot, and the journal has lost entries.
+class UnstoredDirfragTest : public SnapshotFindingTest {
+ protected:
+  void recover_directory(bool has_object, uint32_t lump_state) {
+    directory = fs.add_directory(directory_a, "new");
+    fs.recover();
+    fs.write_object({.object = get_dirfrag(directory), .remove = true});
+    if (has_object) fs.write_backtrace(kMetadataPool, directory, {{directory_a, "new", kInitialVersion}});
+    cephfs::MetaBlob metablob;
+    metablob.add_lump({directory}).state |= lump_state;
+    fs.write_journal(metablob);
+    recover_and_verify();
+  }
+
+  void expect_lost_entries() {
+    EXPECT_THAT(outcome.list_codes(directory), Contains("snapshot-entries-lost"));
+    EXPECT_THAT(outcome.list_codes(directory_a), Contains("snapshot-incomplete"));
+  }
+
+  InodeNumber directory = 0;
+};
+
+TEST_F(UnstoredDirfragTest, JournaledDirectoryWithOnlyABacktraceMakesTheSnapshotUncertain) {
+  recover_directory(true, cephfs::kDirlumpComplete);
+  EXPECT_THAT(outcome.list_codes(directory), Not(Contains("snapshot-entries-lost")));
+  EXPECT_THAT(outcome.list_codes(directory), Contains("snapshot-entry-inferred"));
+  EXPECT_THAT(outcome.list_codes(directory_a), Not(Contains("snapshot-incomplete")));
+  EXPECT_THAT(outcome.list_codes(directory_a), Contains("snapshot-uncertain"));
+}
+
+TEST_F(UnstoredDirfragTest, PartlyJournaledDirectoryHasLostEntries) {
+  recover_directory(true, 0);
+  expect_lost_entries();
+}
+
+TEST_F(UnstoredDirfragTest, JournaledDirectoryWithoutAnObjectHasLostEntries) {
+  recover_directory(false, cephfs::kDirlumpComplete);
+  expect_lost_entries();
+}
+
+// The removal of a snapshot takes an id too, and raises `first` in the same way as its creation.
+TEST_F(SnapshotFindingTest, UnknownIdWithoutClonesIsOnlyUncertain) {
+  fs.edit_dentry(kRoot, "c", [](cephfs::Dentry& dentry) { dentry.first = 4; });
+  fs.write_journal({});
+  recover_and_verify();
+  EXPECT_THAT(outcome.list_codes(kRoot), Not(Contains("snapshot-lost")));
+  EXPECT_THAT(outcome.get_record(kRoot, Finding::kSnapshotUncertain).detail,
+              ::testing::StartsWith("snapshot 3 "));
+}
+
+TEST_F(SnapshotFindingTest, CorruptDentryInALaterDirectoryLeavesTheSnapshotComplete) {
+  fs.edit_dentry(directory_a, "b", [](cephfs::Dentry& dentry) { dentry.first = 3; });
+  fs.write_object({.object = get_dirfrag(directory_b), .set_omap = {{"other_head", "corrupt"}}});
+  recover_and_verify();
+  EXPECT_THAT(outcome.list_codes(directory_b), Contains("dentry-corrupt"));
+  EXPECT_THAT(outcome.list_codes(directory_a), Not(Contains("snapshot-incomplete")));
+}
+
+TEST_F(SnapshotFindingTest, LossBelowADirectoryWhoseStaleDentryIsInTheSnapshotMakesItIncomplete) {
+  link_after_snapshot(directory_a, "b");
+  fs.write_object({.object = get_dirfrag(directory_b), .remove = true});
+  fs.write_journal({});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/moved"), directory_b);
+  EXPECT_THAT(outcome.list_codes(directory_a), Contains("snapshot-incomplete"));
+}
 
 TEST_F(SnapshotFindingTest, RemovalThatOnlyThePoolRecordsMakesOlderSnapshotsUncertain) {
   set_pool_snap_sequence(3);
@@ -100,6 +174,12 @@ TEST_F(SnapshotFindingTest, RemovalThatTheTableRecordsCausesNoFinding) {
   recover_and_verify();
   EXPECT_THAT(outcome.summary.finding_counts, IsEmpty());
   EXPECT_EQ(outcome.summary.last_snap_id, 4);
+}
+
+TEST_F(SnapshotFindingTest, ResetJournalMakesTheTableSkipIds) {
+  fs.write_journal({});
+  recover_and_verify();
+  EXPECT_GE(outcome.summary.last_snap_id, 1 << 20);
 }
 
 TEST_F(SnapshotFindingTest, LostDirfragAffectsOnlyTheSnapshotsThatIncludeIt) {

@@ -1,0 +1,103 @@
+#include "merge/snapshot_repairs.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "merge/snapshot_resolution.h"
+
+namespace nsrebuild::merge {
+
+SnapIds list_uncopied_snapshots(const SnapshotContext& context, const Resolution& resolution) {
+  SnapIds ids;
+  for (const SnapshotReference& reference : list_uncopied_references(resolution))
+    insert_snap_ids(ids, list_snapshots(context, reference.parent, reference.range));
+  return ids;
+}
+
+SnapIds list_snapshots_outside_realm(const SnapshotContext& context, const Resolution& resolution) {
+  const std::optional<InodeSummary>& summary = resolution.summary;
+  if (!context.repairs_realms || !summary || !summary->directory || !resolution.location) return {};
+  const VersionSummary versions = summary->versions.value_or(VersionSummary{});
+  SnapIds recorded = versions.past_parent_snap_ids;
+  insert_snap_ids(recorded,
+                  list_snapshots(context, get_source_location(resolution).parent, {versions.parent_since}));
+  for (const auto* snapshots : {&summary->directory->snapshots, &resolution.directory.restored_snapshots}) {
+    for (const cephfs::SnapInfo& snapshot : *snapshots) insert_snap_ids(recorded, {&snapshot.id, 1});
+  }
+  SnapIds outside;
+  absl::c_set_difference(context.get_realm(resolution.inode).snap_ids, recorded, std::back_inserter(outside));
+  return outside;
+}
+
+bool changes_data(const Resolution& resolution) {
+  const std::optional<InodeSummary>& summary = resolution.summary;
+  if (!summary || resolution.file_type != DT_REG) return false;
+  const FileState& file = resolution.file;
+  return file.size != summary->size || file.mtime_ns != 0 || file.truncate_sequence != 0;
+}
+
+std::vector<InodeNumber> list_realm_directories(const Resolution& resolution) {
+  std::vector<InodeNumber> directories;
+  if (resolution.is_directory()) directories.push_back(resolution.inode);
+  for (const Claim& claim : resolution.claims) directories.push_back(claim.parent);
+  for (const StoredLink& link : resolution.stored_links) directories.push_back(link.address.parent);
+  for (const RemoteLink& link : resolution.remote_links) directories.push_back(link.claim.parent);
+  for (const SnapshotReference& reference : resolution.snapshots.references)
+    directories.push_back(reference.parent);
+  for (const CloneBacktrace& backtrace : resolution.snapshots.clone_backtraces)
+    directories.push_back(backtrace.parent);
+  absl::c_sort(directories);
+  directories.erase(std::unique(directories.begin(), directories.end()), directories.end());
+  return directories;
+}
+
+void require_snapshot_repairs(const SnapshotContext& context, Resolution& resolution) {
+  const SnapId max_first = context.history.max_first;
+  if (resolution.summary && resolution.summary->first > max_first)
+    resolution.findings.push_back({Finding::kFirstInvalid});
+  for (RemoteLink& link : resolution.remote_links) {
+    if (link.first > max_first) link.first = cephfs::kHeadSnapId;
+  }
+  if (awaits_stray_truncation(resolution)) {
+    if (const SnapIds ids = list_uncopied_snapshots(context, resolution); !ids.empty()) {
+      resolution.findings.push_back(
+          {Finding::kSnapRealmStale, fmt::format("no old_inode for snapshots {}", fmt::join(ids, ", "))});
+    }
+  }
+  if (const SnapIds ids = list_snapshots_outside_realm(context, resolution);
+      !ids.empty() && !resolution.snapshots.source_location && !resolution.lost_reason) {
+    resolution.findings.push_back(
+        {Finding::kSnapRealmStale, fmt::format("the realm lacks snapshots {}", fmt::join(ids, ", "))});
+  }
+  if (resolution.presence <= Presence::kJournalOnly) return;
+  const bool is_needed =
+      resolution.is_directory()
+          ? context.get_realm(resolution.inode).has_snapshot_link
+          : absl::c_any_of(resolution.snapshots.references, [&](const SnapshotReference& reference) {
+              return reference.remote_type != 0 &&
+                     !list_snapshots(context, reference.parent, reference.range).empty();
+            });
+  const auto is_required = [](const Verdict& verdict) { return verdict.kind == Verdict::kRequired; };
+  if (!is_needed || absl::c_any_of(context.verdicts, is_required)) return;
+  resolution.presence = Presence::kExists;
+  resolution.lost_reason = Finding::kDeleted;
+}
+
+SnapIds list_needed_extents(const SnapshotContext& context, const Resolution& resolution,
+                            const Placement& placement) {
+  if (resolution.snapshots.object_ranges.empty() || !context.history.has_snapshots) return {};
+  const std::vector<InodeNumber> directories = list_realm_directories(resolution);
+  const std::optional<InodeSummary>& summary = resolution.summary;
+  const bool is_recorded = summary && summary->first <= context.history.max_first && placement.exists &&
+                           !placement.lost_reason && !resolution.snapshots.source_location &&
+                           !changes_data(resolution);
+  const auto has_lost_entries = [&](InodeNumber directory) {
+    return context.get_realm(directory).has_lost_entries;
+  };
+  if (is_recorded && absl::c_none_of(directories, has_lost_entries)) return {};
+  SnapIds ids;
+  for (const InodeNumber directory : directories) insert_snap_ids(ids, list_snapshots(context, directory));
+  return ids;
+}
+
+}  // namespace nsrebuild::merge

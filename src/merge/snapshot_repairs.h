@@ -1,0 +1,28 @@
+// What an inode's snapshots lack before its placement.
+#pragma once
+
+#include "merge/snapshot_views.h"
+
+namespace nsrebuild::merge {
+
+std::vector<InodeNumber> list_realm_directories(const Resolution& resolution);
+
+// Prepares `resolution` for place_inode. Marks each invalid `first`, and sends an inode that exists only in
+// snapshots to lost+found if their dentries need it to have a primary dentry.
+void require_snapshot_repairs(const SnapshotContext& context, Resolution& resolution);
+
+// Returns the snapshots whose DataExtent plan_snapshot_views needs.
+SnapIds list_needed_extents(const SnapshotContext& context, const Resolution& resolution,
+                            const Placement& placement);
+
+SnapIds list_uncopied_snapshots(const SnapshotContext& context, const Resolution& resolution);
+
+// Returns the snapshots that include a directory although its realm lacks them. A new realm starts at the
+// oldest snapshot of its own inode, even if an older directory was moved below it. When the MDS next loads
+// that directory, it discards the snapshot dentries and old_inodes of the earlier snapshots.
+SnapIds list_snapshots_outside_realm(const SnapshotContext& context, const Resolution& resolution);
+
+// Whether the repair changes a file's size, mtime or truncation.
+bool changes_data(const Resolution& resolution);
+
+}  // namespace nsrebuild::merge
