@@ -1,6 +1,7 @@
-// A manifest names objects of one pool. It shows which of them another program removes later.
+// A manifest names objects of one pool. It shows which of them are later created, removed or reverted.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,11 +11,21 @@
 
 namespace nsrebuild::scan {
 
-void append_to_manifest(std::string& manifest, std::string_view rados_namespace, std::string_view name);
-// The same for the name format_object_name(id.inode, id.index), in fewer bytes.
-void append_to_manifest(std::string& manifest, std::string_view rados_namespace, cephfs::ObjectId id);
+struct ManifestEntry {
+  store::ObjectId object;
+  uint32_t mtime_hash = 0;  // 0 if the object was only listed.
 
-std::vector<store::ObjectId> decode_manifest(store::PoolId pool, std::string_view manifest);
+  // True if the entry has no mtime.
+  bool matches_mtime(uint64_t mtime_ns) const;
+};
+
+void append_to_manifest(std::string& manifest, std::string_view rados_namespace, std::string_view name,
+                        std::optional<uint64_t> mtime_ns = std::nullopt);
+// The same for the name format_object_name(id.inode, id.index), in fewer bytes.
+void append_to_manifest(std::string& manifest, std::string_view rados_namespace, cephfs::ObjectId id,
+                        std::optional<uint64_t> mtime_ns = std::nullopt);
+
+std::vector<ManifestEntry> decode_manifest(store::PoolId pool, std::string_view manifest);
 
 // The dataset key of the manifest of a range of positions. The ranges in a dataset do not overlap.
 inline uint64_t get_manifest_key(store::PoolId pool, uint32_t last_position) {

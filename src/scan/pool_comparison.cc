@@ -114,7 +114,7 @@ class PageComparator {
   void load_manifests(uint64_t end_position) {
     for (; loaded_position_ < end_position && manifests_->is_valid(); manifests_->advance()) {
       loaded_position_ = (manifests_->get_key() & UINT32_MAX) + 1;
-      for (store::ObjectId& object : decode_manifest(pool_, manifests_->get_payload())) {
+      for (auto& [object, mtime_hash] : decode_manifest(pool_, manifests_->get_payload())) {
         const uint32_t position = compute_position(object);
         if (position >= first_position_) expected_objects_.emplace(position, std::move(object));
       }
