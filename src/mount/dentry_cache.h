@@ -33,10 +33,10 @@ class DentryCache {
   // An empty value records that the dentry is absent.
   void insert_dentry(const Stamp& stamp, InodeNumber directory, std::string_view name, std::string value) {
     const size_t heap_bytes = name.size() + value.size();
-    dentries_.insert_value({directory, std::string(name)}, {stamp, std::move(value)}, heap_bytes);
+    dentries_.insert_value({stamp.kind, directory, std::string(name)}, {stamp, std::move(value)}, heap_bytes);
   }
   std::optional<std::string> find_dentry(ViewKind kind, InodeNumber directory, std::string_view name) {
-    auto cached = dentries_.find_value({directory, std::string(name)});
+    auto cached = dentries_.find_value({kind, directory, std::string(name)});
     if (!cached || !is_valid(cached->first, kind, directory)) return std::nullopt;
     return std::move(cached->second);
   }
@@ -53,15 +53,16 @@ class DentryCache {
   std::atomic<uint64_t>& get_write_count(InodeNumber directory) {
     return write_counts_[directory % write_counts_.size()];
   }
-  // An old view never changes, so only kCurrent expires.
+  // An old view never changes, so it does not expire.
   bool is_valid(const Stamp& stamp, ViewKind kind, InodeNumber directory) {
     return stamp.kind == kind && stamp.write_count == get_write_count(directory) &&
-           (kind != ViewKind::kCurrent || runtime_.get_monotonic_time() - stamp.read_at < kCacheTimeout);
+           (kind < ViewKind::kCurrent || runtime_.get_monotonic_time() - stamp.read_at < kCacheTimeout);
   }
 
   engine::Runtime& runtime_;
   std::array<std::atomic<uint64_t>, 1021> write_counts_{};
-  BoundedCache<std::pair<InodeNumber, std::string>, std::pair<Stamp, std::string>> dentries_{192 << 20};
+  BoundedCache<std::tuple<ViewKind, InodeNumber, std::string>, std::pair<Stamp, std::string>> dentries_{
+      192 << 20};
   BoundedCache<InodeNumber, std::pair<Stamp, ListingPtr>> listings_{16 << 20};
 };
 

@@ -3,6 +3,7 @@
 #include <dirent.h>
 
 #include "mount/errno_error.h"
+#include "scan/plausibility.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -62,7 +63,7 @@ std::optional<cephfs::Dentry> DirectoryReader::find_dentry(const Node& directory
                                                            ViewKind* view_kind) {
   for (;;) {
     ViewKind kind = views_.get_view_kind(directory.inode);
-    std::optional<std::string> value = cache_.find_dentry(kind, directory.inode, name);
+    std::optional<std::string> value = cache_->find_dentry(kind, directory.inode, name);
     if (!value) {
       const View view = views_.get_view(directory);
       kind = view.kind;
@@ -91,7 +92,7 @@ std::optional<std::string> DirectoryReader::read_dentry(const View& view, std::s
   } else {
     request.omap_keys = {key};
   }
-  const DentryCache::Stamp stamp = cache_.make_stamp(view.kind, view.directory);
+  const DentryCache::Stamp stamp = cache_->make_stamp(view.kind, view.directory);
   store::ReadResult page = store_.read_object(request);
   if (!views_.confirm_view(view.kind, view.directory)) return std::nullopt;
   if (prior) overlay_prior_values(*prior, prior->omap.lower_bound(key), prior->omap.upper_bound(key), page);
@@ -107,7 +108,7 @@ std::optional<std::string> DirectoryReader::read_dentry(const View& view, std::s
     return value;
   }
   if (!has_valid_fnode(page) && !is_orphan_directory(view.directory)) throw ErrnoError(EIO);
-  cache_.insert_dentry(stamp, view.directory, name, "");
+  cache_->insert_dentry(stamp, view.directory, name, "");
   return "";
 }
 
@@ -118,10 +119,10 @@ Listing DirectoryReader::list_directory(const Node& directory) {
     listing.append_entry({directory.inode, DT_DIR, "."});
     listing.append_entry({directory.parent ? directory.parent->inode : directory.inode, DT_DIR, ".."});
     const bool may_prefetch = view.kind != ViewKind::kPrior && view.frag_tree.splits.empty();
-    DentryCache::ListingPtr cached = may_prefetch ? cache_.find_listing(view.kind, view.directory) : nullptr;
+    DentryCache::ListingPtr cached = may_prefetch ? cache_->find_listing(view.kind, view.directory) : nullptr;
     if (may_prefetch && !cached) {
       prefetch_listings(view);
-      cached = cache_.find_listing(view.kind, view.directory);
+      cached = cache_->find_listing(view.kind, view.directory);
     }
     std::vector<InodeNumber> subdirectories;
     if (cached) {
@@ -142,16 +143,32 @@ Listing DirectoryReader::list_directory(const Node& directory) {
   }
 }
 
-bool DirectoryReader::has_entries(const Node& directory) {
-  std::vector<store::ReadRequest> requests;
-  for (const cephfs::Frag frag : views_.get_view(directory).frag_tree.get_leaves()) {
-    requests.push_back({.object = views_.get_object(directory.inode, frag), .omap_header = true});
+// The counts in an fnode may be wrong.
+void DirectoryReader::require_empty(const Node& directory) {
+  while (
+      !scan_directory(views_.get_view(directory), [](const ListedEntry&) { throw ErrnoError(ENOTEMPTY); })) {
   }
-  const std::vector<store::ReadResult> results = store_.read_batch(requests);
-  return std::any_of(results.begin(), results.end(), [](const store::ReadResult& result) {
-    const cephfs::FragStat counts = cephfs::decode_fnode(result.omap_header).fragstat;
-    return counts.file_count != 0 || counts.subdirectory_count != 0;
-  });
+}
+
+// It is cached as a dentry whose name no entry can have.
+cephfs::Time DirectoryReader::read_unaccounted_mtime(const Node& directory) {
+  constexpr std::string_view kCacheName = "/";
+  const View view = views_.get_view(directory);
+  if (view.kind != ViewKind::kCurrent) return {};
+  if (const auto cached = cache_->find_dentry(view.kind, view.directory, kCacheName))
+    return deserialize<cephfs::Time>(*cached);
+  std::vector<store::ReadRequest> requests;
+  for (const cephfs::Frag frag : view.frag_tree.get_leaves())
+    requests.push_back({.object = views_.get_object(view.directory, frag), .omap_header = true});
+  const DentryCache::Stamp stamp = cache_->make_stamp(view.kind, view.directory);
+  cephfs::Time mtime;
+  for (const store::ReadResult& result : store_.read_batch(requests)) {
+    const std::optional<cephfs::Fnode> fnode = scan::try_decode_fnode(result.omap_header);
+    if (fnode && fnode->fragstat.mtime > fnode->accounted_fragstat.mtime)
+      mtime = std::max(mtime, fnode->fragstat.mtime);
+  }
+  cache_->insert_dentry(stamp, view.directory, kCacheName, serialize(mtime));
+  return mtime;
 }
 
 bool DirectoryReader::scan_directory(const View& view, const EntryConsumer& consume) {
@@ -168,7 +185,7 @@ bool DirectoryReader::scan_directory(const View& view, const EntryConsumer& cons
       requests.push_back(make_page_request(views_.get_object(view.directory, scan.frag)));
       requests.back().omap_range->start_after = scan.start_after;
     }
-    const DentryCache::Stamp stamp = cache_.make_stamp(view.kind, view.directory);
+    const DentryCache::Stamp stamp = cache_->make_stamp(view.kind, view.directory);
     std::vector<store::ReadResult> pages = store_.read_batch(requests);
     if (!views_.confirm_view(view.kind, view.directory)) return false;
     for (size_t index = 0; index < scans.size(); ++index) {
@@ -208,7 +225,7 @@ bool DirectoryReader::consume_page(const View& view, cephfs::Frag frag, const De
     const uint8_t type =
         dentry.is_primary() ? cephfs::get_dentry_type(dentry.store.inode.mode) : dentry.remote_type;
     consume({dentry.get_inode_number(), type, parsed_key->name});
-    cache_.insert_dentry(stamp, view.directory, parsed_key->name, std::move(value));
+    cache_->insert_dentry(stamp, view.directory, parsed_key->name, std::move(value));
   }
   return is_intact;
 }
@@ -225,13 +242,13 @@ void DirectoryReader::prefetch_listings(const View& view) {
     }
   }
   std::erase_if(directories, [&](InodeNumber directory) {
-    return views_.get_view_kind(directory) != view.kind || cache_.find_listing(view.kind, directory);
+    return views_.get_view_kind(directory) != view.kind || cache_->find_listing(view.kind, directory);
   });
   std::vector<store::ReadRequest> requests;
   std::vector<DentryCache::Stamp> stamps;
   for (const InodeNumber directory : directories) {
     requests.push_back(make_page_request(views_.get_object(directory, {})));
-    stamps.push_back(cache_.make_stamp(view.kind, directory));
+    stamps.push_back(cache_->make_stamp(view.kind, directory));
   }
   std::vector<store::ReadResult> pages = store_.read_batch(requests);
   if (!views_.confirm_view(view.kind, view.directory)) return;
@@ -247,8 +264,8 @@ void DirectoryReader::prefetch_listings(const View& view) {
                                             subdirectories.push_back(entry.inode);
                                         });
     if (is_intact) {
-      cache_.insert_listing(stamps[index], directories[index],
-                            std::make_shared<std::string>(std::move(entries)));
+      cache_->insert_listing(stamps[index], directories[index],
+                             std::make_shared<std::string>(std::move(entries)));
     }
   }
   queue_for_prefetch(subdirectories);
@@ -261,14 +278,9 @@ void DirectoryReader::queue_for_prefetch(const std::vector<InodeNumber>& directo
   prefetch_queue_.resize(std::min(prefetch_queue_.size(), kPrefetchQueueSize));
 }
 
-cephfs::InodeStore DirectoryReader::read_base_inode(InodeNumber inode, ViewKind* view_kind) {
-  ViewKind kind{};
+cephfs::InodeStore DirectoryReader::read_base_inode(InodeNumber inode) {
   std::optional<std::string> data;
-  while (!data) {
-    kind = views_.get_view_kind(inode);
-    data = read_base_inode_data(kind, inode);
-  }
-  if (view_kind != nullptr) *view_kind = kind;
+  while (!data) data = read_base_inode_data(views_.get_view_kind(inode), inode);
   try {
     cephfs::InodeStore store = cephfs::decode_base_inode(*data);
     if (store.inode.number == inode && store.inode.is_directory()) return store;
@@ -280,17 +292,17 @@ cephfs::InodeStore DirectoryReader::read_base_inode(InodeNumber inode, ViewKind*
 
 // A base inode is cached as its own dentry with an empty name.
 std::optional<std::string> DirectoryReader::read_base_inode_data(ViewKind kind, InodeNumber inode) {
-  if (auto cached = cache_.find_dentry(kind, inode, "")) {
+  if (auto cached = cache_->find_dentry(kind, inode, "")) {
     if (kind == ViewKind::kPrior && !views_.confirm_view(kind, inode)) return std::nullopt;
     return cached;
   }
   const store::ObjectId object = get_base_inode_object(metadata_pool_, inode);
-  const DentryCache::Stamp stamp = cache_.make_stamp(kind, inode);
+  const DentryCache::Stamp stamp = cache_->make_stamp(kind, inode);
   std::string data = store_.read_object({.object = object, .data = store::ByteRange{}}).data;
   if (!views_.confirm_view(kind, inode)) return std::nullopt;
   if (const auto prior = views_.find_prior_values(kind, object, inode, 0); prior && prior->data)
     data = *prior->data;
-  cache_.insert_dentry(stamp, inode, "", data);
+  cache_->insert_dentry(stamp, inode, "", data);
   return data;
 }
 

@@ -9,8 +9,10 @@ namespace nsrebuild::mount {
 
 class DirectoryReader {
  public:
-  DirectoryReader(store::ObjectReader& store, ViewResolver& views, store::PoolId metadata_pool)
-      : store_(store), views_(views), metadata_pool_(metadata_pool) {}
+  // Readers that share a `cache` see each other's invalidations.
+  DirectoryReader(store::ObjectReader& store, ViewResolver& views, store::PoolId metadata_pool,
+                  std::shared_ptr<DentryCache> cache)
+      : store_(store), views_(views), metadata_pool_(metadata_pool), cache_(std::move(cache)) {}
 
   // Throws EIO if the dentry is undecodable, or may have been lost with its dirfrag. `view_kind`, unless it
   // is null, receives the kind of the view that was read.
@@ -18,13 +20,16 @@ class DirectoryReader {
                                             ViewKind* view_kind = nullptr);
   // Returns ".", ".." and the surviving entries. Throws EIO if the directory is damaged and none survives.
   Listing list_directory(const Node& directory);
-  // Whether a directory that is not fenced has an entry. Does not use the cache.
-  bool has_entries(const Node& directory);
+  // Throws ENOTEMPTY if the directory has an entry, and EIO if it is damaged. Does not use the cache.
+  void require_empty(const Node& directory);
+  // Returns the time of the latest change to the entries that the directory's inode does not include, or 0.
+  cephfs::Time read_unaccounted_mtime(const Node& directory);
   // A base inode that is lost or undecodable is replaced by one that only root can access.
-  cephfs::InodeStore read_base_inode(InodeNumber inode, ViewKind* view_kind = nullptr);
+  cephfs::InodeStore read_base_inode(InodeNumber inode);
 
-  void invalidate_directory(InodeNumber directory) { cache_.invalidate_directory(directory); }
-  void invalidate_all_directories() { cache_.invalidate_all_directories(); }
+  void invalidate_directory(InodeNumber directory) { cache_->invalidate_directory(directory); }
+  void invalidate_all_directories() { cache_->invalidate_all_directories(); }
+  const std::shared_ptr<DentryCache>& get_cache() const { return cache_; }
 
  private:
   struct FragmentScan;
@@ -44,7 +49,7 @@ class DirectoryReader {
   store::ObjectReader& store_;
   ViewResolver& views_;
   store::PoolId metadata_pool_;
-  DentryCache cache_{views_.get_runtime()};
+  std::shared_ptr<DentryCache> cache_;
 
   // The key of each dirfrag that the latest uncached lookup found.
   BoundedCache<std::string, std::string> last_read_keys_{1 << 20};

@@ -18,47 +18,32 @@ bool may_be_in_snapshot(const Plan& plan, const cephfs::InodeStore& store) {
   }
 }
 
-bool fences_descendants(Plan& plan, InodeNumber directory) {
-  if (plan.get_snapshot_directories().contains(directory)) return true;
-  const auto planned = plan.find_directory(directory);
-  return planned && planned->is_rebuilt_or_moved && plan.is_unpublished(directory);
-}
-
-bool is_directory_fenced(Plan& plan, const Node& directory) {
-  // A stock client could not look up a name that is not normalized as the directory's charmap requires.
-  if (plan.is_unpublished(directory.inode) || cephfs::has_name_encoding(directory.directory->inode))
-    return true;
-  bool has_planned_path = false;
-  for (const Node* node = &directory; node != nullptr; node = node->parent.get()) {
-    const cephfs::InodeStore& store = *node->directory;
-    if (may_be_in_snapshot(plan, store) || !store.inode.fscrypt_auth.empty()) return true;
-    if (has_planned_path) continue;
-    if (fences_descendants(plan, node->inode)) return true;
-    // The chain above a planned directory may be its old path, and the fence follows the repaired tree.
-    if (const auto planned = plan.find_directory(node->inode)) {
-      has_planned_path = true;
-      for (const InodeNumber ancestor : planned->ancestors) {
-        if (fences_descendants(plan, ancestor)) return true;
-      }
-    }
-  }
-  return false;
+// What also applies to everything below the inode.
+void require_unrestricted_inode(const Plan& plan, const cephfs::InodeStore& store) {
+  if (plan.get_snapshot_directories().contains(store.inode.number) || may_be_in_snapshot(plan, store))
+    throw FenceError("a snapshot may include it, and only an MDS can preserve that snapshot");
+  if (!store.inode.fscrypt_auth.empty()) throw FenceError("it is encrypted");
 }
 
 }  // namespace
 
-void require_writable_directory(JobMonitor& monitor, const Node& directory) {
-  std::shared_ptr<Plan> plan = monitor.get_plan();
-  if (!plan) plan = monitor.read_plan();
-  if (!plan || is_directory_fenced(*plan, directory)) throw ErrnoError(EROFS);
+void require_writable_directory(Plan& plan, const Node& directory) {
+  for (const Node* node = &directory; node != nullptr; node = node->parent.get())
+    require_unrestricted_inode(plan, *node->directory);
+  // A stock client could not look up a name that is not normalized as the directory's charmap requires.
+  if (cephfs::has_name_encoding(directory.directory->inode))
+    throw FenceError("its directory is case-insensitive or normalizes names");
+  for (const Node* node = &directory; node != nullptr; node = node->parent.get()) {
+    const auto planned = plan.find_directory(node->inode);
+    if (planned && (node == &directory || planned->is_rebuilt_or_moved) && plan.is_unpublished(node->inode))
+      throw FenceError("it is in a damaged subtree that `nsrebuild publish` has not published");
+  }
 }
 
-void require_writable_inode(JobMonitor& monitor, const Entry& entry) {
-  if (entry.node->parent) require_writable_directory(monitor, *entry.node->parent);
-  if (entry.node->directory) require_writable_directory(monitor, *entry.node);
-  if (may_be_in_snapshot(*monitor.get_plan(), entry.store) || !entry.store.inode.fscrypt_auth.empty()) {
-    throw ErrnoError(EROFS);
-  }
+void require_writable_inode(Plan& plan, const Entry& entry) {
+  require_unrestricted_inode(plan, entry.store);
+  if (entry.node->parent) require_writable_directory(plan, *entry.node->parent);
+  if (entry.node->directory) require_writable_directory(plan, *entry.node);
 }
 
 }  // namespace nsrebuild::mount

@@ -8,6 +8,7 @@ namespace nsrebuild::mount {
 namespace {
 
 constexpr size_t kTruncationBatchSize = 1024;
+constexpr uint64_t kMaxRangeObjectCount = 1 << 20;
 
 store::ObjectId get_data_object(cephfs::InodeNumber inode, const cephfs::FileLayout& layout, uint64_t index) {
   return {layout.pool, layout.pool_namespace, cephfs::format_object_name(inode, index)};
@@ -53,12 +54,13 @@ uint64_t get_first_set_index(const cephfs::FileLayout& layout, uint64_t file_off
 using ObjectExtents = std::vector<std::pair<uint64_t, std::string>>;
 
 // An OSD silently drops the part of a write that lies beyond the end of an object whose truncate_seq exceeds
-// the write's, and librados sends 0. Extending the object first avoids that.
+// the write's, and librados sends 0. Extending the object first avoids that. An absent object may be a
+// whiteout, which keeps its truncate_seq for the next object of that name.
 std::optional<store::WriteRequest> make_extension(const store::ReadResult& object,
                                                   const ObjectExtents& extents) {
   uint64_t end_offset = 0;
   for (const auto& [offset, bytes] : extents) end_offset = std::max(end_offset, offset + bytes.size());
-  if (!object.exists || object.size >= end_offset) return std::nullopt;
+  if (object.exists && (object.truncate_sequence == 0 || object.size >= end_offset)) return std::nullopt;
   return store::WriteRequest{.truncate_size = end_offset};
 }
 
@@ -83,7 +85,7 @@ void update_file_objects(const job::FilesystemWriter& writer, const Truncation& 
 }  // namespace
 
 std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& inode, uint64_t offset,
-                            uint64_t length) {
+                            uint64_t length, bool* has_holes) {
   if (inode.inline_version != cephfs::kNoInlineData) {
     std::string bytes =
         inode.inline_data.substr(std::min<uint64_t>(offset, inode.inline_data.size()), length);
@@ -113,6 +115,7 @@ std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& ino
           std::max(range.offset, get_readable_length(inode, object_index, results[index]));
       data.resize(std::min(range.length, end_offset - range.offset));
     }
+    if (has_holes != nullptr) *has_holes |= data.size() < range.length;
     data.resize(range.length);
   }
   if (results.size() == 1) return std::move(results[0].data);
@@ -125,6 +128,18 @@ std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& ino
                      bytes.append(results[index].data, position.offset - requests[index].data->offset, size);
                    });
   return bytes;
+}
+
+bool is_data_superseded(store::ObjectReader& store, const cephfs::Inode& inode) {
+  if (inode.size == 0 || inode.inline_version != cephfs::kNoInlineData ||
+      !cephfs::is_valid_layout(inode.layout))
+    return false;
+  store::ObjectId object = get_data_object(inode.number, inode.layout, 0);
+  const store::ReadResult first = store.read_object({.object = object, .truncate_sequence = true});
+  if (first.exists) return first.truncate_sequence > inode.truncate_seq;
+  // A file that starts with a hole still has its backtrace, which is in the default namespace.
+  object.rados_namespace.clear();
+  return !store.read_object({object}).exists;
 }
 
 void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
@@ -148,11 +163,11 @@ void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode
           parts.back().second.append(extent.bytes, range_offset, size);
         });
   }
-  if (inode.truncate_size != UINT64_MAX) {
-    writer.update_objects(reads, [&](size_t index, const store::ReadResult& object) {
-      return make_extension(object, object_extents[index]);
-    });
-  }
+  std::vector<store::ReadRequest> sequence_reads = reads;
+  for (store::ReadRequest& read : sequence_reads) read.truncate_sequence = true;
+  writer.update_objects(sequence_reads, [&](size_t index, const store::ReadResult& object) {
+    return make_extension(object, object_extents[index]);
+  });
   writer.update_objects(reads, [&](size_t index, const store::ReadResult& /*object*/) {
     return store::WriteRequest{.write_data = object_extents[index]};
   });
@@ -162,13 +177,31 @@ void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inod
                          uint64_t end_offset) {
   end_offset = std::min(end_offset, inode.max_size_ever);
   if (end_offset <= inode.truncate_size) return;
+  const Truncation range{inode.number, inode.layout, end_offset, inode.truncate_size};
+  if (!is_bounded_range(range)) throw ErrnoError(EFBIG);
   update_file_objects(
-      writer, {inode.number, inode.layout, end_offset, inode.truncate_size}, {.truncate_sequence = true},
+      writer, range, {.truncate_sequence = true},
       [&](uint64_t index, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
         const uint64_t length = get_readable_length(inode, index, object);
         if (length >= object.size) return std::nullopt;
         return store::WriteRequest{.truncate_size = length};
       });
+}
+
+std::optional<Truncation> make_rollback(const cephfs::Inode& inode, const std::vector<FileExtent>& extents) {
+  const uint64_t set_bytes = uint64_t{inode.layout.object_size} * inode.layout.stripe_count;
+  Truncation rollback{inode.number, inode.layout, 0, UINT64_MAX};
+  for (const auto& [offset, bytes] : extents) {
+    if (offset + bytes.size() <= inode.size) continue;
+    rollback.old_size = std::max(rollback.old_size, offset + bytes.size());
+    rollback.new_size = std::min(rollback.new_size, std::max(inode.size, offset - offset % set_bytes));
+  }
+  return rollback.old_size > 0 ? std::optional(rollback) : std::nullopt;
+}
+
+bool is_bounded_range(const Truncation& range) {
+  const uint64_t byte_count = range.old_size - std::min(range.old_size, range.new_size);
+  return byte_count / range.layout.object_size <= kMaxRangeObjectCount;
 }
 
 void truncate_file_objects(const job::FilesystemWriter& writer, const Truncation& truncation) {
@@ -177,9 +210,9 @@ void truncate_file_objects(const job::FilesystemWriter& writer, const Truncation
       [&](uint64_t index, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
         if (!object.exists) return std::nullopt;
         const uint64_t length = get_object_length(truncation.layout, index, truncation.new_size);
-        if (length == 0 && index != 0) return store::WriteRequest{.remove = true};
+        if (length == 0 && index != 0) return store::WriteRequest{.remove = true, .ignores_full_flag = true};
         // A shorter object gets a new version too, so a write that timed out cannot extend it.
-        return store::WriteRequest{.truncate_size = std::min(length, object.size)};
+        return store::WriteRequest{.truncate_size = std::min(length, object.size), .ignores_full_flag = true};
       });
 }
 

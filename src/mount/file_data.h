@@ -14,16 +14,20 @@ struct FileExtent {
   std::string bytes;
 };
 
-// Returns `length` bytes from `offset`, which must lie within inode.size. Holes read as zeros. Throws EIO if
-// the layout is invalid.
+// Returns `length` bytes from `offset`, which must lie within inode.size. Holes read as zeros, and set
+// `has_holes` unless that is null. Throws EIO if the layout is invalid.
 std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& inode, uint64_t offset,
-                            uint64_t length);
+                            uint64_t length, bool* has_holes = nullptr);
+
+// Whether the objects of a file show that it was purged or truncated after `inode` was stored.
+bool is_data_superseded(store::ObjectReader& store, const cephfs::Inode& inode);
 
 // Later extents overwrite earlier ones. The layout must be valid.
 void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
                         const std::vector<FileExtent>& extents);
 
 // Removes the bytes below `end_offset` that only inode.truncate_size hides. Reads return the same afterwards.
+// Throws EFBIG unless is_bounded_range holds for them.
 void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
                          uint64_t end_offset);
 
@@ -34,6 +38,12 @@ struct Truncation {
   uint64_t new_size = 0;
   NSREBUILD_FIELDS(inode, layout, old_size, new_size)
 };
+
+// Returns the truncation that removes what `extents` write beyond inode.size, unless that is nothing.
+std::optional<Truncation> make_rollback(const cephfs::Inode& inode, const std::vector<FileExtent>& extents);
+
+// Whether the objects of [new_size, old_size) are few enough to be visited in one operation.
+bool is_bounded_range(const Truncation& range);
 
 // Discards the data in [new_size, old_size). Object 0 is kept for its backtrace. Idempotent.
 void truncate_file_objects(const job::FilesystemWriter& writer, const Truncation& truncation);

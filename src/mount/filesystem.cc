@@ -1,10 +1,11 @@
 #include "mount/filesystem.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "mount/acl.h"
 #include "mount/errno_error.h"
-#include "mount/fence.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -12,6 +13,10 @@ namespace {
 void require_valid_name(std::string_view name) {
   if (name.size() > cephfs::kMaxNameLength) throw ErrnoError(ENAMETOOLONG);
 }
+
+struct OutdatedSizeError : ErrnoError {
+  OutdatedSizeError() : ErrnoError(ESTALE) {}
+};
 
 // A stock client reserves this name in every directory for its snapshots.
 void require_creatable_name(std::string_view name) {
@@ -28,20 +33,23 @@ Filesystem::Filesystem(const job::Backend& backend, const job::JobSelector& sele
       default_data_pool_(info.data_pools.front()),
       is_writable_(is_writable),
       monitor_(backend, selector, info),
-      views_(&monitor_, info.metadata_pool),
-      tree_(store_, views_, info),
-      writer_(store_, monitor_, views_, tree_, info),
+      tree_(store_, monitor_, info),
+      writer_(store_, monitor_, tree_, info),
       read_ahead_pool_(store_) {
+  read_ahead_pool_.confirm_holes = [this](const cephfs::Inode& inode) { confirm_holes(inode); };
   monitor_.poll_job();
   if (monitor_.is_closed()) throw Error(monitor_.describe_state(), ExitCode::kRefused);
   if (is_writable && monitor_.get_plan()) writer_.acquire_lease();
-  nodes_.update_node(tree_.locate_inode(cephfs::kRootInode, true)->node, 1);
+  nodes_.update_node(tree_.read_root_node(), 1);
 }
 
 int Filesystem::handle_exception(const std::exception& exception, bool is_write) {
   int error_number = EIO;
   try {
     throw;
+  } catch (const FenceError& error) {
+    error_number = EROFS;
+    log_refusal(error);
   } catch (const ErrnoError& error) {
     error_number = error.code().value();
   } catch (const LeaseLostError& error) {
@@ -63,21 +71,30 @@ int Filesystem::handle_exception(const std::exception& exception, bool is_write)
   return is_write ? EROFS : ESTALE;
 }
 
-Entry Filesystem::lookup_entry(InodeNumber directory, std::string_view name) {
+NamedEntry Filesystem::lookup_entry(InodeNumber directory, std::string_view name, bool is_privileged) {
   require_valid_name(name);
+  if (!is_privileged) require_current_permissions(directory);
   const NodePtr parent = get_directory(directory);
-  std::optional<Entry> entry = tree_.find_entry(parent, name);
-  if (!entry) throw ErrnoError(ENOENT);
+  const std::optional<NameTarget> target = tree_.resolve_name(parent, name);
+  if (!target) throw ErrnoError(ENOENT);
+  // The inode may have moved to a directory that this user cannot enter.
+  if (!is_privileged && !target->is_current) throw ErrnoError(EACCES);
+  const InodeNumber inode = target->node->inode;
   // A duplicate primary dentry can make a directory its own descendant.
-  for (const Node* ancestor = parent.get(); entry->node->directory && ancestor;
+  for (const Node* ancestor = parent.get(); target->node->directory && ancestor;
        ancestor = ancestor->parent.get()) {
-    if (ancestor->inode == entry->node->inode) throw ErrnoError(ELOOP);
+    if (ancestor->inode == inode) throw ErrnoError(ELOOP);
   }
-  if (const auto open_file = nodes_.update_node(entry->node, 0))
-    entry->store = open_file->reload_entry().store;
-  nodes_.update_node(entry->node, 1);
-  writer_.apply_directory_mtime(entry->store.inode);
-  return std::move(*entry);
+  nodes_.update_node(target->node, 1);
+  absl::Cleanup release_reference = [&] { nodes_.release_references(inode, 1); };
+  // The dentry that gave the name may be older than writes that have been flushed and closed since.
+  Entry entry = get_entry(inode);
+  const NodePtr& holder = entry.node->parent;
+  if (!target->is_current && holder && is_orphan_directory(holder->inode) && entry.store.inode.nlink <= 0)
+    throw ErrnoError(ESTALE);
+  if (!is_privileged && !entry.is_current) throw ErrnoError(EACCES);
+  std::move(release_reference).Cancel();
+  return {std::move(entry), target->is_final};
 }
 
 Entry Filesystem::get_entry(InodeNumber inode) {
@@ -87,17 +104,34 @@ Entry Filesystem::get_entry(InodeNumber inode) {
   if (inode == cephfs::kRootInode && is_closed()) return {record.node, *record.node->directory};
   std::optional<Entry> entry = tree_.reload_entry(record.node);
   if (!entry) {
-    // A moving directory is under neither name between the publications of its two parents.
+    // A directory that the plan deletes may still be a working directory.
     if (!record.node->directory) throw ErrnoError(ESTALE);
     return {record.node, *record.node->directory};
   }
-  nodes_.update_node(entry->node, 0);
-  writer_.apply_directory_mtime(entry->store.inode);
+  if (record.node->directory && entry->node->directory)
+    nodes_.update_node(tree_.refresh_directory_node(record.node, *entry), 0);
+  if (entry->is_current) writer_.apply_directory_mtime(*entry->node, entry->store.inode);
   return std::move(*entry);
 }
 
+void Filesystem::require_current_permissions(InodeNumber inode) {
+  if (!monitor_.get_plan()) monitor_.read_plan();
+  if (!get_entry(inode).is_current) throw ErrnoError(EACCES);
+}
+
+std::string Filesystem::describe_write_state(InodeNumber inode) {
+  if (inode == cephfs::kRootInode || is_closed()) return describe_state();
+  try {
+    require_write_access();
+    load_write_target(inode);
+  } catch (const FenceError& error) {
+    return fmt::format("It refuses writes: {}.", error.get_reason());
+  }
+  return "It accepts writes.";
+}
+
 Listing Filesystem::list_directory(InodeNumber directory) {
-  return tree_.get_reader().list_directory(*get_directory(directory));
+  return tree_.list_directory(get_directory(directory));
 }
 
 std::unique_ptr<FileHandle> Filesystem::open_file(InodeNumber inode, bool is_for_writing) {
@@ -105,62 +139,80 @@ std::unique_ptr<FileHandle> Filesystem::open_file(InodeNumber inode, bool is_for
   if (!entry.store.inode.is_regular_file()) throw ErrnoError(EISDIR);
   if (is_for_writing) {
     require_write_access();
-    writer_.require_writable(entry);
+    writer_.require_writable(entry.node);
+  } else if (!entry.is_current && is_data_superseded(store_, entry.store.inode)) {
+    throw ErrnoError(ESTALE);
   }
   std::unique_ptr<FileHandle> handle = make_file_handle(entry);
   handle->file->reload_entry();  // Another handle may have been flushed and released since get_entry.
   return handle;
 }
 
-std::unique_ptr<FileHandle> Filesystem::make_file_handle(const Entry& entry) {
-  std::shared_ptr<OpenFile> file = nodes_.share_open_file(entry.node->inode, [&] {
+std::shared_ptr<OpenFile> Filesystem::share_open_file(const Entry& entry) {
+  return nodes_.share_open_file(entry.node->inode, [&] {
     return std::make_shared<OpenFile>(tree_, writer_, total_dirty_bytes_, entry);
   });
-  return std::make_unique<FileHandle>(std::move(file), read_ahead_pool_);
+}
+
+std::unique_ptr<FileHandle> Filesystem::make_file_handle(const Entry& entry) {
+  return std::make_unique<FileHandle>(share_open_file(entry), read_ahead_pool_);
 }
 
 FileSlice Filesystem::read_file(FileHandle& handle, uint64_t offset, uint64_t length) {
   monitor_.get_plan();  // Throws if the mount is closed.
-  return handle.read_ahead.read_range(handle.file->prepare_read(), offset, length);
+  for (;;) {
+    const InodeSnapshot inode = handle.file->prepare_read();
+    try {
+      return handle.read_ahead.read_range(inode, offset, length);
+    } catch (const OutdatedSizeError&) {
+      if (handle.file->reload_entry().store.inode.truncate_seq == inode->truncate_seq) throw;
+    }
+  }
+}
+
+// A truncation is stored before the objects are cut.
+void Filesystem::confirm_holes(const cephfs::Inode& inode) {
+  Tree& tree = tree_.get_repaired_tree();
+  if (!writer_.holds_lease() && !tree_.get_repaired_views().has_client_writes()) return;
+  std::optional<Entry> entry = tree.locate_inode(inode.number, false);
+  if (entry && !writer_.holds_lease()) {
+    tree.get_reader().invalidate_directory(entry->node->parent->inode);
+    entry = tree.reload_entry(entry->node);
+  }
+  if (entry && entry->store.inode.truncate_seq != inode.truncate_seq) throw OutdatedSizeError();
 }
 
 Entry Filesystem::create_inode(InodeNumber directory, const std::string& name, uint32_t mode,
                                const Caller& caller) {
   require_write_access();
   require_creatable_name(name);
-  Entry parent = get_entry(directory);
-  parent.node = get_directory(directory);
-  Entry entry = writer_.create_inode(parent, name, mode, caller);
+  Entry entry = writer_.create_inode(get_directory(directory), name, mode, caller);
   nodes_.update_node(entry.node, 1);
   return entry;
 }
 
-void Filesystem::write_file(FileHandle& handle, uint64_t offset, std::string_view bytes) {
+void Filesystem::write_file(FileHandle& handle, uint64_t offset, std::string_view bytes, bool is_append) {
   monitor_.get_plan();  // Throws if the mount is closed.
-  handle.file->write_range(offset, bytes);
+  handle.file->write_range(offset, bytes, is_append, handle.refusal_count);
 }
 
 Entry Filesystem::set_attributes(InodeNumber inode, const AttributeChange& change) {
   require_write_access();
-  const auto update = [&](cephfs::InodeStore& store, Transaction& transaction) {
+  const auto update = [&](cephfs::InodeStore& store) {
     cephfs::Inode& attributes = store.inode;
     if (change.mode) set_permissions(store, *change.mode);
     if (change.uid) attributes.uid = *change.uid;
     if (change.gid) attributes.gid = *change.gid;
     if (change.removes_capabilities) attributes.xattr_version += store.xattrs.erase(kCapabilityXattr);
-    if (change.size) {
-      if (!attributes.is_regular_file()) throw ErrnoError(EINVAL);
-      writer_.require_permitted_size(attributes, *change.size);
-      resize_file(writer_.get_filesystem_writer(), attributes, *change.size, transaction);
-      attributes.mtime = attributes.ctime;
-    }
     if (change.atime) attributes.atime = *change.atime;
     if (change.mtime) attributes.mtime = *change.mtime;
     if (change.atime || change.mtime) ++attributes.time_warp_seq;
   };
-  const NodeTable::Record record = nodes_.get_record(inode);
-  Entry entry =
-      record.open_file ? record.open_file->update_inode(update) : writer_.update_inode(record.node, update);
+  Entry entry = get_entry(inode);
+  // Also while it is not open: a file that is opened meanwhile must get the result.
+  if (entry.store.inode.is_regular_file()) return share_open_file(entry)->update_inode(change.size, update);
+  if (change.size) throw ErrnoError(EINVAL);
+  entry = writer_.update_inode(entry.node, [&](cephfs::InodeStore& store, Transaction&) { update(store); });
   nodes_.update_node(entry.node, 0);
   return entry;
 }
@@ -179,8 +231,7 @@ void Filesystem::rename_entry(InodeNumber directory, const std::string& name, co
 
 void Filesystem::refuse_write(InodeNumber inode, int error_number) {
   require_write_access();
-  const Entry entry = get_entry(inode);
-  require_writable_directory(monitor_, entry.node->directory ? *entry.node : *entry.node->parent);
+  load_write_target(inode);
   throw ErrnoError(error_number);
 }
 
@@ -195,7 +246,19 @@ NodePtr Filesystem::get_directory(InodeNumber inode) const {
 }
 
 void Filesystem::require_write_access() const {
-  if (!is_writable_) throw ErrnoError(EROFS);
+  if (!is_writable_) throw FenceError("the mount was started without --read-write");
+}
+
+Entry Filesystem::load_write_target(InodeNumber inode) {
+  const NodePtr node = nodes_.get_record(inode).node;
+  return node->directory ? writer_.load_writable_directory(node) : writer_.load_writable_inode(node);
+}
+
+void Filesystem::log_refusal(const FenceError& error) {
+  const std::lock_guard lock(logged_reasons_mutex_);
+  if (!logged_reasons_.insert(error.get_reason()).second) return;
+  spdlog::warn("A write was refused: {}. The xattr {} of a file or directory gives its state.",
+               error.get_reason(), kStateXattr);
 }
 
 }  // namespace nsrebuild::mount

@@ -4,6 +4,7 @@
 // permissions, as the kernel does for a FUSE mount with default_permissions.
 #pragma once
 
+#include "mount/errno_error.h"
 #include "mount/node_table.h"
 #include "mount/open_file.h"
 
@@ -11,6 +12,10 @@ namespace nsrebuild::mount {
 
 // The kernel removes this xattr before it changes a file's data or owner.
 constexpr char kCapabilityXattr[] = "security.capability";
+
+// Tells users what the mount permits, or for an inode other than the root, whether it accepts writes. It is
+// not listed, so copies omit it.
+constexpr std::string_view kStateXattr = "user.nsrebuild.state";
 
 struct AttributeChange {
   std::optional<uint32_t> mode;
@@ -24,10 +29,17 @@ struct AttributeChange {
 
 struct FileHandle {
   FileHandle(std::shared_ptr<OpenFile> open_file, ReadAheadPool& pool)
-      : file(std::move(open_file)), read_ahead(pool) {}
+      : file(std::move(open_file)), read_ahead(pool), refusal_count(file->get_refusal_count()) {}
+
+  void flush_writes() { file->flush_and_report(refusal_count); }
 
   std::shared_ptr<OpenFile> file;
   ReadAhead read_ahead;
+  uint64_t refusal_count;  // Guarded by the mutex of `file`.
+};
+
+struct NamedEntry : Entry {
+  bool is_final = false;  // No later publication replaces the name.
 };
 
 class Filesystem {
@@ -45,9 +57,14 @@ class Filesystem {
   int handle_exception(const std::exception& exception, bool is_write);
 
   // lookup_entry and create_inode add a reference to the inode, which the other operations require.
-  Entry lookup_entry(InodeNumber directory, std::string_view name);
+  // Throws EACCES for an unprivileged user unless the repaired tree is known to have the name.
+  NamedEntry lookup_entry(InodeNumber directory, std::string_view name, bool is_privileged = true);
   void release_references(InodeNumber inode, uint64_t count) { nodes_.release_references(inode, count); }
   Entry get_entry(InodeNumber inode);
+  // For an unprivileged user. Throws EACCES if the permissions that get_entry returns may be outdated.
+  void require_current_permissions(InodeNumber inode);
+  // Returns whether `inode` accepts writes, or why it does not, as text for users.
+  std::string describe_write_state(InodeNumber inode);
   Listing list_directory(InodeNumber directory);
   std::unique_ptr<FileHandle> open_file(InodeNumber inode, bool is_for_writing);
   // Opens the file that create_inode returned. It cannot fail, so a failed creation leaves no file.
@@ -55,7 +72,7 @@ class Filesystem {
   FileSlice read_file(FileHandle& handle, uint64_t offset, uint64_t length);
 
   Entry create_inode(InodeNumber directory, const std::string& name, uint32_t mode, const Caller& caller);
-  void write_file(FileHandle& handle, uint64_t offset, std::string_view bytes);
+  void write_file(FileHandle& handle, uint64_t offset, std::string_view bytes, bool is_append = false);
   Entry set_attributes(InodeNumber inode, const AttributeChange& change);
   void remove_entry(InodeNumber directory, const std::string& name, bool is_directory);
   void rename_entry(InodeNumber directory, const std::string& name, const std::string& new_name,
@@ -68,6 +85,12 @@ class Filesystem {
 
  private:
   NodePtr get_directory(InodeNumber inode) const;
+  // Throws EROFS if the entries of a directory, or any other inode, are fenced.
+  Entry load_write_target(InodeNumber inode);
+  std::shared_ptr<OpenFile> share_open_file(const Entry& entry);
+  void confirm_holes(const cephfs::Inode& inode);
+  // Logs each reason once.
+  void log_refusal(const FenceError& error);
   void require_write_access() const;
 
   store::ObjectReader& store_;
@@ -75,12 +98,13 @@ class Filesystem {
   store::PoolId default_data_pool_;
   bool is_writable_;
   JobMonitor monitor_;
-  ViewResolver views_;
-  Tree tree_;
+  MountedTree tree_;
   TreeWriter writer_;
   NodeTable nodes_;
   std::atomic<size_t> total_dirty_bytes_ = 0;
-  ReadAheadPool read_ahead_pool_;
+  std::mutex logged_reasons_mutex_;
+  std::set<std::string_view> logged_reasons_;
+  ReadAheadPool read_ahead_pool_;  // Last, because its threads use the other members.
 };
 
 }  // namespace nsrebuild::mount

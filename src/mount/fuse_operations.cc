@@ -1,6 +1,7 @@
 #include "mount/fuse_operations.h"
 
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include "mount/errno_error.h"
 
@@ -41,11 +42,11 @@ cephfs::Time to_ceph_time(const timespec& time) {
 
 // The kernel caches no name that a publication may replace, so it cannot bring an old view back. Each path
 // walk then repeats the lookup, which also replaces the cached attributes.
-fuse_entry_param make_entry_reply(const Entry& entry) {
+fuse_entry_param make_entry_reply(const Entry& entry, bool is_final = true) {
   const cephfs::Inode& inode = entry.store.inode;
   fuse_entry_param reply{.ino = inode.number};
-  reply.attr_timeout = kCacheTimeout.count();
-  reply.entry_timeout = entry.is_final ? kCacheTimeout.count() : 0;
+  reply.attr_timeout = entry.is_current ? kCacheTimeout.count() : 0;
+  reply.entry_timeout = is_final && entry.is_current ? kCacheTimeout.count() : 0;
   struct stat& attributes = reply.attr;
   attributes.st_ino = inode.number;
   attributes.st_mode = inode.mode;
@@ -63,8 +64,8 @@ fuse_entry_param make_entry_reply(const Entry& entry) {
   return reply;
 }
 
-void reply_entry(fuse_req_t request, Filesystem& filesystem, const Entry& entry) {
-  const fuse_entry_param reply = make_entry_reply(entry);
+void reply_entry(fuse_req_t request, Filesystem& filesystem, const Entry& entry, bool is_final = true) {
+  const fuse_entry_param reply = make_entry_reply(entry, is_final);
   if (fuse_reply_entry(request, &reply) != 0) filesystem.release_references(reply.ino, 1);
 }
 
@@ -88,6 +89,12 @@ Caller get_caller(fuse_req_t request) {
   return {context->uid, context->gid, context->umask};
 }
 
+// Whoever runs the mount has its keyring, which reads every file.
+bool is_privileged(fuse_req_t request) {
+  const uid_t uid = fuse_req_ctx(request)->uid;
+  return uid == 0 || uid == geteuid();
+}
+
 void handle_init(void*, fuse_conn_info* connection) {
   connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK);
   // The kernel then sends truncation and the removal of set-id bits as setattr, and no getattr before each
@@ -99,7 +106,8 @@ void handle_init(void*, fuse_conn_info* connection) {
 
 void handle_lookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
-    reply_entry(request, filesystem, filesystem.lookup_entry(directory, name));
+    const NamedEntry entry = filesystem.lookup_entry(directory, name, is_privileged(request));
+    reply_entry(request, filesystem, entry, entry.is_final);
   });
 }
 
@@ -169,6 +177,7 @@ void handle_rename(fuse_req_t request, fuse_ino_t directory, const char* name, f
 void handle_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   const bool is_for_writing = (info->flags & O_ACCMODE) != O_RDONLY;
   run_operation(request, Access{is_for_writing}, [&](Filesystem& filesystem) {
+    if (!is_privileged(request)) filesystem.require_current_permissions(inode);
     info->fh = reinterpret_cast<uint64_t>(filesystem.open_file(inode, is_for_writing).release());
     info->noflush = !is_for_writing;
     if (fuse_reply_open(request, info) != 0) delete &get_handle<FileHandle>(info);
@@ -198,16 +207,18 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* bytes, size_t leng
                   fuse_file_info* info) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
     auto& handle = get_handle<FileHandle>(info);
-    filesystem.write_file(handle, offset, {bytes, length});
+    // The parts of a direct write may arrive in any order.
+    const bool is_append = (info->flags & (O_APPEND | O_DIRECT)) == O_APPEND && info->writepage == 0;
+    filesystem.write_file(handle, offset, {bytes, length}, is_append);
     // The kernel sends no fsync for a synchronous write that bypasses the page cache.
-    if ((info->flags & (O_DSYNC | O_DIRECT)) != 0) handle.file->flush_writes();
+    if ((info->flags & (O_DSYNC | O_DIRECT)) != 0) handle.flush_writes();
     fuse_reply_write(request, length);
   });
 }
 
 void handle_flush(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   run_operation(request, kWrite, [&](Filesystem&) {
-    get_handle<FileHandle>(info).file->flush_writes();
+    get_handle<FileHandle>(info).flush_writes();
     fuse_reply_err(request, 0);
   });
 }
@@ -227,7 +238,10 @@ void handle_readdir(fuse_req_t request, fuse_ino_t directory, size_t capacity, o
                     fuse_file_info* info) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
     auto& listing = get_handle<DirectoryHandle>(info);
-    if (offset == 0 || !listing) listing = filesystem.list_directory(directory);
+    if (offset == 0 || !listing) {
+      if (!is_privileged(request)) filesystem.require_current_permissions(directory);
+      listing = filesystem.list_directory(directory);
+    }
     std::string reply(capacity, '\0');
     size_t length = 0;
     std::string name;
@@ -254,9 +268,7 @@ void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
 
 void handle_getxattr(fuse_req_t request, fuse_ino_t inode, const char* name, size_t capacity) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
-    if (inode == cephfs::kRootInode && name == kStateXattr) {
-      return reply_xattr(request, filesystem.describe_state(), capacity);
-    }
+    if (name == kStateXattr) return reply_xattr(request, filesystem.describe_write_state(inode), capacity);
     const cephfs::XattrMap xattrs = filesystem.get_entry(inode).store.xattrs;
     const auto found = xattrs.find(name);
     if (found == xattrs.end()) throw ErrnoError(ENODATA);

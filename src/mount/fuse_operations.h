@@ -8,9 +8,6 @@
 
 namespace nsrebuild::mount {
 
-// The root's xattr that holds Filesystem::describe_state. It is not listed, so copies omit it.
-constexpr std::string_view kStateXattr = "user.nsrebuild.state";
-
 // The session's user data must be a Filesystem.
 fuse_lowlevel_ops make_fuse_operations();
 

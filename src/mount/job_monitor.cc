@@ -63,6 +63,11 @@ bool JobMonitor::is_closed() const {
   return !close_reason_.empty();
 }
 
+bool JobMonitor::is_tree_repaired() const {
+  const std::lock_guard lock(mutex_);
+  return undoable_job_.has_value();
+}
+
 std::string JobMonitor::describe_state() const {
   const std::lock_guard lock(mutex_);
   if (!close_reason_.empty()) {
@@ -71,11 +76,23 @@ std::string JobMonitor::describe_state() const {
         "normal CephFS client once the filesystem is reopened.",
         close_reason_);
   }
-  if (!plan_)
-    return "No recovery plan is committed yet: any subtree may be damaged, so every write is refused.";
-  return "The recovery plan is committed. A damaged subtree shows its old view and refuses writes until it "
-         "is "
-         "published; `nsrebuild status` lists those subtrees.";
+  if (undoable_job_)
+    return "Every repair is written, and every write is refused until the filesystem is reopened.";
+  if (!plan_) {
+    return "No recovery plan is committed yet: any subtree may be damaged and any permission outdated, so "
+           "every write is refused, and only root has access.";
+  }
+  std::string state =
+      "The recovery plan is committed. A damaged subtree shows its old view and refuses writes until it is "
+      "published; `nsrebuild status` lists those subtrees.";
+  const std::set<InodeNumber>& snapshot_directories = plan_->get_snapshot_directories();
+  if (snapshot_directories.contains(cephfs::kRootInode)) {
+    state +=
+        " The root directory has a snapshot, so every write is refused until the filesystem is reopened.";
+  } else if (!snapshot_directories.empty()) {
+    state += " Whatever a snapshot includes refuses writes until the filesystem is reopened.";
+  }
+  return state;
 }
 
 // Returns the job that is being followed, or else the next one. No job is skipped.
@@ -115,7 +132,9 @@ void JobMonitor::update_plan() {
     const std::optional<job::RecoveryJob> job = find_job();
     check_undoable_job(job.has_value());
     if (!job) return;
-    const job::Phase phase = job->get_control_object().read_control().phase;
+    const job::Control control = job->get_control_object().read_control();
+    const job::Phase phase = control.phase;
+    if (control.has_client_writes) has_client_writes_ = true;
     if (phase <= job::Phase::kPublishing) return load_plan(*job);
     std::unique_lock lock(mutex_);
     const bool has_plan = plan_ != nullptr;

@@ -1,6 +1,7 @@
 // Follows the filesystem's recovery job: no plan, then a committed plan, then closed. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <string>
 
@@ -22,6 +23,11 @@ class JobMonitor {
   std::shared_ptr<Plan> read_plan();
   // Reads the job and the MDS map, and closes the mount if the job has ended or an MDS has started.
   void poll_job();
+
+  // Whether the mount follows no plan because the newest job had written every repair when the mount started.
+  bool is_tree_repaired() const;
+  // As of the latest read of the job.
+  bool has_client_writes() const { return has_client_writes_; }
 
   engine::Runtime& get_runtime() const { return backend_.runtime; }
 
@@ -49,6 +55,7 @@ class JobMonitor {
   std::shared_ptr<Plan> plan_;
   engine::Duration polled_at_{};
   std::string close_reason_;
+  std::atomic<bool> has_client_writes_ = false;
 };
 
 }  // namespace nsrebuild::mount

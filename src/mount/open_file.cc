@@ -9,31 +9,32 @@ constexpr size_t kMaxDirtyBytes = 32 << 20;
 constexpr size_t kMaxTotalDirtyBytes = 256 << 20;
 constexpr size_t kMaxDirtyExtentCount = 256;
 
-}  // namespace
-
-void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint64_t size,
-                 Transaction& transaction) {
-  if (!cephfs::is_valid_layout(inode.layout)) throw ErrnoError(EIO);
-  if (inode.inline_version != cephfs::kNoInlineData) {
-    write_file_extents(writer, inode, {{0, inode.inline_data.substr(0, inode.size)}});
-    inode.inline_version = cephfs::kNoInlineData;
-    inode.inline_data.clear();
-  }
-  // A truncation that the MDS did not finish leaves data beyond the size.
-  const uint64_t stored_size = std::max(inode.size, inode.truncate_from);
-  if (const uint64_t kept_size = std::min(size, inode.size); kept_size < stored_size) {
-    transaction.set_truncation({inode.number, inode.layout, stored_size, kept_size});
-  }
-  discard_hidden_data(writer, inode, size);
-  inode.truncate_pending = 0;
-  inode.truncate_from = 0;
+// An OSD hides and cuts the data beyond truncate_size in objects that have not seen truncate_seq, which
+// includes those that the mount creates. So the data that it hides below `size` must have been discarded.
+void set_size(cephfs::Inode& inode, uint64_t size) {
   inode.size = size;
-  // An OSD hides and cuts the data beyond truncate_size in objects that have not seen truncate_seq, which
-  // includes those that the mount creates.
   if (inode.truncate_size != UINT64_MAX) inode.truncate_size = size;
 }
 
-OpenFile::OpenFile(Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry)
+// As after an MDS's truncation, no client sees the data in [size, end_offset) that the objects have now, or
+// that the mount writes later, until the size grows. The MDS purges it with the file.
+void hide_data_beyond(cephfs::Inode& inode, uint64_t size, uint64_t end_offset) {
+  ++inode.truncate_seq;
+  inode.max_size_ever = std::max(inode.max_size_ever, end_offset);
+  inode.size = inode.truncate_size = size;
+}
+
+// Discards the data in [size, old_size) once `transaction` commits.
+void shrink_file(cephfs::Inode& inode, uint64_t old_size, uint64_t size, Transaction& transaction) {
+  const Truncation truncation{inode.number, inode.layout, old_size, size};
+  if (!is_bounded_range(truncation)) throw ErrnoError(EFBIG);
+  transaction.set_truncation(truncation);
+  hide_data_beyond(inode, size, old_size);
+}
+
+}  // namespace
+
+OpenFile::OpenFile(MountedTree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry)
     : tree_(tree), writer_(writer), total_dirty_bytes_(total_dirty_bytes) {
   set_entry(std::move(entry), true);
 }
@@ -56,13 +57,16 @@ InodeSnapshot OpenFile::prepare_read() {
   return snapshot_;
 }
 
-void OpenFile::write_range(uint64_t offset, std::string_view bytes) {
+void OpenFile::write_range(uint64_t offset, std::string_view bytes, bool is_append, uint64_t& refusal_count) {
   const std::lock_guard lock(mutex_);
-  writer_.require_permitted_size(entry_.store.inode, offset + bytes.size());
   if (dirty_bytes_ >= kMaxDirtyBytes || dirty_extents_.size() >= kMaxDirtyExtentCount ||
       total_dirty_bytes_ >= kMaxTotalDirtyBytes) {
     flush_locked();
   }
+  report_refusal(refusal_count);
+  // The kernel's size still includes the writes that were dropped.
+  if (is_append) offset = std::min(offset, std::max(entry_.store.inode.size, dirty_end_offset_));
+  writer_.require_permitted_size(entry_.store.inode, offset + bytes.size());
   dirty_extents_.push_back({offset, std::string(bytes)});
   if (dirty_extents_.size() > 1) {
     FileExtent& previous = dirty_extents_[dirty_extents_.size() - 2];
@@ -77,40 +81,126 @@ void OpenFile::write_range(uint64_t offset, std::string_view bytes) {
   written_at_ = get_current_time(writer_.get_runtime());
 }
 
-void OpenFile::flush_writes() {
+uint64_t OpenFile::get_refusal_count() {
   const std::lock_guard lock(mutex_);
-  flush_locked();
+  return refusal_count_;
 }
 
-Entry OpenFile::update_inode(const TreeWriter::InodeUpdate& update) {
+void OpenFile::flush_and_report(uint64_t& refusal_count) {
   const std::lock_guard lock(mutex_);
   flush_locked();
-  set_entry(writer_.update_inode(entry_.node, update), true);
+  report_refusal(refusal_count);
+}
+
+void OpenFile::flush_writes() {
+  uint64_t refusal_count = get_refusal_count();
+  flush_and_report(refusal_count);
+}
+
+void OpenFile::report_refusal(uint64_t& refusal_count) {
+  if (std::exchange(refusal_count, refusal_count_) != refusal_count_) std::rethrow_exception(last_refusal_);
+}
+
+Entry OpenFile::update_inode(std::optional<uint64_t> size,
+                             const std::function<void(cephfs::InodeStore&)>& update) {
+  const std::lock_guard lock(mutex_);
+  flush_locked();
+  if (size) {
+    const cephfs::Inode inode = prepare_objects();
+    writer_.require_permitted_size(inode, *size);
+    discard_hidden_data(writer_.get_filesystem_writer(), inode, *size);
+  }
+  const auto update_all = [&](cephfs::InodeStore& store, Transaction& transaction) {
+    cephfs::Inode& inode = store.inode;
+    if (size && *size < inode.size) shrink_file(inode, inode.size, *size, transaction);
+    if (size) {
+      set_size(inode, *size);
+      inode.mtime = inode.ctime;
+    }
+    update(store);
+  };
+  set_entry(writer_.update_inode(entry_.node, update_all), true);
   return entry_;
 }
 
-// The size is committed before the data, so a crash never leaves data beyond the size.
 void OpenFile::flush_locked() {
   if (dirty_extents_.empty()) return;
-  if (entry_.store.inode.truncate_from != 0) {
-    // A separate transaction, because a replay of the truncation must not discard the new data.
-    writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& transaction) {
-      resize_file(writer_.get_filesystem_writer(), store.inode, store.inode.size, transaction);
-    });
-  }
-  Entry entry = writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& transaction) {
-    resize_file(writer_.get_filesystem_writer(), store.inode, std::max(store.inode.size, dirty_end_offset_),
-                transaction);
-    store.inode.mtime = store.inode.ctime = written_at_;
-  });
   try {
-    write_file_extents(writer_.get_filesystem_writer(), entry.store.inode, dirty_extents_);
+    store_dirty_extents();
+  } catch (const store::StoreError& error) {
+    if (!is_refused_write(error)) throw;
+    ++refusal_count_;
+    last_refusal_ = std::current_exception();
+    drop_dirty_extents();
+    set_entry(entry_, true);  // A part of an overwrite may be stored.
+    writer_.get_log().roll_back_extension(entry_.node->inode);
+    return;
+  }
+  drop_dirty_extents();
+}
+
+// It uses a transaction of its own, because a replay of the truncation must not discard later data.
+cephfs::Inode OpenFile::prepare_objects() {
+  set_entry(writer_.prepare_data_write(entry_.node), false);
+  const cephfs::Inode stored = entry_.store.inode;
+  const bool is_inline = stored.inline_version != cephfs::kNoInlineData;
+  if (!is_inline && stored.truncate_from == 0) return stored;
+  discard_hidden_data(writer_.get_filesystem_writer(), stored, stored.size);
+  if (is_inline)
+    write_file_extents(writer_.get_filesystem_writer(), stored,
+                       {{0, stored.inline_data.substr(0, stored.size)}});
+  const auto update = [](cephfs::InodeStore& store, Transaction& transaction) {
+    cephfs::Inode& inode = store.inode;
+    inode.inline_version = cephfs::kNoInlineData;
+    inode.inline_data.clear();
+    // A truncation that the MDS did not finish leaves data beyond the size.
+    if (inode.truncate_from > inode.size) shrink_file(inode, inode.truncate_from, inode.size, transaction);
+    inode.truncate_pending = 0;
+    inode.truncate_from = 0;
+    set_size(inode, inode.size);
+  };
+  set_entry(writer_.update_inode(entry_.node, update), true);
+  return entry_.store.inode;
+}
+
+// The data is stored before the size, so that no reader takes missing data for a hole.
+void OpenFile::store_dirty_extents() {
+  const cephfs::Inode inode = prepare_objects();
+  const uint64_t size = std::max(inode.size, dirty_end_offset_);
+  const job::FilesystemWriter& filesystem_writer = writer_.get_filesystem_writer();
+  discard_hidden_data(filesystem_writer, inode, size);
+  const std::optional<Truncation> rollback = make_rollback(inode, dirty_extents_);
+  // The rollback cannot run once an MDS has started.
+  if (rollback && !hides_later_data_ && !writer_.is_new_inode(inode.number)) {
+    writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& /*transaction*/) {
+      hide_data_beyond(store.inode, store.inode.size, size);
+    });
+    hides_later_data_ = true;
+  }
+  // These are the last points at which a refusal has no effect.
+  if (rollback) {
+    writer_.get_log().begin_extension(*rollback);
+  } else {
+    filesystem_writer.check_precondition();
+  }
+  const auto update = [&](cephfs::InodeStore& store, Transaction& transaction) {
+    set_size(store.inode, size);
+    store.inode.mtime = store.inode.ctime = written_at_;
+    if (rollback) transaction.finish_extension(inode.number);
+  };
+  try {
+    write_file_extents(filesystem_writer, inode, dirty_extents_);
+    set_entry(writer_.update_inode(entry_.node, update), true);
   } catch (const store::StoreError& error) {
     throw InterruptedWriteError(error);
+  } catch (const ErrnoError&) {
+    throw InterruptedWriteError(ErrnoError(EIO));
   } catch (const Error& error) {
     throw InterruptedWriteError(LeaseLostError(error.what()));
   }
-  set_entry(std::move(entry), true);
+}
+
+void OpenFile::drop_dirty_extents() {
   dirty_extents_.clear();
   total_dirty_bytes_ -= std::exchange(dirty_bytes_, 0);
   dirty_end_offset_ = 0;
@@ -119,7 +209,7 @@ void OpenFile::flush_locked() {
 void OpenFile::set_entry(Entry entry, bool has_data_changed) {
   const cephfs::Inode& inode = entry.store.inode;
   if (has_data_changed || inode.size != snapshot_->size || inode.mtime != snapshot_->mtime ||
-      inode.layout != snapshot_->layout) {
+      inode.layout != snapshot_->layout || inode.truncate_seq != snapshot_->truncate_seq) {
     snapshot_ = std::make_shared<const cephfs::Inode>(inode);
   }
   entry_ = std::move(entry);

@@ -7,14 +7,10 @@
 
 namespace nsrebuild::mount {
 
-// Sets the size of a regular file, and discards the data beyond it once `transaction` commits.
-void resize_file(const job::FilesystemWriter& writer, cephfs::Inode& inode, uint64_t size,
-                 Transaction& transaction);
-
 class OpenFile {
  public:
   // `total_dirty_bytes` counts the buffered bytes of all files.
-  OpenFile(Tree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry);
+  OpenFile(MountedTree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry);
   ~OpenFile() { total_dirty_bytes_ -= dirty_bytes_; }
 
   // Rereads the inode and applies the buffered writes to its size and times. If the dentry is gone, it keeps
@@ -22,17 +18,29 @@ class OpenFile {
   Entry reload_entry();
   // Flushes, so that the file's objects match the result.
   InodeSnapshot prepare_read();
-  void write_range(uint64_t offset, std::string_view bytes);
-  // Makes the buffered writes durable. After an error they stay buffered.
+  // `refusal_count` is as for flush_and_report. An append never starts beyond the size.
+  void write_range(uint64_t offset, std::string_view bytes, bool is_append, uint64_t& refusal_count);
+  // The number of times that buffered writes were dropped.
+  uint64_t get_refusal_count();
+  // Makes the buffered writes durable. If Ceph refuses them, they are dropped; after any other error they
+  // stay buffered. Throws the latest refusal since `refusal_count`, which it updates. So each writer learns
+  // of the loss once, whoever caused the flush.
+  void flush_and_report(uint64_t& refusal_count);
+  // Likewise, for the refusal of this flush only.
   void flush_writes();
-  // Flushes, and then applies `update`.
-  Entry update_inode(const TreeWriter::InodeUpdate& update);
+  // Flushes, and then sets `size`, if it is given, and applies `update`.
+  Entry update_inode(std::optional<uint64_t> size, const std::function<void(cephfs::InodeStore&)>& update);
 
  private:
   void flush_locked();
+  void report_refusal(uint64_t& refusal_count);
+  // Returns the inode, with no inline data and no unfinished truncation.
+  cephfs::Inode prepare_objects();
+  void store_dirty_extents();
+  void drop_dirty_extents();
   void set_entry(Entry entry, bool has_data_changed);
 
-  Tree& tree_;
+  MountedTree& tree_;
   TreeWriter& writer_;
   std::atomic<size_t>& total_dirty_bytes_;
 
@@ -43,6 +51,9 @@ class OpenFile {
   size_t dirty_bytes_ = 0;
   uint64_t dirty_end_offset_ = 0;
   cephfs::Time written_at_;
+  bool hides_later_data_ = false;  // No object has seen the truncate_seq of the inode.
+  uint64_t refusal_count_ = 0;
+  std::exception_ptr last_refusal_;
 };
 
 }  // namespace nsrebuild::mount

@@ -24,6 +24,9 @@ class Plan {
   const planner::PlanSummary& get_summary() const { return summary_; }
   // The directories that have snapshots in the repaired tree.
   const std::set<InodeNumber>& get_snapshot_directories() const { return snapshot_directories_; }
+  bool is_mount_inode(InodeNumber inode) const {
+    return inode - summary_.mount_inodes.start < summary_.mount_inodes.length;
+  }
 
   // Returns null for a directory that the plan does not repair.
   std::shared_ptr<const planner::PlannedDirectory> find_directory(InodeNumber inode);

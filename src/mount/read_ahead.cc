@@ -18,6 +18,13 @@ constexpr uint64_t kMinSequentialBytes = 256 << 10;
 
 }  // namespace
 
+std::string ReadAheadPool::read_range(const cephfs::Inode& inode, uint64_t offset, uint64_t length) const {
+  bool has_holes = false;
+  std::string bytes = read_file_range(store, inode, offset, length, &has_holes);
+  if (has_holes && confirm_holes) confirm_holes(inode);
+  return bytes;
+}
+
 FileSlice ReadAhead::read_range(const InodeSnapshot& inode, uint64_t offset, uint64_t length) {
   if (offset >= inode->size || length == 0) return {};
   length = std::min(length, inode->size - offset);
@@ -33,7 +40,7 @@ FileSlice ReadAhead::read_range(const InodeSnapshot& inode, uint64_t offset, uin
       buffer->append(*chunk.get(), (offset + buffer->size()) % kChunkBytes, length - buffer->size());
     }
   } else {
-    *buffer = read_file_range(pool_.store, *inode, offset, length);
+    *buffer = pool_.read_range(*inode, offset, length);
   }
   return {buffer, *buffer};
 }
@@ -80,10 +87,10 @@ ReadAhead::Chunk ReadAhead::start_chunk(uint64_t index) {
   auto promise = std::make_shared<std::promise<std::shared_ptr<const std::string>>>();
   Chunk chunk = promise->get_future().share();
   std::call_once(pool_.threads_started, [this] { pool_.threads.emplace(kThreadCount); });
-  boost::asio::post(*pool_.threads, [store = &pool_.store, inode = inode_, index, buffer, promise] {
+  boost::asio::post(*pool_.threads, [pool = &pool_, inode = inode_, index, buffer, promise] {
     const uint64_t offset = index * kChunkBytes;
     try {
-      *buffer = read_file_range(*store, *inode, offset, std::min(kChunkBytes, inode->size - offset));
+      *buffer = pool->read_range(*inode, offset, std::min(kChunkBytes, inode->size - offset));
       promise->set_value(buffer);
     } catch (const std::exception&) {
       promise->set_value(nullptr);

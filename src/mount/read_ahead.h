@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <boost/asio/thread_pool.hpp>
+#include <functional>
 #include <future>
 #include <map>
 #include <memory>
@@ -26,7 +27,12 @@ struct FileSlice {
 struct ReadAheadPool {
   explicit ReadAheadPool(store::ObjectReader& object_reader) : store(object_reader) {}
 
+  // Like read_file_range, but calls confirm_holes.
+  std::string read_range(const cephfs::Inode& inode, uint64_t offset, uint64_t length) const;
+
   store::ObjectReader& store;
+  // If set, it is called after a read has found a hole. It throws if a truncation may have made that hole.
+  std::function<void(const cephfs::Inode&)> confirm_holes;
   std::atomic<size_t> chunk_count = 0;
   std::once_flag threads_started;
   std::optional<boost::asio::thread_pool> threads;  // Started for the first chunk.

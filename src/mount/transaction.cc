@@ -1,5 +1,7 @@
 #include "mount/transaction.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cephfs/backtrace.h"
 #include "mount/errno_error.h"
 #include "scan/plausibility.h"
@@ -85,6 +87,37 @@ bool rebase_step(const job::FilesystemWriter& writer, const WriteStep& step,
   return is_applied;
 }
 
+// Calls `write`, which changes objects in `pool`. Returns false if they can never be written: the pool is
+// deleted or belongs to another application, or the OSDs reject their namespace.
+bool write_if_possible(const job::FilesystemWriter& writer, store::PoolId pool,
+                       const std::function<void()>& write) {
+  try {
+    write();
+    return true;
+  } catch (const store::StoreError& error) {
+    const job::RecoveryJob& job = writer.get_job();
+    const merge::Settings& settings = job.get_parameters().settings;
+    const int error_number = error.get_error_number();
+    const bool is_foreign = error_number == EPERM && std::ranges::count(settings.data_pools, pool) == 0;
+    if (pool == settings.metadata_pool || pool == job.get_location().pool ||
+        (error_number != ENOENT && error_number != ENAMETOOLONG && !is_foreign)) {
+      throw;
+    }
+    spdlog::warn("an operation of the mount omits its writes to pool {}: {}", pool, error.what());
+    return false;
+  }
+}
+
+// A creation writes its dentry last, so `applied_steps` have made only backtraces.
+void drop_creation(const job::FilesystemWriter& writer, std::span<const WriteStep> applied_steps) {
+  for (const WriteStep& step : applied_steps) {
+    writer.update_objects({{step.object}}, [](size_t /*index*/, const store::ReadResult& object) {
+      return object.exists ? std::optional(store::WriteRequest{.remove = true, .ignores_full_flag = true})
+                           : std::nullopt;
+    });
+  }
+}
+
 }  // namespace
 
 void add_statistics(cephfs::NestStat& total, const cephfs::NestStat& delta, int64_t sign) {
@@ -97,11 +130,21 @@ void add_statistics(cephfs::NestStat& total, const cephfs::NestStat& delta, int6
 
 bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record) {
   for (const WriteStep& step : record.steps) {
-    if (apply_step(writer, step)) continue;
+    bool is_applied = true;
+    if (!write_if_possible(writer, step.object.pool, [&] { is_applied = apply_step(writer, step); }) &&
+        step.require_absent) {
+      spdlog::warn("the unacknowledged creation of the file with object {} is dropped", step.object.name);
+      drop_creation(writer, {record.steps.data(), &step});
+      return true;
+    }
+    if (is_applied) continue;
     const auto prior = record.prior_entries.find(step.object);
     if (prior == record.prior_entries.end() || !rebase_step(writer, step, prior->second)) return false;
   }
-  if (record.truncation) truncate_file_objects(writer, *record.truncation);
+  if (record.truncation) {
+    write_if_possible(writer, record.truncation->layout.pool,
+                      [&] { truncate_file_objects(writer, *record.truncation); });
+  }
   return true;
 }
 

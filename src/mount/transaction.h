@@ -30,12 +30,14 @@ struct TransactionRecord {
   std::set<InodeNumber> modified_directories;  // Those whose dirfrags or base inode the steps write.
   // By dirfrag: the stored values of the omap keys that its step changes. Format 1 lacks them.
   std::map<store::ObjectId, std::map<std::string, std::string>> prior_entries;
+  InodeNumber extended_inode = 0;  // Not stored: see WriteLog::begin_extension.
   static constexpr size_t kRequiredFieldCount = 3;
   NSREBUILD_FIELDS(steps, truncation, modified_directories, prior_entries)
 };
 
 // Applies the steps in order, except those that are already applied. Stops and returns false at a step whose
 // contents have been changed otherwise, because a later step may remove the only other copy of an inode.
+// Reports and omits the writes to data objects that cannot exist, and drops a creation that needs one.
 bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record);
 
 class Transaction {
@@ -62,6 +64,7 @@ class Transaction {
   void relink_inode(const Node& directory, const std::string& name, const cephfs::Dentry& dentry,
                     cephfs::Time modified_at);
   void set_truncation(Truncation truncation) { record_.truncation = std::move(truncation); }
+  void finish_extension(InodeNumber inode) { record_.extended_inode = inode; }
 
   TransactionRecord finish_record();
 

@@ -13,7 +13,7 @@ namespace nsrebuild::mount {
 struct Entry {
   NodePtr node;
   cephfs::InodeStore store;
-  bool is_final = false;  // No later publication replaces what was read.
+  bool is_current = false;  // Set by MountedTree: `store` is that of the repaired tree.
 };
 
 // Serializes the writes to each directory.
@@ -31,15 +31,20 @@ class DirectoryLocks {
 
 class Tree {
  public:
-  Tree(store::ObjectReader& store, ViewResolver& views, const store::FilesystemInfo& filesystem);
+  Tree(store::ObjectReader& store, ViewResolver& views, const store::FilesystemInfo& filesystem,
+       std::shared_ptr<DentryCache> cache = nullptr);
 
   // Follows a hard link to its primary dentry. Throws EIO if that cannot be found.
   std::optional<Entry> find_entry(const NodePtr& directory, std::string_view name);
-  // Reads the inode of `node`, also after its primary dentry moved. The caller holds no directory lock.
+  // Reads the inode of `node`, also after its primary dentry moved.
   std::optional<Entry> reload_entry(const NodePtr& node);
   // Finds an inode at any depth, through `known_link` and the backtraces of the inode and its ancestors.
   std::optional<Entry> locate_inode(InodeNumber inode, bool is_directory,
                                     const std::optional<cephfs::Backpointer>& known_link = std::nullopt);
+  // Finds the inode of `node`, whose chain may be a path in another tree.
+  std::optional<Entry> locate_node(const Node& node);
+  // Stores a hint for later searches. The chain of `node` must be a path in this tree.
+  void record_location(const NodePtr& node);
 
   DirectoryReader& get_reader() { return reader_; }
   DirectoryLocks& get_locks() { return locks_; }
@@ -49,13 +54,18 @@ class Tree {
 
   struct Search;
 
+  using Paths = std::vector<std::vector<cephfs::Backpointer>>;
+
+  // Repeats search_inode while a mount renames the inode or an ancestor.
+  std::optional<Entry> search_until_stable(InodeNumber inode, bool is_directory, Ancestors hint);
+  // Appends the backtraces that it reads to `read_paths`.
+  std::optional<Entry> search_inode(InodeNumber inode, bool is_directory, Ancestors hint, Paths& read_paths);
   // Finds a base inode, or an inode that is still where it was last located.
   std::optional<Entry> find_known_inode(InodeNumber inode);
   // Returns the next candidate path of the inode of `search`, or an empty one at the end.
-  Ancestors get_candidate_path(Search& search);
+  Ancestors get_candidate_path(Search& search, Paths& read_paths);
   std::optional<Entry> find_primary(const NodePtr& directory, std::string_view name, InodeNumber inode);
-  std::optional<cephfs::Backtrace> read_backtrace(store::PoolId pool, InodeNumber inode);
-  std::vector<std::vector<cephfs::Backpointer>> read_backtrace_paths(InodeNumber inode, bool is_directory);
+  Paths read_backtrace_paths(InodeNumber inode, bool is_directory);
 
   store::ObjectReader& store_;
   ViewResolver& views_;

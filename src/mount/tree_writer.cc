@@ -49,6 +49,10 @@ cephfs::InodeStore make_child(const Entry& directory, InodeNumber number, uint32
     if (S_ISDIR(mode)) child.inode.mode |= S_ISGID;
   }
   if (!S_ISDIR(mode) && layout.pool != default_pool) child.inode.old_pools = {default_pool};
+  if (!S_ISDIR(mode)) {
+    ++child.inode.truncate_seq;
+    child.inode.truncate_size = 0;
+  }
   inherit_permissions(directory.store, caller.umask, child);
   return child;
 }
@@ -65,9 +69,13 @@ cephfs::Time get_current_time(engine::Runtime& runtime) {
           static_cast<uint32_t>(now.count() % std::nano::den)};
 }
 
-TreeWriter::TreeWriter(store::ObjectReader& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
+TreeWriter::TreeWriter(store::ObjectReader& store, JobMonitor& monitor, MountedTree& mounted_tree,
                        store::FilesystemInfo filesystem)
-    : store_(store), monitor_(monitor), views_(views), tree_(tree), filesystem_(std::move(filesystem)) {}
+    : store_(store),
+      monitor_(monitor),
+      mounted_tree_(mounted_tree),
+      tree_(mounted_tree.get_repaired_tree()),
+      filesystem_(std::move(filesystem)) {}
 
 TreeWriter::~TreeWriter() {
   try {
@@ -95,6 +103,7 @@ void TreeWriter::acquire_lease() {
   }
   log_ = std::make_unique<WriteLog>(plan, *lease_);
   tree_.get_reader().invalidate_all_directories();
+  monitor_.read_plan();  // Learns whether an earlier holder has written.
   spdlog::info("This mount holds the write lease.");
 }
 
@@ -104,33 +113,53 @@ void TreeWriter::renew_lease() {
   }
 }
 
-void TreeWriter::require_writable(const Entry& entry) {
-  require_writable_inode(monitor_, entry);
+void TreeWriter::require_writable(const NodePtr& node) {
+  load_writable_inode(node);
   get_log();
+}
+
+Entry TreeWriter::load_writable_directory(const NodePtr& directory) {
+  Entry entry = mounted_tree_.require_repaired_entry(directory);
+  require_writable_directory(*monitor_.get_plan(), *entry.node);
+  return entry;
+}
+
+Entry TreeWriter::load_writable_inode(const NodePtr& node) {
+  Entry entry = mounted_tree_.require_repaired_entry(node);
+  require_writable_inode(*monitor_.get_plan(), entry);
+  return entry;
 }
 
 void TreeWriter::require_permitted_size(const cephfs::Inode& inode, uint64_t size) const {
   if (size > std::max(inode.size, filesystem_.max_file_size)) throw ErrnoError(EFBIG);
 }
 
-Entry TreeWriter::create_inode(const Entry& directory, const std::string& name, uint32_t mode,
+Entry TreeWriter::create_inode(const NodePtr& parent, const std::string& name, uint32_t mode,
                                const Caller& caller) {
-  require_writable_directory(monitor_, *directory.node);
+  const Entry directory = load_writable_directory(parent);
   cephfs::InodeStore child = make_child(directory, get_log().allocate_inode(), mode, caller,
                                         filesystem_.data_pools.front(), get_current_time(get_runtime()));
+  if (!S_ISDIR(mode)) require_usable_layout(child.inode);
   const cephfs::SnapId first = monitor_.get_plan()->get_summary().last_snap_id + 1;
   run_transaction({directory.node->inode}, [&](Transaction& transaction) {
+    // Its removal takes the same lock. Another mount, or an old view, may still have led to it.
+    const std::optional<Entry> latest = tree_.reload_entry(directory.node);
+    if (!latest || (latest->node->parent && is_orphan_directory(latest->node->parent->inode)))
+      throw ErrnoError(ENOENT);
     if (transaction.find_dentry(*directory.node, name)) throw ErrnoError(EEXIST);
     child.inode.version =
         transaction.create_inode(*directory.node, name, cephfs::make_primary_dentry(child, first));
     return true;
   });
   directory_mtimes_.insert_value(directory.node->inode, child.inode.ctime);
-  return {make_node(directory.node, name, child), child, true};
+  const NodePtr node = make_node(directory.node, name, child);
+  // The transaction is dropped if the file's pool has been deleted since the check.
+  if (!child.inode.old_pools.empty() && !tree_.reload_entry(node)) throw ErrnoError(EINVAL);
+  return {node, child, true};
 }
 
-void TreeWriter::remove_entry(const NodePtr& directory, const std::string& name, bool is_directory) {
-  require_writable_directory(monitor_, *directory);
+void TreeWriter::remove_entry(const NodePtr& parent, const std::string& name, bool is_directory) {
+  const NodePtr directory = load_writable_directory(parent).node;
   const cephfs::Time now = get_current_time(get_runtime());
   retry_until_committed([&] {
     std::vector<InodeNumber> directories{directory->inode};
@@ -147,14 +176,14 @@ void TreeWriter::remove_entry(const NodePtr& directory, const std::string& name,
   directory_mtimes_.insert_value(directory->inode, now);
 }
 
-void TreeWriter::rename_entry(const NodePtr& directory, const std::string& name, const std::string& new_name,
+void TreeWriter::rename_entry(const NodePtr& parent, const std::string& name, const std::string& new_name,
                               bool may_replace) {
-  require_writable_directory(monitor_, *directory);
+  const NodePtr directory = load_writable_directory(parent).node;
   const cephfs::Time now = get_current_time(get_runtime());
   retry_until_committed([&] {
     const std::optional<Entry> source = tree_.find_entry(directory, name);
     if (!source) throw ErrnoError(ENOENT);
-    require_writable_inode(monitor_, *source);
+    require_writable_inode(*monitor_.get_plan(), *source);
     std::vector<InodeNumber> directories{directory->inode, source->node->inode};
     const std::optional<Entry> target = prepare_unlink(directory, new_name, directories);
     if (target && !may_replace) throw ErrnoError(EEXIST);
@@ -167,7 +196,7 @@ void TreeWriter::rename_entry(const NodePtr& directory, const std::string& name,
       if (replaced && !(target && drop_link(transaction, *replaced, *target, now))) return false;
       dentry->first = std::max(dentry->first, monitor_.get_plan()->get_summary().last_snap_id + 1);
       if (dentry->is_primary()) {
-        apply_directory_mtime(dentry->store.inode);
+        apply_directory_mtime(*source->node, dentry->store.inode);
         mark_changed(dentry->store.inode, now);
         transaction.relink_inode(*directory, new_name, *dentry, now);
       } else {
@@ -183,18 +212,13 @@ void TreeWriter::rename_entry(const NodePtr& directory, const std::string& name,
 Entry TreeWriter::update_inode(const NodePtr& node, const InodeUpdate& update) {
   std::optional<Entry> entry;
   retry_until_committed([&] {
-    entry = tree_.reload_entry(entry ? entry->node : node);
-    if (!entry) throw ErrnoError(ESTALE);
-    require_writable_inode(monitor_, *entry);
+    entry = load_writable_inode(node);
     const Node& current = *entry->node;
     return run_transaction({current.parent ? current.parent->inode : current.inode},
                            [&](Transaction& transaction) {
                              std::optional<cephfs::InodeStore> updated =
                                  transaction.update_inode(current, [&](cephfs::InodeStore& store) {
-                                   // The caller may write a file's object 0 next.
-                                   if (!store.inode.is_directory())
-                                     get_log().claim_objects(store.inode.number, 0);
-                                   apply_directory_mtime(store.inode);
+                                   apply_directory_mtime(current, store.inode);
                                    mark_changed(store.inode, get_current_time(get_runtime()));
                                    update(store, transaction);
                                  });
@@ -205,23 +229,49 @@ Entry TreeWriter::update_inode(const NodePtr& node, const InodeUpdate& update) {
   return {make_node(entry->node->parent, entry->node->name, entry->store), entry->store, true};
 }
 
-void TreeWriter::apply_directory_mtime(cephfs::Inode& inode) {
-  if (!inode.is_directory()) return;
-  if (const auto mtime = directory_mtimes_.find_value(inode.number); mtime && *mtime > inode.ctime) {
-    inode.mtime = inode.ctime = *mtime;
-  }
+Entry TreeWriter::prepare_data_write(const NodePtr& node) {
+  require_writable(node);
+  complete_pending();
+  get_log().roll_back_extension(node->inode);
+  Entry entry = load_writable_inode(node);
+  require_usable_layout(entry.store.inode);
+  get_log().claim_objects(node->inode, 0);
+  return entry;
+}
+
+// A logged transaction must be possible: every later write, and the reopening, first completes it.
+void TreeWriter::require_usable_layout(const cephfs::Inode& inode) {
+  const cephfs::FileLayout& layout = inode.layout;
+  if (!cephfs::is_valid_layout(layout)) throw ErrnoError(EIO);
+  if (std::ranges::count(filesystem_.data_pools, layout.pool) == 0) throw ErrnoError(EINVAL);
+  if (layout.pool == filesystem_.data_pools.front() && layout.pool_namespace.empty()) return;
+  // It throws if the OSDs reject the namespace, or the key does not cover it.
+  store_.read_object({{layout.pool, layout.pool_namespace, cephfs::format_object_name(inode.number, 0)}});
+}
+
+void TreeWriter::apply_directory_mtime(const Node& directory, cephfs::Inode& inode) {
+  if (!inode.is_directory() || !directory.directory) return;
+  // This mount's changes are later than those of the mounts that held the lease before it.
+  std::optional<cephfs::Time> mtime = directory_mtimes_.find_value(inode.number);
+  if (!mtime && monitor_.has_client_writes()) mtime = tree_.get_reader().read_unaccounted_mtime(directory);
+  if (mtime && *mtime > inode.ctime) inode.mtime = inode.ctime = *mtime;
+}
+
+void TreeWriter::invalidate_cache(const TransactionRecord& record) {
+  for (const InodeNumber directory : record.modified_directories)
+    tree_.get_reader().invalidate_directory(directory);
+}
+
+void TreeWriter::complete_pending() {
+  get_log().complete_pending([this](const TransactionRecord& record) { invalidate_cache(record); });
 }
 
 bool TreeWriter::run_transaction(const std::vector<InodeNumber>& directories,
                                  const std::function<bool(Transaction&)>& build) {
-  const auto invalidate_cache = [&](const TransactionRecord& record) {
-    for (const InodeNumber directory : record.modified_directories)
-      tree_.get_reader().invalidate_directory(directory);
-  };
   WriteLog& log = get_log();
   const DirectoryLocks::Guard guard = tree_.get_locks().lock_directories(directories);
-  log.complete_pending(invalidate_cache);
-  Transaction transaction(store_, views_, filesystem_,
+  complete_pending();
+  Transaction transaction(store_, mounted_tree_.get_repaired_views(), filesystem_,
                           [&](InodeNumber inode, uint64_t index) { log.claim_objects(inode, index); });
   if (!build(transaction)) return false;
   const TransactionRecord record = transaction.finish_record();
@@ -231,7 +281,7 @@ bool TreeWriter::run_transaction(const std::vector<InodeNumber>& directories,
 }
 
 const job::FilesystemWriter& TreeWriter::get_filesystem_writer() {
-  acquire_lease();
+  get_log().record_client_writes();
   return lease_->get_writer();
 }
 
@@ -244,7 +294,7 @@ std::optional<Entry> TreeWriter::prepare_unlink(const NodePtr& directory, const 
                                                 std::vector<InodeNumber>& directories) {
   std::optional<Entry> target = tree_.find_entry(directory, name);
   if (!target) return std::nullopt;
-  require_writable_inode(monitor_, *target);
+  require_writable_inode(*monitor_.get_plan(), *target);
   const Node& node = *target->node;
   directories.insert(directories.end(),
                      {node.inode, node.parent->inode, make_orphan_directory_node(node.inode)->inode});
@@ -260,7 +310,7 @@ bool TreeWriter::drop_link(Transaction& transaction, const cephfs::Dentry& dentr
     mark_changed(store.inode, now);
   };
   if (dentry.is_remote()) return transaction.update_inode(*target.node, decrement_link_count).has_value();
-  if (target.node->directory && tree_.get_reader().has_entries(*target.node)) throw ErrnoError(ENOTEMPTY);
+  if (target.node->directory) tree_.get_reader().require_empty(*target.node);
   cephfs::Dentry orphan = dentry;
   decrement_link_count(orphan.store);
   transaction.set_dentry(*make_orphan_directory_node(inode), cephfs::format_stray_dentry_name(inode), orphan);

@@ -1,7 +1,7 @@
 // The operations that change the tree. Each checks the fence and commits one transaction. Thread-safe.
 #pragma once
 
-#include "mount/tree.h"
+#include "mount/mounted_tree.h"
 #include "mount/write_log.h"
 
 namespace nsrebuild::mount {
@@ -18,7 +18,7 @@ class TreeWriter {
  public:
   using InodeUpdate = std::function<void(cephfs::InodeStore&, Transaction&)>;
 
-  TreeWriter(store::ObjectReader& store, JobMonitor& monitor, ViewResolver& views, Tree& tree,
+  TreeWriter(store::ObjectReader& store, JobMonitor& monitor, MountedTree& mounted_tree,
              store::FilesystemInfo filesystem);
   ~TreeWriter();
 
@@ -30,30 +30,45 @@ class TreeWriter {
   // Closes the mount if the lease was held and is lost.
   void renew_lease();
   // Throws EROFS unless the inode may be written and the lease can be acquired.
-  void require_writable(const Entry& entry);
+  void require_writable(const NodePtr& node);
+  // Returns `directory` as the repaired tree has it. Throws EROFS if it is fenced.
+  Entry load_writable_directory(const NodePtr& directory);
+  // Likewise for any inode.
+  Entry load_writable_inode(const NodePtr& node);
   // Throws EFBIG if `size` grows the file beyond the filesystem's max_file_size.
   void require_permitted_size(const cephfs::Inode& inode, uint64_t size) const;
-  // For the data objects of files. Acquires the lease.
+  // For the data objects of files. Acquires the lease, and disables `undo`.
   const job::FilesystemWriter& get_filesystem_writer();
+  // Completes or rolls back the interrupted operations on a regular file, and returns it. Call it before the
+  // file's data or size changes. Throws EROFS if it is fenced, and EINVAL if its layout is unusable.
+  Entry prepare_data_write(const NodePtr& node);
+  // Acquires the lease.
+  WriteLog& get_log();
+  // Whether a mount of this job has created `inode`. Its truncate_size hides any data beyond its size.
+  bool is_new_inode(InodeNumber inode) const { return monitor_.get_plan()->is_mount_inode(inode); }
+  // Whether no other process changes the tree.
+  bool holds_lease() const { return held_lease_ != nullptr; }
 
   // `mode` is that of a regular file or a directory.
-  Entry create_inode(const Entry& directory, const std::string& name, uint32_t mode, const Caller& caller);
-  void remove_entry(const NodePtr& directory, const std::string& name, bool is_directory);
-  void rename_entry(const NodePtr& directory, const std::string& name, const std::string& new_name,
+  Entry create_inode(const NodePtr& parent, const std::string& name, uint32_t mode, const Caller& caller);
+  void remove_entry(const NodePtr& parent, const std::string& name, bool is_directory);
+  void rename_entry(const NodePtr& parent, const std::string& name, const std::string& new_name,
                     bool may_replace);
   // Applies `update` to the stored inode, and returns the result.
   Entry update_inode(const NodePtr& node, const InodeUpdate& update);
 
-  // Shows this mount's changes to a directory's entries in its mtime. The stored inode gets them at
-  // reopening.
-  void apply_directory_mtime(cephfs::Inode& inode);
+  // Shows the mounts' changes to the entries of `directory`, a node of the repaired tree, in the mtime of its
+  // `inode`. The stored inode gets them at reopening.
+  void apply_directory_mtime(const Node& directory, cephfs::Inode& inode);
 
  private:
   // Returns false, without committing, if `build` returns false because the tree changed before the locks
   // were taken. The first of `directories` selects the log slot.
   bool run_transaction(const std::vector<InodeNumber>& directories,
                        const std::function<bool(Transaction&)>& build);
-  WriteLog& get_log();
+  void complete_pending();
+  void invalidate_cache(const TransactionRecord& record);
+  void require_usable_layout(const cephfs::Inode& inode);
   // Returns the target of a name that is about to be unlinked, and appends the directories to lock for that.
   std::optional<Entry> prepare_unlink(const NodePtr& directory, const std::string& name,
                                       std::vector<InodeNumber>& directories);
@@ -63,8 +78,8 @@ class TreeWriter {
 
   store::ObjectReader& store_;
   JobMonitor& monitor_;
-  ViewResolver& views_;
-  Tree& tree_;
+  MountedTree& mounted_tree_;
+  Tree& tree_;  // The repaired one.
   store::FilesystemInfo filesystem_;
   BoundedCache<InodeNumber, cephfs::Time> directory_mtimes_{8 << 20};
 

@@ -1,5 +1,7 @@
 #include "mount/view_resolver.h"
 
+#include "cephfs/backtrace.h"
+#include "mount/write_log.h"
 #include "planner/dirfrag_reader.h"
 #include "scan/plausibility.h"
 
@@ -9,15 +11,17 @@ namespace {
 constexpr size_t kMapNodeBytes = 128;
 
 // Returns the number of bytes that it adds to `values`.
-size_t add_prior_values(planner::ObjectChange& change, PriorValues& values) {
+size_t add_prior_values(planner::ObjectChange& change, ViewKind kind, PriorValues& values) {
+  const bool is_planned = kind == ViewKind::kPlanned;
+  const auto side = is_planned ? &planner::ValueChange::planned : &planner::ValueChange::prior;
   size_t byte_count = 0;
   for (auto& [key, value] : change.omap) {
-    byte_count += kMapNodeBytes + key.size() + (value.prior ? value.prior->size() : 0);
-    values.omap.emplace(key, std::move(value.prior));
+    byte_count += kMapNodeBytes + key.size() + (value.*side ? (value.*side)->size() : 0);
+    values.omap.insert_or_assign(key, std::move(value.*side));
   }
-  if (change.prior_version) values.exists = true;
-  if (change.data) values.data = change.data->prior.value_or("");
-  if (change.omap_header) values.omap_header = change.omap_header->prior.value_or("");
+  values.exists = is_planned ? !change.removes_object : change.prior_version.has_value();
+  if (change.data) values.data = ((*change.data).*side).value_or("");
+  if (change.omap_header) values.omap_header = ((*change.omap_header).*side).value_or("");
   return byte_count;
 }
 
@@ -27,7 +31,7 @@ ViewKind ViewResolver::get_view_kind(InodeNumber directory) {
   if (monitor_ == nullptr) return ViewKind::kCurrent;
   const std::shared_ptr<Plan> plan = monitor_->get_plan();
   if (!plan) return ViewKind::kBeforePlan;
-  return plan->may_be_unpublished(directory) ? ViewKind::kPrior : ViewKind::kCurrent;
+  return plan->may_be_unpublished(directory) ? unpublished_kind_ : ViewKind::kCurrent;
 }
 
 View ViewResolver::get_view(const Node& directory) {
@@ -35,7 +39,7 @@ View ViewResolver::get_view(const Node& directory) {
             directory.directory->inode.dir_hash};
   if (view.kind == ViewKind::kPrior) {
     view.frag_tree = get_prior_frag_tree(directory);
-  } else if (view.kind == ViewKind::kCurrent && monitor_ != nullptr) {
+  } else if (view.kind != ViewKind::kBeforePlan && monitor_ != nullptr) {
     if (const auto planned = monitor_->get_plan()->find_directory(directory.inode))
       view.frag_tree = planned->frag_tree;
   }
@@ -44,7 +48,7 @@ View ViewResolver::get_view(const Node& directory) {
 
 bool ViewResolver::confirm_view(ViewKind kind, InodeNumber directory) {
   if (kind == ViewKind::kBeforePlan) return monitor_->read_plan() == nullptr;
-  if (kind == ViewKind::kPrior) return monitor_->get_plan()->is_unpublished(directory);
+  if (kind != ViewKind::kCurrent) return monitor_->get_plan()->is_unpublished(directory);
   // A rollback may have overwritten a part of a published directory. Then read_plan throws ESTALE.
   if (monitor_ != nullptr && monitor_->get_plan()->find_directory(directory)) monitor_->read_plan();
   return true;
@@ -53,17 +57,32 @@ bool ViewResolver::confirm_view(ViewKind kind, InodeNumber directory) {
 std::shared_ptr<const PriorValues> ViewResolver::find_prior_values(ViewKind kind,
                                                                    const store::ObjectId& object,
                                                                    InodeNumber inode, uint64_t index) {
-  if (kind != ViewKind::kPrior) return nullptr;
+  if (kind != unpublished_kind_) return nullptr;
   if (auto cached = prior_values_.find_value(object.name)) return std::move(*cached);
   std::shared_ptr<PriorValues> values;
   size_t heap_bytes = 0;
   monitor_->get_plan()->read_changes(inode, index, [&](planner::ObjectChange& change) {
     if (change.object != object) return;
     if (!values) values = std::make_shared<PriorValues>();
-    heap_bytes += kMapNodeBytes + add_prior_values(change, *values);
+    heap_bytes += kMapNodeBytes + add_prior_values(change, kind, *values);
   });
   prior_values_.insert_value(object.name, values, heap_bytes);
   return values;
+}
+
+std::vector<std::string> ViewResolver::list_other_backtraces(InodeNumber inode) {
+  if (!has_plan()) return {};
+  const std::shared_ptr<Plan> plan = monitor_->get_plan();
+  std::vector<std::string> backtraces;
+  if (monitor_->has_client_writes()) backtraces = read_logged_backtraces(plan->get_job(), inode);
+  plan->read_changes(inode, 0, [&](planner::ObjectChange& change) {
+    const auto found = change.xattrs.find(cephfs::kBacktraceXattr);
+    if (found == change.xattrs.end()) return;
+    for (const std::optional<std::string>& value : {found->second.prior, found->second.planned}) {
+      if (value) backtraces.push_back(*value);
+    }
+  });
+  return backtraces;
 }
 
 store::ObjectId ViewResolver::get_object(InodeNumber directory, cephfs::Frag frag) {

@@ -15,6 +15,7 @@ enum class ViewKind : uint8_t {
   kBeforePlan,  // The stored objects. They do not change until a plan is committed.
   kPrior,       // The stored objects overlaid with the plan's prior values, until the directory is published.
   kCurrent,     // The stored objects, which only a read-write mount changes.
+  kPlanned,     // Like kPrior, but with the planned values: the repaired view before it is published.
 };
 
 struct View {
@@ -29,7 +30,8 @@ struct View {
   }
 };
 
-// The values that publication overwrites in one object; std::nullopt is absence.
+// The values that publication overwrites in one object or, for kPlanned, those that it writes. std::nullopt
+// is absence.
 struct PriorValues {
   bool exists = false;
   std::optional<std::string> data;         // Set if it changes.
@@ -39,18 +41,23 @@ struct PriorValues {
 
 class ViewResolver {
  public:
-  // Without a `monitor`, every view is kCurrent.
-  ViewResolver(JobMonitor* monitor, store::PoolId metadata_pool)
-      : monitor_(monitor), metadata_pool_(metadata_pool) {}
+  // Without a `monitor`, every view is kCurrent. `unpublished_kind` is kPrior or kPlanned.
+  ViewResolver(JobMonitor* monitor, store::PoolId metadata_pool, ViewKind unpublished_kind = ViewKind::kPrior)
+      : monitor_(monitor), metadata_pool_(metadata_pool), unpublished_kind_(unpublished_kind) {}
 
   ViewKind get_view_kind(InodeNumber directory);
   View get_view(const Node& directory);
   // Whether reads that completed before this call belong to the view.
   bool confirm_view(ViewKind kind, InodeNumber directory);
 
-  // Returns null unless `kind` is kPrior and the plan changes `object`, which is `<inode>.<index>[.inode]`.
+  // Returns null unless a view of `kind` overlays `object`, which is `<inode>.<index>[.inode]`.
   std::shared_ptr<const PriorValues> find_prior_values(ViewKind kind, const store::ObjectId& object,
                                                        InodeNumber inode, uint64_t index);
+  // The encoded backtraces that the objects of `inode` may have had or may get: those before and after the
+  // plan, and those of a rename that a mount has not completed.
+  std::vector<std::string> list_other_backtraces(InodeNumber inode);
+  // Whether a mount may have renamed or removed entries. It reads the job.
+  bool has_client_writes() { return has_plan() && monitor_->read_plan() && monitor_->has_client_writes(); }
   store::ObjectId get_object(InodeNumber directory, cephfs::Frag frag);
   engine::Runtime& get_runtime() const {
     return monitor_ != nullptr ? monitor_->get_runtime() : engine::get_system_runtime();
@@ -65,6 +72,7 @@ class ViewResolver {
 
   JobMonitor* monitor_;
   store::PoolId metadata_pool_;
+  ViewKind unpublished_kind_;
   BoundedCache<std::string, std::shared_ptr<const PriorValues>> prior_values_{128 << 20};
 };
 

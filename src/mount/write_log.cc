@@ -1,7 +1,9 @@
 #include "mount/write_log.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include "cephfs/backtrace.h"
 #include "mount/errno_error.h"
 #include "publish/object_claim.h"
 #include "store/omap_paging.h"
@@ -17,11 +19,9 @@ constexpr uint64_t kInodeReservationSize = 1024;
 
 std::string format_slot_key(size_t slot) { return fmt::format("{}{}", kSlotPrefix, slot); }
 
-}  // namespace
-
-std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, bool has_mds_run) {
-  const job::RecoveryJob& job = writer.get_job();
-  std::vector<std::string> keys;
+void for_each_logged_transaction(
+    const job::RecoveryJob& job,
+    const std::function<void(const std::string& key, TransactionRecord)>& consume) {
   store::for_each_omap_entry(
       job.get_store(), job.get_control_object().get_object_id(), kSlotPrefix,
       [&](const std::string& key, std::string_view value) {
@@ -29,17 +29,37 @@ std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, b
           throw Error(fmt::format("the mount's log has format version {}; expected 1 to {}", version,
                                   kLogFormatVersion));
         }
-        auto record = deserialize<TransactionRecord>(value);
-        if (has_mds_run) {
-          record.truncation.reset();
-          record.prior_entries.clear();
-          std::erase_if(record.steps, [&](const WriteStep& step) {
-            return !step.require_version && step.object.pool != job.get_location().pool;
-          });
-        }
-        apply_transaction(writer, record);
-        keys.push_back(key);
+        consume(key, deserialize<TransactionRecord>(value));
       });
+}
+
+// A mount of release 0.2.0 logged truncations from any stored size, which may be corrupt.
+void limit_truncation(const job::RecoveryJob& job, Truncation& truncation) {
+  const uint64_t max_file_size =
+      job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name).max_file_size;
+  if (truncation.old_size <= max_file_size || is_bounded_range(truncation)) return;
+  spdlog::warn("inode {:#x} is truncated from max_file_size ({}) instead of its former size of {} bytes",
+               truncation.inode, max_file_size, truncation.old_size);
+  truncation.old_size = max_file_size;
+}
+
+}  // namespace
+
+std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, bool has_mds_run) {
+  const job::RecoveryJob& job = writer.get_job();
+  std::vector<std::string> keys;
+  for_each_logged_transaction(job, [&](const std::string& key, TransactionRecord record) {
+    if (record.truncation) limit_truncation(job, *record.truncation);
+    if (has_mds_run) {
+      record.truncation.reset();
+      record.prior_entries.clear();
+      std::erase_if(record.steps, [&](const WriteStep& step) {
+        return !step.require_version && step.object.pool != job.get_location().pool;
+      });
+    }
+    apply_transaction(writer, record);
+    keys.push_back(key);
+  });
   return keys;
 }
 
@@ -52,6 +72,19 @@ std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
                              });
   has_orphans = std::erase_if(directories, is_orphan_directory) > 0;
   return directories;
+}
+
+std::vector<std::string> read_logged_backtraces(const job::RecoveryJob& job, InodeNumber inode) {
+  std::vector<std::string> backtraces;
+  const std::string object_name = cephfs::format_object_name(inode, 0);
+  for_each_logged_transaction(job, [&](const std::string& /*key*/, const TransactionRecord& record) {
+    for (const WriteStep& step : record.steps) {
+      const auto found = step.set_xattrs.find(cephfs::kBacktraceXattr);
+      if (step.object.name == object_name && found != step.set_xattrs.end())
+        backtraces.push_back(found->second);
+    }
+  });
+  return backtraces;
 }
 
 WriteLog::WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease)
@@ -73,13 +106,12 @@ void WriteLog::complete_pending(const std::function<void(const TransactionRecord
 }
 
 bool WriteLog::has_pending_transactions() {
-  const std::lock_guard lock(pending_mutex_);
-  return !pending_.empty();
+  const std::scoped_lock lock(pending_mutex_, extensions_mutex_);
+  return !pending_.empty() || !extensions_.empty();
 }
 
 void WriteLog::claim_objects(InodeNumber inode, uint64_t index) {
-  const planner::InodeRange& created = plan_->get_summary().mount_inodes;
-  if (inode - created.start < created.length || claimed_objects_.find_value({inode, index})) return;
+  if (plan_->is_mount_inode(inode) || claimed_objects_.find_value({inode, index})) return;
   std::map<store::ObjectId, std::vector<planner::ObjectChange>> parts_by_object;
   plan_->read_changes(inode, index, [&](planner::ObjectChange& change) {
     parts_by_object[change.object].push_back(std::move(change));
@@ -104,16 +136,43 @@ InodeNumber WriteLog::allocate_inode() {
 
 void WriteLog::commit_transaction(size_t slot, const TransactionRecord& record) {
   record_client_writes();
+  bool is_logged = false;
   try {
     log_transaction(slot, record);
+    is_logged = true;
+    forget_extension(record.extended_inode);
     if (finish_transaction(slot, record)) return;
   } catch (const store::StoreError& error) {
+    if (!is_logged && is_refused_write(error)) throw;
+    forget_extension(record.extended_inode);
     const std::lock_guard lock(pending_mutex_);
     pending_.emplace(slot, record);
     throw InterruptedWriteError(error);
   }
   throw InterruptedWriteError(
       LeaseLostError("another process wrote to a directory that this mount was changing"));
+}
+
+void WriteLog::begin_extension(const Truncation& rollback) {
+  std::unique_lock lock(extensions_mutex_);
+  extensions_.insert_or_assign(rollback.inode, rollback);
+  lock.unlock();
+  log_transaction(rollback.inode, {.truncation = rollback});
+}
+
+void WriteLog::roll_back_extension(InodeNumber inode) {
+  std::unique_lock lock(extensions_mutex_);
+  const auto found = extensions_.find(inode);
+  if (found == extensions_.end()) return;
+  const TransactionRecord rollback{.truncation = found->second};
+  lock.unlock();
+  finish_transaction(inode, rollback);
+  forget_extension(inode);
+}
+
+void WriteLog::forget_extension(InodeNumber inode) {
+  const std::lock_guard lock(extensions_mutex_);
+  extensions_.erase(inode);
 }
 
 bool WriteLog::finish_transaction(size_t slot, const TransactionRecord& record) {
@@ -152,7 +211,9 @@ void WriteLog::log_transaction(size_t slot, const TransactionRecord& record) {
   for (const InodeNumber directory : record.modified_directories) {
     values.emplace(fmt::format("{}{:x}", kModifiedPrefix, directory), serialize(directory));
   }
-  write_control_keys(std::move(values));
+  std::vector<std::string> removed_keys;
+  if (record.extended_inode != 0) removed_keys.push_back(format_slot_key(record.extended_inode));
+  write_control_keys(std::move(values), std::move(removed_keys));
 }
 
 }  // namespace nsrebuild::mount

@@ -2,7 +2,8 @@
 //
 // A transaction is logged by a write that applies only while the lease is held, and is applied afterwards.
 // The next lease holder, or reopening, applies the logged transactions again. Each directory lock has one log
-// slot, which is cleared before its transaction is acknowledged.
+// slot, which is cleared before its transaction is acknowledged. A file that is being extended has a slot of
+// its own, whose number is that of its inode.
 #pragma once
 
 #include "mount/plan.h"
@@ -25,6 +26,9 @@ std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, b
 std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
                                                    const store::ObjectId& control_object, bool& has_orphans);
 
+// Returns the encoded backtraces of `inode` that logged transactions write.
+std::vector<std::string> read_logged_backtraces(const job::RecoveryJob& job, InodeNumber inode);
+
 class WriteLog {
  public:
   // Completes the transactions of the previous holder.
@@ -41,8 +45,17 @@ class WriteLog {
   // Requires the lock with the stripe `slot`. After an exception the transaction may still take effect.
   void commit_transaction(size_t slot, const TransactionRecord& record);
 
- private:
+  // Call it before data is written beyond a file's size. Until a transaction with that `extended_inode` is
+  // logged, a replay applies `rollback`.
+  void begin_extension(const Truncation& rollback);
+  // Applies the rollback of the unfinished extension of `inode`, if it has one. Call it before the file's
+  // data or size changes again.
+  void roll_back_extension(InodeNumber inode);
+  // Disables `undo`. Call it before the first write to the filesystem.
   void record_client_writes();
+
+ private:
+  void forget_extension(InodeNumber inode);
   void write_control_keys(std::map<std::string, std::string> values,
                           std::vector<std::string> removed_keys = {});
   void log_transaction(size_t slot, const TransactionRecord& record);
@@ -57,6 +70,9 @@ class WriteLog {
 
   std::mutex pending_mutex_;
   std::map<size_t, TransactionRecord> pending_;
+
+  std::mutex extensions_mutex_;
+  std::map<InodeNumber, Truncation> extensions_;
 
   std::mutex allocation_mutex_;
   uint64_t allocated_count_ = 0;

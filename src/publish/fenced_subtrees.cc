@@ -22,7 +22,9 @@ std::vector<PlannedDirectory> find_unpublished_directories(const job::RecoveryJo
   while (cursor->is_valid() && unpublished.size() <= limit) {
     std::vector<PlannedDirectory> batch;
     for (; cursor->is_valid() && batch.size() < kBatchSize; cursor->advance()) {
-      batch.push_back(deserialize<PlannedDirectory>(cursor->get_payload()));
+      auto directory = deserialize<PlannedDirectory>(cursor->get_payload());
+      // Users can neither reach nor select a stray directory.
+      if (directory.path.starts_with('/')) batch.push_back(std::move(directory));
     }
     const std::vector<bool> is_published = table.are_published(batch);
     for (size_t index = 0; index < batch.size(); ++index) {

@@ -37,24 +37,7 @@ uint64_t Model::begin_operation(Operation operation) {
 void Model::add_successors(const State& state, uint64_t id, const Operation& operation) {
   State successor = state;
   if (!successor.tree.apply_operation(operation)) return;
-  successor.effects[id] = Effect::kComplete;
-  add_state(successor);
-  if (operation.kind == OperationKind::kWrite) {
-    // As on any filesystem, an interrupted fsync may store the size without the data.
-    ModelInode& file = successor.tree.inodes.at(operation.inode);
-    file.words = state.tree.inodes.at(operation.inode).words;
-    file.residual_words = state.tree.inodes.at(operation.inode).residual_words;
-  } else if (operation.kind == OperationKind::kTruncate) {
-    ModelInode& file = successor.tree.inodes.at(operation.inode);
-    const ModelInode& prior = state.tree.inodes.at(operation.inode);
-    file.residual_size = std::max(prior.size, prior.residual_size);
-    file.residual_words = prior.residual_words;
-    file.residual_words.insert(prior.words.lower_bound(operation.offset), prior.words.end());
-    successor.requires_early_mds_start = true;
-  } else {
-    return;
-  }
-  successor.effects[id] = Effect::kPartial;
+  successor.effects.insert(id);
   add_state(std::move(successor));
 }
 
@@ -65,11 +48,11 @@ void Model::add_state(State state) {
 void Model::end_operation(uint64_t id, Reply reply, InodeNumber created_inode) {
   open_operations_.erase(id);
   const auto is_contradicted = [&](const State& state) {
-    const auto effect = state.effects.find(id);
-    if (reply != Reply::kAcknowledged) return reply == Reply::kRefused && effect != state.effects.end();
+    const bool has_effect = state.effects.contains(id);
+    if (reply != Reply::kAcknowledged) return reply == Reply::kRefused && has_effect;
     const auto& inodes = state.tree.inodes;
     const bool reuses_number = inodes.contains(id) && inodes.contains(created_inode);
-    return effect == state.effects.end() || effect->second != Effect::kComplete || reuses_number;
+    return !has_effect || reuses_number;
   };
   if (absl::c_all_of(states_, is_contradicted)) {
     throw Violation("no possible tree explains that the mount {} an operation",
@@ -83,15 +66,10 @@ void Model::end_operation(uint64_t id, Reply reply, InodeNumber created_inode) {
   }
 }
 
-void Model::record_early_mds_start() {
-  for (State& state : states_) state.requires_early_mds_start = false;
-}
-
 void Model::check_tree(const ModelTree& actual) {
   std::vector<std::string> fewest_differences;
   std::vector<State> matches;
   for (const State& state : states_) {
-    if (state.requires_early_mds_start) continue;
     std::vector<std::string> differences = list_differences(state.tree, actual);
     if (differences.empty()) {
       matches.push_back({actual, state.effects});

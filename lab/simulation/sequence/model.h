@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "lab/simulation/sequence/model_tree.h"
 
@@ -29,21 +30,14 @@ class Model {
   // `created_inode` is the number that an acknowledged creation returned.
   void end_operation(uint64_t id, Reply reply, InodeNumber created_inode = 0);
 
-  // An MDS has started before the repair was complete. The unacknowledged truncations so far may stay
-  // partial, since completing one could cut the data of its clients.
-  void record_early_mds_start();
-
   // Requires `actual` to be a possible tree, and makes it the only one. The operations in progress may take
   // no further effect.
   void check_tree(const ModelTree& actual);
 
  private:
-  enum class Effect { kPartial, kComplete };
-
   struct State {
     ModelTree tree;
-    std::map<uint64_t, Effect> effects;  // Of the operations in progress that `tree` includes, by id.
-    bool requires_early_mds_start = false;
+    std::set<uint64_t> effects;  // The ids of the operations in progress that `tree` includes.
 
     bool operator==(const State&) const = default;
   };

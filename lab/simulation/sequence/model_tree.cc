@@ -59,14 +59,10 @@ void update_inode(ModelInode& inode, const Operation& operation) {
   inode.mtime = values.mtime;
   if (operation.kind == OperationKind::kWrite) {
     inode.words[operation.offset] = operation.word;
-    inode.residual_words.erase(operation.offset);
     inode.size = std::max(inode.size, operation.offset + kWordSize);
   } else if (operation.kind == OperationKind::kTruncate) {
     inode.words.erase(inode.words.lower_bound(operation.offset), inode.words.end());
     inode.size = operation.offset;
-    inode.residual_words.erase(inode.residual_words.lower_bound(operation.offset),
-                               inode.residual_words.end());
-    inode.residual_size = 0;
   } else {
     inode.permissions = values.permissions;
     inode.uid = values.uid;
@@ -92,12 +88,6 @@ bool match_inode(const ModelInode& expected, ModelInode actual) {
   if (!expected.uid) actual.uid.reset();
   if (!expected.gid) actual.gid.reset();
   if (!expected.mtime) actual.mtime.reset();
-  std::erase_if(actual.words, [&](const auto& word) {
-    return word.first < actual.size && absl::c_linear_search(expected.residual_words, word);
-  });
-  if (actual.size <= expected.residual_size) actual.size = std::min(actual.size, expected.size);
-  actual.residual_words = expected.residual_words;
-  actual.residual_size = expected.residual_size;
   actual.entries = expected.entries;
   return actual == expected;
 }

@@ -32,9 +32,6 @@ struct ModelInode {
   uint64_t size = 0;                   // Of a regular file.
   std::map<uint64_t, uint64_t> words;  // The words that are not 0, by file offset.
   std::map<std::string, InodeNumber> entries;
-  // A partial truncation may have left each of these words, and any size up to this one.
-  std::map<uint64_t, uint64_t> residual_words;
-  uint64_t residual_size = 0;
 
   bool operator==(const ModelInode&) const = default;
 };

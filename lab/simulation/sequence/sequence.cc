@@ -261,7 +261,6 @@ class Sequence {
   void run_mds_on_damaged_tree() {
     spdlog::info("an MDS starts before the repair is complete, and fails");
     site_.count_event("MDS started on an incomplete repair");
-    model_.record_early_mds_start();
     for (int count = simulator_.draw_one_of({0, 0, 1, 3}); count > 0; --count) inject_file();
     site_.get_cluster().fail_filesystem(kFilesystemName);
     if (simulator_.draw_chance(70)) return;

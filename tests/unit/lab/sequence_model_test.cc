@@ -79,16 +79,13 @@ TEST(SequenceModelTest, InterruptedTruncationMayNotCutALaterWrite) {
   EXPECT_FALSE(is_possible(model, make_tree_after({write, truncation})));
 }
 
-TEST(SequenceModelTest, TruncationStaysPartialOnlyIfUnacknowledgedBeforeAnEarlyMdsStart) {
+TEST(SequenceModelTest, TruncationIsNeverPartial) {
   ModelTree partial_tree = make_tree();
   partial_tree.inodes.at(kFile).words.clear();
   for (const Reply reply : {Reply::kAcknowledged, Reply::kRefused, Reply::kUnknown}) {
     Model model(make_tree());
-    model.record_early_mds_start();
     model.end_operation(model.begin_operation({.kind = OperationKind::kTruncate, .inode = kFile}), reply);
     EXPECT_FALSE(is_possible(model, partial_tree));
-    model.record_early_mds_start();
-    EXPECT_EQ(is_possible(model, partial_tree), reply == Reply::kUnknown);
   }
 }
 
