@@ -13,6 +13,8 @@ constexpr Duration kAgentPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kPollIntervalPerAgent = std::chrono::milliseconds(5);
 constexpr Duration kLogInterval = std::chrono::seconds(30);
 constexpr Duration kTermEndTimeout = std::chrono::seconds(1);
+// A process that has resigned lets the others take over first.
+constexpr Duration kResignedLeaseTimeout = 4 * kLeaseTimeout;
 constexpr int kMaxPauseTryCount = 3;
 
 }  // namespace
@@ -21,6 +23,7 @@ Control Participant::poll_control() {
   worker_.check_health();
   if (term_ && term_->has_ended()) {
     term_failure_ = term_->get_failure();
+    if (term_->has_resigned()) resigned_epoch_ = term_epoch_;
     term_.reset();
   }
   const Duration read_time = context_.runtime.get_monotonic_time();
@@ -30,7 +33,8 @@ Control Participant::poll_control() {
   observed_control_ = control;
   const Duration now = context_.runtime.get_monotonic_time();
   if (control != previous) unchanged_since_ = now;
-  has_timeout_elapsed_ = read_time - unchanged_since_ >= kLeaseTimeout + kLatencyFactor * (now - read_time);
+  const Duration timeout = control.epoch == resigned_epoch_ ? kResignedLeaseTimeout : kLeaseTimeout;
+  has_timeout_elapsed_ = read_time - unchanged_since_ >= timeout + kLatencyFactor * (now - read_time);
   worker_.observe_control(control);
 
   const bool is_owner = control.state == RequestState::kRunning && control.owner == worker_.get_id();

@@ -42,6 +42,7 @@ class Participant {
   Worker worker_;
   std::unique_ptr<Term> term_;
   uint64_t term_epoch_ = 0;
+  std::optional<uint64_t> resigned_epoch_;
   std::optional<Failure> term_failure_;
   Duration next_log_time_{};
 

@@ -16,6 +16,7 @@ Term::Term(const JobContext& context, const Driver& driver, const Control& contr
            Event& on_end)
     : host_(host),
       own_worker_id_(control.owner),
+      initial_agent_count_(control.worker_count),
       on_end_(on_end),
       counting_store_(context.store, is_never_interrupted_),
       context_(context.replace_store(counting_store_)),
@@ -68,6 +69,11 @@ Outcome Term::run_driver(const Driver& driver, const std::string& request) {
     DriverRun run(resources);
     try {
       if (last_failure) run.recover_from_failure(*last_failure);
+      // This host may be cut off from the monitors or from some OSDs, although it can renew the lease.
+      if (last_failure && last_failure->kind == FailureKind::kTransient && has_other_workers()) {
+        has_resigned_ = true;
+        throw Interrupted();
+      }
       run.load_catalog();
       return {RequestState::kSucceeded, driver(run, request)};
     } catch (const std::exception& exception) {
@@ -86,6 +92,13 @@ Outcome Term::run_driver(const Driver& driver, const std::string& request) {
               last_failure->message, exit_code};
     }
   }
+}
+
+// A host that cannot read the inboxes knows only the count that the previous coordinator stored.
+bool Term::has_other_workers() const {
+  if (!channel_.has_polled()) return initial_agent_count_ > 0;
+  return std::ranges::any_of(channel_.list_live_workers(),
+                             [&](const WorkerInfo& worker) { return worker.id != own_worker_id_; });
 }
 
 void Term::run_renewal_thread() {

@@ -21,12 +21,15 @@ class Term {
   // Does not wait for the threads, which may be blocked in a store operation.
   void request_stop();
   bool has_ended() const { return has_ended_; }
+  // Whether the term ended so that another host can try what has timed out on this one.
+  bool has_resigned() const { return has_resigned_; }
   // The failure that ended the term without a stored outcome, if there is one.
   std::optional<Failure> get_failure() const;
 
  private:
   void run_driver_thread(const Driver& driver, const std::string& request);
   Outcome run_driver(const Driver& driver, const std::string& request);
+  bool has_other_workers() const;
   void run_renewal_thread();
   // Runs `write`, and ends the term if it fails.
   void write_or_stop(const std::function<void()>& write);
@@ -35,10 +38,12 @@ class Term {
 
   const std::string host_;
   const WorkerId own_worker_id_;
+  const uint64_t initial_agent_count_;
   Event& on_end_;
   const std::atomic<bool> is_never_interrupted_ = false;
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> has_ended_ = false;
+  std::atomic<bool> has_resigned_ = false;
   InterruptibleStore counting_store_;
   const JobContext context_;
   const std::unique_ptr<Event> driver_wakeup_;

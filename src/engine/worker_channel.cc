@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "store/omap_paging.h"
 
@@ -31,14 +32,17 @@ WorkerChannel::~WorkerChannel() {
 void WorkerChannel::run_poll_thread() {
   while (!is_stopping_) {
     std::string error;
+    bool has_timed_out = false;
     try {
       poll_inboxes();
     } catch (const std::exception& exception) {
       error = fmt::format("the coordinator cannot exchange messages with the workers: {}", exception.what());
+      has_timed_out = is_transient(exception);
     }
     {
       const std::lock_guard lock(mutex_);
       poll_error_ = error;
+      has_poll_timed_out_ = has_timed_out;
     }
     wakeup_->wait_for(error.empty() ? kMinHeartbeatInterval : kRetryDelay);
   }
@@ -165,8 +169,14 @@ Duration WorkerChannel::get_heartbeat_interval() const {
   return engine::get_heartbeat_interval(std::max<uint64_t>(initial_worker_count_, peers_.size()));
 }
 
+bool WorkerChannel::has_polled() const {
+  const std::lock_guard lock(mutex_);
+  return first_poll_time_.has_value();
+}
+
 bool WorkerChannel::is_discovery_complete() const {
   const std::lock_guard lock(mutex_);
+  if (!first_poll_time_ && has_poll_timed_out_) throw store::StoreError(poll_error_, ETIMEDOUT);
   const auto is_live = [](const auto& entry) { return entry.second.is_live; };
   if (!first_poll_time_ || std::none_of(peers_.begin(), peers_.end(), is_live)) return false;
   return context_.runtime.get_monotonic_time() - *first_poll_time_ > kDiscoveryTimeout ||

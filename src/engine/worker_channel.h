@@ -26,7 +26,9 @@ class WorkerChannel {
   // At least the interval that any worker uses.
   Duration get_heartbeat_interval() const;
   // Whether a worker is live, and the others that registered earlier have had time to answer.
+  // Throws StoreError with ETIMEDOUT if no poll of the inboxes has succeeded, and the last one has timed out.
   bool is_discovery_complete() const;
+  bool has_polled() const;
   // Sets the fields that describe the workers.
   void describe_workers(Progress& progress) const;
 
@@ -64,6 +66,7 @@ class WorkerChannel {
   std::map<WorkerId, Peer> peers_;
   std::set<WorkerId> changed_peers_;
   std::optional<Duration> first_poll_time_;
+  bool has_poll_timed_out_ = false;
   std::string poll_error_;
   std::set<std::string> mismatched_hosts_;
 

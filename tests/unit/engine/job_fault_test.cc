@@ -321,6 +321,27 @@ TEST_F(JobFaultTest, AgentTakesOverFromACrashedCoordinatorWithin15Seconds) {
   });
 }
 
+// The parameter is the number of agents.
+class PartlyCutOffCoordinatorTest : public JobFaultTest, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(AgentCount, PartlyCutOffCoordinatorTest, testing::Values(0, 3));
+
+TEST_P(PartlyCutOffCoordinatorTest, KeepsTheLeaseOnlyIfThereIsNoAgent) {
+  run_script([&] {
+    start_agents(GetParam());
+    int timeout_count = 0;
+    program_.driver = [&, driver = program_.driver](Coordinator& coordinator, std::string_view request) {
+      if (timeout_count == 10) return driver(coordinator, request);
+      ++timeout_count;
+      simulator_.sleep_for(seconds(30));
+      throw store::StoreError("the monitors do not answer", ETIMEDOUT);
+    };
+    start_command();
+    wait_for_success();
+    EXPECT_EQ(timeout_count, GetParam() == 0 ? 10 : 1);
+    EXPECT_THAT(job_.get_status().progress.coordinator_host, HasSubstr(GetParam() == 0 ? "admin" : "host"));
+  });
+}
+
 TEST_F(JobFaultTest, PausedAgentCostsAtMost15Seconds) {
   run_script([&] {
     const auto agents = start_agents(4);
