@@ -73,7 +73,10 @@ store::ReadResult read_contents(const store::ReadRequest& request, const MemoryO
     const uint64_t length = request.data->length;
     result.data = object.data.substr(request.data->offset, length == 0 ? std::string::npos : length);
   }
-  if (request.truncate_sequence) result.truncate_sequence = object.truncate_sequence;
+  if (request.truncate_sequence) {
+    result.truncate_sequence = object.truncate_sequence;
+    result.writer_id = 1;  // Only clients write to this store.
+  }
   if (request.xattrs) result.xattrs = object.xattrs;
   if (request.omap_header) result.omap_header = object.omap_header;
   if (request.omap_range) {

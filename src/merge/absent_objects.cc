@@ -15,6 +15,8 @@ namespace {
 
 // 64 TiB in the default layout. It bounds the time for a corrupt size.
 constexpr uint64_t kMaxExaminedObjectCount = uint64_t{1} << 24;
+// Once a file has a finding, this many of its absent objects stand for the rest.
+constexpr uint64_t kSampledObjectCount = 4096;
 constexpr size_t kMaxListedIndexCount = 8;
 
 // The absent objects that a recovery has reported. Its text is "missing" or "uncertain", then the indexes,
@@ -146,8 +148,11 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
       file.has_loss_marker ? parse_loss_marker(std::string(stored_marker)) : LossMarker{};
   LossMarker marker;
   bool has_unmarked_object = false;
-  for (uint64_t index = 0; index < examined_count; ++index) {
+  uint64_t absent_count = 0;
+  uint64_t index = 0;
+  for (; index < examined_count && (absent_count < kSampledObjectCount || object_count == 0); ++index) {
     if (absl::c_binary_search(file.object_indexes, index)) continue;
+    ++absent_count;
     if (!stored.covers_index(index)) {
       if ((index > 0 || first == BacktraceObject::kPresent) && !is_in_damaged_pg(index)) continue;
       has_unmarked_object = true;
@@ -157,9 +162,19 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
     if (++object_count <= kMaxListedIndexCount) listed_indexes.push_back(index);
   }
   if (object_count == 0) return std::nullopt;
-  std::string detail = fmt::format("{} bytes in object {}", byte_count, fmt::join(listed_indexes, ", "));
-  if (object_count > kMaxListedIndexCount)
-    detail += fmt::format(" and {} more", object_count - kMaxListedIndexCount);
+  const uint64_t unexamined_count = examined_count - index -
+                                    (absl::c_lower_bound(file.object_indexes, examined_count) -
+                                     absl::c_lower_bound(file.object_indexes, index));
+  if (unexamined_count > 0) {
+    const uint64_t estimated_count = unexamined_count * object_count / absent_count;
+    object_count += estimated_count;
+    byte_count = std::min(file.size, byte_count + estimated_count * layout.object_size);
+    marker.covers_higher_indexes = true;
+  }
+  std::string detail = fmt::format("{}{} bytes in object {}", unexamined_count > 0 ? "about " : "",
+                                   byte_count, fmt::join(listed_indexes, ", "));
+  if (object_count > listed_indexes.size())
+    detail += fmt::format(" and {} more", object_count - listed_indexes.size());
   marker.is_first_object_lost = first == BacktraceObject::kLost ||
                                 (first == BacktraceObject::kAbsent && is_in_damaged_pg(0)) ||
                                 (stored.is_first_object_lost && marker.covers_index(0));

@@ -14,6 +14,10 @@ merge::Ownership get_owner(const cephfs::Dentry& dentry) {
   return {dentry.store.inode.uid, dentry.store.inode.gid};
 }
 
+std::optional<cephfs::Time> get_unmoved_birth_time(const cephfs::Inode& inode) {
+  return inode.ctime <= inode.mtime ? std::optional(inode.btime) : std::nullopt;
+}
+
 }  // namespace
 
 SubtreeReader::SubtreeReader(engine::TaskContext& context, int64_t metadata_pool)
@@ -76,7 +80,8 @@ bool SubtreeReader::visit_fragment(const store::ObjectId& object,
       const RepairedEntry entry = dentry.is_primary()
                                       ? RepairedEntry{.file_type = cephfs::get_dentry_type(inode.mode),
                                                       .owner = get_owner(dentry),
-                                                      .layout = inode.layout}
+                                                      .layout = inode.layout,
+                                                      .unmoved_birth_time = get_unmoved_birth_time(inode)}
                                       : describe_inode(dentry.get_inode_number(), false);
       if (!visit_entry(dentry.get_inode_number(), entry, traversal)) return false;
     }
@@ -116,7 +121,10 @@ RepairedEntry SubtreeReader::describe_inode(InodeNumber inode, bool is_primary) 
     const store::ReadResult stored =
         reader_.read_object({.object = get_dirfrag_object(metadata_pool_, {address->parent, address->frag}),
                              .omap_keys = {cephfs::format_dentry_key(address->name)}});
-    if (!stored.omap.empty()) entry.owner = get_owner(cephfs::decode_dentry(stored.omap.front().second));
+    if (stored.omap.empty()) return entry;
+    const cephfs::Dentry dentry = cephfs::decode_dentry(stored.omap.front().second);
+    entry.owner = get_owner(dentry);
+    entry.unmoved_birth_time = get_unmoved_birth_time(dentry.store.inode);
   } else if (!resolution.source.encoded_dentry.empty()) {
     entry.owner = get_owner(cephfs::decode_dentry(resolution.source.encoded_dentry));
   }

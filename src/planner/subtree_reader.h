@@ -18,6 +18,8 @@ struct RepairedEntry {
   bool has_parent_attributes = true;      // Whether those of its directory survive.
   std::optional<merge::Ownership> owner;  // Absent if its attributes are lost.
   cephfs::FileLayout layout;              // Its pool is negative for a directory that sets none.
+  // Its btime, if it has a stored dentry and no rename or other change of attributes followed its last write.
+  std::optional<cephfs::Time> unmoved_birth_time;
 };
 
 class SubtreeReader {
@@ -35,6 +37,7 @@ class SubtreeReader {
   // Visits the entries breadth first, in a deterministic order. Returns false if `visit` or `limits` ended
   // the traversal early.
   bool visit_subtree(InodeNumber directory, Limits limits, Visitor visit);
+  std::optional<merge::Resolution> find_resolution(InodeNumber inode);
 
  private:
   struct Traversal {
@@ -50,7 +53,6 @@ class SubtreeReader {
                       Traversal& traversal);
   static bool visit_entry(InodeNumber inode, RepairedEntry entry, Traversal& traversal);
 
-  std::optional<merge::Resolution> find_resolution(InodeNumber inode);
   RepairedEntry describe_inode(InodeNumber inode, bool is_primary);
 
   store::ObjectReader& reader_;

@@ -109,6 +109,7 @@ TEST_F(LostFileUpdateTest, EmptyFileWithLostAttributesIsUncertainIfAnotherFileHa
 TEST_F(LostFileUpdateTest, StripingIsReportedAsInferredIfTheDataIsInAnotherPool) {
   const InodeNumber inode = add_empty_file();
   fs.write_object({.object = get_data_object(inode, 0, kSecondDataPool), .replace_data = "data"});
+  fs.write_journal({});
   recover_and_verify();
   EXPECT_THAT(outcome.list_codes(inode), Contains("object-size-inferred"));
 }

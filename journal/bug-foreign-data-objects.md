@@ -1,0 +1,22 @@
+# Foreign objects filled or grew an intact file (INPUT-1, INPUT-8, FIELD-1)
+
+**Found.** By two testers, both models, with no damage. One object in a tenant's RADOS namespace became the contents of
+another tenant's empty file, whose later writes then went there too. One object name grew a file to 16 PiB. In a data pool
+that an earlier filesystem had used, closed files of 12 bytes grew to 6 MB of its data. All findings had the severity
+`repaired`.
+
+**Cause.** The rules for lost updates ran although nothing was shown to be lost.
+
+**Fix.** A layout follows data only if a journal is incomplete, and never out of a RADOS namespace of its own. No file grows
+beyond `max_file_size`. With complete journals, a closed file grows only on evidence of a later change, which a rollback of
+the metadata pool leaves: a newer backtrace, or a client's write after its ctime. Other bytes are `data-unreferenced`.
+
+**What else was tried.** Comparing the object's mtime with the file's btime is not enough: the new file's own writes renew
+the mtime of object 0, which keeps the old bytes. The comparison is not used after a lost journal, since a client may give
+objects an old mtime. The first version also stopped a stray from growing, which would have leaked its objects; an existing
+test showed that.
+
+**Cost.** After a rollback, a file whose writer's clock was behind its ctime is reported and not grown. After the loss of a
+journal, an empty file in the default RADOS namespace still follows foreign data, with a finding to review.
+
+**Tests.** `FileExtentTest`, `FileExtentRuleTest`, `test_namespace_objects.py` and `test_reused_pool.py`.
