@@ -94,7 +94,8 @@ NamedEntry Filesystem::lookup_entry(InodeNumber directory, std::string_view name
     throw ErrnoError(ESTALE);
   if (!is_privileged && !entry.is_current) throw ErrnoError(EACCES);
   std::move(release_reference).Cancel();
-  return {std::move(entry), target->is_final};
+  const bool is_obsolete = entry.is_current && !target->is_current;
+  return {std::move(entry), target->is_final, is_obsolete};
 }
 
 Entry Filesystem::get_entry(InodeNumber inode) {

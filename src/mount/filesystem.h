@@ -39,7 +39,8 @@ struct FileHandle {
 };
 
 struct NamedEntry : Entry {
-  bool is_final = false;  // No later publication replaces the name.
+  bool is_final = false;     // No later publication replaces the name.
+  bool is_obsolete = false;  // The plan removes the name, or gives it to another inode.
 };
 
 class Filesystem {

@@ -13,6 +13,19 @@ enum Access : bool { kRead, kWrite };
 // The listing is read as a whole at offset 0, so one pass never mixes two views.
 using DirectoryHandle = std::optional<Listing>;
 
+// A file that was reached by an obsolete name gets this prefix in its node id, and refuses writes: they were
+// meant for whatever has that name in the repaired tree. No valid inode number has the prefix.
+constexpr fuse_ino_t kObsoleteNamePrefix = kFirstOrphanDirectory;
+
+InodeNumber get_inode(fuse_ino_t node_id) {
+  return node_id >= kObsoleteNamePrefix ? node_id - kObsoleteNamePrefix : node_id;
+}
+
+InodeNumber get_writable_inode(fuse_ino_t node_id) {
+  if (node_id >= kObsoleteNamePrefix) throw FenceError("the repaired tree does not have that name for it");
+  return node_id;
+}
+
 Filesystem& get_filesystem(fuse_req_t request) {
   return *static_cast<Filesystem*>(fuse_req_userdata(request));
 }
@@ -64,9 +77,11 @@ fuse_entry_param make_entry_reply(const Entry& entry, bool is_final = true) {
   return reply;
 }
 
-void reply_entry(fuse_req_t request, Filesystem& filesystem, const Entry& entry, bool is_final = true) {
-  const fuse_entry_param reply = make_entry_reply(entry, is_final);
-  if (fuse_reply_entry(request, &reply) != 0) filesystem.release_references(reply.ino, 1);
+void reply_entry(fuse_req_t request, Filesystem& filesystem, const NamedEntry& entry) {
+  fuse_entry_param reply = make_entry_reply(entry, entry.is_final);
+  if (entry.is_obsolete && !entry.store.inode.is_directory() && (reply.ino & kObsoleteNamePrefix) == 0)
+    reply.ino |= kObsoleteNamePrefix;
+  if (fuse_reply_entry(request, &reply) != 0) filesystem.release_references(entry.store.inode.number, 1);
 }
 
 void reply_attributes(fuse_req_t request, const Entry& entry) {
@@ -106,22 +121,22 @@ void handle_init(void*, fuse_conn_info* connection) {
 
 void handle_lookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
-    const NamedEntry entry = filesystem.lookup_entry(directory, name, is_privileged(request));
-    reply_entry(request, filesystem, entry, entry.is_final);
+    reply_entry(request, filesystem, filesystem.lookup_entry(directory, name, is_privileged(request)));
   });
 }
 
-void handle_forget(fuse_req_t request, fuse_ino_t inode, uint64_t count) {
-  get_filesystem(request).release_references(inode, count);
+void handle_forget(fuse_req_t request, fuse_ino_t node_id, uint64_t count) {
+  get_filesystem(request).release_references(get_inode(node_id), count);
   fuse_reply_none(request);
 }
 
-void handle_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
-  run_operation(request, kRead,
-                [&](Filesystem& filesystem) { reply_attributes(request, filesystem.get_entry(inode)); });
+void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info*) {
+  run_operation(request, kRead, [&](Filesystem& filesystem) {
+    reply_attributes(request, filesystem.get_entry(get_inode(node_id)));
+  });
 }
 
-void handle_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* values, int mask, fuse_file_info*) {
+void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask, fuse_file_info*) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
     AttributeChange change;
     if ((mask & FUSE_SET_ATTR_MODE) != 0) change.mode = values->st_mode;
@@ -132,27 +147,28 @@ void handle_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* values, i
     if ((mask & FUSE_SET_ATTR_MTIME) != 0) change.mtime = to_ceph_time(values->st_mtim);
     if ((mask & FUSE_SET_ATTR_ATIME_NOW) != 0) change.atime = get_current_time(engine::get_system_runtime());
     if ((mask & FUSE_SET_ATTR_MTIME_NOW) != 0) change.mtime = get_current_time(engine::get_system_runtime());
-    reply_attributes(request, filesystem.set_attributes(inode, change));
+    reply_attributes(request, filesystem.set_attributes(get_writable_inode(node_id), change));
   });
 }
 
-void handle_readlink(fuse_req_t request, fuse_ino_t inode) {
+void handle_readlink(fuse_req_t request, fuse_ino_t node_id) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
-    fuse_reply_readlink(request, filesystem.get_entry(inode).store.symlink_target.c_str());
+    fuse_reply_readlink(request, filesystem.get_entry(get_inode(node_id)).store.symlink_target.c_str());
   });
 }
 
 void handle_mknod(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode, dev_t) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
     if (!S_ISREG(mode)) filesystem.refuse_write(directory, EPERM);
-    reply_entry(request, filesystem, filesystem.create_inode(directory, name, mode, get_caller(request)));
+    reply_entry(request, filesystem,
+                {filesystem.create_inode(directory, name, mode, get_caller(request)), true});
   });
 }
 
 void handle_mkdir(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
     reply_entry(request, filesystem,
-                filesystem.create_inode(directory, name, S_IFDIR | mode, get_caller(request)));
+                {filesystem.create_inode(directory, name, S_IFDIR | mode, get_caller(request)), true});
   });
 }
 
@@ -174,9 +190,10 @@ void handle_rename(fuse_req_t request, fuse_ino_t directory, const char* name, f
   });
 }
 
-void handle_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+void handle_open(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const bool is_for_writing = (info->flags & O_ACCMODE) != O_RDONLY;
   run_operation(request, Access{is_for_writing}, [&](Filesystem& filesystem) {
+    const InodeNumber inode = is_for_writing ? get_writable_inode(node_id) : get_inode(node_id);
     if (!is_privileged(request)) filesystem.require_current_permissions(inode);
     info->fh = reinterpret_cast<uint64_t>(filesystem.open_file(inode, is_for_writing).release());
     info->noflush = !is_for_writing;
@@ -224,9 +241,9 @@ void handle_flush(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
 }
 
 // Pages of a shared mapping can be written after the last flush.
-void handle_release(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+void handle_release(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const std::unique_ptr<FileHandle> handle(&get_handle<FileHandle>(info));
-  handle_flush(request, inode, info);
+  handle_flush(request, node_id, info);
 }
 
 void handle_opendir(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
@@ -266,19 +283,20 @@ void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   fuse_reply_err(request, 0);
 }
 
-void handle_getxattr(fuse_req_t request, fuse_ino_t inode, const char* name, size_t capacity) {
+void handle_getxattr(fuse_req_t request, fuse_ino_t node_id, const char* name, size_t capacity) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
-    if (name == kStateXattr) return reply_xattr(request, filesystem.describe_write_state(inode), capacity);
-    const cephfs::XattrMap xattrs = filesystem.get_entry(inode).store.xattrs;
+    if (name == kStateXattr)
+      return reply_xattr(request, filesystem.describe_write_state(get_inode(node_id)), capacity);
+    const cephfs::XattrMap xattrs = filesystem.get_entry(get_inode(node_id)).store.xattrs;
     const auto found = xattrs.find(name);
     if (found == xattrs.end()) throw ErrnoError(ENODATA);
     reply_xattr(request, found->second, capacity);
   });
 }
 
-void handle_listxattr(fuse_req_t request, fuse_ino_t inode, size_t capacity) {
+void handle_listxattr(fuse_req_t request, fuse_ino_t node_id, size_t capacity) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
-    const Entry entry = filesystem.get_entry(inode);
+    const Entry entry = filesystem.get_entry(get_inode(node_id));
     std::string names;
     for (const auto& [name, value] : entry.store.xattrs) {
       const bool is_hidden = name.starts_with("trusted.") && get_caller(request).uid != 0;
@@ -288,10 +306,11 @@ void handle_listxattr(fuse_req_t request, fuse_ino_t inode, size_t capacity) {
   });
 }
 
-void handle_removexattr(fuse_req_t request, fuse_ino_t inode, const char* name) {
+void handle_removexattr(fuse_req_t request, fuse_ino_t node_id, const char* name) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    if (std::string_view(name) != kCapabilityXattr) filesystem.refuse_write(inode, EOPNOTSUPP);
-    filesystem.set_attributes(inode, {.removes_capabilities = true});
+    if (std::string_view(name) != kCapabilityXattr)
+      filesystem.refuse_write(get_writable_inode(node_id), EOPNOTSUPP);
+    filesystem.set_attributes(get_writable_inode(node_id), {.removes_capabilities = true});
     fuse_reply_err(request, 0);
   });
 }
@@ -309,9 +328,10 @@ void handle_statfs(fuse_req_t request, fuse_ino_t) {
   });
 }
 
-void refuse_request(fuse_req_t request, fuse_ino_t inode, int error_number) {
-  run_operation(request, kWrite,
-                [&](Filesystem& filesystem) { filesystem.refuse_write(inode, error_number); });
+void refuse_request(fuse_req_t request, fuse_ino_t node_id, int error_number) {
+  run_operation(request, kWrite, [&](Filesystem& filesystem) {
+    filesystem.refuse_write(get_writable_inode(node_id), error_number);
+  });
 }
 
 }  // namespace
@@ -334,8 +354,8 @@ fuse_lowlevel_ops make_fuse_operations() {
   operations.read = handle_read;
   operations.write = handle_write;
   operations.flush = handle_flush;
-  operations.fsync = [](fuse_req_t request, fuse_ino_t inode, int, fuse_file_info* info) {
-    handle_flush(request, inode, info);
+  operations.fsync = [](fuse_req_t request, fuse_ino_t node_id, int, fuse_file_info* info) {
+    handle_flush(request, node_id, info);
   };
   operations.release = handle_release;
   operations.opendir = handle_opendir;
@@ -351,8 +371,8 @@ fuse_lowlevel_ops make_fuse_operations() {
   operations.link = [](fuse_req_t request, fuse_ino_t, fuse_ino_t directory, const char*) {
     refuse_request(request, directory, EPERM);
   };
-  operations.setxattr = [](fuse_req_t request, fuse_ino_t inode, const char*, const char*, size_t, int) {
-    refuse_request(request, inode, EOPNOTSUPP);
+  operations.setxattr = [](fuse_req_t request, fuse_ino_t node_id, const char*, const char*, size_t, int) {
+    refuse_request(request, node_id, EOPNOTSUPP);
   };
   return operations;
 }

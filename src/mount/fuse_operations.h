@@ -1,4 +1,5 @@
-// The translation between libfuse's low-level API and Filesystem. FUSE node ids are CephFS inode numbers.
+// The translation between libfuse's low-level API and Filesystem. FUSE node ids are CephFS inode numbers,
+// except for files that were reached by an obsolete name.
 #pragma once
 
 #define FUSE_USE_VERSION FUSE_MAKE_VERSION(3, 12)

@@ -64,8 +64,9 @@ void OpenFile::write_range(uint64_t offset, std::string_view bytes, bool is_appe
     flush_locked();
   }
   report_refusal(refusal_count);
-  // The kernel's size still includes the writes that were dropped.
-  if (is_append) offset = std::min(offset, std::max(entry_.store.inode.size, dirty_end_offset_));
+  // The kernel's size may include writes that were dropped, or lack those of the lease's previous holder.
+  const uint64_t size = std::max(entry_.store.inode.size, dirty_end_offset_);
+  if (is_append && (offset > size || writer_.has_taken_over())) offset = size;
   writer_.require_permitted_size(entry_.store.inode, offset + bytes.size());
   dirty_extents_.push_back({offset, std::string(bytes)});
   if (dirty_extents_.size() > 1) {

@@ -18,7 +18,7 @@ class OpenFile {
   Entry reload_entry();
   // Flushes, so that the file's objects match the result.
   InodeSnapshot prepare_read();
-  // `refusal_count` is as for flush_and_report. An append never starts beyond the size.
+  // `refusal_count` is as for flush_and_report. An append ignores an outdated `offset`.
   void write_range(uint64_t offset, std::string_view bytes, bool is_append, uint64_t& refusal_count);
   // The number of times that buffered writes were dropped.
   uint64_t get_refusal_count();

@@ -101,9 +101,10 @@ void TreeWriter::acquire_lease() {
     }
     held_lease_ = lease_.get();
   }
+  monitor_.read_plan();
+  has_taken_over_ = monitor_.has_client_writes();
   log_ = std::make_unique<WriteLog>(plan, *lease_);
   tree_.get_reader().invalidate_all_directories();
-  monitor_.read_plan();  // Learns whether an earlier holder has written.
   spdlog::info("This mount holds the write lease.");
 }
 

@@ -46,6 +46,8 @@ class TreeWriter {
   WriteLog& get_log();
   // Whether a mount of this job has created `inode`. Its truncate_size hides any data beyond its size.
   bool is_new_inode(InodeNumber inode) const { return monitor_.get_plan()->is_mount_inode(inode); }
+  // Whether another mount had written when this one acquired the lease.
+  bool has_taken_over() const { return has_taken_over_; }
   // Whether no other process changes the tree.
   bool holds_lease() const { return held_lease_ != nullptr; }
 
@@ -86,6 +88,7 @@ class TreeWriter {
   std::mutex lease_mutex_;  // Serializes acquisition.
   std::unique_ptr<publish::MountLease> lease_;
   std::atomic<publish::MountLease*> held_lease_ = nullptr;
+  std::atomic<bool> has_taken_over_ = false;
   std::unique_ptr<WriteLog> log_;
   std::optional<engine::Duration> refused_at_;
 };
