@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cephfs/snapshot.h"
+#include "merge/snapshot_validation.h"
 
 namespace nsrebuild::merge {
 namespace {
@@ -115,12 +116,12 @@ void copy_old_inodes(const SnapshotEdit& edit, cephfs::Dentry& dentry) {
   if (edit.first != 0) dentry.first = edit.first;
 }
 
-// Gives an old_inode to the snapshots up to `last_snap_id` that read a directory's recorded head attributes.
+// Gives an old_inode to the snapshots up to `last_snap_id` that read the head attributes.
 void preserve_snapshot_attributes(SnapId last_snap_id, cephfs::Dentry& dentry) {
   const cephfs::InodeStore& store = dentry.store;
   const SnapId first =
       std::max(dentry.first, store.old_inodes.empty() ? 0 : store.old_inodes.rbegin()->first + 1);
-  if (first <= last_snap_id && store.inode.ctime != cephfs::Time{})
+  if (first <= last_snap_id)
     copy_old_inodes({.old_inodes = {{{first, last_snap_id}}}, .oldest_snap_id = first}, dentry);
 }
 
@@ -153,6 +154,7 @@ cephfs::Dentry build_primary_dentry(const PutPrimary& change, std::optional<ceph
   if (dentry.first >= kSnapIdLimit) dentry.first = change.first;
   if (change.is_renamed) dentry.alternate_name.clear();
   if (!source) dentry.store.inode.nlink = change.link_count;
+  repair_snapshot_fields(dentry.store);
   if (change.snapshots) copy_old_inodes(*change.snapshots, dentry);
 
   cephfs::Inode& inode = dentry.store.inode;
@@ -210,6 +212,11 @@ void apply_ownership(const Ownership& ownership, cephfs::Inode& inode) {
   if (!inode.is_symlink()) inode.mode = (inode.mode & S_IFMT) | ownership.permissions;
 }
 
+void apply_inferred_ownership(const Ownership& ownership, SnapId last_snap_id, cephfs::Dentry& dentry) {
+  preserve_snapshot_attributes(last_snap_id, dentry);
+  apply_ownership(ownership, dentry.store.inode);
+}
+
 void set_statistics(const Usage& usage, cephfs::FragStat& fragstat, cephfs::NestStat& rstat) {
   fragstat.file_count = usage.entry_files;
   fragstat.subdirectory_count = usage.entry_directories;
@@ -224,14 +231,15 @@ void apply_statistics(const UpdateStatistics& change, cephfs::Dentry& dentry) {
   cephfs::InodeStore& store = dentry.store;
   cephfs::Inode& inode = store.inode;
   const bool changes_mtime = change.newest_fragment_mtime > inode.dirstat.mtime;
-  if (changes_mtime) preserve_snapshot_attributes(change.last_snap_id, dentry);
+  const bool has_recorded_times = inode.ctime != cephfs::Time{};
+  if (has_recorded_times && changes_mtime) preserve_snapshot_attributes(change.last_snap_id, dentry);
   store.frag_tree = change.frag_tree;
   set_statistics(change.usage, inode.dirstat, inode.rstat);
   inode.accounted_rstat = inode.rstat;
   // The MDS stores an old_inode whenever it gathers statistics. The journal event of a later rename lacks the
   // one that the rename makes, so without a stored one, the snapshots follow the head after a failover.
-  if (!changes_mtime) preserve_snapshot_attributes(change.last_snap_id, dentry);
-  if (inode.ctime == cephfs::Time{}) {
+  if (has_recorded_times && !changes_mtime) preserve_snapshot_attributes(change.last_snap_id, dentry);
+  if (!has_recorded_times) {
     const bool has_mtime = change.newest_fragment_mtime != cephfs::Time{};
     inode.ctime = inode.mtime = inode.atime = inode.btime =
         has_mtime ? change.newest_fragment_mtime : inode.rstat.ctime;

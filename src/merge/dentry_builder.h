@@ -20,6 +20,8 @@ cephfs::Dentry build_snapshot_dentry(const SnapshotCopy& copy, std::optional<cep
 // Raises the encoding of `dentry` if it has no field for `alternate_name`.
 void set_alternate_name(std::string alternate_name, cephfs::Dentry& dentry);
 void apply_ownership(const Ownership& ownership, cephfs::Inode& inode);
+// Only the head is evidence for an inferred owner, so the snapshots up to `last_snap_id` keep the former one.
+void apply_inferred_ownership(const Ownership& ownership, SnapId last_snap_id, cephfs::Dentry& dentry);
 void apply_statistics(const UpdateStatistics& change, cephfs::Dentry& dentry);
 
 // Sets the counts from `usage`, and raises the recursive time to its ctime_ceiling.

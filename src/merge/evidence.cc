@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ratio>
 
+#include "merge/snapshot_validation.h"
+
 namespace nsrebuild::merge {
 namespace {
 
@@ -52,11 +54,10 @@ uint32_t get_inode_flags(const cephfs::Inode& inode) {
 }
 
 void summarize_snap_realm(const cephfs::InodeStore& store, InodeSummary& summary) {
-  const cephfs::SnapRealm realm = cephfs::decode_snap_realm(store.snap_blob);
-  if (realm.sequence < kSnapIdLimit) {
-    summary.realm_sequence = realm.sequence;
-    if (realm.sequence > 1) summary.newest_snap_id = std::max(summary.newest_snap_id, realm.sequence);
-  }
+  cephfs::SnapRealm realm = cephfs::decode_snap_realm(store.snap_blob);
+  if (repair_snap_realm(store.inode.number, realm)) summary.flags |= InodeSummary::kInvalidSnapshotFields;
+  summary.realm_sequence = realm.sequence;
+  if (realm.sequence > 1) summary.newest_snap_id = std::max(summary.newest_snap_id, realm.sequence);
   if (!realm.past_parent_snapshots.empty() && (summary.directory || !store.old_inodes.empty())) {
     summary.flags |= InodeSummary::kNeededBySnapshots;
   }
@@ -78,11 +79,23 @@ OpenFileSummary summarize_open_file(const cephfs::Inode& inode) {
   return file;
 }
 
+uint64_t get_data_size(const cephfs::Inode& inode) {
+  return inode.is_regular_file() && inode.inline_version == cephfs::kNoInlineData ? inode.size : 0;
+}
+
 VersionSummary summarize_old_inodes(const cephfs::Dentry& dentry) {
   VersionSummary versions{.oldest_snap_id = std::min(dentry.first, dentry.store.oldest_snap)};
   for (const auto& [last, old_inode] : dentry.store.old_inodes) {
     versions.oldest_snap_id = std::min(versions.oldest_snap_id, old_inode.first);
-    if (last < kSnapIdLimit) versions.last_old_inode_id = last;
+    versions.last_old_inode_id = last;
+    const OldInodeSummary next{{old_inode.first, last}, get_data_size(old_inode.inode)};
+    OldInodeSummary* previous = versions.old_inodes.empty() ? nullptr : &versions.old_inodes.back();
+    if (previous != nullptr && previous->range.last + 1 == next.range.first &&
+        previous->data_size == next.data_size) {
+      previous->range.last = last;
+    } else {
+      versions.old_inodes.push_back(next);
+    }
   }
   return versions;
 }
@@ -145,12 +158,23 @@ cephfs::FileLayout expand_layout(const CompactLayout& layout) {
 SnapshotReference make_snapshot_reference(InodeNumber parent, std::string_view name, SnapId last,
                                           const cephfs::Dentry& dentry) {
   const cephfs::Inode& inode = dentry.store.inode;
-  const bool has_data = dentry.is_primary() && inode.is_regular_file() && inode.size > 0 &&
-                        inode.inline_version == cephfs::kNoInlineData;
-  return {parent, std::string(name), {dentry.first, last}, dentry.remote_type, has_data};
+  const uint64_t data_size = dentry.is_primary() ? get_data_size(inode) : 0;
+  return {parent,
+          std::string(name),
+          {dentry.first, last},
+          dentry.remote_type,
+          data_size,
+          data_size > 0 ? compact_layout(inode.layout) : CompactLayout{}};
 }
 
 InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
+  if (has_invalid_old_inode(dentry.store)) {
+    cephfs::Dentry repaired = dentry;
+    repair_snapshot_fields(repaired.store);
+    InodeSummary summary = summarize_inode(repaired);
+    summary.flags |= InodeSummary::kInvalidSnapshotFields;
+    return summary;
+  }
   const cephfs::Inode& inode = dentry.store.inode;
   InodeSummary summary{.version = inode.version,
                        .file_type = cephfs::get_dentry_type(inode.mode),
@@ -178,8 +202,11 @@ InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
   if ((summary.flags & InodeSummary::kOpenForWriting) != 0) summary.open_file = summarize_open_file(inode);
   if (inode.is_symlink()) summary.symlink_target = dentry.store.symlink_target;
   summary.first = std::max(dentry.first, cephfs::kFirstSnapId);
-  if (!dentry.store.snap_blob.empty() || !dentry.store.old_inodes.empty())
+  if (!dentry.store.snap_blob.empty() || !dentry.store.old_inodes.empty()) {
     summary.versions = summarize_old_inodes(dentry);
+    if (summary.versions->last_old_inode_id >= cephfs::kFirstSnapId)
+      summary.newest_snap_id = std::max(summary.newest_snap_id, summary.versions->last_old_inode_id);
+  }
   if (!dentry.store.snap_blob.empty()) summarize_snap_realm(dentry.store, summary);
   return summary;
 }

@@ -7,25 +7,35 @@
 
 namespace nsrebuild::merge {
 
-SnapIds list_uncopied_snapshots(const SnapshotContext& context, const Resolution& resolution) {
-  SnapIds ids;
-  for (const SnapshotReference& reference : list_uncopied_references(resolution))
-    insert_snap_ids(ids, list_snapshots(context, reference.parent, reference.range));
-  return ids;
+bool may_have_lost_link_removal(const SnapshotHistory& history, const Resolution& resolution) {
+  return history.has_damaged_journal && resolution.summary && !resolution.is_directory() &&
+         absl::c_any_of(resolution.snapshots.references,
+                        [](const SnapshotReference& reference) { return reference.remote_type != 0; });
 }
 
 SnapIds list_snapshots_outside_realm(const SnapshotContext& context, const Resolution& resolution) {
   const std::optional<InodeSummary>& summary = resolution.summary;
-  if (!context.repairs_realms || !summary || !summary->directory || !resolution.location) return {};
+  if (!context.repairs_realms || !summary || !resolution.location) return {};
+  if (!summary->directory && !may_have_lost_link_removal(context.history, resolution)) return {};
   const VersionSummary versions = summary->versions.value_or(VersionSummary{});
   SnapIds recorded = versions.past_parent_snap_ids;
   insert_snap_ids(recorded,
                   list_snapshots(context, get_source_location(resolution).parent, {versions.parent_since}));
-  for (const auto* snapshots : {&summary->directory->snapshots, &resolution.directory.restored_snapshots}) {
-    for (const cephfs::SnapInfo& snapshot : *snapshots) insert_snap_ids(recorded, {&snapshot.id, 1});
+  SnapIds required;
+  if (summary->directory) {
+    required = context.get_realm(resolution.inode).snap_ids;
+    for (const auto* snapshots : {&summary->directory->snapshots, &resolution.directory.restored_snapshots}) {
+      for (const cephfs::SnapInfo& snapshot : *snapshots) insert_snap_ids(recorded, {&snapshot.id, 1});
+    }
+  } else {
+    for (const SnapshotReference& reference : resolution.snapshots.references)
+      insert_snap_ids(required, list_snapshots(context, reference.parent, reference.range));
+    // An inode enters the global realm when it gets a link, and keeps the earlier snapshots of its parent.
+    if (versions.is_global)
+      insert_snap_ids(recorded, list_snapshots(context, get_source_location(resolution).parent));
   }
   SnapIds outside;
-  absl::c_set_difference(context.get_realm(resolution.inode).snap_ids, recorded, std::back_inserter(outside));
+  absl::c_set_difference(required, recorded, std::back_inserter(outside));
   return outside;
 }
 
@@ -59,7 +69,10 @@ void require_snapshot_repairs(const SnapshotContext& context, Resolution& resolu
     if (link.first > max_first) link.first = cephfs::kHeadSnapId;
   }
   if (awaits_stray_truncation(resolution)) {
-    if (const SnapIds ids = list_uncopied_snapshots(context, resolution); !ids.empty()) {
+    SnapIds ids;
+    for (const SnapshotReference& reference : list_uncopied_references(resolution))
+      insert_snap_ids(ids, list_snapshots(context, reference.parent, reference.range));
+    if (!ids.empty()) {
       resolution.findings.push_back(
           {Finding::kSnapRealmStale, fmt::format("no old_inode for snapshots {}", fmt::join(ids, ", "))});
     }
@@ -69,6 +82,8 @@ void require_snapshot_repairs(const SnapshotContext& context, Resolution& resolu
     resolution.findings.push_back(
         {Finding::kSnapRealmStale, fmt::format("the realm lacks snapshots {}", fmt::join(ids, ", "))});
   }
+  if (context.may_have_lost_subvolume)
+    resolution.findings.push_back({Finding::kSnapRealmStale, "its hard links may have lost their subvolume"});
   if (resolution.presence <= Presence::kJournalOnly) return;
   const bool is_needed =
       resolution.is_directory()

@@ -15,11 +15,13 @@ void require_snapshot_repairs(const SnapshotContext& context, Resolution& resolu
 SnapIds list_needed_extents(const SnapshotContext& context, const Resolution& resolution,
                             const Placement& placement);
 
-SnapIds list_uncopied_snapshots(const SnapshotContext& context, const Resolution& resolution);
+// Whether the removal of a file's hard link may be recorded in its directory, and lost on the file's rank.
+bool may_have_lost_link_removal(const SnapshotHistory& history, const Resolution& resolution);
 
-// Returns the snapshots that include a directory although its realm lacks them. A new realm starts at the
-// oldest snapshot of its own inode, even if an older directory was moved below it. When the MDS next loads
-// that directory, it discards the snapshot dentries and old_inodes of the earlier snapshots.
+// Returns the snapshots that include an inode although its realm lacks them. A new realm starts at the oldest
+// snapshot of its own inode, even if an older directory was moved below it. When the MDS next loads that
+// directory, it discards the snapshot dentries and old_inodes of the earlier snapshots. A file lacks the
+// snapshots of a link whose removal is lost, and its last unlink would purge it.
 SnapIds list_snapshots_outside_realm(const SnapshotContext& context, const Resolution& resolution);
 
 // Whether the repair changes a file's size, mtime or truncation.

@@ -11,6 +11,8 @@ void build_objects(engine::TaskContext& context) {
   const size_t edits_per_batch = std::min(kMaxEditsPerBatch, context.get_memory_budget() / kBytesPerEdit);
   Emitter emitter(context);
   const merge::Settings& settings = emitter.get_settings();
+  const merge::SnapshotHistory& history = emitter.get_parameters().snapshot_history;
+  const cephfs::SnapId last_snap_id = history.has_snapshots ? history.last_snap_id : 0;
   const auto cursor = context.open_cursor(kObjectEditsDataset, context.get_range());
   while (cursor->is_valid()) {
     std::vector<ObjectWork> batch;
@@ -28,7 +30,8 @@ void build_objects(engine::TaskContext& context) {
     for (const ObjectWork& work : batch) request_prior_contents(work, settings, reads);
     reads.execute(context.get_store());
     for (const ObjectWork& work : batch) {
-      for (const ObjectChange& part : build_object_change(work, settings, reads, context.get_store())) {
+      for (const ObjectChange& part :
+           build_object_change(work, settings, last_snap_id, reads, context.get_store())) {
         context.get_output(kObjectChangesDataset)
             .append_record(merge::get_object_key(part.inode, part.index), part);
         emit_encoded_balances(part, emitter);

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include <set>
+#include <map>
 
 #include "engine/groups.h"
 #include "planner/snapshot_planner.h"
@@ -23,20 +23,28 @@ void check_unknown_id(cephfs::SnapId id, bool has_clones, Emitter& emitter) {
         .notes = {{has_clones ? Finding::kSnapshotLost : Finding::kSnapshotUncertain, detail}}}});
 }
 
-void check_snapshot(cephfs::SnapId id, const DirectorySnapshot& snapshot, const std::set<SnapshotMark>& marks,
-                    bool has_clones, Emitter& emitter) {
+void check_snapshot(cephfs::SnapId id, const DirectorySnapshot& snapshot,
+                    const std::map<SnapshotMark, uint64_t>& marks, bool has_clones, Emitter& emitter) {
   // The OSDs trim the clones of a removed snapshot before the OSD map forgets its id.
   const bool may_be_removed = snapshot.may_be_removed && !has_clones;
+  const auto format_count = [&](SnapshotMark mark) {
+    return fmt::format(": affected inodes: {}", marks.at(mark));
+  };
   if (marks.contains(SnapshotMark::kIncomplete))
-    emit_snapshot_finding(emitter, Finding::kSnapshotIncomplete, id, snapshot);
+    emit_snapshot_finding(emitter, Finding::kSnapshotIncomplete, id, snapshot,
+                          format_count(SnapshotMark::kIncomplete));
   if (emitter.get_parameters().snapshot_history.is_removed(id)) {
     emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot,
                           ": an OSD map lists its id as removed, so the OSDs may trim its clones");
   } else if (may_be_removed) {
     emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot,
                           ": if it was removed, files that changed since its creation read as zeros");
+  } else if (marks.contains(SnapshotMark::kRenamed)) {
+    emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot,
+                          ": a newer snapshot has its name, so it was renamed or removed");
   } else if (marks.contains(SnapshotMark::kUncertain) && !marks.contains(SnapshotMark::kIncomplete)) {
-    emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot);
+    emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot,
+                          format_count(SnapshotMark::kUncertain));
   }
 }
 
@@ -45,14 +53,15 @@ void check_snapshot(cephfs::SnapId id, const DirectorySnapshot& snapshot, const 
 void check_snapshots(engine::TaskContext& context) {
   Emitter emitter(context);
   engine::GroupReader<DirectorySnapshot> snapshots(context, kDirectorySnapshotsDataset);
-  engine::GroupReader<SnapshotMark> mark_reader(context, kSnapshotMarksDataset);
+  engine::GroupReader<SnapshotMarkCount> mark_reader(context, kSnapshotMarksDataset);
   const auto cloned_ids = context.open_cursor(merge::kClonedSnapIdsDataset, context.get_range());
   const auto check_ids = [&](std::span<const uint64_t> ids) {
     for (const cephfs::SnapId id : ids) {
       if (cloned_ids->is_valid() && cloned_ids->get_key() < id) cloned_ids->seek_forward(id);
       const bool has_clones = cloned_ids->is_valid() && cloned_ids->get_key() == id;
-      std::set<SnapshotMark> marks;
-      mark_reader.read_group(id, [&](SnapshotMark mark) { marks.insert(mark); });
+      std::map<SnapshotMark, uint64_t> marks;
+      mark_reader.read_group(id,
+                             [&](const SnapshotMarkCount& count) { marks[count.mark] += count.inode_count; });
       if (const std::optional<DirectorySnapshot> snapshot = snapshots.read_last(id)) {
         check_snapshot(id, *snapshot, marks, has_clones, emitter);
       } else {

@@ -107,14 +107,17 @@ class ObjectBuilder {
   }
   void operator()(const merge::SetAttributes& edit) {
     cephfs::Inode& inode = open_head(edit.name).store.inode;
-    if (edit.ownership) merge::apply_ownership(*edit.ownership, inode);
+    if (edit.ownership) inferred_owners_[edit.name] = *edit.ownership;
     if (edit.layout) inode.layout = merge::expand_layout(*edit.layout);
   }
   void operator()(const merge::UpdateStatistics& edit) {
     merge::apply_statistics(edit, open_head(edit.name));
   }
 
-  std::vector<ObjectChange> finish_change() {
+  std::vector<ObjectChange> finish_change(cephfs::SnapId last_snap_id) {
+    // This follows UpdateStatistics, so that a rebuilt directory has its times in snapshots too.
+    for (const auto& [name, ownership] : inferred_owners_)
+      merge::apply_inferred_ownership(ownership, last_snap_id, heads_.at(name));
     if (target_.is_base_inode) {
       change_.data = compare_values(prior_.exists ? &prior_.data : nullptr,
                                     cephfs::encode_base_inode(heads_.at("").store));
@@ -289,6 +292,7 @@ class ObjectBuilder {
   bool has_new_heads_ = false;
   std::map<std::string, Dentry, std::less<>> heads_;  // By name.
   std::set<std::string_view> inferred_heads_;         // Those of heads_ whose `first` no dentry records.
+  std::map<std::string, merge::Ownership> inferred_owners_;
   std::map<std::string_view, std::vector<const merge::SnapshotCopy*>> copies_;
   std::map<std::string, std::optional<std::string>> planned_values_;
 };
@@ -322,10 +326,11 @@ void request_prior_contents(const ObjectWork& work, const merge::Settings& setti
 }
 
 std::vector<ObjectChange> build_object_change(const ObjectWork& work, const merge::Settings& settings,
-                                              const ReadBatch& reads, store::ObjectReader& reader) {
+                                              cephfs::SnapId last_snap_id, const ReadBatch& reads,
+                                              store::ObjectReader& reader) {
   ObjectBuilder builder(work.target, settings, reads, reader);
   for (const Edit& edit : work.edits) std::visit(builder, edit);
-  return builder.finish_change();
+  return builder.finish_change(last_snap_id);
 }
 
 }  // namespace nsrebuild::planner

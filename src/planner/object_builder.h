@@ -18,8 +18,9 @@ struct ObjectWork {
 void request_prior_contents(const ObjectWork& work, const merge::Settings& settings, ReadBatch& reads);
 
 // Returns the parts of the change, or none if the object stays as it is. `reader` serves the rare edits that
-// need all of an object's keys.
+// need all of an object's keys. `last_snap_id` is 0 if there are no snapshots.
 std::vector<ObjectChange> build_object_change(const ObjectWork& work, const merge::Settings& settings,
-                                              const ReadBatch& reads, store::ObjectReader& reader);
+                                              cephfs::SnapId last_snap_id, const ReadBatch& reads,
+                                              store::ObjectReader& reader);
 
 }  // namespace nsrebuild::planner

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "engine/groups.h"
 #include "planner/snapshot_records.h"
 #include "planner/stages.h"
@@ -17,6 +19,41 @@ using cephfs::SnapId;
 // skips more ids than a journal can hold.
 constexpr SnapId kSkippedSnapIdCount = 1 << 20;
 
+// A client can write its objects under any snapshot context. So a clone's id counts only this close to those
+// in the metadata, which keeps the table far below merge::kSnapIdLimit.
+constexpr SnapId kMaxClonedIdDistance = 16 * kSkippedSnapIdCount;
+
+void for_each_cloned_id(engine::DatasetReader& reader, SnapId last_id,
+                        absl::FunctionRef<void(SnapId)> visit) {
+  for (auto cursor =
+           reader.open_cursor(merge::kClonedSnapIdsDataset, {0, std::min(last_id, merge::kSnapIdLimit - 1)});
+       cursor->is_valid(); cursor->seek_forward(cursor->get_key() + 1)) {
+    visit(cursor->get_key());
+  }
+}
+
+// A table that was reset lacks live snapshots too. The OSDs trim the clones of a removed snapshot before the
+// OSD maps forget it, so an id with clones, or above those that the maps have forgotten, was not removed.
+std::vector<merge::SnapRange> list_forgotten_removals(engine::DatasetReader& reader,
+                                                      const merge::SnapTableReport& table,
+                                                      const merge::PoolSnapshots& pools) {
+  const SnapId end_id = std::min(table.last_removal_id, pools.forgotten_removal_id);
+  std::set<SnapId> kept_ids(table.listed_ids.begin(), table.listed_ids.end());
+  kept_ids.insert(table.pending_ids.begin(), table.pending_ids.end());
+  kept_ids.insert(end_id);
+  for_each_cloned_id(reader, end_id, [&](SnapId id) { kept_ids.insert(id); });
+  std::vector<merge::SnapRange> ranges;
+  SnapId first = cephfs::kFirstSnapId;
+  for (const SnapId id : kept_ids) {
+    if (id > end_id) break;
+    if (id > first) ranges.push_back({first, id - 1});
+    first = id + 1;
+  }
+  return ranges;
+}
+
+}  // namespace
+
 merge::SnapTableReport read_table_report(engine::DatasetReader& reader) {
   merge::SnapTableReport report;
   engine::GroupReader<merge::SystemEvidence>(reader, merge::kSystemEvidenceDataset, {})
@@ -26,28 +63,23 @@ merge::SnapTableReport read_table_report(engine::DatasetReader& reader) {
   return report;
 }
 
-SnapId find_highest_cloned_id(engine::DatasetReader& reader) {
-  SnapId id = 0;
-  for (auto cursor = reader.open_cursor(merge::kClonedSnapIdsDataset, {0, merge::kSnapIdLimit - 1});
-       cursor->is_valid(); cursor->seek_forward(id + 1)) {
-    id = cursor->get_key();
-  }
-  return id;
-}
-
-}  // namespace
-
 merge::SnapshotHistory read_snapshot_history(engine::DatasetReader& reader, const merge::Settings& settings) {
   const merge::SnapTableReport table = read_table_report(reader);
   const std::vector<uint32_t>& incomplete_ranks = settings.incomplete_journal_ranks;
-  return {.is_table_readable = table.is_readable,
-          // A reset of the journal discards the table's events too.
-          .is_table_complete = table.is_complete && !absl::c_linear_search(incomplete_ranks, 0),
-          .has_damaged_journal = !incomplete_ranks.empty(),
-          .table_last_snap_id = std::max(SnapId{1}, table.replayed_last_snap_id),
-          .table_last_removal_id = table.last_removal_id,
-          .table_removed_ids = table.removed_ids,
-          .pools = settings.pool_snapshots};
+  merge::SnapshotHistory history{
+      .is_table_readable = table.is_readable,
+      // A reset of the journal discards the table's events too.
+      .is_table_complete = table.is_complete && !absl::c_linear_search(incomplete_ranks, 0),
+      .has_damaged_journal = !incomplete_ranks.empty(),
+      .table_last_snap_id = std::max(SnapId{1}, table.replayed_last_snap_id),
+      .table_last_removal_id = table.last_removal_id,
+      .table_removed_ids = table.removed_ids,
+      .table_pending_ids = table.pending_ids,
+      .unnumbered_snapshots = table.unnumbered_snapshots,
+      .pools = settings.pool_snapshots};
+  if (history.is_table_complete && history.has_damaged_journal)
+    history.forgotten_removals = list_forgotten_removals(reader, table, history.pools);
+  return history;
 }
 
 void plan_snap_table(engine::DatasetReader& reader, const engine::StageResult& resolved, PlanSummary& summary,
@@ -64,9 +96,11 @@ void plan_snap_table(engine::DatasetReader& reader, const engine::StageResult& r
          fmt::format("last snapshot id {}, in use {}", table.last_snap_id, newest_snap_id)});
   }
 
-  const SnapId confirmed_id =
-      std::max({get_count(resolved.maxima, kConfirmedSnapIdMaximum), find_highest_cloned_id(reader),
-                parameters.settings.pool_snap_sequence});
+  SnapId confirmed_id =
+      std::max(get_count(resolved.maxima, kConfirmedSnapIdMaximum), parameters.settings.pool_snap_sequence);
+  for_each_cloned_id(
+      reader, std::max({confirmed_id, newest_snap_id, history.table_last_snap_id}) + kMaxClonedIdDistance,
+      [&](SnapId id) { confirmed_id = std::max(confirmed_id, id); });
   const bool is_table_current = history.is_table_complete && confirmed_id <= history.table_last_snap_id;
   if (is_table_current) history.max_first = history.table_last_snap_id + 1;
   history.has_snapshots = get_count(resolved.record_counts, kDirectorySnapshotsDataset) > 0;

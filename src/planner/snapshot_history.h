@@ -6,6 +6,8 @@
 
 namespace nsrebuild::planner {
 
+merge::SnapTableReport read_table_report(engine::DatasetReader& reader);
+
 // Returns what the scan alone shows. resolve_inodes needs it.
 merge::SnapshotHistory read_snapshot_history(engine::DatasetReader& reader, const merge::Settings& settings);
 

@@ -1,7 +1,7 @@
 // Connects the rules for snapshots to the planner's datasets, in resolve_inodes and place_inodes.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <map>
 
 #include "engine/groups.h"
 #include "merge/inode_evidence.h"
@@ -15,15 +15,16 @@ namespace nsrebuild::planner {
 void emit_snapshot_finding(Emitter& emitter, Finding finding, cephfs::SnapId id,
                            const DirectorySnapshot& snapshot, std::string_view detail_suffix = {});
 
-// Emits marks, each once.
 class MarkEmitter {
  public:
   explicit MarkEmitter(engine::TaskContext& context) : context_(context) {}
-  void emit_mark(cephfs::SnapId id, SnapshotMark mark);
+  void add_mark(cephfs::SnapId id, SnapshotMark mark) { ++counts_[{id, mark}]; }
+  // Call before each checkpoint.
+  void emit_marks();
 
  private:
   engine::TaskContext& context_;
-  absl::flat_hash_set<std::pair<cephfs::SnapId, SnapshotMark>> emitted_;
+  std::map<std::pair<cephfs::SnapId, SnapshotMark>, uint64_t> counts_;
 };
 
 class SnapshotResolver {
@@ -38,7 +39,7 @@ class SnapshotResolver {
   void record_implied_id(cephfs::SnapId id) {
     newest_id_ = std::max(newest_id_, id);
     if (id > history_.table_last_snap_id && history_.is_table_readable)
-      marks_.emit_mark(id, SnapshotMark::kUnlisted);
+      marks_.add_mark(id, SnapshotMark::kUnlisted);
   }
   // Drops the removed snapshots from `resolution`, and emits its other snapshots and its realm record.
   void resolve_snapshots(const merge::InodeEvidence& evidence, merge::Resolution& resolution);
@@ -47,6 +48,7 @@ class SnapshotResolver {
 
  private:
   void record_confirmed_id(cephfs::SnapId id);
+  void report_unnumbered_snapshots(const merge::Resolution& resolution);
   void emit_directory_snapshots(const merge::InodeEvidence& evidence, const merge::Resolution& resolution);
 
   engine::TaskContext& context_;
@@ -71,6 +73,7 @@ class SnapshotPlacer {
   void place_inodes(std::span<PlacedInode> inodes);
 
  private:
+  bool may_have_lost_subvolume(const merge::Resolution& resolution);
   void load_realms(std::span<const PlacedInode> inodes);
   std::map<InodeNumber, std::vector<merge::EntryLocation>> read_journaled_removals(
       std::span<const PlacedInode> inodes);
@@ -82,6 +85,7 @@ class SnapshotPlacer {
   RealmReader realms_;
   MarkEmitter marks_;
   std::unique_ptr<engine::Table> journaled_removals_;
+  std::optional<Ancestry> ancestry_;
 };
 
 }  // namespace nsrebuild::planner

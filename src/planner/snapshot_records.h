@@ -22,12 +22,18 @@ struct DirectorySnapshot {
   NSREBUILD_FIELDS(directory, name, may_be_removed, creation_time)
 };
 
-// Key: the snapshot id. SnapshotMark, with duplicates.
+// Key: the snapshot id. SnapshotMarkCount; the counts of one mark add up.
 constexpr std::string_view kSnapshotMarksDataset = "snapshot_marks";
 enum class SnapshotMark : uint8_t {
   kIncomplete,
   kUncertain,
   kUnlisted,  // A dentry or a realm shows that the id was used, and the snap table does not.
+  kRenamed,   // A newer snapshot of its directory has its name.
+};
+struct SnapshotMarkCount {
+  SnapshotMark mark = SnapshotMark::kIncomplete;
+  uint64_t inode_count = 0;  // The inodes that are lost in part, or inferred.
+  NSREBUILD_FIELDS(mark, inode_count)
 };
 
 // The highest snapshot id in any evidence other than a head dentry's `first`.

@@ -38,7 +38,7 @@ void SnapTableReplay::prepare_transaction(uint64_t transaction_id, const cephfs:
   if (mutation.kind == cephfs::SnapMutation::kCreate) snapshot.id = new_id;
   if (mutation.kind == cephfs::SnapMutation::kRemove) {
     table_.pending_destroy[transaction_id] = {snapshot.id, new_id};
-  } else if (snapshot.id != 0) {
+  } else {
     table_.pending_update[transaction_id] = std::move(snapshot);
   }
 }
@@ -46,8 +46,11 @@ void SnapTableReplay::prepare_transaction(uint64_t transaction_id, const cephfs:
 void SnapTableReplay::commit_transaction(uint64_t transaction_id) {
   if (const auto update = table_.pending_update.extract(transaction_id)) {
     const cephfs::SnapInfo& snapshot = update.mapped();
-    if (snapshot.id <= table_.last_snap && is_tree_inode(snapshot.inode))
-      table_.snapshots.try_emplace(snapshot.id, snapshot).first->second.name = snapshot.name;
+    if (snapshot.id > table_.last_snap || !is_tree_inode(snapshot.inode)) return;
+    if (snapshot.id == 0) return unnumbered_snapshots_.push_back(snapshot);
+    cephfs::SnapInfo& listed = table_.snapshots.try_emplace(snapshot.id, snapshot).first->second;
+    listed.name = snapshot.name;
+    listed.alternate_name = snapshot.alternate_name;
   } else if (const auto removal = table_.pending_destroy.extract(transaction_id)) {
     const auto [snap_id, removal_id] = removal.mapped();
     if (std::max(snap_id, removal_id) >= merge::kSnapIdLimit) return;
@@ -62,6 +65,10 @@ merge::SnapTableReport SnapTableReplay::make_report(bool is_journal_complete) co
   std::set<cephfs::SnapId> released_ids = released_ids_;
   for (const auto& [transaction_id, ids] : table_.pending_destroy)
     released_ids.insert({ids.first, ids.second});
+  merge::SnapIds listed_ids;
+  for (const auto& [id, snapshot] : table_.snapshots) listed_ids.push_back(id);
+  std::set<cephfs::SnapId> pending_ids;
+  for (const auto& [transaction_id, snapshot] : table_.pending_update) pending_ids.insert(snapshot.id);
   return {.is_readable = is_readable_,
           .last_snap_id = stored_last_snap_id_,
           .is_complete = is_contiguous_ && is_journal_complete,
@@ -69,7 +76,11 @@ merge::SnapTableReport SnapTableReplay::make_report(bool is_journal_complete) co
           .last_removal_id = table_.last_destroyed,
           .removed_ids = {removed_ids_.begin(), removed_ids_.end()},
           .released_ids = {released_ids.lower_bound(cephfs::kFirstSnapId),
-                           released_ids.lower_bound(merge::kSnapIdLimit)}};
+                           released_ids.lower_bound(merge::kSnapIdLimit)},
+          .listed_ids = std::move(listed_ids),
+          .pending_ids = {pending_ids.begin(), pending_ids.end()},
+          .unnumbered_snapshots = unnumbered_snapshots_,
+          .replayed_version = table_.version};
 }
 
 }  // namespace nsrebuild::scan

@@ -27,6 +27,7 @@ class SnapTableReplay {
   cephfs::SnapId stored_last_snap_id_;
   std::set<cephfs::SnapId> removed_ids_;
   std::set<cephfs::SnapId> released_ids_;
+  std::vector<cephfs::SnapInfo> unnumbered_snapshots_;
 };
 
 }  // namespace nsrebuild::scan

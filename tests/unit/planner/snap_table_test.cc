@@ -60,6 +60,15 @@ TEST(SnapTableReplayTest, AssignsNoIdAfterAMissingEvent) {
   EXPECT_THAT(replay.make_report(true).released_ids, ElementsAre(2));
 }
 
+TEST(SnapTableReplayTest, KeepsTheNameOfACommittedCreationAfterAMissingEvent) {
+  scan::SnapTableReplay replay(cephfs::SnapTable{.version = 3});
+  for (const auto& event : {prepare_creation(6), commit_previous_event(7), prepare_creation(8)})
+    replay.apply_event(event);
+  const merge::SnapTableReport report = replay.make_report(true);
+  EXPECT_THAT(report.unnumbered_snapshots, ElementsAre(::testing::Field(&cephfs::SnapInfo::name, "s")));
+  EXPECT_EQ(report.replayed_version, 8);
+}
+
 // /a has snapshot 2.
 class SnapshotFindingTest : public SnapshotFixture {
  protected:
