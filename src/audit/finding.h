@@ -74,6 +74,7 @@ enum class Finding : uint8_t {
   kLeaked,
   kInodeReused,
   kMtimeUncertain,
+  kBacktraceUntrusted,
 };
 
 enum class Severity : uint8_t {

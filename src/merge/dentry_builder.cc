@@ -33,6 +33,7 @@ void apply_file_state(const FileState& file, cephfs::InodeStore& store) {
   cephfs::Inode& inode = store.inode;
   if (const cephfs::FileLayout layout = expand_layout(file.layout); !(layout == inode.layout))
     inode.layout = layout;
+  if (file.is_root_only) apply_ownership({0, 0, get_default_permissions(DT_REG)}, inode);
   if (file.symlink_target) store.symlink_target = *file.symlink_target;
   std::vector<int64_t> old_pools;
   absl::c_set_union(inode.old_pools, file.old_pools, std::back_inserter(old_pools));

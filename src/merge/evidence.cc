@@ -199,6 +199,8 @@ InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
     summary.directory->xattr_version = inode.xattr_version;
   }
   summary.birth_seconds = inode.btime.seconds;
+  summary.birth_nanoseconds = inode.btime.nanoseconds;
+  summary.uid = inode.uid;
   if ((summary.flags & InodeSummary::kOpenForWriting) != 0) summary.open_file = summarize_open_file(inode);
   if (inode.is_symlink()) summary.symlink_target = dentry.store.symlink_target;
   summary.first = std::max(dentry.first, cephfs::kFirstSnapId);

@@ -55,8 +55,8 @@ void decode_fields(std::string_view payload, std::string& name, Fields&&... fiel
 void decode_record(InodeNumber inode, std::string_view payload, PlainDentry& plain) {
   int64_t parent_offset = 0;
   decode_fields(payload, plain.address.name, plain.version, plain.size, Fixed{&plain.ctime_ceiling},
-                plain.age_seconds, plain.pool, plain.truncate_sequence, plain.newest_snap_id,
-                plain.address.frag.value, parent_offset);
+                plain.age_seconds, Fixed{&plain.birth_nanoseconds}, plain.uid, plain.pool,
+                plain.truncate_sequence, plain.newest_snap_id, plain.address.frag.value, parent_offset);
   plain.address.parent = (inode & kSiblingMask) + parent_offset;
 }
 
@@ -78,7 +78,9 @@ void expand_record(const PlainDentry& plain, EvidenceConsumer consume) {
                          .ctime_ceiling = plain.ctime_ceiling,
                          .newest_snap_id = plain.newest_snap_id,
                          .first = std::max(plain.newest_snap_id + 1, cephfs::kFirstSnapId),
-                         .birth_seconds = plain.ctime_ceiling - plain.age_seconds}});
+                         .birth_seconds = plain.ctime_ceiling - plain.age_seconds,
+                         .birth_nanoseconds = plain.birth_nanoseconds,
+                         .uid = plain.uid}});
 }
 
 void expand_record(const PlainFirstObject& plain, EvidenceConsumer consume) {
@@ -114,8 +116,8 @@ std::optional<std::string_view> PlainEncoder::encode_dentry(InodeNumber inode, c
   }
   return encode_fields(record.address.name, kPlainDentryTag, summary.version, summary.size,
                        Fixed{summary.ctime_ceiling}, summary.ctime_ceiling - summary.birth_seconds,
-                       summary.layout.pool, summary.truncate_sequence, summary.newest_snap_id,
-                       record.address.frag.value,
+                       Fixed{summary.birth_nanoseconds}, summary.uid, summary.layout.pool,
+                       summary.truncate_sequence, summary.newest_snap_id, record.address.frag.value,
                        subtract_inodes(record.address.parent, inode & kSiblingMask));
 }
 

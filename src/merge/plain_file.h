@@ -29,6 +29,8 @@ struct PlainDentry {
   uint64_t size = 0;
   uint32_t ctime_ceiling = 0;
   uint32_t age_seconds = 0;  // ctime_ceiling - birth_seconds, which is small for most files.
+  uint32_t birth_nanoseconds = 0;
+  uint32_t uid = 0;
   int64_t pool = -1;
   uint32_t truncate_sequence = 0;
   uint64_t newest_snap_id = 0;

@@ -10,6 +10,13 @@ void Emitter::emit_object_edit(const EditTarget& target, Edit edit) {
 }
 
 void Emitter::emit_contender(merge::Contender contender) {
+  if (contender.claim.source < merge::Source::kOwnBacktrace ||
+      !get_settings().incomplete_journal_ranks.empty())
+    return emit_verified_contender(std::move(contender));
+  emit_record(kUnverifiedClaimsDataset, contender.claim.parent, contender);
+}
+
+void Emitter::emit_verified_contender(merge::Contender contender) {
   const InodeNumber parent = contender.claim.parent;
   std::string name = std::exchange(contender.claim.name, {});
   emit_record(kNamesDataset, parent, NameRecord{std::move(name), std::move(contender)});

@@ -39,7 +39,9 @@ class Emitter {
   }
 
   // Enters `contender` for its name.
+  // If the journals are complete, a backtrace's claim goes through verify_claims first.
   void emit_contender(merge::Contender contender);
+  void emit_verified_contender(merge::Contender contender);
   // Emits the row of a directory that is in the tree, and what the cycle check needs to know of it.
   void emit_linked_row(InodeNumber inode, const DirectoryRow& row);
   void emit_findings(AuditRequest request);

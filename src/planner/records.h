@@ -35,6 +35,8 @@ constexpr std::string_view kChildDepthsDataset = "child_depths";
 constexpr std::string_view kUsedInodeBlocksDataset = "used_inode_blocks";
 constexpr unsigned kInodeBlockBits = 20;
 
+// Key: the parent. merge::Contender.
+constexpr std::string_view kUnverifiedClaimsDataset = "unverified_claims";
 // Key: the parent. The records of one name are adjacent. One with an empty name may only ask for the
 // directory's fragments to be inspected.
 constexpr std::string_view kNamesDataset = "names";
@@ -185,7 +187,7 @@ struct DentryBalance {
 struct StageParameters {
   merge::Settings settings;
   bool settles_statistics = false;
-  bool has_custom_layouts = false;  // Some file's layout is not the filesystem's default.
+  bool has_custom_layouts = false;  // Of some file, or of a directory whose attributes are lost.
   merge::SnapshotHistory snapshot_history;
   InodeRange new_directory_inodes;
   std::vector<merge::FindingNote> system_findings;

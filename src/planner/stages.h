@@ -16,6 +16,8 @@ void renumber_inodes(engine::TaskContext& context);
 void check_objects(engine::TaskContext& context);
 // By parent: finds the directories that exist only because an inode below them does.
 void require_parents(engine::TaskContext& context);
+// By parent: evicts the inodes that only an untrusted backtrace places in an intact directory.
+void verify_claims(engine::TaskContext& context);
 // By parent: settles null dentries and name collisions, and finds misplaced dentries.
 void settle_names(engine::TaskContext& context);
 // By parent: finds every cycle and cuts its weakest edge.

@@ -59,8 +59,8 @@ void mark_used_blocks(engine::DatasetReader& reader, InodeTables& tables) {
   for (auto cursor = reader.open_cursor(kUsedInodeBlocksDataset, {}); cursor->is_valid();
        cursor->seek_forward(cursor->get_key() + 1)) {
     const InodeRange block{cursor->get_key() << kInodeBlockBits, uint64_t{1} << kInodeBlockBits};
-    const cephfs::Rank rank = cephfs::get_inode_rank(block.start);
-    tables.try_emplace(rank, cephfs::make_inode_table(rank)).first->second.mark_used(block);
+    if (const auto table = tables.find(cephfs::get_inode_rank(block.start)); table != tables.end())
+      table->second.mark_used(block);
   }
 }
 
@@ -98,8 +98,13 @@ void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult
         }
       });
 
-  mark_used_blocks(reader, tables);
   cephfs::InodeTable& first_table = tables.try_emplace(0, cephfs::make_inode_table(0)).first->second;
+  // A rank that has lost all of its own objects is known from its inodes. A number beyond a rank without any
+  // is corrupt, and the next job would take a table for proof of its rank.
+  for (cephfs::Rank rank = tables.rbegin()->first + 1;
+       get_count(resolved.maxima, get_highest_inode_maximum(rank)) > 0; ++rank)
+    tables.emplace(rank, cephfs::make_inode_table(rank));
+  mark_used_blocks(reader, tables);
   parameters.new_directory_inodes = reserve_inodes(first_table, kNewDirectoryInodeCount);
   summary.mount_inodes = reserve_inodes(first_table, kMountInodeCount);
   for (auto& [rank, table] : tables) {

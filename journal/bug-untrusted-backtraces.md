@@ -1,0 +1,31 @@
+# Foreign backtraces moved and replaced intact files (INPUT-2, INPUT-7, INPUT-14a, FIELD-1)
+
+**Found.** By two testers, both models. With no damage, a key for one tenant's data pool could move another tenant's subtree,
+replace its files, add entries to its directories and renumber them. The objects of an earlier filesystem in the same pool
+renamed a live directory and put 199 files into it. One ancestor version of 2^62 - 1 stopped every plan, and one foreign
+object turned a damaged directory into a file.
+
+**Cause.** Every backtrace counted as written by an MDS of this filesystem, and the highest version won.
+
+**Fix.** A backtrace is distrusted for its pool, its age or an impossible version.
+
+- An inode with surviving metadata has backtraces only in the first data pool, its own pool, and a pool that those name.
+- With complete journals, descendants move a directory only from the first data pool or the metadata pool, and only if their object is not older than the directory.
+- With complete journals, a backtrace adds an entry to an intact directory only from the first data pool or the pool that the directory's files use, under the same test of age. Otherwise the inode goes to lost+found as `backtrace-untrusted`.
+- A version more than 2^48 above the MDS's own records is ignored.
+- Against evidence of a directory, only an object in the first data pool's default RADOS namespace makes it a file.
+- A newer encoding in another data pool than the first is corrupt, and no longer stops the job.
+
+**What else was tried.** Two suggested fixes were rejected by reasoning: letting an intact dentry always win, and bounding a
+claim by its parent's fnode version. A rolled-back dirfrag looks intact and has an old version, so both would lose its newer
+entries. The first version ignored an older-looking backtrace even where it named the dentry's own location. The simulation
+of command sequences then found a dentry whose version stayed behind its backtrace's.
+
+**Cost.** A new stage, `verify-claims`, runs if the journals are complete and a backtrace restores a name. It reads one
+object for each pool and each such name in an intact directory. After a rollback of the metadata pool, a file that was
+renamed out of its pool's directories goes to lost+found, and a directory's rename that only renamed files in another pool
+record is reported and not applied. The first data pool's default RADOS namespace stays trusted, and after the loss of a
+journal so does any backtrace of a file in its own pool.
+
+**Tests.** `UntrustedBacktraceTest`, which has a rollback beside each forgery, `test_forged_backtraces.py`,
+`test_reused_pool.py`, `test_namespace_objects.py` and `test_extreme_values.py`.

@@ -1,0 +1,147 @@
+#include "merge/untrusted_backtraces.h"
+
+#include <absl/algorithm/container.h>
+#include <sys/stat.h>
+
+#include <set>
+
+#include "merge/attributes.h"
+#include "merge/file_layout.h"
+
+namespace nsrebuild::merge {
+namespace {
+
+// No dirfrag has this many updates. A repair raises versions above every claim, and they must stay plausible.
+constexpr uint64_t kMaxVersionLead = uint64_t{1} << 48;
+
+// Only an MDS writes to the metadata pool.
+bool is_from_metadata_pool(const Claim& claim, const Settings& settings) {
+  return claim.source <= Source::kDentry ||
+         (claim.source == Source::kOwnBacktrace &&
+          claim.source_object == static_cast<uint64_t>(settings.metadata_pool));
+}
+
+void remove_own_claim(int64_t pool, InodeEvidence& evidence) {
+  std::erase_if(evidence.claims, [&](const Claim& claim) {
+    return claim.source == Source::kOwnBacktrace && claim.source_object == static_cast<uint64_t>(pool);
+  });
+}
+
+bool precedes_birth(uint64_t mtime_ns, const InodeSummary& summary) {
+  const uint32_t seconds = make_time(mtime_ns).seconds;
+  return seconds != 0 && seconds < summary.birth_seconds;
+}
+
+// Returns the pools in which an MDS may write the inode's backtrace, or nothing if they are unknown. It
+// writes one to the first data pool for each new file, and names the new pool in the old ones when that
+// changes.
+std::set<int64_t> list_own_pools(const InodeEvidence& evidence, const Settings& settings) {
+  if (absl::c_none_of(evidence.claims,
+                      [&](const Claim& claim) { return is_from_metadata_pool(claim, settings); }))
+    return {};
+  std::set<int64_t> pools = {settings.data_pools.front()};
+  const auto add_file_pool = [&](const InodeSummary& summary) {
+    if (!summary.directory) pools.insert(summary.layout.pool);
+  };
+  for (const StoredPrimary& stored : evidence.stored_primaries) add_file_pool(stored.summary);
+  if (evidence.journal_primary) add_file_pool(evidence.journal_primary->summary);
+  for (const std::set<int64_t> recorded_pools = pools; const OwnBacktrace& backtrace : evidence.backtraces) {
+    if (backtrace.inode_pool && recorded_pools.contains(backtrace.object_pool))
+      pools.insert(*backtrace.inode_pool);
+  }
+  // A pool that was deleted may have been copied to any other.
+  if (!absl::c_all_of(pools, [&](int64_t pool) { return absl::c_linear_search(settings.data_pools, pool); }))
+    return {};
+  pools.insert(settings.metadata_pool);
+  return pools;
+}
+
+void discard_foreign_backtraces(InodeEvidence& evidence, const Settings& settings) {
+  if (settings.data_pools.size() == 1) return;
+  const std::set<int64_t> pools = list_own_pools(evidence, settings);
+  if (pools.empty()) return;
+  std::erase_if(evidence.backtraces, [&](const OwnBacktrace& backtrace) {
+    if (pools.contains(backtrace.object_pool)) return false;
+    remove_own_claim(backtrace.object_pool, evidence);
+    return true;
+  });
+}
+
+// Whether `backtrace` is that of an earlier file with the same number. The file's own writes keep it until
+// the MDS has written the file's first backtrace.
+bool precedes_file(const OwnBacktrace& backtrace, const InodeEvidence& evidence,
+                   const InodeSummary& summary) {
+  return absl::c_any_of(evidence.data_objects, [&](const DataObject& object) {
+    if (!can_hold_backtrace(object) || object.pool != backtrace.object_pool || !object.stat) return false;
+    return precedes_birth(object.stat->mtime_ns, summary) ||
+           (evidence.is_created_in_journal &&
+            round_up_seconds(make_time(object.stat->mtime_ns)) <= summary.ctime_ceiling);
+  });
+}
+
+// With the version 0, such a backtrace decides nothing, and is rewritten.
+void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings) {
+  const InodeSummary* summary = choose_attributes(evidence).summary;
+  if (summary == nullptr || summary->directory || !settings.incomplete_journal_ranks.empty()) return;
+  for (OwnBacktrace& backtrace : evidence.backtraces) {
+    const bool is_at_dentry = absl::c_any_of(evidence.claims, [&](const Claim& claim) {
+      return claim.source <= Source::kDentry && claim.parent == backtrace.parent &&
+             claim.name == backtrace.name;
+    });
+    if (is_at_dentry || backtrace.version <= summary->version ||
+        !precedes_file(backtrace, evidence, *summary))
+      continue;
+    remove_own_claim(backtrace.object_pool, evidence);
+    backtrace.version = 0;
+  }
+}
+
+void limit_versions(InodeEvidence& evidence, const Settings& settings) {
+  std::optional<uint64_t> recorded_version;
+  for (const Claim& claim : evidence.claims) {
+    if (is_from_metadata_pool(claim, settings))
+      recorded_version = std::max(recorded_version.value_or(0), claim.version);
+  }
+  const uint64_t max_version = recorded_version.value_or(0) + kMaxVersionLead;
+  if (recorded_version)
+    std::erase_if(evidence.claims, [&](const Claim& claim) { return claim.version > max_version; });
+  for (Claim& claim : evidence.claims) claim.version = std::min(claim.version, max_version);
+  for (OwnBacktrace& backtrace : evidence.backtraces) {
+    if (backtrace.version > max_version) backtrace.version = recorded_version ? 0 : max_version;
+  }
+}
+
+}  // namespace
+
+void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings) {
+  discard_foreign_backtraces(evidence, settings);
+  disarm_earlier_backtraces(evidence, settings);
+  limit_versions(evidence, settings);
+}
+
+bool overrules_complete_records(const InodeEvidence& evidence, const Claim& claim, const Settings& settings) {
+  if (claim.source != Source::kDescendantBacktrace || !settings.incomplete_journal_ranks.empty())
+    return false;
+  const Claim* recorded = nullptr;
+  for (const Claim& other : evidence.claims) {
+    if (is_from_metadata_pool(other, settings) &&
+        (recorded == nullptr || is_stronger_claim(other, *recorded)))
+      recorded = &other;
+  }
+  return recorded != nullptr && is_stronger_claim(claim, *recorded) &&
+         (claim.parent != recorded->parent || claim.name != recorded->name);
+}
+
+bool is_trusted_link(std::span<const BacktraceOrigin> origins, const InodeSummary* directory,
+                     int64_t directory_pool, const Settings& settings) {
+  // A recovery gives a directory that it builds this ownership, and the btime of its newest entry.
+  const bool has_btime = directory != nullptr && directory->directory &&
+                         directory->directory->ownership != Ownership{0, 0, S_IRWXU};
+  return absl::c_any_of(origins, [&](const BacktraceOrigin& origin) {
+    if (origin.pool == settings.metadata_pool) return true;
+    return (origin.pool == settings.data_pools.front() || origin.pool == directory_pool) &&
+           (!has_btime || !precedes_birth(origin.mtime_ns, *directory));
+  });
+}
+
+}  // namespace nsrebuild::merge

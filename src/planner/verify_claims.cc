@@ -1,0 +1,184 @@
+#include "planner/verify_claims.h"
+
+#include <absl/algorithm/container.h>
+
+#include "cephfs/backtrace.h"
+#include "engine/groups.h"
+#include "merge/attributes.h"
+#include "merge/fragments.h"
+#include "merge/untrusted_backtraces.h"
+#include "planner/dirfrag_reader.h"
+#include "planner/emitter.h"
+#include "planner/stages.h"
+#include "scan/encoding_refusal.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+using merge::Claim;
+
+constexpr size_t kClaimsPerRead = 256;
+
+// Finds the objects whose backtraces have the link of a claim.
+class OriginReader {
+ public:
+  explicit OriginReader(const merge::Settings& settings) : pools_(settings.data_pools) {
+    pools_.push_back(settings.metadata_pool);
+  }
+
+  void request_origins(InodeNumber inode, const Claim& claim) {
+    for (const int64_t pool : pools_) reads_.get_request(get_object(pool, inode, claim)).xattrs = true;
+  }
+  void read_origins(store::ObjectReader& reader) { reads_.execute(reader); }
+
+  std::vector<merge::BacktraceOrigin> list_origins(InodeNumber inode, const Claim& claim) const {
+    std::vector<merge::BacktraceOrigin> origins;
+    for (const int64_t pool : pools_) {
+      const store::ReadResult& object = reads_.get_result(get_object(pool, inode, claim));
+      const auto bytes = object.xattrs.find(cephfs::kBacktraceXattr);
+      if (bytes != object.xattrs.end() && has_link(bytes->second, inode, claim))
+        origins.push_back({pool, object.mtime_ns});
+    }
+    return origins;
+  }
+
+ private:
+  static InodeNumber get_owner(InodeNumber inode, const Claim& claim) {
+    return claim.source == merge::Source::kOwnBacktrace ? inode : claim.source_object;
+  }
+  static store::ObjectId get_object(int64_t pool, InodeNumber inode, const Claim& claim) {
+    return {pool, "", cephfs::format_object_name(get_owner(inode, claim), 0)};
+  }
+
+  static bool has_link(std::string_view bytes, InodeNumber inode, const Claim& claim) {
+    InodeNumber child = get_owner(inode, claim);
+    cephfs::BacktraceView backtrace;
+    try {
+      if (!scan::try_decode_backtrace(bytes, child, backtrace)) return false;
+    } catch (const cephfs::IncompatibleEncodingError&) {
+      return false;  // The scan has counted it as corrupt.
+    }
+    return absl::c_any_of(backtrace.ancestors, [&](const cephfs::BackpointerView& link) {
+      return std::exchange(child, link.parent) == inode && link.parent == claim.parent &&
+             link.name == claim.name;
+    });
+  }
+
+  std::vector<int64_t> pools_;
+  ReadBatch reads_;
+};
+
+class ClaimVerifier {
+ public:
+  explicit ClaimVerifier(engine::TaskContext& context)
+      : context_(context),
+        emitter_(context),
+        ancestry_(context, context.get_memory_budget() / 2,
+                  [](const DirectoryRow& row) { return row.layout.pool < 0 && !row.has_lost_attributes; }),
+        contenders_(context, kUnverifiedClaimsDataset),
+        resolutions_(context, kResolutionsDataset) {}
+
+  void verify_range() {
+    engine::for_each_key_batch(context_, {kUnverifiedClaimsDataset}, [&](std::span<const uint64_t> keys) {
+      for (const uint64_t key : keys) verify_directory(key);
+    });
+  }
+
+ private:
+  // Whether a lost record may have had the entries that only backtraces claim.
+  static bool may_lack_entries(const merge::Resolution& directory) {
+    if (!directory.is_directory() || !directory.summary || merge::may_have_lost_entries(directory))
+      return true;
+    // After the loss of its metadata pool, a filesystem may have got a new, empty root.
+    return directory.inode == cephfs::kRootInode &&
+           absl::c_all_of(directory.directory.fragments,
+                          [](const merge::FragmentSummary& fragment) { return fragment.key_count == 0; });
+  }
+
+  // Returns the pool of a new file in the directory, or nullopt if lost attributes may have set another.
+  std::optional<int64_t> find_file_pool(uint64_t key) {
+    ancestry_.load_ancestors({&key, 1});
+    const DirectoryRow* row = ancestry_.find_row(get_key_inode(key));
+    // The cycles are not cut yet.
+    for (size_t depth = 0; row != nullptr && depth < kMaxDirectoryDepth; ++depth) {
+      if (row->layout.pool >= 0) return row->layout.pool;
+      if (row->has_lost_attributes) break;
+      row = ancestry_.find_row(row->link.parent);
+    }
+    return std::nullopt;
+  }
+
+  void verify_directory(uint64_t key) {
+    const merge::Resolution directory = resolutions_.read_last(key).value_or(merge::Resolution{});
+    const bool is_intact = !may_lack_entries(directory);
+    const std::optional<int64_t> pool = is_intact ? find_file_pool(key) : std::nullopt;
+    std::vector<merge::Contender> waiting;
+    contenders_.read_group(key, [&](merge::Contender&& contender) {
+      if (!is_intact || is_dated_by_dirfrag(contender.claim, directory.directory))
+        return emitter_.emit_verified_contender(std::move(contender));
+      waiting.push_back(std::move(contender));
+      if (waiting.size() == kClaimsPerRead)
+        verify_contenders(std::exchange(waiting, {}), *directory.summary, pool);
+    });
+    if (!waiting.empty()) verify_contenders(std::move(waiting), *directory.summary, pool);
+  }
+
+  // settle_names takes such an inode for leaked.
+  bool is_dated_by_dirfrag(const Claim& claim, const merge::DirectoryState& directory) const {
+    const merge::FragmentSummary* leaf =
+        merge::find_fragment(directory, merge::find_name_leaf(directory, claim.name));
+    return !emitter_.get_parameters().may_have_lost_renames && leaf != nullptr && leaf->fnode &&
+           claim.version <= leaf->fnode->version;
+  }
+
+  void verify_contenders(std::vector<merge::Contender> contenders, const merge::InodeSummary& directory,
+                         std::optional<int64_t> pool) {
+    OriginReader reader(emitter_.get_settings());
+    for (const merge::Contender& contender : contenders)
+      reader.request_origins(contender.inode, contender.claim);
+    reader.read_origins(context_.get_store());
+    for (merge::Contender& contender : contenders) {
+      const std::vector<merge::BacktraceOrigin> origins =
+          reader.list_origins(contender.inode, contender.claim);
+      // No object has the link of a claim that a rule has derived.
+      if (origins.empty() || merge::is_trusted_link(origins, &directory, pool.value_or(origins.front().pool),
+                                                    emitter_.get_settings())) {
+        emitter_.emit_verified_contender(std::move(contender));
+        continue;
+      }
+      merge::Verdict verdict = merge::make_verdict(merge::Verdict::kEvicted, contender);
+      verdict.reason = Finding::kBacktraceUntrusted;
+      emitter_.emit_record(kVerdictsDataset, contender.inode, verdict);
+      // The cycle check must not follow the lost link.
+      emitter_.emit_record(kDirectoryRowsDataset, contender.inode, DirectoryRow{DirectoryRow::kEvicted});
+    }
+  }
+
+  engine::TaskContext& context_;
+  Emitter emitter_;
+  Ancestry ancestry_;
+  engine::GroupReader<merge::Contender> contenders_;
+  engine::GroupReader<merge::Resolution> resolutions_;
+};
+
+}  // namespace
+
+void discard_untrusted_ancestor_claims(merge::InodeEvidence& evidence, const merge::Settings& settings,
+                                       store::ObjectReader& reader) {
+  std::vector<Claim> untrusted;
+  for (const Claim& claim : evidence.claims) {
+    if (!merge::overrules_complete_records(evidence, claim, settings)) continue;
+    OriginReader origins(settings);
+    origins.request_origins(evidence.inode, claim);
+    origins.read_origins(reader);
+    if (!merge::is_trusted_link(origins.list_origins(evidence.inode, claim),
+                                merge::choose_attributes(evidence).summary, -1, settings))
+      untrusted.push_back(claim);
+  }
+  evidence.has_ignored_claims = !untrusted.empty();
+  std::erase_if(evidence.claims, [&](const Claim& claim) { return absl::c_linear_search(untrusted, claim); });
+}
+
+void verify_claims(engine::TaskContext& context) { ClaimVerifier(context).verify_range(); }
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,191 @@
+// Backtraces and objects that a client or an earlier filesystem wrote, and the rollbacks that resemble them.
+#include "finding_fixture.h"
+
+namespace nsrebuild::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+constexpr uint64_t kNewerVersion = 5000;
+
+// The journal is complete. The fixture's inodes have the btime 1000.
+class UntrustedBacktraceTest : public FindingTest {
+ protected:
+  void write_backtrace(store::PoolId pool, InodeNumber inode, std::vector<cephfs::Backpointer> ancestors,
+                       uint64_t mtime_seconds = 2000) {
+    fs.write_object({.object = get_data_object(inode, 0, pool),
+                     .set_xattrs = {{cephfs::kBacktraceXattr,
+                                     cephfs::encode_backtrace({inode, std::move(ancestors), pool})}},
+                     .mtime_ns = mtime_seconds * std::nano::den});
+  }
+
+  // Returns whether a new file with only a backtrace in `pool` is linked in /c.
+  bool is_new_file_linked(store::PoolId pool, uint64_t mtime_seconds = 2000) {
+    const InodeNumber inode = fs.allocate_inode();
+    write_backtrace(pool, inode, {{directory_c, "new", kNewerVersion}, {kRoot, "c", 1}}, mtime_seconds);
+    recover_and_verify();
+    const bool is_linked = find_inode("/c/new") == inode;
+    EXPECT_EQ(find_inode(format_lost_path("backtrace-untrusted", inode, "new")), is_linked ? 0 : inode);
+    return is_linked;
+  }
+
+  // Returns whether /a/b moves to /c because a file's backtrace in `pool` says so.
+  bool is_directory_moved(store::PoolId pool, uint64_t mtime_seconds = 2000) {
+    write_backtrace(pool, fs.allocate_inode(),
+                    {{directory_b, "new", 1}, {directory_c, "b", kNewerVersion}, {kRoot, "c", 1}},
+                    mtime_seconds);
+    outcome = fs.recover();
+    tree = fs.read_tree();
+    EXPECT_THAT(outcome.list_codes(directory_b), Contains("descendant-override"));
+    EXPECT_NE(find_inode("/a/b"), find_inode("/c/b"));
+    return find_inode("/c/b") == directory_b;
+  }
+};
+
+TEST_F(UntrustedBacktraceTest, FirstPoolAddsAnEntryAsAfterARollback) {
+  EXPECT_TRUE(is_new_file_linked(kDataPool));
+}
+
+TEST_F(UntrustedBacktraceTest, BacktraceThatPrecedesItsDirectoryAddsNoEntry) {
+  EXPECT_FALSE(is_new_file_linked(kDataPool, 900));
+}
+
+TEST_F(UntrustedBacktraceTest, OtherPoolAddsNoEntry) { EXPECT_FALSE(is_new_file_linked(kSecondDataPool)); }
+
+TEST_F(UntrustedBacktraceTest, PoolOfTheDirectoryAddsAnEntry) {
+  fs.edit_dentry(kRoot, "c", [](cephfs::Dentry& dentry) {
+    dentry.store.inode.layout = cephfs::make_default_layout(kSecondDataPool);
+  });
+  EXPECT_TRUE(is_new_file_linked(kSecondDataPool));
+}
+
+TEST_F(UntrustedBacktraceTest, AnyPoolAddsAnEntryToALostDirfrag) {
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  EXPECT_TRUE(is_new_file_linked(kSecondDataPool, 900));
+}
+
+TEST_F(UntrustedBacktraceTest, AnyPoolAddsAnEntryAfterALostJournal) {
+  fs.write_journal({});
+  EXPECT_TRUE(is_new_file_linked(kSecondDataPool, 900));
+}
+
+TEST_F(UntrustedBacktraceTest, FirstPoolMovesADirectoryAsAfterARollback) {
+  EXPECT_TRUE(is_directory_moved(kDataPool));
+}
+
+TEST_F(UntrustedBacktraceTest, BacktraceThatPrecedesADirectoryDoesNotMoveIt) {
+  EXPECT_FALSE(is_directory_moved(kDataPool, 900));
+}
+
+TEST_F(UntrustedBacktraceTest, OtherPoolDoesNotMoveADirectory) {
+  EXPECT_FALSE(is_directory_moved(kSecondDataPool));
+}
+
+TEST_F(UntrustedBacktraceTest, OtherPoolDoesNotMoveAFileEvenAfterALostJournal) {
+  write_backtrace(kSecondDataPool, file, {{directory_c, "taken", kNewerVersion}, {kRoot, "c", 1}});
+  fs.write_journal({});
+  outcome = fs.recover();
+  tree = fs.read_tree();
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_THAT(outcome.list_codes(file), IsEmpty());
+}
+
+TEST_F(UntrustedBacktraceTest, PoolThatTheFilesOwnBacktraceNamesMovesIt) {
+  const InodeNumber inode = fs.add_file(directory_a, "empty", "");
+  fs.write_object(
+      {.object = get_data_object(inode),
+       .set_xattrs = {{cephfs::kBacktraceXattr,
+                       cephfs::encode_backtrace(
+                           {inode, {{directory_a, "empty", 200}, {kRoot, "a", 1}}, kSecondDataPool})}}});
+  write_backtrace(kSecondDataPool, inode, {{directory_c, "moved", kNewerVersion}, {kRoot, "c", 1}});
+  fs.write_journal({});
+  fs.recover();
+  EXPECT_TRUE(fs.read_tree().contains("/c/moved"));
+}
+
+TEST_F(UntrustedBacktraceTest, BacktraceThatPrecedesAFileDoesNotMoveIt) {
+  write_backtrace(kDataPool, file, {{directory_c, "earlier", kNewerVersion}, {kRoot, "c", 1}}, 900);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_EQ(outcome.list_codes(file), Codes{"backtrace-stale"});
+}
+
+TEST_F(UntrustedBacktraceTest, ImpossibleVersionIsNotCopied) {
+  constexpr uint64_t kVersion = (uint64_t{1} << 62) - 1;
+  const InodeNumber inode = fs.allocate_inode();
+  write_backtrace(kDataPool, inode,
+                  {{directory_b, "new", kVersion}, {directory_a, "b", kVersion}, {kRoot, "a", 1}});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/b/new"), inode);
+  EXPECT_LT(get_inode("/a/b/new").version, uint64_t{1} << 50);
+}
+
+TEST_F(UntrustedBacktraceTest, ForeignObjectDoesNotTurnALostDirectoryIntoAFile) {
+  for (const InodeNumber directory : {directory_a, directory_b})
+    fs.write_object({.object = get_dirfrag(directory), .remove = true});
+  fs.write_object(
+      {.object = {kDataPool, "other", cephfs::format_object_name(directory_b, 0)}, .replace_data = "x"});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/b/nested"), nested);
+  EXPECT_THAT(outcome.list_codes(directory_b), Contains("data-unreferenced"));
+}
+
+TEST_F(UntrustedBacktraceTest, OnlyAnMdsBacktraceOfTheNextRankShowsThatItHasExisted) {
+  const auto get_rank_inode = [](cephfs::Rank rank) { return cephfs::get_rank_inode_range(rank).start + 5; };
+  fs.write_object(
+      {.object = {kDataPool, "other", cephfs::format_object_name(get_rank_inode(1), 0)}, .replace_data = ""});
+  write_backtrace(kDataPool, get_rank_inode(4), {{directory_c, "new", kNewerVersion}, {kRoot, "c", 1}});
+  EXPECT_THAT(fs.recover().summary.free_inodes, ::testing::ElementsAre(::testing::Key(0)));
+  write_backtrace(kDataPool, get_rank_inode(1), {{directory_c, "next", 2 * kNewerVersion}, {kRoot, "c", 1}});
+  EXPECT_THAT(fs.recover().summary.free_inodes, ::testing::ElementsAre(::testing::Key(0), ::testing::Key(1)));
+}
+
+// /c/other is a file of uid 1002 with the number of /a/file, which has 7 bytes and the btime 1000.000000500.
+class SharedNumberTest : public FindingTest {
+ protected:
+  void recover_with_other_file(uint64_t size, cephfs::Time birth_time) {
+    cephfs::Inode inode =
+        cephfs::make_inode(file, S_IFREG | 0600, birth_time, cephfs::make_default_layout(kDataPool));
+    inode.version = 500;
+    inode.uid = 1002;
+    inode.size = size;
+    fs.write_dentry(directory_c, "other", cephfs::make_primary_dentry({inode}));
+    outcome = fs.recover();
+    tree = fs.read_tree();
+    EXPECT_TRUE(fs.verify_tree().is_consistent());
+  }
+};
+
+TEST_F(SharedNumberTest, LargerDentryWithACorruptNumberDoesNotTakeTheObjects) {
+  fs.write_journal({});
+  recover_with_other_file(100, {1000, 600});
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_EQ(get_inode("/a/file").uid, 1001);
+  EXPECT_THAT(outcome.list_codes(find_inode("/c/other")), Contains("data-missing"));
+}
+
+TEST_F(SharedNumberTest, FileThatAnotherUserHasOverwrittenBelongsToRoot) {
+  fs.write_backtrace(kDataPool, file, {{directory_c, "other", 500}, {kRoot, "c", 1}});
+  recover_with_other_file(3, {5000, 0});
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_EQ(get_inode("/a/file").uid, 0);
+  EXPECT_EQ(get_inode("/a/file").mode, S_IFREG | 0600);
+}
+
+TEST_F(SharedNumberTest, JournaledBtimeOfAnOutdatedDentryMakesItACopy) {
+  cephfs::FullBit bit = make_full_bit(directory_a, "file", "file", 200);
+  bit.store.inode.btime = {5000, 0};
+  cephfs::MetaBlob metablob;
+  metablob.add_lump({directory_a}).full_bits.push_back(bit);
+  write_complete_journal(metablob);
+  fs.write_backtrace(kDataPool, file, {{directory_c, "other", 500}, {kRoot, "c", 1}});
+  recover_with_other_file(7, {5000, 0});
+  EXPECT_EQ(find_inode("/c/other"), file);
+  EXPECT_EQ(find_inode("/a/file"), 0);
+  EXPECT_THAT(outcome.list_codes(file), Not(Contains("inode-reused")));
+}
+
+}  // namespace
+}  // namespace nsrebuild::testing
