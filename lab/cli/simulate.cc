@@ -41,6 +41,8 @@ CampaignResult run_workload(const SimulateOptions& options) {
     throw Error("--defect requires --workload recovery", ExitCode::kUsage);
   if (options.workload == "sequence")
     return run_campaign(run_sequence, options.first_seed, options.seed_count, options.thread_count);
+  if (options.workload == "operator-sequence")
+    return run_campaign(run_operator_sequence, options.first_seed, options.seed_count, options.thread_count);
   WorkloadFactory factory = [](uint64_t) { return std::make_unique<HistogramWorkload>(); };
   if (options.workload == "recovery")
     factory = make_recovery_workload_factory(kDefectNames.at(options.defect));
@@ -55,8 +57,9 @@ void add_simulate_command(CLI::App& app) {
   const auto options = std::make_shared<SimulateOptions>();
   command
       ->add_option("--workload", options->workload,
-                   "A whole recovery, a random sequence of commands, or a histogram on the engine alone")
-      ->check(CLI::IsMember({"recovery", "sequence", "histogram"}));
+                   "A whole recovery, a random sequence of commands without or with other operator actions, "
+                   "or a histogram on the engine alone")
+      ->check(CLI::IsMember({"recovery", "sequence", "operator-sequence", "histogram"}));
   command->add_option("--defect", options->defect, "Break a guarantee of the recovery workload on purpose")
       ->check(CLI::IsMember(kDefectNames));
   command->add_option("--first-seed", options->first_seed, "Seed 0 has no faults");

@@ -79,6 +79,11 @@ std::vector<store::FilesystemInfo> MemoryCluster::list_filesystems() { return ge
 void MemoryCluster::set_joinable(const std::string& filesystem_name, bool joinable) {
   update_filesystem(filesystem_name, [joinable](store::FilesystemInfo& filesystem) {
     filesystem.joinable = joinable;
+    if (joinable && filesystem.max_mds == 0) {  // It reverts `fs set down true`.
+      filesystem.max_mds = 1;
+      filesystem.stopped_ranks.erase(0);
+      filesystem.in_ranks = filesystem.failed_ranks = {0};
+    }
     return true;
   });
 }
@@ -97,6 +102,19 @@ void MemoryCluster::set_max_mds(const std::string& filesystem_name, int32_t max_
     }
     return true;
   });
+}
+
+void MemoryCluster::fail_mds(uint64_t global_id) {
+  for (const store::FilesystemInfo& candidate : list_filesystems()) {
+    update_filesystem(candidate.name, [&](store::FilesystemInfo& filesystem) {
+      const auto holder = std::ranges::find_if(
+          filesystem.up_ranks, [&](const auto& entry) { return entry.second.global_id == global_id; });
+      if (holder == filesystem.up_ranks.end()) return false;
+      filesystem.failed_ranks.insert(filesystem.up_ranks.extract(holder).key());
+      filesystem.last_failure_id = ++state_.osd_map_epoch;
+      return true;
+    });
+  }
 }
 
 void MemoryCluster::mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) {

@@ -36,9 +36,9 @@ class MemoryCluster : public store::Cluster {
 
   MemoryClusterState get_state() const;
   void update_state(const std::function<void(MemoryClusterState&)>& update);
-  // `ceph fs fail`.
-  void fail_filesystem(const std::string& filesystem_name);
 
+  void fail_filesystem(const std::string& filesystem_name) override;
+  void fail_mds(uint64_t global_id) override;
   std::vector<store::FilesystemInfo> list_filesystems() override;
   bool query_inline_data(const std::string& /*filesystem_name*/) override { return false; }
   void set_joinable(const std::string& filesystem_name, bool joinable) override;

@@ -182,6 +182,7 @@ class RecoveryWorkload : public Workload {
     const Objects damaged_objects = dump_filesystem(fixture_->damaged_store);
     uint64_t written_count = 0;
     for (auto [id, object] : result_.objects) {
+      if (!id.rados_namespace.empty() && id.pool == kFilesystemPools[0]) continue;  // The job::StatePointer.
       if (const auto found = damaged_objects.find(id);
           found != damaged_objects.end() && found->second == object)
         continue;

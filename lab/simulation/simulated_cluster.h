@@ -20,6 +20,12 @@ class SimulatedCluster : public store::Cluster {
   void set_max_mds(const std::string& filesystem_name, int32_t max_mds) override {
     node_.run_operation(1, [&](size_t) { cluster_.set_max_mds(filesystem_name, max_mds); });
   }
+  void fail_filesystem(const std::string& filesystem_name) override {
+    node_.run_operation(1, [&](size_t) { cluster_.fail_filesystem(filesystem_name); });
+  }
+  void fail_mds(uint64_t global_id) override {
+    node_.run_operation(1, [&](size_t) { cluster_.fail_mds(global_id); });
+  }
   void mark_rank_repaired(const std::string& filesystem_name, store::Rank rank) override {
     node_.run_operation(1, [&](size_t) { cluster_.mark_rank_repaired(filesystem_name, rank); });
   }

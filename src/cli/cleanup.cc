@@ -11,21 +11,24 @@ namespace {
 
 void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
   const Connection connection(options);
+  const job::Backend& backend = connection.get_backend();
+  // Deleting the last job removes the job::StatePointer, which may have selected the pool.
+  job::JobSelector selector = options.selector;
+  if (const auto counter = job::JobCounter::find(backend, selector))
+    selector.state_pool_name = backend.cluster.get_pool(counter->get_series().state_pool).name;
   // A repeated command must not go on to the job before the partly deleted one.
-  std::optional<uint64_t> number =
-      job::RecoveryJob::finish_deletion(connection.get_backend(), options.selector);
+  std::optional<uint64_t> number = job::RecoveryJob::finish_deletion(backend, selector);
   if (!number) {
-    const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
+    const job::RecoveryJob job = job::RecoveryJob::open(backend, selector);
     recovery::clean_up_job(job, discards_audit_log);
     number = job.get_number();
   }
-  const std::vector<uint64_t> remaining =
-      job::RecoveryJob::list_numbers(connection.get_backend(), options.selector);
+  const std::vector<uint64_t> remaining = job::RecoveryJob::list_numbers(backend, selector);
   if (options.is_json()) {
     print_json({{"deleted_job", *number}, {"remaining_jobs", remaining}});
   } else if (remaining.empty()) {
     fmt::print("Deleted job {}. No job of this filesystem remains in pool '{}'.\n", *number,
-               options.selector.get_state_pool_name());
+               selector.state_pool_name);
   } else {
     fmt::print("Deleted job {}. Remaining jobs: {}.\n", *number, fmt::join(remaining, ", "));
   }

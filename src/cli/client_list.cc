@@ -48,6 +48,22 @@ Json make_client_json(const store::ClientInstance& client) {
 
 }  // namespace
 
+void ClientAnswerOption::add_to_command(CLI::App& command) {
+  command
+      .add_option(
+          "--ambiguous-clients", value_,
+          "What to do with the sessions that may be former clients. It also confirms that no unlisted "
+          "former client can write. If session records are lost, reopening may need it")
+      ->check(CLI::IsMember({"blocklist", "ignore"}).description(""))
+      ->type_name("blocklist|ignore");
+}
+
+void ClientAnswerOption::store_if_given(const job::RecoveryJob& job) const {
+  if (value_.empty()) return;
+  recovery::store_client_answer(
+      job, value_ == "blocklist" ? recovery::ClientAnswer::kBlocklist : recovery::ClientAnswer::kIgnore);
+}
+
 std::string format_pending_clients(const job::RecoveryJob& job) {
   return format_clients("Former clients to blocklist", recovery::read_client_fence(job).pending);
 }
@@ -59,15 +75,21 @@ std::string format_blocklisted_clients(const job::RecoveryJob& job) {
 
 std::string format_ambiguous_clients(const job::RecoveryJob& job) {
   const Clients clients = recovery::list_ambiguous_clients(job);
-  if (clients.empty()) return "";
+  std::string unlisted = recovery::describe_unlisted_clients(job);
+  if (!unlisted.empty()) unlisted += "Reopening then needs `--ambiguous-clients blocklist` or `ignore`.\n";
+  if (clients.empty()) return unlisted;
   std::string text =
       format_clients("Ambiguous sessions, which are NOT blocklisted", clients) +
       "No record shows whether they had mounted this filesystem. One that had can overwrite new data "
       "after\nreopening. Blocklist those, but no RBD or RGW client:\n";
-  if (clients.size() > kMaxPrintedClientCount)
-    return text + "  " + format_fence_command({.address = "ADDRESS"}) + "\n";
-  for (const store::ClientInstance& client : clients) text += "  " + format_fence_command(client) + "\n";
-  return text;
+  for (const store::ClientInstance& client :
+       clients.size() > kMaxPrintedClientCount ? Clients{{.address = "ADDRESS"}} : clients)
+    text += "  " + format_fence_command(client) + "\n";
+  if (unlisted.empty() && recovery::needs_client_answer(job))
+    text +=
+        "Session records are lost, so reopening needs `--ambiguous-clients blocklist` or `ignore` for the "
+        "rest.\n";
+  return text + unlisted;
 }
 
 std::string format_manager_advice(const job::RecoveryJob& job) {
@@ -85,6 +107,7 @@ Json make_clients_json(const job::RecoveryJob& job) {
   for (const auto& client : recovery::list_ambiguous_clients(job))
     document["ambiguous"].emplace_back(make_client_json(client))["fence_command"] =
         format_fence_command(client);
+  document["needs_answer"] = recovery::needs_client_answer(job);
   return document;
 }
 

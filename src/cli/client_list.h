@@ -4,9 +4,20 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
-#include "job/recovery_job.h"
+#include "cli/command.h"
+#include "recovery/ambiguous_clients.h"
 
 namespace nsrebuild::cli {
+
+// The option --ambiguous-clients.
+class ClientAnswerOption {
+ public:
+  void add_to_command(CLI::App& command);
+  void store_if_given(const job::RecoveryJob& job) const;
+
+ private:
+  std::string value_;
+};
 
 // Each returns whole lines, or nothing if there is no such client.
 std::string format_pending_clients(const job::RecoveryJob& job);  // Found, and not yet blocklisted.

@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "mount/session.h"
+#include "recovery/job_preconditions.h"
 
 namespace nsrebuild::cli {
 
@@ -21,7 +22,9 @@ void register_mount_command(CLI::App& app, CommonOptions& options) {
                    "Let other users access the mount, subject to permissions and ACLs. The default for root");
   command.callback([&options, mount_options] {
     const Connection connection(options);
-    mount::serve_mount(connection.get_backend(), options.selector, *mount_options);
+    job::Backend backend = connection.get_backend();
+    backend.check_mount_write = recovery::require_write_preconditions;
+    mount::serve_mount(backend, options.selector, *mount_options);
   });
 }
 

@@ -1,3 +1,4 @@
+#include "cli/client_list.h"
 #include "cli/commands.h"
 #include "cli/plan_access.h"
 #include "cli/request.h"
@@ -8,6 +9,7 @@ namespace {
 
 struct PublishCommandOptions {
   PublishOptions publish;
+  ClientAnswerOption client_answer;
   std::optional<std::string> subtree_path;
 };
 
@@ -19,6 +21,7 @@ void run_publish(const CommonOptions& options, const PublishCommandOptions& own)
                                         : own.publish.make_request();
   const job::RecoveryJob job =
       recovery::open_job_for_publication(connection.get_backend(), options.selector, request);
+  own.client_answer.store_if_given(job);
   if (!own.publish.is_confirmed) confirm_publication(job, request);
   print_outcome(job, run_with_progress(job, request, options), options, false);
 }
@@ -30,6 +33,7 @@ void register_publish_command(CLI::App& app, CommonOptions& options) {
   CLI::App& command =
       add_command(app, options, "publish", "Write the planned repair and reopen the filesystem");
   add_publish_options(command, own->publish);
+  own->client_answer.add_to_command(command);
   command
       .add_option("--subtree", own->subtree_path,
                   "Publish only this path of the repaired tree and what it depends on, and do not reopen")

@@ -1,3 +1,4 @@
+#include "cli/client_list.h"
 #include "cli/commands.h"
 #include "cli/request.h"
 
@@ -7,9 +8,11 @@ namespace {
 struct RecoverOptions {
   recovery::JobOptions job;
   PublishOptions publish;
+  ClientAnswerOption client_answer;
 };
 
 void recover_job(const job::RecoveryJob& job, const CommonOptions& options, const RecoverOptions& recover) {
+  recover.client_answer.store_if_given(job);
   // With --yes, one request covers all phases, so the agents finish the job if this process dies.
   if (!recover.publish.is_confirmed) {
     confirm_blocklisting(job, options);
@@ -27,6 +30,7 @@ void register_recover_command(CLI::App& app, CommonOptions& options) {
   CLI::App& command = add_command(app, options, "recover",
                                   "Plan, publish and reopen a stopped filesystem, or resume its job");
   add_publish_options(command, recover->publish);
+  recover->client_answer.add_to_command(command);
   add_plan_options(command, recover->job);
   add_worker_options(command, options);
   add_metrics_option(command, options);

@@ -75,7 +75,7 @@ void start_and_run_job(const Connection& connection, const CommonOptions& option
                        recovery::JobOptions job_options,
                        const std::function<void(const job::RecoveryJob&)>& run_job) {
   bool is_new_job = false;
-  job_options.worker = options.worker;
+  job_options.worker = make_interruptible_worker(options);
   job_options.on_preflight = [&](const recovery::Preflight& preflight) {
     is_new_job = true;
     fmt::print(stderr, "{}", format_preflight(preflight, options.worker.thread_count));
@@ -83,13 +83,19 @@ void start_and_run_job(const Connection& connection, const CommonOptions& option
   const auto start_job = [&] {
     job::RecoveryJob job = start_job_with_retries(connection.get_backend(), options.selector, job_options);
     fmt::print(stderr, "Job {} of filesystem '{}'; its state is in pool '{}'.\n", job.get_number(),
-               options.selector.filesystem_name, options.selector.get_state_pool_name());
+               options.selector.filesystem_name,
+               job.get_backend().cluster.get_pool(job.get_location().pool).name);
     return job;
   };
   const job::RecoveryJob job = start_job();
   try {
     run_job(job);
   } catch (const Error& error) {
+    if (job_options.restart && error.get_exit_code() == ExitCode::kPaused) {
+      throw Error(
+          fmt::format("{}. Omit --restart, which would replace job {}", error.what(), job.get_number()),
+          ExitCode::kPaused);
+    }
     if (is_new_job || error.get_exit_code() != ExitCode::kRefused || !recovery::read_outside_write(job))
       throw;
     run_job(start_job());

@@ -31,9 +31,9 @@ struct FenceStatus {
 FenceStatus read_fence_status(const job::RecoveryJob& job, job::Phase phase) {
   FenceStatus status;
   if (phase <= job::Phase::kRepaired) status.stale_reason = recovery::read_outside_write(job);
-  if (phase >= job::Phase::kRepaired) return status;
+  if (phase > job::Phase::kRepaired) return status;
   if (!status.stale_reason) status.stale_reason = job.query_stale_reason();
-  if (phase == job::Phase::kReopening) return status;
+  if (phase >= job::Phase::kReopening) return status;
   status.fenced = job.read_plan_summary() ? publish::list_fenced_directories(job, kMaxFencedDirectoryCount)
                                           : publish::FencedDirectories{{{"/", true}}};
   return status;

@@ -1,13 +1,19 @@
 // The external services of one process. It exposes no store that can write to a filesystem's pools: only
-// FilesystemWriter can.
+// FilesystemWriter can, and StatePointer for its one object.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "engine/runtime.h"
 #include "store/cluster.h"
 
 namespace nsrebuild::job {
+
+class RecoveryJob;
+
+// Throws Error(kRefused) unless the job may write to the filesystem: see recovery/job_preconditions.h.
+using WriteCheck = std::function<void(const RecoveryJob&)>;
 
 // A copyable handle. The services must outlive every copy. Every method is thread-safe.
 class Backend {
@@ -25,9 +31,11 @@ class Backend {
   store::ObjectReader& store;
   store::Cluster& cluster;
   engine::Runtime& runtime;
+  WriteCheck check_mount_write;  // Unless it is empty, a mount calls it before its first write.
 
  private:
   friend class FilesystemWriter;
+  friend class StatePointer;
   struct StateStores;
 
   store::ObjectStore& unrestricted_store_;

@@ -10,6 +10,8 @@ namespace {
 constexpr char kControlKey[] = "control";
 // The id of the mount that may write, or "0". Unlike kControlKey, it does not change on renewal.
 constexpr char kLeaseKey[] = "control.lease";
+// A task's error reaches the driver only as a message and an exit code.
+constexpr std::string_view kPhaseErrorPrefix = "the job is in phase";
 
 std::optional<std::string> read_control_bytes(store::ObjectStore& store, const store::ObjectId& object) {
   store::ReadResult result = store.read_object({.object = object, .omap_keys = {kControlKey}});
@@ -21,10 +23,13 @@ Control decode_control(const std::optional<std::string>& bytes) {
   return bytes ? deserialize<Control>(*bytes) : Control{.phase = Phase::kRetired};
 }
 
-std::map<std::string, std::string> encode_control(const Control& control) {
+// A running mount of an earlier release refuses a record with more fields than it knows. So the last
+// `absent_field_count` fields are omitted if they have their default values, each of which is one zero byte.
+std::map<std::string, std::string> encode_control(const Control& control, size_t absent_field_count = 0) {
+  std::string bytes = serialize(control);
+  if (bytes.ends_with(std::string(absent_field_count, '\0'))) bytes.resize(bytes.size() - absent_field_count);
   const bool is_leased = control.mount && control.is_lease_holder(control.mount->lease_id);
-  return {{kControlKey, serialize(control)},
-          {kLeaseKey, std::to_string(is_leased ? control.mount->lease_id : 0)}};
+  return {{kControlKey, bytes}, {kLeaseKey, std::to_string(is_leased ? control.mount->lease_id : 0)}};
 }
 
 }  // namespace
@@ -49,10 +54,13 @@ Control ControlObject::update_control(const std::function<void(Control&)>& modif
   while (true) {
     const std::optional<std::string> bytes = read_control_bytes(*store_, object_);
     Control control = decode_control(bytes);
+    const std::string prior_bytes = serialize(control);
     modify(control);
-    if (!bytes || serialize(control) == *bytes) return control;
+    if (!bytes || serialize(control) == prior_bytes) return control;
     const store::WriteRequest request{
-        .object = object_, .require_omap = {{kControlKey, *bytes}}, .set_omap = encode_control(control)};
+        .object = object_,
+        .require_omap = {{kControlKey, *bytes}},
+        .set_omap = encode_control(control, prior_bytes.size() - bytes->size())};
     if (store_->write_object(request).applied) return control;
   }
 }
@@ -74,9 +82,13 @@ store::WriteRequest ControlObject::make_lease_guarded_write(uint64_t lease_id) c
   return {.object = object_, .require_omap = {{kLeaseKey, std::to_string(lease_id)}}};
 }
 
+bool is_phase_error(const Error& error) {
+  return std::string_view(error.what()).starts_with(kPhaseErrorPrefix);
+}
+
 void require_phase(const Control& control, Phase first, Phase last) {
   if (control.phase >= first && control.phase <= last) return;
-  throw Error(fmt::format("the job is in phase '{}', but this step requires phase '{}'{}",
+  throw Error(fmt::format("{} '{}', but this step requires phase '{}'{}", kPhaseErrorPrefix,
                           get_phase_name(control.phase), get_phase_name(first),
                           first == last ? "" : fmt::format(" to '{}'", get_phase_name(last))),
               ExitCode::kRefused);

@@ -55,9 +55,15 @@ struct Control {
   // From Phase::kUndoing on: every planned directory is still written, so the old journals add nothing.
   bool has_complete_tree = false;
   bool holds_evidence = false;  // In Phase::kRetired: see recovery/inherited_evidence.h.
+  // The job has stored the MDS interlock before any MDS ran: see publish/mds_interlock.h.
+  bool holds_interlock = false;
+  // The last_failure_id up to which the interlock had stopped every MDS when it was released, or 0.
+  uint64_t blocked_failure_id = 0;
+  bool has_reopened = false;  // Set with Phase::kActivating.
+  // A later field must be an integer, a bool or text: see encode_control.
   static constexpr size_t kRequiredFieldCount = 6;
   NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes, has_started_publication, is_audit_exported,
-                   has_complete_tree, holds_evidence)
+                   has_complete_tree, holds_evidence, holds_interlock, blocked_failure_id, has_reopened)
 
   // `target` is Phase::kUndoing or later.
   void interrupt_repair(Phase target) {
@@ -101,5 +107,7 @@ class ControlObject {
 
 // Throws Error(kRefused) unless `control.phase` is in [first, last].
 void require_phase(const Control& control, Phase first, Phase last);
+// Whether require_phase has thrown `error`, in this process or in a task.
+bool is_phase_error(const Error& error);
 
 }  // namespace nsrebuild::job

@@ -5,10 +5,11 @@
 namespace nsrebuild::job {
 
 void throw_stale_job(const RecoveryJob& job, const std::string& reason) {
-  throw Error(fmt::format("job {0} is stale: {1}. To start a new job, run `ceph fs fail {2}` and then "
-                          "`nsrebuild recover --fs {2}`",
-                          job.get_number(), reason, job.get_parameters().filesystem_name),
-              ExitCode::kRefused);
+  throw Error(
+      fmt::format("job {0} is stale: {1}. To start a new job, run `ceph fs fail {2}` and then "
+                  "`nsrebuild recover --fs {2}{3}`",
+                  job.get_number(), reason, job.get_parameters().filesystem_name, job.format_options()),
+      ExitCode::kRefused);
 }
 
 store::FilesystemInfo require_not_stale(const RecoveryJob& job) {
@@ -20,13 +21,11 @@ store::FilesystemInfo require_not_stale(const RecoveryJob& job) {
 }
 
 void require_current_format(const RecoveryJob& job) {
-  const JobParameters& parameters = job.get_parameters();
-  if (parameters.format_version == kJobFormatVersion) return;
+  if (job.get_parameters().format_version == kJobFormatVersion) return;
   throw Error(
       fmt::format("job {} was planned by an earlier release, whose rules could give a wrong tree; replace "
-                  "it with `nsrebuild recover --restart{}{}`",
-                  job.get_number(), parameters.settings.prefer_dentries ? " --prefer-dentries" : "",
-                  parameters.settings.infer_owners ? " --infer-owners" : ""),
+                  "it with `nsrebuild recover --restart{}`",
+                  job.get_number(), job.format_options()),
       ExitCode::kRefused);
 }
 
@@ -39,6 +38,14 @@ void enforce_fence(engine::Coordinator& coordinator, const RecoveryJob& job) {
   // A monitor command has no guard. If this process was frozen before it, the filesystem may be in service.
   if (!cluster.get_filesystem(name).up_ranks.empty()) cluster.set_joinable(name, true);
   require_not_stale(job);
+}
+
+FilesystemWriter make_driver_writer(engine::Coordinator& coordinator, const RecoveryJob& job, Phase phase) {
+  return {job, [&coordinator, job, phase](const Control& control) {
+            coordinator.confirm_lease();
+            require_phase(control, phase, phase);
+            require_not_stale(job);
+          }};
 }
 
 void FenceCheck::confirm_fence(engine::Duration max_age) {

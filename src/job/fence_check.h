@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "job/recovery_job.h"
+#include "job/filesystem_writer.h"
 
 namespace nsrebuild::job {
 
@@ -19,6 +19,9 @@ void require_current_format(const RecoveryJob& job);
 
 // For the driver: like require_not_stale, and makes a joinable filesystem not joinable.
 void enforce_fence(engine::Coordinator& coordinator, const RecoveryJob& job);
+
+// Returns a writer whose precondition is the coordinator's lease, `phase`, and that the job is not stale.
+FilesystemWriter make_driver_writer(engine::Coordinator& coordinator, const RecoveryJob& job, Phase phase);
 
 // For tasks. One per process, so that the load on the monitors does not grow with the task count.
 // Thread-safe.

@@ -7,6 +7,7 @@
 
 #include "job/format_1.h"
 #include "job/format_2.h"
+#include "job/interlock_keys.h"
 #include "job/writer_registry.h"
 
 namespace nsrebuild::job {
@@ -33,21 +34,70 @@ JobParameters decode_parameters(std::string_view bytes) {
   return deserialize<JobParameters>(bytes);
 }
 
+bool is_permission_error(const store::StoreError& error) {
+  return error.get_error_number() == EPERM || error.get_error_number() == EACCES;
+}
+
+// A key that cannot read the metadata pool still shows the jobs of the selected pool. It can write nothing.
+std::optional<JobSeries> read_recorded_series(const Backend& backend,
+                                              const store::FilesystemInfo& filesystem) {
+  try {
+    return StatePointer(backend, filesystem.metadata_pool).get_series();
+  } catch (const store::StoreError& error) {
+    if (!is_permission_error(error)) throw;
+    return std::nullopt;
+  }
+}
+
+// If the monitors trim the MDS map that last_failure_id was derived from, it names their oldest map instead.
+// No MDS held a rank in the job's map, so none can have lost one in the map that follows it.
+bool is_failure_only_trimmed(const JobParameters& parameters, const store::FilesystemInfo& filesystem) {
+  return filesystem.is_recreated && parameters.last_failure_id >= store::kMdsEpochFailureIdBase &&
+         filesystem.last_failure_id > parameters.last_failure_id &&
+         filesystem.last_failure_id <= store::kMdsEpochFailureIdBase + parameters.mds_map_epoch + 1;
+}
+
 }  // namespace
 
 std::string JobSelector::get_state_pool_name() const {
   return state_pool_name.empty() ? "nsrebuild." + filesystem_name : state_pool_name;
 }
 
-JobCounter::JobCounter(const Backend& backend, store::PoolId state_pool, int64_t filesystem_id)
-    : store_(&backend.open_state_store(state_pool)),
-      object_{state_pool, "", fmt::format("fs{}", filesystem_id)} {}
+std::optional<store::PoolInfo> find_state_pool(const Backend& backend,
+                                               const store::FilesystemInfo& filesystem,
+                                               const JobSeries& series) {
+  for (store::PoolInfo& pool : backend.cluster.list_pools()) {
+    if (pool.id == series.state_pool && !filesystem.uses_pool(pool.id)) return std::move(pool);
+  }
+  return std::nullopt;
+}
+
+JobCounter::JobCounter(const Backend& backend, const JobSeries& series, std::string filesystem_name)
+    : store_(&backend.open_state_store(series.state_pool)),
+      series_(series),
+      filesystem_name_(std::move(filesystem_name)),
+      object_{series.state_pool, "", fmt::format("fs{}", series.filesystem_id)} {}
 
 std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSelector& selector) {
-  const int64_t filesystem_id = backend.cluster.get_filesystem(selector.filesystem_name).id;
-  const std::optional<store::PoolInfo> pool = backend.cluster.find_pool(selector.get_state_pool_name());
-  if (!pool) return std::nullopt;
-  return JobCounter(backend, pool->id, filesystem_id);
+  const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(selector.filesystem_name);
+  std::optional<JobCounter> selected;
+  if (const std::optional<store::PoolInfo> pool = backend.cluster.find_pool(selector.get_state_pool_name()))
+    selected.emplace(backend, JobSeries{pool->id, filesystem.id}, filesystem.name);
+  // `status` must answer while a job waits for a PG of the metadata pool.
+  if (selected && selected->has_open_job()) return selected;
+
+  const std::optional<JobSeries> series = read_recorded_series(backend, filesystem);
+  const std::optional<store::PoolInfo> pool =
+      series ? find_state_pool(backend, filesystem, *series) : std::nullopt;
+  if (!pool || (!selector.state_pool_name.empty() && selector.state_pool_name != pool->name)) return selected;
+  JobCounter recorded(backend, *series, filesystem.name);
+  // A copy of the metadata pool in another cluster names an unrelated pool.
+  return recorded.read_number() > 0 ? recorded : selected;
+}
+
+bool JobCounter::has_open_job() const {
+  const uint64_t number = read_number();
+  return number > 0 && !is_final_phase(ControlObject(*store_, get_job_location(number)).read_control().phase);
 }
 
 uint64_t JobCounter::read_number() const {
@@ -91,13 +141,15 @@ engine::JobLocation JobCounter::get_verification_location() const {
   return {object_.pool, object_.name + ".verify"};
 }
 
-RecoveryJob::RecoveryJob(const Backend& backend, uint64_t number, engine::JobLocation location,
-                         engine::Job engine_job)
+RecoveryJob::RecoveryJob(const Backend& backend, JobCounter counter, uint64_t number, engine::Job engine_job)
     : backend_(backend),
+      counter_(std::move(counter)),
       number_(number),
-      location_(std::move(location)),
+      location_(counter_.get_job_location(number)),
       engine_job_(std::move(engine_job)),
-      parameters_(decode_parameters(engine_job_.get_parameters())) {}
+      parameters_(decode_parameters(engine_job_.get_parameters())) {
+  parameters_.filesystem_name = counter_.get_filesystem_name();
+}
 
 std::optional<RecoveryJob> RecoveryJob::find_by_number(const Backend& backend, const JobCounter& counter,
                                                        uint64_t number) {
@@ -105,12 +157,12 @@ std::optional<RecoveryJob> RecoveryJob::find_by_number(const Backend& backend, c
   std::optional<engine::Job> engine_job =
       engine::Job::open_existing(counter.get_store(), location, backend.runtime);
   if (!engine_job) return std::nullopt;
-  RecoveryJob job(backend, number, location, std::move(*engine_job));
+  RecoveryJob job(backend, counter, number, std::move(*engine_job));
   if (!job.engine_job_.is_partly_deleted()) return job;
   try {
     job.delete_state();
   } catch (const store::StoreError& error) {
-    if (error.get_error_number() != EPERM && error.get_error_number() != EACCES) throw;
+    if (!is_permission_error(error)) throw;
   }
   return std::nullopt;
 }
@@ -133,9 +185,8 @@ RecoveryJob RecoveryJob::open(const Backend& backend, const JobSelector& selecto
               ExitCode::kRefused);
 }
 
-RecoveryJob RecoveryJob::create_or_join(const Backend& backend, store::PoolId state_pool,
+RecoveryJob RecoveryJob::create_or_join(const Backend& backend, const JobCounter& counter,
                                         const JobParameters& parameters, uint64_t previous_number) {
-  const JobCounter counter(backend, state_pool, parameters.filesystem_id);
   const uint64_t newest_number = counter.read_number();
   if (newest_number > previous_number) {
     if (std::optional<RecoveryJob> job = find_by_number(backend, counter, newest_number)) return *job;
@@ -144,7 +195,7 @@ RecoveryJob RecoveryJob::create_or_join(const Backend& backend, store::PoolId st
   const uint64_t number = newest_number + 1;
   const engine::JobLocation location = counter.get_job_location(number);
   RecoveryJob job(
-      backend, number, location,
+      backend, counter, number,
       engine::Job::create_or_join(counter.get_store(), location, serialize(parameters), backend.runtime));
   job.get_control_object().create_if_absent();
   counter.raise_number(number);
@@ -156,12 +207,19 @@ RecoveryJob RecoveryJob::create_or_join(const Backend& backend, store::PoolId st
   return job;
 }
 
+std::vector<RecoveryJob> RecoveryJob::list_jobs(const Backend& backend, const JobCounter& counter) {
+  std::vector<RecoveryJob> jobs;
+  for (uint64_t number = counter.read_number(); number > 0; --number) {
+    if (std::optional<RecoveryJob> job = find_by_number(backend, counter, number))
+      jobs.push_back(std::move(*job));
+  }
+  return jobs;
+}
+
 std::vector<uint64_t> RecoveryJob::list_numbers(const Backend& backend, const JobSelector& selector) {
   std::vector<uint64_t> numbers;
-  const std::optional<JobCounter> counter = JobCounter::find(backend, selector);
-  const uint64_t newest_number = counter ? counter->read_number() : 0;
-  for (uint64_t number = 1; number <= newest_number; ++number) {
-    if (find_by_number(backend, *counter, number)) numbers.push_back(number);
+  if (const std::optional<JobCounter> counter = JobCounter::find(backend, selector)) {
+    for (const RecoveryJob& job : list_jobs(backend, *counter)) numbers.insert(numbers.begin(), job.number_);
   }
   return numbers;
 }
@@ -174,7 +232,7 @@ std::optional<uint64_t> RecoveryJob::finish_deletion(const Backend& backend, con
     const auto engine_job = engine::Job::open_existing(counter->get_store(), location, backend.runtime);
     if (!engine_job) continue;
     if (!engine_job->is_partly_deleted()) break;
-    RecoveryJob(backend, number, location, *engine_job).delete_state();
+    RecoveryJob(backend, *counter, number, *engine_job).delete_state();
     return number;
   }
   return std::nullopt;
@@ -185,17 +243,28 @@ std::optional<planner::PlanSummary> RecoveryJob::read_plan_summary() const {
   return bytes ? std::optional(decode_plan_summary(*bytes)) : std::nullopt;
 }
 
+// The keys are read first, because the flag is cleared before a missing key is stored again.
+bool RecoveryJob::holds_interlock() const {
+  return count_interlocked_ranks(get_store(), parameters_.settings) == parameters_.settings.ranks.size() &&
+         get_control_object().read_control().holds_interlock;
+}
+
+bool RecoveryJob::has_mds_run(const store::FilesystemInfo& filesystem) const {
+  if (filesystem.last_failure_id == parameters_.last_failure_id) return false;
+  return !is_failure_only_trimmed(parameters_, filesystem) && !holds_interlock() &&
+         filesystem.last_failure_id != get_control_object().read_control().blocked_failure_id;
+}
+
 std::optional<std::string> RecoveryJob::find_stale_reason(const store::FilesystemInfo& filesystem) const {
   const merge::Settings& settings = parameters_.settings;
   if (!filesystem.up_ranks.empty()) {
     const auto& [rank, holder] = *filesystem.up_ranks.begin();
     return fmt::format("MDS '{}' holds rank {}", holder.daemon_name, rank);
   }
-  if (filesystem.last_failure_id != parameters_.last_failure_id) {
-    return "an MDS has run since the job was created";
-  }
-  if (filesystem.id != parameters_.filesystem_id || filesystem.metadata_pool != settings.metadata_pool ||
-      filesystem.data_pools != settings.data_pools) {
+  if (filesystem.id != parameters_.filesystem_id)
+    return "the MDS map was recreated since the job was created";
+  if (has_mds_run(filesystem)) return "an MDS has run since the job was created";
+  if (filesystem.metadata_pool != settings.metadata_pool || filesystem.data_pools != settings.data_pools) {
     return "the filesystem's pools have changed since the job was created";
   }
   if (!std::includes(settings.ranks.begin(), settings.ranks.end(), filesystem.in_ranks.begin(),
@@ -212,6 +281,14 @@ std::optional<std::string> RecoveryJob::query_stale_reason() const {
   return find_stale_reason(backend_.cluster.get_filesystem(parameters_.filesystem_name));
 }
 
+std::string RecoveryJob::format_options() const {
+  const std::string pool_name = backend_.cluster.get_pool(location_.pool).name;
+  const bool is_default_pool = pool_name == JobSelector{parameters_.filesystem_name}.get_state_pool_name();
+  return fmt::format("{}{}{}", is_default_pool ? "" : " --state-pool " + pool_name,
+                     parameters_.settings.prefer_dentries ? " --prefer-dentries" : "",
+                     parameters_.settings.infer_owners ? " --infer-owners" : "");
+}
+
 bool RecoveryJob::is_newest() const {
   return get_counter().read_number() <= number_ &&
          get_store().read_object({get_control_object().get_object_id()}).exists;
@@ -220,6 +297,26 @@ bool RecoveryJob::is_newest() const {
 void RecoveryJob::delete_state() const {
   engine_job_.delete_job();
   fence_registered_writers(*this, number_);
+  remove_state_pointer_unless([](const RecoveryJob& /*job*/) { return true; });
+}
+
+void RecoveryJob::release_state_pointer() const {
+  remove_state_pointer_unless([](const RecoveryJob& job) {
+    const Control control = job.get_control_object().read_control();
+    return control.phase < Phase::kUndone || control.may_hold_evidence();
+  });
+}
+
+// A job that is created after the listing gives the pointer a new version before it writes.
+void RecoveryJob::remove_state_pointer_unless(
+    const std::function<bool(const RecoveryJob&)>& needs_pointer) const {
+  try {
+    const StatePointer pointer(backend_, parameters_.settings.metadata_pool);
+    if (pointer.get_series() != counter_.get_series()) return;
+    if (std::ranges::none_of(list_jobs(backend_, counter_), needs_pointer)) pointer.remove_object();
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != ENOENT) throw;  // The metadata pool has been deleted.
+  }
 }
 
 planner::PlanSummary decode_plan_summary(std::string_view bytes) {

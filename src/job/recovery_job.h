@@ -11,6 +11,7 @@
 #include "engine/job.h"
 #include "job/backend.h"
 #include "job/control.h"
+#include "job/state_pointer.h"
 #include "merge/settings.h"
 #include "planner/plan.h"
 #include "scan/scan.h"
@@ -27,10 +28,10 @@ constexpr std::string_view kScanTotalsValue = "scan_totals";
 
 struct JobSelector {
   std::string filesystem_name;
-  std::string state_pool_name;  // Empty: "nsrebuild.<filesystem_name>".
+  std::string state_pool_name;  // Empty: the pool that the StatePointer names, or get_state_pool_name().
   uint64_t job_number = 0;      // 0: the latest job.
 
-  std::string get_state_pool_name() const;
+  std::string get_state_pool_name() const;  // The default is "nsrebuild.<filesystem_name>".
 };
 
 // Fixed when the job is created.
@@ -42,13 +43,22 @@ struct JobParameters {
   merge::Settings settings;
   scan::ScanOptions scan_options;
   uint32_t format_version = kJobFormatVersion;
-  NSREBUILD_FIELDS(format_version, filesystem_name, filesystem_id, last_failure_id, settings, scan_options)
+  uint64_t mds_map_epoch = 0;
+  NSREBUILD_FIELDS(format_version, filesystem_name, filesystem_id, last_failure_id, settings, scan_options,
+                   mds_map_epoch)
 };
+
+// Returns nullopt if the state pool of `series` no longer exists.
+std::optional<store::PoolInfo> find_state_pool(const Backend& backend,
+                                               const store::FilesystemInfo& filesystem,
+                                               const JobSeries& series);
 
 // The object in the state pool that holds the number of a filesystem's newest job.
 class JobCounter {
  public:
-  JobCounter(const Backend& backend, store::PoolId state_pool, int64_t filesystem_id);
+  // `filesystem_name` is the current name. It replaces the one that the jobs have stored.
+  JobCounter(const Backend& backend, const JobSeries& series, std::string filesystem_name);
+  // Follows the StatePointer, unless `selector` names another pool or leads to a job that has not ended.
   // Returns nullopt if the state pool does not exist. Throws Error(kRefused) if the filesystem does not.
   static std::optional<JobCounter> find(const Backend& backend, const JobSelector& selector);
 
@@ -61,12 +71,17 @@ class JobCounter {
   engine::JobLocation get_job_location(uint64_t number) const;
   engine::JobLocation get_verification_location() const;
   store::ObjectStore& get_store() const { return *store_; }  // Writes only to the state pool.
+  const JobSeries& get_series() const { return series_; }
+  const std::string& get_filesystem_name() const { return filesystem_name_; }
   bool operator==(const JobCounter&) const = default;
 
  private:
   store::ObjectId get_watch_object(uint64_t index) const;
+  bool has_open_job() const;
 
   store::ObjectStore* store_;
+  JobSeries series_;
+  std::string filesystem_name_;
   store::ObjectId object_;
 };
 
@@ -82,8 +97,10 @@ class RecoveryJob {
   // Like find, but throws Error(kRefused) if the job does not exist.
   static RecoveryJob open(const Backend& backend, const JobSelector& selector);
   // Creates the job after `previous_number` (0 if there is no job), or joins it if a concurrent caller has.
-  static RecoveryJob create_or_join(const Backend& backend, store::PoolId state_pool,
+  static RecoveryJob create_or_join(const Backend& backend, const JobCounter& counter,
                                     const JobParameters& parameters, uint64_t previous_number);
+  // The existing jobs of `counter`, newest first.
+  static std::vector<RecoveryJob> list_jobs(const Backend& backend, const JobCounter& counter);
   // The numbers of the filesystem's existing jobs, ascending.
   static std::vector<uint64_t> list_numbers(const Backend& backend, const JobSelector& selector);
   // If the selected job is partly deleted, finishes that and returns its number.
@@ -98,26 +115,40 @@ class RecoveryJob {
   // Its open_datasets() reads planner::kPlanDatasets, if it is called after the plan is committed.
   const engine::Job& get_engine_job() const { return engine_job_; }
   ControlObject get_control_object() const { return {get_store(), location_}; }
-  JobCounter get_counter() const { return {backend_, location_.pool, parameters_.filesystem_id}; }
+  const JobCounter& get_counter() const { return counter_; }
   // Whether the job still exists, and no later job has been created.
   bool is_newest() const;
 
   // Returns nullopt until the plan is committed.
   std::optional<planner::PlanSummary> read_plan_summary() const;
 
+  // Whether every rank still has the interlock that this job stored before any MDS ran.
+  bool holds_interlock() const;
+  // Whether an MDS that the interlock did not stop has failed or stopped since the job was created.
+  bool has_mds_run(const store::FilesystemInfo& filesystem) const;
   // Returns why the job's evidence no longer describes `filesystem`: an MDS holds or has held a rank since
   // the job was created, or the pools or ranks differ. Returns nullopt if it still does.
   std::optional<std::string> find_stale_reason(const store::FilesystemInfo& filesystem) const;
   // The same, for the filesystem's current MDS map.
   std::optional<std::string> query_stale_reason() const;
 
-  // Deletes all of the job's objects. An interrupted deletion can be repeated.
+  // Returns the options with which a later job repeats this one, each after a space.
+  std::string format_options() const;
+
+  // Deletes all of the job's objects, and the StatePointer with the last job of the series. An interrupted
+  // deletion can be repeated.
   void delete_state() const;
+  // Removes the StatePointer if no job of the series has left a write in the filesystem, or may still make
+  // one.
+  void release_state_pointer() const;
 
  private:
-  RecoveryJob(const Backend& backend, uint64_t number, engine::JobLocation location, engine::Job engine_job);
+  RecoveryJob(const Backend& backend, JobCounter counter, uint64_t number, engine::Job engine_job);
+
+  void remove_state_pointer_unless(const std::function<bool(const RecoveryJob&)>& needs_pointer) const;
 
   Backend backend_;
+  JobCounter counter_;
   uint64_t number_;
   engine::JobLocation location_;
   engine::Job engine_job_;

@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kShardCount = 64;
 // An address includes the nonce of one client instance, so the entry never affects another client.
 constexpr std::chrono::seconds kBlocklistDuration = std::chrono::hours(24 * 365 * 10);
+constexpr char kBlocklistedKeyPrefix[] = "blocklisted/";  // In the control object.
 
 struct WriterEntry {
   uint64_t job_number = 0;
@@ -20,7 +21,7 @@ struct WriterEntry {
 
 store::ObjectId get_shard_object(const RecoveryJob& job, uint64_t index) {
   return {job.get_location().pool, "",
-          fmt::format("fs{}.writers{}", job.get_parameters().filesystem_id, index)};
+          fmt::format("fs{}.writers{}", job.get_counter().get_series().filesystem_id, index)};
 }
 
 }  // namespace
@@ -64,13 +65,25 @@ void fence_registered_writers(const RecoveryJob& job, uint64_t last_job_number) 
   if (!addresses.empty()) {
     spdlog::info("blocklisting the nsrebuild processes that were interrupted during a write: {}",
                  fmt::join(addresses, ", "));
-    blocklist_writers(cluster, std::vector(addresses.begin(), addresses.end()));
+    blocklist_writers(job, std::vector(addresses.begin(), addresses.end()));
   }
   if (!removals.empty()) job.get_store().write_batch(removals);
 }
 
-void blocklist_writers(store::Cluster& cluster, std::span<const std::string> addresses) {
-  cluster.blocklist_addresses(addresses, kBlocklistDuration);
+void blocklist_writers(const RecoveryJob& job, std::span<const std::string> addresses) {
+  job.get_backend().cluster.blocklist_addresses(addresses, kBlocklistDuration);
+  store::WriteRequest request{.object = job.get_control_object().get_object_id(), .require_exists = true};
+  for (const std::string& address : addresses) request.set_omap[kBlocklistedKeyPrefix + address];
+  job.get_store().write_object(request);
+}
+
+std::set<std::string> read_blocklisted_writers(const RecoveryJob& job) {
+  std::set<std::string> addresses;
+  store::for_each_omap_entry(job.get_store(), job.get_control_object().get_object_id(), kBlocklistedKeyPrefix,
+                             [&](const std::string& key, const std::string& /*value*/) {
+                               addresses.insert(key.substr(std::size(kBlocklistedKeyPrefix) - 1));
+                             });
+  return addresses;
 }
 
 }  // namespace nsrebuild::job

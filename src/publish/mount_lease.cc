@@ -12,10 +12,9 @@ namespace {
 constexpr std::chrono::milliseconds kHolderPollInterval{200};
 
 // Blocklists `holder`, and then frees the lease if `holder` still has it.
-void evict_holder(const job::ControlObject& control_object, store::Cluster& cluster,
-                  const job::MountHolder& holder) {
-  job::blocklist_writers(cluster, holder.client_addresses);
-  control_object.update_control([&](job::Control& control) {
+void evict_holder(const job::RecoveryJob& job, const job::MountHolder& holder) {
+  job::blocklist_writers(job, holder.client_addresses);
+  job.get_control_object().update_control([&](job::Control& control) {
     if (control.mount && control.mount->lease_id == holder.lease_id) control.mount.reset();
   });
 }
@@ -32,7 +31,7 @@ void wait_for_expiry(const job::RecoveryJob& job, const job::MountHolder& holder
       throw Error(fmt::format("a mount on host '{}' holds the write lease", holder.host), ExitCode::kRefused);
     }
   }
-  evict_holder(job.get_control_object(), backend.cluster, holder);
+  evict_holder(job, holder);
 }
 
 void require_holder(const job::Control& control, uint64_t lease_id) {
@@ -70,11 +69,12 @@ bool MountLease::renew() {
 }
 
 void MountLease::record_client_writes() {
+  if (const job::WriteCheck& check = job_.get_backend().check_mount_write) check(job_);
   job_.get_control_object().update_control([&](job::Control& control) {
     require_holder(control, lease_id_);
     control.has_client_writes = true;
   });
-  set_mds_interlock(writer_);
+  hold_mds_interlock(writer_);
 }
 
 void MountLease::release() {
@@ -88,10 +88,8 @@ store::WriteRequest MountLease::make_guarded_write() const {
   return job_.get_control_object().make_lease_guarded_write(lease_id_);
 }
 
-void revoke_mount_lease(const job::ControlObject& control_object, store::Cluster& cluster) {
-  if (const std::optional<job::MountHolder> holder = control_object.read_control().mount) {
-    evict_holder(control_object, cluster, *holder);
-  }
+void revoke_mount_lease(const job::RecoveryJob& job) {
+  if (const auto holder = job.get_control_object().read_control().mount) evict_holder(job, *holder);
 }
 
 }  // namespace nsrebuild::publish

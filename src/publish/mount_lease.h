@@ -44,6 +44,6 @@ class MountLease {
 };
 
 // Blocklists the holder, if there is one, and frees the lease.
-void revoke_mount_lease(const job::ControlObject& control_object, store::Cluster& cluster);
+void revoke_mount_lease(const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::publish

@@ -127,7 +127,9 @@ void list_dentry_changes(engine::TaskContext& context) {
 void add_dentry_change(DentryChange change, Move& move) {
   move.lacks_backtrace |= change.kind == DentryChange::kNewBacktrace;
   if (change.kind == DentryChange::kRemoval) {
+    if (move.source && change.version == move.source_version) move.tied_sources.push_back(change.position);
     if (move.source && change.version <= move.source_version) return;
+    move.tied_sources.clear();
     move.source = change.position;
     move.source_version = change.version;
   }
@@ -196,7 +198,9 @@ bool is_move_unfinished(const Move& move, store::PoolId metadata_pool, const pla
     const auto stored = value != nullptr ? identify_dentry(position, *value) : std::nullopt;
     return stored && stored->identity == identity && stored->version >= move.source_version;
   };
-  if (holds_dentry(move.target) || (move.source && holds_dentry(*move.source))) return false;
+  if (holds_dentry(move.target)) return false;
+  if (move.source && holds_dentry(*move.source) && std::ranges::all_of(move.tied_sources, holds_dentry))
+    return false;
   // Such a dentry has no version. If its target was written, a client has removed it since.
   return !move.prior_target_header ||
          move.prior_target_header ==
@@ -270,6 +274,7 @@ void for_each_unfinished_move(store::ObjectReader& reader, store::PoolId metadat
     for (const Move& move : batch) {
       request_position(move.target);
       if (move.source) request_position(*move.source);
+      std::ranges::for_each(move.tied_sources, request_position);
     }
     reads.execute(reader);
     for (const Move& move : std::exchange(batch, {})) {

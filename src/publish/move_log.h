@@ -26,7 +26,11 @@ struct Move {
   bool lacks_backtrace = false;  // The inode had no backtrace before the plan.
   // Set for remote and snapshot dentries, which move only between the fragments of one directory.
   std::optional<std::string> prior_target_header;
-  NSREBUILD_FIELDS(source, source_version, target, planned_dentry, lacks_backtrace, prior_target_header)
+  // Further primary head dentries with source_version. Without `source`, one of them would win.
+  std::vector<DentryPosition> tied_sources;
+  static constexpr size_t kRequiredFieldCount = 6;
+  NSREBUILD_FIELDS(source, source_version, target, planned_dentry, lacks_backtrace, prior_target_header,
+                   tied_sources)
 };
 
 // Whether `move` puts an inode with a former name, but with no backtrace, into lost+found. Its journal record

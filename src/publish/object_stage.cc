@@ -1,7 +1,11 @@
 #include "publish/object_stage.h"
 
+#include <absl/algorithm/container.h>
+#include <xxhash.h>
+
 #include <algorithm>
 
+#include "job/interlock_keys.h"
 #include "publish/object_claim.h"
 
 namespace nsrebuild::publish {
@@ -40,6 +44,8 @@ class ObjectTask {
         batch.push_back(deserialize<ObjectChange>(cursor->get_payload()));
       }
       if (stage_.scope != ObjectScope::kAll) remove_out_of_scope(batch);
+      if (stage_.dataset == kSystemChangesDataset && stage_.mode != WriteMode::kInvalidate)
+        remove_session_maps(batch);
       write_changes(writer_, batch, stage_.mode,
                     [this](std::span<const ObjectChange* const> changes) { return read_claims(changes); });
       context_.add_counter("objects", std::count_if(batch.begin(), batch.end(), [](const auto& change) {
@@ -77,6 +83,12 @@ class ObjectTask {
     });
   }
 
+  void remove_session_maps(std::vector<ObjectChange>& batch) const {
+    const std::vector<store::ObjectId> objects = job::list_session_maps(job_.get_parameters().settings);
+    std::erase_if(batch,
+                  [&](const ObjectChange& change) { return absl::c_linear_search(objects, change.object); });
+  }
+
   void check_precondition(const job::Control& control) {
     if (stage_.mode != WriteMode::kInvalidate) fence_.confirm_fence(kMaxFenceAge);
     context_.get_store().read_batch({});  // Throws engine::Interrupted if the attempt is cancelled.
@@ -98,6 +110,10 @@ class ObjectTask {
 };
 
 }  // namespace
+
+uint64_t get_system_object_key(std::string_view object_name) {
+  return XXH3_64bits(object_name.data(), object_name.size());
+}
 
 bool is_log_object(const store::ObjectId& object) {
   return cephfs::parse_object_name(object.name).has_value();

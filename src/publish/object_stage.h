@@ -14,6 +14,8 @@ namespace nsrebuild::publish {
 // ObjectChange: the journals, purge queues and tables. It is sealed with the plan.
 constexpr std::string_view kSystemChangesDataset = "plan_system_objects";
 
+uint64_t get_system_object_key(std::string_view object_name);
+
 // Whether an object of kSystemChangesDataset belongs to a journal, its pointer or a purge queue.
 bool is_log_object(const store::ObjectId& object);
 
@@ -27,7 +29,7 @@ enum class ObjectScope : uint8_t {
 };
 
 struct ObjectStage {
-  std::string dataset;
+  std::string dataset;  // Only WriteMode::kInvalidate includes the session maps: see publish/mds_interlock.h.
   WriteMode mode = WriteMode::kApply;
   job::Phase required_phase = job::Phase::kPublishing;  // The gate is closed in every other phase.
   ObjectScope scope = ObjectScope::kAll;

@@ -5,6 +5,7 @@
 
 #include "base/path.h"
 #include "publish/commit_table.h"
+#include "publish/mds_interlock.h"
 #include "publish/move_log.h"
 #include "publish/object_stage.h"
 #include "publish/selection.h"
@@ -160,7 +161,8 @@ void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::F
 }
 
 Publication publish_directories(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                const std::optional<std::string>& subtree_path) {
+                                const std::optional<std::string>& subtree_path,
+                                const job::WriteCheck& check_first_write) {
   const std::vector<job::CommitBand> bands = check_plan(coordinator);
   write_move_log(coordinator, job, kPhase);
   std::optional<Subtree> subtree;
@@ -170,6 +172,7 @@ Publication publish_directories(engine::Coordinator& coordinator, const job::Rec
     subtree = {*subtree_path, find_top_ancestor(coordinator, stage_suffix, *subtree_path)};
   }
 
+  check_first_write(job);
   job::enforce_fence(coordinator, job);
   job::ControlObject(coordinator.get_store(), job.get_location()).update_control([&](job::Control& control) {
     job::require_phase(control, job::Phase::kPlanning, job::Phase::kPublishing);
@@ -177,6 +180,7 @@ Publication publish_directories(engine::Coordinator& coordinator, const job::Rec
     control.has_started_publication = true;
     control.commit_bands = bands;
   });
+  hold_mds_interlock(job::make_driver_writer(coordinator, job, job::Phase::kPublishing));
   run_object_stage(coordinator, "write_objects" + stage_suffix, kPhase,
                    {.dataset = std::string(planner::kObjectChangesDataset),
                     .scope = subtree_path ? ObjectScope::kSubtree : ObjectScope::kDirectories,

@@ -23,8 +23,9 @@ struct Publication {
 };
 
 // Publishes all planned directories, or those that must be published to lift the fence on `subtree_path`.
-// Requires a committed plan.
+// Requires a committed plan. Calls `check_first_write` once the plan has proved readable.
 Publication publish_directories(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                const std::optional<std::string>& subtree_path);
+                                const std::optional<std::string>& subtree_path,
+                                const job::WriteCheck& check_first_write);
 
 }  // namespace nsrebuild::publish

@@ -5,6 +5,7 @@
 
 #include "engine/run.h"
 #include "mount/write_log.h"
+#include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
 #include "publish/move_log.h"
 #include "publish/object_stage.h"
@@ -74,6 +75,7 @@ void complete_partial_writes(const job::RecoveryJob& job, const job::Control& co
                     job.get_number(), filesystem.name),
         ExitCode::kRefused);
   });
+  if (job.get_parameters().format_version < 3) publish::set_mds_interlock(writer);
   if (control.has_client_writes)
     mount::replay_write_log(writer, job.find_stale_reason(filesystem) && may_have_served_clients(job));
   if (control.has_complete_tree) complete_log_reset(writer);
@@ -97,7 +99,7 @@ job::Control mark_abandoned(const job::RecoveryJob& job, Phase observed_phase) {
     }
     current.interrupt_repair(current.has_writes() ? Phase::kAbandoned : Phase::kRetired);
   });
-  publish::revoke_mount_lease(job.get_control_object(), job.get_backend().cluster);
+  publish::revoke_mount_lease(job);
   return control;
 }
 
@@ -123,6 +125,7 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
   const bool may_write = job.is_newest();
   if (may_write && !keep_reason) {
     spdlog::info("job {} is abandoned, and its writes are rolled back", job.get_number());
+    job::enforce_fence(coordinator, job);
     restore_planned_objects(coordinator, job, "roll_back", publish::WriteMode::kRollBack, Phase::kAbandoned);
   } else if (may_write) {
     spdlog::warn(

@@ -137,10 +137,12 @@ void serve_jobs(const job::Backend& backend, const job::JobSelector& selector,
       kPoolPollIntervalPerOsd * backend.cluster.count_up_osds(), kMinPoolPollInterval, kMaxPoolPollInterval);
   spdlog::info("agent on host '{}' is ready for jobs of filesystem '{}'", options.host,
                selector.filesystem_name);
+  // An agent's key may not permit the pool that the job::StatePointer names.
+  const job::JobSelector own_pool_selector{selector.filesystem_name, selector.get_state_pool_name()};
   while (!options.should_stop()) {
     try {
       if (backend.cluster.has_pool(selector.get_state_pool_name()))
-        serve_state_pool(backend, selector, options);
+        serve_state_pool(backend, own_pool_selector, options);
     } catch (const store::StoreError& error) {
       if (is_permanent(error)) throw;
       spdlog::warn("{}; retrying", error.what());

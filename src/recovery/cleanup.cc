@@ -5,6 +5,7 @@
 #include "publish/mount_lease.h"
 #include "recovery/inherited_evidence.h"
 #include "recovery/rank_registration.h"
+#include "recovery/read_only_rank.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -46,13 +47,24 @@ void release_job(job::Control& control) {
   control.holds_evidence = false;
 }
 
+// The engine refuses a request while another one has a live coordinator. No agent has this build id.
+void require_no_running_request(const job::RecoveryJob& job, const engine::WorkerOptions& worker) {
+  const job::Control control = job.get_control_object().read_control();
+  if (control.has_writes() || control.phase != Phase::kPlanning) return;
+  if (job.get_engine_job().get_status().state != engine::RequestState::kRunning) return;
+  const engine::Program program{.driver = [](engine::Coordinator&, std::string_view) { return ""; },
+                                .build_id = "cleanup"};
+  job.get_engine_job().run_request(program, "cleanup", worker);
+}
+
 // Afterwards the job writes nothing, and no other job reads it.
 void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
   const job::ControlObject control_object = job.get_control_object();
   const bool is_stale = job.query_stale_reason().has_value();
   const bool is_superseded = has_finished_successor(job);
   const job::Control checked = control_object.update_control([&](job::Control& control) {
-    if (control.phase == Phase::kActivating && RankRegistration::is_pending(job)) {
+    if (control.phase == Phase::kActivating &&
+        (RankRegistration::is_pending(job) || is_root_rank_read_only(job))) {
       throw Error(fmt::format("job {} has not registered all ranks that the MDS map lacked; finish it with "
                               "`nsrebuild recover`",
                               job.get_number()),
@@ -76,9 +88,10 @@ void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
 
 }  // namespace
 
-void clean_up_job(const job::RecoveryJob& job, bool discards_audit_log) {
+void clean_up_job(const job::RecoveryJob& job, bool discards_audit_log, const engine::WorkerOptions& worker) {
+  require_no_running_request(job, worker);
   prepare_deletion(job, discards_audit_log);
-  publish::revoke_mount_lease(job.get_control_object(), job.get_backend().cluster);
+  publish::revoke_mount_lease(job);
   job.delete_state();
 }
 

@@ -1,26 +1,41 @@
 #include "recovery/fence.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cerrno>
 
 #include "job/fence_check.h"
+#include "recovery/ambiguous_clients.h"
 #include "scan/client_survey.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
 constexpr char kClientFenceValue[] = "client_fence";
+constexpr char kIdWatermarksValue[] = "id_watermarks";
 
 ClientFence decode_client_fence(const std::optional<std::string>& value) {
   return value ? deserialize<ClientFence>(*value) : ClientFence{};
 }
 
-std::vector<store::MonitorSession> query_sessions(const job::RecoveryJob& job,
-                                                  spdlog::level::level_enum level) {
+// Omits the sessions that are known to have begun after the failure. If this client may not list the
+// sessions, it notes that in `fence`.
+std::vector<store::MonitorSession> query_sessions(engine::Coordinator& coordinator,
+                                                  const job::RecoveryJob& job,
+                                                  spdlog::level::level_enum level, ClientFence& fence) {
+  store::Cluster& cluster = job.get_backend().cluster;
+  const store::FilesystemInfo filesystem = job::require_not_stale(job);
   try {
-    return job.get_backend().cluster.list_possible_clients(job::require_not_stale(job));
+    const auto watermarks = deserialize<store::IdWatermarks>(coordinator.memoize_value(
+        kIdWatermarksValue, [&] { return serialize(cluster.query_id_watermarks(filesystem)); }));
+    std::vector<store::MonitorSession> sessions = cluster.list_possible_clients(filesystem);
+    std::erase_if(sessions, [&](const store::MonitorSession& session) {
+      const auto watermark = watermarks.find(session.allocating_monitor);
+      return watermark != watermarks.end() && session.client.global_id > watermark->second;
+    });
+    return sessions;
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != EPERM) throw;
     spdlog::log(
@@ -28,19 +43,22 @@ std::vector<store::MonitorSession> query_sessions(const job::RecoveryJob& job,
         "connected clients whose address no record has are neither blocklisted nor listed: that needs the "
         "capability mon 'allow command sessions' ({})",
         error.what());
+    if (fence.has_lost_records && fence.unlisted_reason.empty())
+      fence.unlisted_reason = "session records are lost, and this key lacks mon 'allow command sessions'";
     return {};
   }
 }
 
 // Sets the pending and the ambiguous clients. `is_former_client` judges a session whose address `recorded`
-// lacks.
-void classify_clients(const scan::RecordedClients& recorded,
+// lacks. An ambiguous client that has disconnected stays ambiguous: it may only be cut off.
+void classify_clients(const job::RecoveryJob& job, const scan::RecordedClients& recorded,
                       const std::vector<store::MonitorSession>& sessions,
                       const std::function<bool(const store::MonitorSession&)>& is_former_client,
                       ClientFence& fence) {
   std::map<std::string, store::ClientInstance> former;
   std::map<std::string, store::ClientInstance> ambiguous;
   for (const store::ClientInstance& client : fence.pending) former[client.address] = client;
+  for (const store::ClientInstance& client : fence.ambiguous) ambiguous[client.address] = client;
   for (const auto& [id, addresses] : recorded) {
     for (const std::string& address : addresses)
       former.try_emplace(address, store::ClientInstance{id, address});
@@ -49,6 +67,8 @@ void classify_clients(const scan::RecordedClients& recorded,
     const bool is_former = former.contains(session.client.address) || is_former_client(session);
     (is_former ? former : ambiguous)[session.client.address] = session.client;
   }
+  if (read_client_answer(job) == ClientAnswer::kBlocklist) former.merge(ambiguous);
+  for (const auto& [address, client] : former) ambiguous.erase(address);
   for (const store::ClientInstance& client : fence.blocklisted) {
     former.erase(client.address);
     ambiguous.erase(client.address);
@@ -78,7 +98,38 @@ void blocklist_pending_clients(engine::Coordinator& coordinator, const job::Reco
   coordinator.set_value(kClientFenceValue, serialize(fence));
 }
 
+// A replaced job may have reset the journals and session maps, after which the records look complete.
+void inherit_lost_records(const job::RecoveryJob& job, ClientFence& fence) {
+  for (const job::RecoveryJob& earlier : job::RecoveryJob::list_jobs(job.get_backend(), job.get_counter())) {
+    if (earlier.get_number() >= job.get_number()) continue;
+    if (has_served_clients(earlier, job)) return;
+    if (!earlier.get_control_object().read_control().has_writes()) continue;
+    const ClientFence earlier_fence = read_client_fence(earlier);
+    fence.has_lost_records |= earlier_fence.has_lost_records;
+    if (fence.unlisted_reason.empty()) fence.unlisted_reason = earlier_fence.unlisted_reason;
+  }
+}
+
+// A record may name a client only by its global id, which cannot be blocklisted.
+std::string describe_client_without_address(const scan::RecordedClients& recorded, const ClientFence& fence) {
+  for (const auto& [id, addresses] : recorded) {
+    if (addresses.empty() && std::ranges::count(fence.pending, id, &store::ClientInstance::global_id) == 0)
+      return fmt::format("no record has the address of the former client.{}", id);
+  }
+  return "";
+}
+
 }  // namespace
+
+// Earlier formats do not record has_reopened.
+bool has_served_clients(const job::RecoveryJob& earlier, const job::RecoveryJob& job) {
+  const job::Control control = earlier.get_control_object().read_control();
+  const uint64_t failure_id = job.get_parameters().last_failure_id;
+  const bool has_reopened = control.phase == job::Phase::kFinished &&
+                            (control.has_reopened || earlier.get_parameters().format_version < 3);
+  return has_reopened && failure_id != earlier.get_parameters().last_failure_id &&
+         failure_id != control.blocked_failure_id;
+}
 
 ClientFence read_client_fence(const job::RecoveryJob& job) {
   return decode_client_fence(job.get_engine_job().get_value(kClientFenceValue));
@@ -96,15 +147,25 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
   ClientFence fence = decode_client_fence(coordinator.get_value(kClientFenceValue));
   if (fence.is_enforced) return;
   store::Cluster& cluster = job.get_backend().cluster;
-  const scan::RecordedClients recorded =
+  const scan::ClientSurvey survey =
       scan::survey_recorded_clients(coordinator, cluster, job.get_parameters().settings);
+  const scan::RecordedClients& recorded = survey.clients;
+  fence.has_lost_records = survey.has_lost_records;
+  fence.unlisted_reason = survey.lost_session_map
+                              ? fmt::format("the session map of rank {} is lost", *survey.lost_session_map)
+                              : "";
+  inherit_lost_records(job, fence);
   // Global ids start again in a rebuilt monitor store.
   const bool are_ids_current = !job::require_not_stale(job).is_recreated;
   const auto is_former_client = [&](const store::MonitorSession& session) {
     const auto record = recorded.find(session.client.global_id);
-    return session.is_confined || (are_ids_current && record != recorded.end() && record->second.empty());
+    return (fence.has_lost_records && session.is_confined) ||
+           (are_ids_current && record != recorded.end() && record->second.empty());
   };
-  classify_clients(recorded, query_sessions(job, spdlog::level::warn), is_former_client, fence);
+  classify_clients(job, recorded, query_sessions(coordinator, job, spdlog::level::warn, fence),
+                   is_former_client, fence);
+  if (fence.has_lost_records && fence.unlisted_reason.empty())
+    fence.unlisted_reason = describe_client_without_address(recorded, fence);
   fence.manager_id = cluster.query_active_manager();
   coordinator.set_value(kClientFenceValue, serialize(fence));
 }
@@ -132,7 +193,16 @@ void fence_scanned_writers(engine::Coordinator& coordinator, const job::Recovery
                          [&](uint64_t, std::string_view) { is_found = true; });
     return is_found;
   };
-  classify_clients({}, query_sessions(job, spdlog::level::debug), is_writer, fence);
+  classify_clients(job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence), is_writer, fence);
+  blocklist_pending_clients(coordinator, job, fence);
+}
+
+void blocklist_ambiguous_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  ClientFence fence = decode_client_fence(coordinator.get_value(kClientFenceValue));
+  if (!fence.has_lost_records && read_client_answer(job) != ClientAnswer::kBlocklist) return;
+  classify_clients(
+      job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence),
+      [](const store::MonitorSession& /*session*/) { return false; }, fence);
   blocklist_pending_clients(coordinator, job, fence);
 }
 

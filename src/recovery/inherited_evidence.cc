@@ -65,6 +65,8 @@ void scan_unfinished_moves(engine::TaskContext& context) {
       if (dentry.is_primary()) writer.write_record(inode, merge::SnapshotReference{});
     } else if (inode != 0) {
       const bool is_lost = publish::is_lost_without_backtrace(move);
+      // A tied source that remains is no newer copy.
+      const uint64_t outdating_version = move.source_version + (move.tied_sources.empty() ? 0 : 1);
       write_inherited_dentry(
           context, inode,
           {.kind = InheritedDentry::kMoved,
@@ -72,7 +74,7 @@ void scan_unfinished_moves(engine::TaskContext& context) {
            .name = std::string(key.name),
            .version = dentry.is_primary() ? dentry.store.inode.version
                                           : read_next_fnode_version(context.get_store(), pool, move),
-           .source_version = is_lost ? dentry.store.inode.version : move.source_version,
+           .source_version = is_lost ? dentry.store.inode.version : outdating_version,
            .proves_existence = is_lost || (move.source && move.lacks_backtrace),
            .encoded_dentry = move.planned_dentry,
            .job_number = task.job_number});

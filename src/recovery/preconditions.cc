@@ -41,7 +41,8 @@ void require_stopped(const store::FilesystemInfo& filesystem) {
         "`ceph fs fail {}` (Ceph 18 also needs --yes-i-really-mean-it if an MDS has a health warning)",
         holder.daemon_name, rank, filesystem.name, holder.state, filesystem.name));
   }
-  if (filesystem.in_ranks.empty()) {
+  // After a clean stop, the next MDS resumes the stopped rank 0.
+  if (filesystem.count_registered_ranks() == 0) {
     refuse(fmt::format(
         "filesystem '{0}' has no ranks, so its first MDS would overwrite the root directory; "
         "run `ceph fs reset {0} --yes-i-really-mean-it` and `ceph fs fail {0}` with no MDS running",

@@ -24,7 +24,7 @@ auto require_capability(const std::string& capability, const Action& action) {
 
 std::string format_pool_capability(const std::string& pool_name);
 
-// Refuses if an MDS holds a rank of `filesystem`, or it has no ranks.
+// Refuses if an MDS holds a rank of `filesystem`, or it has never had one.
 void require_stopped(const store::FilesystemInfo& filesystem);
 
 void require_no_cache_tier(const store::PoolInfo& pool);

@@ -3,8 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
-#include "job/fence_check.h"
-#include "recovery/outside_writes.h"
+#include "recovery/job_preconditions.h"
 #include "report/path_lookup.h"
 
 namespace nsrebuild::recovery {
@@ -32,11 +31,7 @@ job::RecoveryJob open_job_for_publication(const job::Backend& backend, const job
                             job.get_number(), job::get_phase_name(phase)),
                 ExitCode::kRefused);
   }
-  if (phase < job::Phase::kActivating) {
-    job::require_not_stale(job);
-    job::require_current_format(job);
-  }
-  if (const auto reason = read_outside_write(job)) job::throw_stale_job(job, *reason);
+  require_preconditions(job, Action::kInspect);
   if (request.kind == RequestKind::kPublishSubtree) require_repaired_path(job, request.subtree_path);
   return job;
 }

@@ -5,6 +5,8 @@
 
 #include "cephfs/dirfrag.h"
 #include "cephfs/inode_table.h"
+#include "engine/failure.h"
+#include "recovery/job_preconditions.h"
 #include "recovery/preconditions.h"
 
 namespace nsrebuild::recovery {
@@ -32,22 +34,44 @@ store::ReadRequest make_mdsdir_request(const job::RecoveryJob& job, store::Rank 
           .omap_range = store::OmapRange{}};
 }
 
+// Returns a sentence for the operator.
+std::string stop_filesystem(store::Cluster& cluster, const std::string& name) {
+  try {
+    cluster.fail_filesystem(name);
+    return "The filesystem is failed again";
+  } catch (const store::StoreError& error) {
+    return fmt::format("Run `ceph fs fail {}` at once ({})", name, error.what());
+  }
+}
+
 }  // namespace
+
+void require_max_mds_command(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
+  if (filesystem.count_registered_ranks() >= count_required_ranks(job)) return;
+  try {
+    require_capability(kMonitorCapability,
+                       [&] { job.get_backend().cluster.probe_max_mds_command(filesystem.name); });
+  } catch (const store::StoreError& error) {
+    if (engine::is_transient(error)) throw;
+    throw Error(fmt::format("cannot register the ranks that the MDS map lacks: {}", error.what()),
+                ExitCode::kRefused);
+  }
+}
 
 // A rank that has lost all of its own objects is still known from its inode numbers. A number beyond a rank
 // without any is corrupt.
 store::Rank count_required_ranks(const job::RecoveryJob& job) {
-  const planner::PlanSummary summary = job.read_plan_summary().value();
+  const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
+  if (!summary) return static_cast<store::Rank>(job.get_parameters().settings.ranks.size());
   store::Rank rank_count = 0;
-  while (summary.free_inodes.contains(rank_count)) ++rank_count;
+  while (summary->free_inodes.contains(rank_count)) ++rank_count;
   return rank_count;
 }
 
-RankRegistration::RankRegistration(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                   std::function<store::FilesystemInfo()> read_mds_map)
-    : coordinator_(coordinator), job_(job), read_mds_map_(std::move(read_mds_map)) {
+RankRegistration::RankRegistration(engine::Coordinator& coordinator, const job::RecoveryJob& job)
+    : coordinator_(coordinator), job_(job) {
   progress_ = deserialize<Progress>(coordinator.memoize_value(kProgressValue, [&] {
-    const store::FilesystemInfo filesystem = read_mds_map_();
+    const store::FilesystemInfo filesystem = read_mds_map();
     Progress progress{filesystem.count_registered_ranks(), count_required_ranks(job)};
     if (progress.next_rank < progress.end_rank) progress.original_max_mds = std::max(filesystem.max_mds, 1);
     return serialize(progress);
@@ -62,7 +86,7 @@ bool RankRegistration::is_pending(const job::RecoveryJob& job) {
 
 void RankRegistration::limit_max_mds() {
   if (progress_.next_rank >= progress_.end_rank) return;
-  const store::FilesystemInfo filesystem = read_mds_map_();
+  const store::FilesystemInfo filesystem = read_mds_map();
   set_max_mds(filesystem, std::clamp(filesystem.max_mds, 1, progress_.next_rank));
 }
 
@@ -92,18 +116,30 @@ void RankRegistration::require_no_allocation() const {
       *progress_.allocating_rank, job_.get_parameters().filesystem_name));
 }
 
+store::FilesystemInfo RankRegistration::read_mds_map() const {
+  return require_preconditions(job_, Action::kAwaitMds);
+}
+
 void RankRegistration::set_max_mds(const store::FilesystemInfo& filesystem, int32_t max_mds) {
   if (filesystem.max_mds == max_mds) return;
   coordinator_.confirm_lease();
-  require_capability(kMonitorCapability,
-                     [&] { job_.get_backend().cluster.set_max_mds(filesystem.name, max_mds); });
+  store::Cluster& cluster = job_.get_backend().cluster;
+  try {
+    cluster.set_max_mds(filesystem.name, max_mds);
+  } catch (const store::StoreError& error) {
+    if (engine::is_transient(error) || progress_.next_rank >= progress_.end_rank) throw;
+    // Clients must not use a rank whose inode table is not restored.
+    coordinator_.confirm_lease();
+    throw Error(fmt::format("cannot register rank {}: {}. {}; remove the cause, and run `nsrebuild recover`",
+                            progress_.next_rank, error.what(), stop_filesystem(cluster, filesystem.name)));
+  }
 }
 
 // A pin to a rank that is not below max_mds has no effect, so max_mds is lowered as soon as `rank` is in. It
 // is raised only if there are enough daemons, so that a command that is killed while it waits leaves it low.
 void RankRegistration::create_and_stop_rank(store::Rank rank) {
   while (true) {
-    const store::FilesystemInfo filesystem = read_mds_map_();
+    const store::FilesystemInfo filesystem = read_mds_map();
     const bool is_registered = filesystem.count_registered_ranks() > rank;
     const bool lacks_daemons =
         !is_registered && std::ssize(filesystem.up_ranks) + filesystem.standby_count <= rank;
@@ -122,7 +158,7 @@ job::FilesystemWriter RankRegistration::make_writer(store::Rank rank) {
   return job::FilesystemWriter(job_, [this, rank](const job::Control& control) {
     coordinator_.confirm_lease();
     job::require_phase(control, job::Phase::kActivating, job::Phase::kActivating);
-    if (!read_mds_map_().stopped_ranks.contains(rank)) {
+    if (!read_mds_map().stopped_ranks.contains(rank)) {
       throw Error(
           fmt::format("rank {} was started before its inode table was restored; repeat the command "
                       "at once, and do not change max_mds until it ends",
@@ -183,9 +219,9 @@ void RankRegistration::restore_stray_versions(store::Rank rank, uint64_t version
 }
 
 void RankRegistration::restore_max_mds(int32_t max_mds) {
-  set_max_mds(read_mds_map_(), max_mds);
+  set_max_mds(read_mds_map(), max_mds);
   while (true) {
-    const store::FilesystemInfo filesystem = read_mds_map_();
+    const store::FilesystemInfo filesystem = read_mds_map();
     const int64_t in_count = std::ssize(filesystem.in_ranks);
     if (filesystem.are_all_ranks_active() && in_count <= filesystem.max_mds &&
         in_count >= std::min(filesystem.max_mds, progress_.end_rank)) {

@@ -13,12 +13,13 @@ namespace nsrebuild::recovery {
 // Returns the number of ranks that the MDS map must have before max_mds may be raised.
 store::Rank count_required_ranks(const job::RecoveryJob& job);
 
+// Throws Error(kRefused) if `filesystem` lacks a rank and the monitors would refuse to change max_mds.
+void require_max_mds_command(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem);
+
 // Used in Phase::kActivating. Its progress is stored in the job, so any coordinator resumes it.
 class RankRegistration {
  public:
-  // `read_mds_map` returns the current MDS map, and throws if the filesystem has failed again.
-  RankRegistration(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                   std::function<store::FilesystemInfo()> read_mds_map);
+  RankRegistration(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
   // Whether the job has begun a registration that has ranks left.
   static bool is_pending(const job::RecoveryJob& job);
@@ -39,6 +40,7 @@ class RankRegistration {
     NSREBUILD_FIELDS(next_rank, end_rank, original_max_mds, allocating_rank)
   };
 
+  store::FilesystemInfo read_mds_map() const;
   void set_max_mds(const store::FilesystemInfo& filesystem, int32_t max_mds);
   void create_and_stop_rank(store::Rank rank);
   job::FilesystemWriter make_writer(store::Rank rank);
@@ -50,7 +52,6 @@ class RankRegistration {
 
   engine::Coordinator& coordinator_;
   const job::RecoveryJob& job_;
-  std::function<store::FilesystemInfo()> read_mds_map_;
   Progress progress_;
 };
 

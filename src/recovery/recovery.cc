@@ -11,11 +11,12 @@
 #include "planner/planner.h"
 #include "publish/publish.h"
 #include "recovery/abandon.h"
+#include "recovery/ambiguous_clients.h"
 #include "recovery/fence.h"
 #include "recovery/inherited_evidence.h"
+#include "recovery/job_preconditions.h"
 #include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
-#include "recovery/rank_registration.h"
 #include "recovery/reopen.h"
 #include "recovery/system_objects.h"
 #include "recovery/truncations.h"
@@ -66,7 +67,8 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
 
 std::string publish_subtree(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                             const std::string& path) {
-  const publish::Publication publication = publish::publish_directories(coordinator, job, path);
+  const publish::Publication publication =
+      publish::publish_directories(coordinator, job, path, require_write_preconditions);
   if (publication.directory_count + publication.ancestor_count == 0) {
     return fmt::format("The plan changes no directory at or below {}.", escape_name(path));
   }
@@ -79,44 +81,29 @@ std::string publish_subtree(engine::Coordinator& coordinator, const job::Recover
   return outcome;
 }
 
-std::string describe_offline_repair(const job::RecoveryJob& job) {
-  std::string outcome = "The filesystem is repaired, and is still not joinable.";
-  const auto filesystem = job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
-  if (filesystem.count_registered_ranks() < count_required_ranks(job)) {
-    outcome +=
-        " Reopen it only with `nsrebuild publish`: its MDS map lacks ranks, which would reuse inode numbers.";
-  }
-  return outcome;
-}
-
 // Runs from its start after every takeover or resume, and skips what `phase` shows to be complete.
 std::string recover_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                const Request& request) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const Phase phase = control.require_phase(Phase::kPlanning, Phase::kFinished).phase;
-  if (phase <= Phase::kRepaired && ignores_predecessors(job)) {
-    throw Error(
-        fmt::format("the plan of job {} may lack inodes that an earlier job holds; run `nsrebuild recover`",
-                    job.get_number()),
-        ExitCode::kRefused);
-  }
-  if (coordinator.get_value(job::kPlanValue)) {
-    if (phase < Phase::kActivating) job::require_current_format(job);
-    require_no_outside_write(coordinator, job);
-  } else {
-    make_plan(coordinator, job);
-  }
+  if (phase < Phase::kFinished) require_preconditions(job, Action::kContinue, &coordinator);
+  if (!coordinator.get_value(job::kPlanValue)) make_plan(coordinator, job);
   if (request.kind == RequestKind::kPlan) return "The plan is committed.";
 
   if (request.kind == RequestKind::kPublishSubtree) {
     if (phase > Phase::kPublishing) return "Every directory is already published.";
     return publish_subtree(coordinator, job, request.subtree_path);
   }
-  if (phase < Phase::kReopening) publish::publish_directories(coordinator, job, std::nullopt);
+  if (phase < Phase::kReopening)
+    publish::publish_directories(coordinator, job, std::nullopt, require_write_preconditions);
 
-  if (phase < Phase::kRepaired) finish_repair(coordinator, job, request.kind == RequestKind::kRepair);
-  if (request.kind == RequestKind::kRepair && phase <= Phase::kRepaired) {
-    return describe_offline_repair(job);
+  if (phase < Phase::kActivating) blocklist_ambiguous_clients(coordinator, job);
+  if (phase < Phase::kRepaired)
+    finish_repair(coordinator, job, request.kind == RequestKind::kRepair || needs_client_answer(job));
+  if (request.kind == RequestKind::kRepair && phase < Phase::kFinished) {
+    if (phase == Phase::kActivating) suspend_activation(coordinator, job);
+    return "The filesystem is repaired, and is still not joinable. No MDS starts until `nsrebuild publish` "
+           "reopens it.";
   }
   if (phase < Phase::kFinished) activate_ranks(coordinator, job);
   return "The filesystem is repaired, and all of its ranks are active.";
@@ -134,8 +121,25 @@ std::string drive_request(engine::Coordinator& coordinator, const job::RecoveryJ
   }
   if (request.kind == RequestKind::kUndo) return undo_job(coordinator, job);
   if (request.kind != RequestKind::kAbandon) return recover_filesystem(coordinator, job, request);
+  require_preconditions(job, Action::kRetire);
   retire_abandoned_job(coordinator, job);
+  job.release_state_pointer();
   return "The job is abandoned.";
+}
+
+// The lease does not guard the control object. So a predecessor that was paused may complete its change of
+// phase after this driver has read the phase, which then starts again, as after a takeover.
+std::string drive_from_current_phase(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                     const Request& request) {
+  for (std::optional<Phase> failed_phase;;) {
+    try {
+      return drive_request(coordinator, job, request);
+    } catch (const Error& error) {
+      if (!job::is_phase_error(error)) throw;
+      const Phase phase = job.get_control_object().read_control().phase;
+      if (std::exchange(failed_phase, phase) == phase) throw;
+    }
+  }
 }
 
 }  // namespace
@@ -158,7 +162,7 @@ engine::Program make_program(const job::RecoveryJob& job) {
   register_abandon_tasks(program.functions);
   register_log_reset_task(program.functions);
   program.driver = [job](engine::Coordinator& coordinator, std::string_view request) {
-    return drive_request(coordinator, job, parse_request(request));
+    return drive_from_current_phase(coordinator, job, parse_request(request));
   };
   return program;
 }

@@ -9,9 +9,11 @@
 #include "publish/object_stage.h"
 #include "recovery/concurrency.h"
 #include "recovery/fence.h"
+#include "recovery/job_preconditions.h"
 #include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
 #include "recovery/rank_registration.h"
+#include "recovery/read_only_rank.h"
 #include "recovery/system_objects.h"
 
 namespace nsrebuild::recovery {
@@ -21,6 +23,8 @@ using job::Phase;
 
 constexpr char kPhase[] = "reopen";
 constexpr std::chrono::milliseconds kRankPollInterval{50};
+// Rank 0 is then taken as damaged, although has_failed_read_only_start.
+constexpr int kMaxReleaseCount = 20;
 
 // Each monitor command waits for a Paxos round of up to a second. Concurrent commands share a round.
 void release_ranks(engine::Coordinator& coordinator, const job::Backend& backend,
@@ -29,7 +33,7 @@ void release_ranks(engine::Coordinator& coordinator, const job::Backend& backend
   for (const store::Rank rank : filesystem.damaged_ranks) {
     commands.emplace_back([&, rank] { backend.cluster.mark_rank_repaired(filesystem.name, rank); });
   }
-  if (!filesystem.joinable)
+  if (!filesystem.joinable || filesystem.max_mds == 0)
     commands.emplace_back([&] { backend.cluster.set_joinable(filesystem.name, true); });
   coordinator.confirm_lease();
   run_concurrently(backend.runtime, commands);
@@ -50,25 +54,16 @@ std::string describe_inactive_ranks(const store::FilesystemInfo& filesystem) {
                      lacks_daemons ? "; start more MDS daemons" : "");
 }
 
-// A rank that is damaged or a filesystem that is not joinable is this job's to release only while no MDS has
-// stopped. Afterwards it is a new failure, or the operator's `ceph fs fail`.
-void throw_if_failed_again(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
-  if (filesystem.last_failure_id == job.get_parameters().last_failure_id) return;
-  if (!filesystem.damaged_ranks.empty()) {
-    throw Error(fmt::format("an MDS marked rank {} damaged after the repair; its log names the cause",
-                            *filesystem.damaged_ranks.begin()));
-  }
-  if (!filesystem.joinable)
-    throw Error("the filesystem was stopped again before all of its ranks were active");
-}
-
 }  // namespace
 
 void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job, bool stays_offline) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
+  require_preconditions(job, Action::kWrite);
   job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kPublishing, Phase::kReopening);
-  publish::revoke_mount_lease(control, job.get_backend().cluster);
+  publish::revoke_mount_lease(job);
+  const job::FilesystemWriter writer = job::make_driver_writer(coordinator, job, Phase::kReopening);
+  publish::hold_mds_interlock(writer);
   publish::run_object_stage(coordinator, "write_statistics", kPhase,
                             {.dataset = std::string(planner::kObjectChangesDataset),
                              .required_phase = Phase::kReopening,
@@ -83,14 +78,9 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
   publish::run_object_stage(
       coordinator, "write_system_objects", kPhase,
       {.dataset = std::string(publish::kSystemChangesDataset), .required_phase = Phase::kReopening});
-  const job::FilesystemWriter writer(job, [&](const job::Control& current) {
-    coordinator.confirm_lease();
-    job::require_phase(current, Phase::kReopening, Phase::kReopening);
-    job::require_not_stale(job);
-  });
   mount::settle_mount_writes(writer, job::require_not_stale(job));
   update_root_journal(coordinator, writer);
-  if (control.read_control().has_client_writes) publish::clear_mds_interlock(writer);
+  publish::reset_session_maps(writer);
   if (stays_offline) record_repaired_pools(coordinator, job);
   job::enforce_fence(coordinator, job);
   control.advance_phase(Phase::kReopening, Phase::kRepaired);
@@ -99,21 +89,27 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
 void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const job::Backend& backend = job.get_backend();
-  control.advance_phase(Phase::kRepaired, Phase::kActivating);
-  RankRegistration registration(coordinator, job, [&] {
-    store::FilesystemInfo filesystem = backend.cluster.get_filesystem(job.get_parameters().filesystem_name);
-    throw_if_failed_again(job, filesystem);
-    return filesystem;
+  require_preconditions(job, Action::kStartMds);
+  control.update_control([](job::Control& current) {
+    job::require_phase(current, Phase::kRepaired, Phase::kActivating);
+    current.phase = Phase::kActivating;
+    current.has_reopened = true;
   });
+  publish::release_mds_interlock(job::FilesystemWriter(job, [&](const job::Control& current) {
+    coordinator.confirm_lease();
+    job::require_phase(current, Phase::kActivating, Phase::kActivating);
+  }));
+  RankRegistration registration(coordinator, job);
   registration.limit_max_mds();
   const bool is_manager_restarting = restart_outdated_manager(job);
+  int release_count = 0;
   for (bool is_first_poll = true;; is_first_poll = false) {
-    const store::FilesystemInfo filesystem =
-        backend.cluster.get_filesystem(job.get_parameters().filesystem_name);
+    const store::FilesystemInfo filesystem = require_preconditions(
+        job, release_count < kMaxReleaseCount ? Action::kAwaitFirstStart : Action::kAwaitMds);
     if (filesystem.are_all_ranks_active()) break;
-    throw_if_failed_again(job, filesystem);
-    if (!filesystem.joinable || !filesystem.damaged_ranks.empty()) {
+    if (!filesystem.joinable || !filesystem.damaged_ranks.empty() || filesystem.max_mds == 0) {
       release_ranks(coordinator, backend, filesystem);
+      ++release_count;
     } else {
       coordinator.wait_with_reason(describe_inactive_ranks(filesystem), kRankPollInterval);
     }
@@ -121,9 +117,16 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
     if (is_first_poll) coordinator.delete_unsealed_datasets();
   }
   registration.register_ranks();
+  make_root_rank_writable(coordinator, job);
   if (is_manager_restarting) wait_for_manager(coordinator, job);
   control.advance_phase(Phase::kActivating, Phase::kFinished);
   registration.require_no_allocation();
+}
+
+void suspend_activation(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  require_preconditions(job, Action::kStayOffline);
+  job::enforce_fence(coordinator, job);
+  publish::hold_mds_interlock(job::make_driver_writer(coordinator, job, Phase::kActivating));
 }
 
 }  // namespace nsrebuild::recovery

@@ -12,4 +12,7 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
 // Lets MDS daemons take the ranks, and waits until all are active. Ends in Phase::kFinished.
 void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
+// Keeps MDS daemons out again after an interrupted activate_ranks. Throws Error(kRefused) if one has started.
+void suspend_activation(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+
 }  // namespace nsrebuild::recovery

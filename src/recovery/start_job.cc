@@ -8,6 +8,7 @@
 
 #include "recovery/abandon.h"
 #include "recovery/inherited_evidence.h"
+#include "recovery/job_preconditions.h"
 #include "recovery/job_scope.h"
 #include "recovery/outside_writes.h"
 #include "recovery/pool_snapshots.h"
@@ -30,19 +31,42 @@ struct PreviousJob {
   std::optional<std::string> stale_reason;
 };
 
-std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobSelector& selector,
+// A rebuilt monitor store gives out the filesystem ids anew, so the jobs in a shared state pool change
+// owners.
+void require_own_job(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
+  const store::PoolId metadata_pool = job.get_parameters().settings.metadata_pool;
+  if (metadata_pool == filesystem.metadata_pool) return;
+  for (const store::FilesystemInfo& other : job.get_backend().cluster.list_filesystems()) {
+    if (other.metadata_pool != metadata_pool) continue;
+    throw Error(
+        fmt::format(
+            "job {} in the state pool is that of filesystem '{}'; name another pool with --state-pool",
+            job.get_number(), other.name),
+        ExitCode::kRefused);
+  }
+}
+
+std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobCounter& counter,
                                              const store::FilesystemInfo& filesystem,
-                                             const engine::WorkerOptions& worker) {
-  const std::optional<job::RecoveryJob> job =
-      require_capability(format_pool_capability(selector.get_state_pool_name()),
-                         [&] { return job::RecoveryJob::find(backend, selector); });
-  if (!job) return std::nullopt;
-  PreviousJob previous{*job, job->get_control_object().read_control().phase};
+                                             const JobOptions& options) {
+  const std::vector<job::RecoveryJob> jobs = job::RecoveryJob::list_jobs(backend, counter);
+  if (jobs.empty()) return std::nullopt;
+  const job::RecoveryJob& job = jobs.front();
+  require_own_job(job, filesystem);
+  PreviousJob previous{job, job.get_control_object().read_control().phase};
   if (job::is_final_phase(previous.phase) ||
       (previous.phase == Phase::kActivating && !filesystem.up_ranks.empty()))
     return previous;
-  previous.stale_reason = job->find_stale_reason(filesystem);
-  if (!previous.stale_reason) previous.stale_reason = find_outside_write(*job, worker);
+  previous.stale_reason = job.find_stale_reason(filesystem);
+  // --restart replaces the job anyway. An outside write then decides only whether a complete repair is kept.
+  if (options.restart && previous.phase != Phase::kRepaired) return previous;
+  try {
+    if (!previous.stale_reason) previous.stale_reason = find_outside_write(job, options.worker);
+  } catch (const Error& error) {
+    // The comparison reads runs of the job, and --restart is the remedy for damaged ones.
+    if (!options.restart || error.get_exit_code() != ExitCode::kFailure) throw;
+    spdlog::warn("{}", error.what());
+  }
   return previous;
 }
 
@@ -51,7 +75,7 @@ void require_resumable(const PreviousJob& previous, const JobOptions& options) {
   const uint64_t number = previous.job.get_number();
   if (previous.phase == Phase::kUndoing) {
     throw Error(fmt::format("job {} is partly undone; `nsrebuild recover --restart` replaces it, or "
-                            "`nsrebuild undo` finishes the undo, or add --restart",
+                            "`nsrebuild undo` finishes the undo",
                             number),
                 ExitCode::kRefused);
   }
@@ -66,6 +90,17 @@ void require_resumable(const PreviousJob& previous, const JobOptions& options) {
   require_option(options.infer_owners, settings.infer_owners, "--infer-owners");
 }
 
+// Two commands that create a job at once get the same one.
+void require_same_options(const job::RecoveryJob& job, const JobOptions& options) {
+  const merge::Settings& settings = job.get_parameters().settings;
+  if (settings.prefer_dentries == options.prefer_dentries && settings.infer_owners == options.infer_owners)
+    return;
+  throw Error(
+      fmt::format("another command has just started job {} with other options; add --restart to replace it",
+                  job.get_number()),
+      ExitCode::kRefused);
+}
+
 void require_space(const Preflight& preflight, const std::string& state_pool_name) {
   if (!preflight.available_bytes || preflight.state_bytes <= *preflight.available_bytes) return;
   throw Error(
@@ -73,6 +108,11 @@ void require_space(const Preflight& preflight, const std::string& state_pool_nam
                   "more space in --state-pool, or add --ignore-space-estimate",
                   state_pool_name),
       ExitCode::kRefused);
+}
+
+void require_not_interrupted(const engine::WorkerOptions& worker) {
+  if (worker.should_stop && worker.should_stop())
+    throw Error("interrupted before the job started; repeat the command", ExitCode::kPaused);
 }
 
 // Any other request fails at its next check of the phase. An agent may just have taken it over from a killed
@@ -100,7 +140,7 @@ void abandon_job(const PreviousJob& previous, const engine::WorkerOptions& worke
     spdlog::warn("job {} is stale and is replaced: {}", job.get_number(), *previous.stale_reason);
   }
   // A complete repair that something else has built on is kept.
-  if (previous.phase == Phase::kActivating || (previous.phase == Phase::kRepaired && previous.stale_reason)) {
+  if (previous.stale_reason && (previous.phase == Phase::kRepaired || previous.phase == Phase::kActivating)) {
     job.get_control_object().advance_phase(Phase::kRepaired, Phase::kFinished);
     return;
   }
@@ -129,7 +169,8 @@ job::JobParameters make_parameters(const job::Backend& backend, const store::Fil
     settings.pool_snap_sequence = std::max(settings.pool_snap_sequence, survey.pool.snap_seq);
   }
   settings.pool_snapshots = survey_pool_snapshots(backend, settings);
-  return {filesystem.name, filesystem.id, filesystem.last_failure_id, settings, options.scan_options};
+  return {filesystem.name,        filesystem.id,   filesystem.last_failure_id, settings, options.scan_options,
+          job::kJobFormatVersion, filesystem.epoch};
 }
 
 }  // namespace
@@ -146,29 +187,50 @@ store::PoolId create_state_pool(const job::Backend& backend, const store::Filesy
 
 job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& selector,
                            const JobOptions& options) {
+  require_not_interrupted(options.worker);
   const store::FilesystemInfo filesystem = require_capability(
       "mon 'allow r'", [&] { return backend.cluster.get_filesystem(selector.filesystem_name); });
+  const std::optional<job::JobCounter> counter =
+      require_capability(format_pool_capability(selector.get_state_pool_name()),
+                         [&] { return job::JobCounter::find(backend, selector); });
+  const std::string state_pool_name = counter
+                                          ? backend.cluster.get_pool(counter->get_series().state_pool).name
+                                          : selector.get_state_pool_name();
   const std::optional<PreviousJob> previous =
-      find_previous_job(backend, selector, filesystem, options.worker);
+      counter ? find_previous_job(backend, *counter, filesystem, options) : std::nullopt;
   const bool needs_restart = (previous && retire_predecessors(*previous, options.worker)) || options.restart;
   if (previous && !job::is_final_phase(previous->phase) && !previous->stale_reason && !needs_restart) {
     require_resumable(*previous, options);
     return previous->job;
   }
 
-  const std::string state_pool_name = selector.get_state_pool_name();
   const Preflight preflight = run_preflight(backend, filesystem, state_pool_name);
+  const job::StatePointer pointer(backend, filesystem.metadata_pool);
+  // Another command may have created the state pool, and the job that the pointer names.
+  if (!counter && job::JobCounter::find(backend, selector)) return start_job(backend, selector, options);
+  require_no_unfinished_job_elsewhere(backend, filesystem, pointer,
+                                      counter ? std::optional(counter->get_series()) : std::nullopt);
   if (options.on_preflight) options.on_preflight(preflight);
   if (!options.ignores_space_estimate) require_space(preflight, state_pool_name);
+  require_not_interrupted(options.worker);
   const store::PoolId state_pool = create_state_pool(backend, filesystem, state_pool_name);
-  if (previous) abandon_job(*previous, options.worker);
+  if (previous) {
+    abandon_job(*previous, options.worker);
+    previous->job.release_state_pointer();
+    // Without the pointer, later commands would not find the new job in this series.
+    if (job::JobCounter::find(backend, selector) != counter) return start_job(backend, selector, options);
+  }
   const job::JobParameters parameters = make_parameters(backend, filesystem, preflight, options);
-  job::RecoveryJob job = job::RecoveryJob::create_or_join(backend, state_pool, parameters,
-                                                          previous ? previous->job.get_number() : 0);
+  job::RecoveryJob job = job::RecoveryJob::create_or_join(
+      backend, counter.value_or(job::JobCounter(backend, {state_pool, filesystem.id}, filesystem.name)),
+      parameters, previous ? previous->job.get_number() : 0);
   // A command that crashed while it created a job has left its own parameters. That job is now the latest.
-  const bool is_foreign = serialize(job.get_parameters()) != serialize(parameters) &&
-                          job.get_engine_job().get_status().state == engine::RequestState::kNone;
-  return is_foreign ? start_job(backend, selector, options) : job;
+  if (serialize(job.get_parameters()) != serialize(parameters) &&
+      job.get_engine_job().get_status().state == engine::RequestState::kNone) {
+    return start_job(backend, selector, options);
+  }
+  require_same_options(job, options);
+  return job;
 }
 
 }  // namespace nsrebuild::recovery

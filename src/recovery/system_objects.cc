@@ -1,12 +1,12 @@
 #include "recovery/system_objects.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
 #include "cephfs/inode_table.h"
 #include "cephfs/journal.h"
+#include "cephfs/read_only_header.h"
 #include "cephfs/session_map.h"
 #include "planner/plan_overlay.h"
 #include "publish/object_stage.h"
@@ -93,7 +93,7 @@ void plan_replacements(engine::TaskContext& context) {
     for (const planner::ObjectChange& part :
          make_replacement(object, read_whole_object(context.get_store(), object), contents)) {
       context.get_output(publish::kSystemChangesDataset)
-          .append_record(XXH3_64bits(name.data(), name.size()), part);
+          .append_record(publish::get_system_object_key(name), part);
     }
   }
 }
@@ -137,9 +137,13 @@ void plan_system_objects(engine::Coordinator& coordinator, const job::RecoveryJo
     }
   }
   for (const cephfs::Rank rank : settings.ranks) reset_rank_logs(replacements, settings.metadata_pool, rank);
+  const auto filesystem = job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  if (summary.free_inodes.contains(filesystem.count_registered_ranks())) {  // See recovery/read_only_rank.h.
+    replacements[cephfs::format_object_name(cephfs::get_purge_queue_inode(0), 0)] = {
+        .data = std::string(cephfs::kReadOnlyPurgeQueueHeader)};
+  }
   if (const auto inodes = list_truncated_inodes(coordinator, summary, "plan"); !inodes.empty()) {
     planner::PlanOverlay repaired(coordinator, coordinator.get_store(), &planner::ValueChange::planned);
-    const auto filesystem = job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
     for (auto& [name, data] : make_root_journal(repaired, filesystem, inodes)) {
       replacements[name] = {.data = std::move(data)};
     }

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include "job/fence_check.h"
+#include "job/writer_registry.h"
+#include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
 #include "publish/move_log.h"
-#include "recovery/inherited_evidence.h"
+#include "recovery/job_preconditions.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -14,6 +16,7 @@ using job::Phase;
 using publish::WriteMode;
 
 constexpr char kPhase[] = "undo";
+constexpr std::string_view kWritersFencedValue = "publishers_fenced";
 
 void visit_dataset(engine::StageRunner& runner, const std::string& name, std::string_view dataset,
                    publish::ObjectStage stage) {
@@ -30,22 +33,24 @@ void require_no_client_writes(const job::Control& control) {
 }
 
 std::string describe_return_to_service(const job::RecoveryJob& job) {
-  const store::FilesystemInfo filesystem =
-      job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
-  if (const auto predecessors = list_required_predecessors(job); !predecessors.empty()) {
-    return fmt::format("Start no MDS: job {} has left the filesystem partly repaired.",
-                       predecessors.front().get_number());
+  store::FilesystemInfo filesystem;
+  try {
+    filesystem = require_preconditions(job, Action::kSkipRepair);
+  } catch (const Error& error) {
+    if (error.get_exit_code() != ExitCode::kRefused) throw;
+    return fmt::format("Start no MDS: {}.", error.what());
   }
   std::string commands;
   for (const store::Rank rank : filesystem.damaged_ranks)
     commands += fmt::format("\n  ceph mds repaired {}:{}", filesystem.name, rank);
+  if (filesystem.max_mds == 0) commands += fmt::format("\n  ceph fs set {} down false", filesystem.name);
   if (!filesystem.joinable) commands += fmt::format("\n  ceph fs set {} joinable true", filesystem.name);
   return commands.empty() ? "The filesystem is joinable."
                           : "To return the filesystem to service without a repair:" + commands;
 }
 
 void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob& job, Phase initial_phase) {
-  if (const auto reason = job.query_stale_reason()) refuse_undo(*reason);
+  require_preconditions(job, Action::kUndo);
   if (job::is_final_phase(initial_phase)) {
     refuse_undo(fmt::format("job {} is {}; `nsrebuild recover` starts a new one", job.get_number(),
                             job::get_phase_name(initial_phase)));
@@ -62,29 +67,42 @@ void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob
     if (control.phase != Phase::kUndoing) job::require_phase(control, initial_phase, initial_phase);
     control.interrupt_repair(Phase::kUndoing);
   });
-  publish::revoke_mount_lease(control_object, job.get_backend().cluster);
+  publish::revoke_mount_lease(job);
   restore_planned_objects(coordinator, job, "undo", WriteMode::kRevert, Phase::kUndoing);
   job::enforce_fence(coordinator, job);
   control_object.advance_phase(Phase::kUndoing, Phase::kUndone);
+}
+
+// A mount of format 1 sets no interlock, and an operator who cannot undo its writes may go on to start an
+// MDS.
+void protect_earlier_mount_writes(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  const job::Control control = job.get_control_object().read_control();
+  if (job.get_parameters().format_version > 1 || !control.has_client_writes ||
+      control.phase >= Phase::kRepaired || job.query_stale_reason()) {
+    return;
+  }
+  publish::set_mds_interlock(job::make_driver_writer(coordinator, job, control.phase));
 }
 
 }  // namespace
 
 std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::ControlObject control_object(coordinator.get_store(), job.get_location());
+  protect_earlier_mount_writes(coordinator, job);
   const job::Control control = control_object.update_control([](job::Control& current) {
     require_no_client_writes(current);
     if (!current.has_writes()) current.phase = Phase::kRetired;
   });
   std::string_view outcome = "Restored the prior contents of every object.";
   if (!control.has_writes()) {
-    publish::revoke_mount_lease(control_object, job.get_backend().cluster);
+    publish::revoke_mount_lease(job);
     outcome = "The job has not changed the filesystem, and is abandoned.";
   } else if (control.phase == Phase::kUndone) {
     outcome = "The job is already undone.";
   } else {
     revert_publication(coordinator, job, control.phase);
   }
+  job.release_state_pointer();
   return fmt::format("{}\n{}", outcome, describe_return_to_service(job));
 }
 
@@ -97,6 +115,14 @@ void visit_planned_objects(engine::StageRunner& runner, const std::string& name,
 // The order is the reverse of publication: the journals are evidence for a tree that is only partly restored.
 void restore_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                              const std::string& name, WriteMode mode, Phase required_phase) {
+  // No version guards the exclusive create of a paused publisher. Later registrations are those of these
+  // stages.
+  coordinator.memoize_value(kWritersFencedValue, [&] {
+    job::fence_registered_writers(job, job.get_number());
+    return "1";
+  });
+  const job::FilesystemWriter writer = job::make_driver_writer(coordinator, job, required_phase);
+  publish::hold_mds_interlock(writer);
   const publish::ObjectStage stage{.mode = mode, .required_phase = required_phase};
   visit_dataset(coordinator, name + ".logs", publish::kSystemChangesDataset,
                 {.mode = mode, .required_phase = required_phase, .scope = publish::ObjectScope::kLogs});
@@ -106,6 +132,7 @@ void restore_planned_objects(engine::Coordinator& coordinator, const job::Recove
     control.has_complete_tree = false;
   });
   visit_dataset(coordinator, name, planner::kObjectChangesDataset, stage);
+  publish::restore_session_maps(writer, coordinator);
 }
 
 }  // namespace nsrebuild::recovery

@@ -32,8 +32,11 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
     if (filesystem.uses_pool(pool.id)) require_no_cache_tier(pool);
   }
   require_usable_state_pool(backend, filesystem, selector.get_state_pool_name());
-  const job::JobCounter counter(
-      backend, create_state_pool(backend, filesystem, selector.get_state_pool_name()), filesystem.id);
+  const store::PoolId state_pool = create_state_pool(backend, filesystem, selector.get_state_pool_name());
+  // The agents follow the counter that the selector leads to.
+  const job::JobCounter counter =
+      job::JobCounter::find(backend, {filesystem.name, selector.get_state_pool_name()})
+          .value_or(job::JobCounter(backend, {state_pool, filesystem.id}, filesystem.name));
   const engine::JobLocation location = counter.get_verification_location();
   // An interrupted verification is never resumed: the filesystem may have changed since.
   if (const auto previous = engine::Job::open_existing(counter.get_store(), location, backend.runtime)) {

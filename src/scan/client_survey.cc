@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cephfs/journal.h"
 #include "scan/pool_walker.h"
 #include "store/omap_paging.h"
@@ -16,6 +18,7 @@ constexpr char kListStage[] = "list_journal_objects";
 constexpr char kFindListedStage[] = "find_clients_in_listed_objects";
 constexpr char kClientsDataset[] = "recorded_clients";        // Key: a global id. An address, or empty.
 constexpr char kJournalObjectsDataset[] = "journal_objects";  // Key: a journal's inode. An object index.
+constexpr char kLossCounter[] = "ranks_with_lost_records";
 
 // A journal ends before this many consecutive absent objects.
 constexpr uint64_t kProbeCount = 64;
@@ -29,6 +32,7 @@ std::array<cephfs::InodeNumber, 2> list_journal_inodes(cephfs::Rank rank) {
 }
 
 std::string format_listing_counter(cephfs::Rank rank) { return fmt::format("needs_listing.{}", rank); }
+std::string format_lost_map_counter(cephfs::Rank rank) { return fmt::format("lost_session_map.{}", rank); }
 
 // The scan reports the bytes that are corrupt, and refuses those of a newer release.
 bool try_decoding(const std::function<void()>& decode) {
@@ -54,10 +58,20 @@ class RankSurvey {
     bool has_header = false;
     for (const cephfs::InodeNumber inode : list_journal_inodes(rank_)) {
       const std::optional<cephfs::JournalHeader> header = read_header(inode);
-      if (header) read_journal(inode, header->layout.object_size, probe_journal(inode, *header));
+      if (header) read_journal(inode, header->layout.object_size, probe_journal(inode, *header), header);
       has_header |= header.has_value();
     }
     if (!has_header || is_restarted_) context_.add_counter(format_listing_counter(rank_), 1);
+    // `cephfs-table-tool reset session` leaves version 0, but so do a new rank and a repair. Their journals
+    // have each session's address.
+    const bool is_map_reset = is_map_unsaved_ && ends_with_reset_;
+    const bool lacks_address = is_map_unsaved_ && std::ranges::any_of(records_, [](const auto& record) {
+                                 return record.second == std::set<std::string>{""};
+                               });
+    if (is_map_damaged_ || is_map_reset) context_.add_counter(format_lost_map_counter(rank_), 1);
+    if (is_map_damaged_ || is_session_corrupt_ || lacks_address || !has_header || is_journal_damaged_ ||
+        is_journal_reset_)
+      context_.add_counter(kLossCounter, 1);
   }
 
   void read_listed_objects() {
@@ -70,7 +84,7 @@ class RankSurvey {
         const auto index = deserialize<uint64_t>(cursor->get_payload());
         if (index != 0 && index < UINT64_MAX / object_size / 2) indexes.insert(index);
       }
-      read_journal(inode, object_size, indexes);
+      read_journal(inode, object_size, indexes, std::nullopt);
     }
   }
 
@@ -82,12 +96,21 @@ class RankSurvey {
   void read_session_map() {
     constexpr std::string_view kKeyPrefix = "client.";
     const store::ObjectId object{pool_, "", cephfs::format_session_map_object_name(rank_)};
+    const std::string header =
+        context_.get_store().read_object({.object = object, .omap_header = true}).omap_header;
+    is_map_damaged_ =
+        !try_decoding([&] { is_map_unsaved_ = cephfs::decode_session_map_header(header).version == 0; });
     store::for_each_omap_entry(
         context_.get_store(), object, "", [&](const std::string& key, const std::string& value) {
           uint64_t id = 0;
-          if (key.starts_with(kKeyPrefix) && absl::SimpleAtoi(key.substr(kKeyPrefix.size()), &id))
-            add_record(id, "");
-          try_decoding([&] { add_client(cephfs::decode_session(value).client); });
+          const bool has_id =
+              key.starts_with(kKeyPrefix) && absl::SimpleAtoi(key.substr(kKeyPrefix.size()), &id);
+          if (has_id) add_record(id, "");
+          // The key of the MDS interlock has no value.
+          if (!try_decoding([&] { add_client(cephfs::decode_session(value).client); }) && !has_id &&
+              !value.empty())
+            is_map_damaged_ = true;
+          is_session_corrupt_ |= has_id && records_[id].size() == 1;
         });
   }
 
@@ -125,23 +148,32 @@ class RankSurvey {
     return indexes;
   }
 
-  void read_journal(cephfs::InodeNumber inode, uint64_t object_size, const ObjectIndexes& indexes) {
+  // With `header`, it notes what is lost of the live entries.
+  void read_journal(cephfs::InodeNumber inode, uint64_t object_size, const ObjectIndexes& indexes,
+                    const std::optional<cephfs::JournalHeader>& header) {
+    const uint64_t live_begin = header ? header->expire_position : UINT64_MAX;
+    const uint64_t live_end = header ? header->write_position : 0;
+    if (live_begin < live_end && !indexes.contains(live_begin / object_size)) is_journal_damaged_ = true;
     if (indexes.empty()) return;
     cephfs::JournalParser parser(
         *indexes.begin() * object_size, [&](uint64_t position, std::string_view payload) {
-          try_decoding([&] {
+          const bool is_decoded = try_decoding([&] {
             const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+            const bool is_reset = std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
             // A reset without the old header starts a new stream in the first objects, far from the old one.
-            is_restarted_ |= std::holds_alternative<cephfs::ResetJournalEvent>(event.body) &&
-                             position / object_size < kProbeCount;
+            is_restarted_ |= is_reset && position / object_size < kProbeCount;
+            is_journal_reset_ |= is_reset && position >= live_begin;
+            if (position >= live_begin) ends_with_reset_ = is_reset;
             add_event(event);
           });
+          is_journal_damaged_ |= !is_decoded && position >= live_begin;
         });
     for (const uint64_t index : indexes) {
       const store::ReadRequest request{get_object(inode, index), store::ByteRange{0, object_size}};
       parser.add_chunk(index * object_size, context_.get_store().read_object(request).data);
     }
-    parser.finish(0);
+    for (const cephfs::ByteRange& range : parser.finish(live_end))
+      is_journal_damaged_ |= range.end > live_begin;
   }
 
   // A closed session counts too: its client may have been evicted with dirty data.
@@ -187,6 +219,12 @@ class RankSurvey {
   cephfs::Rank rank_;
   RecordedClients records_;
   bool is_restarted_ = false;
+  bool is_map_damaged_ = false;
+  bool is_map_unsaved_ = false;
+  bool is_session_corrupt_ = false;
+  bool is_journal_damaged_ = false;
+  bool is_journal_reset_ = false;
+  bool ends_with_reset_ = false;  // No MDS has run since.
 };
 
 void list_journal_objects(engine::TaskContext& context) {
@@ -225,8 +263,8 @@ void register_client_survey_tasks(engine::TaskRegistry& registry) {
   };
 }
 
-RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
-                                        const merge::Settings& settings) {
+ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
+                                     const merge::Settings& settings) {
   std::vector<cephfs::Rank> ranks = settings.ranks;
   const engine::StageResult located =
       runner.run_stage(make_rank_stage(kFindStage, settings.metadata_pool, ranks));
@@ -239,12 +277,16 @@ RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Clus
                       .tasks = make_pool_tasks(cluster, {.metadata_pool = settings.metadata_pool})});
     runner.run_stage(make_rank_stage(kFindListedStage, settings.metadata_pool, ranks));
   }
-  RecordedClients clients;
+  ClientSurvey survey{.has_lost_records = located.counters.contains(kLossCounter)};
+  for (const cephfs::Rank rank : settings.ranks) {
+    if (!survey.lost_session_map && located.counters.contains(format_lost_map_counter(rank)))
+      survey.lost_session_map = rank;
+  }
   for (auto cursor = runner.open_cursor(kClientsDataset, {}); cursor->is_valid(); cursor->advance()) {
-    std::set<std::string>& addresses = clients[cursor->get_key()];
+    std::set<std::string>& addresses = survey.clients[cursor->get_key()];
     if (!cursor->get_payload().empty()) addresses.emplace(cursor->get_payload());
   }
-  return clients;
+  return survey;
 }
 
 }  // namespace nsrebuild::scan

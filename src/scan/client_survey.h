@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -15,11 +16,17 @@ namespace nsrebuild::scan {
 // requests or a corrupt session name has none.
 using RecordedClients = std::map<uint64_t, std::set<std::string>>;
 
+struct ClientSurvey {
+  RecordedClients clients;
+  bool has_lost_records = false;  // A session map or the live part of a journal is damaged or was reset.
+  std::optional<uint32_t> lost_session_map;  // The lowest rank whose session map is.
+};
+
 void register_client_survey_tasks(engine::TaskRegistry& registry);
 
 // Reads every surviving journal entry, even if it has expired or precedes a reset. Lists the metadata pool
 // only if a journal's header does not locate its objects.
-RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
-                                        const merge::Settings& settings);
+ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
+                                     const merge::Settings& settings);
 
 }  // namespace nsrebuild::scan

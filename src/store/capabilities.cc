@@ -66,6 +66,9 @@ bool allows_class_calls(const Grant& grant) {
          });
 }
 
+// A mount needs no other monitor capability.
+bool is_read_grant(const Grant& grant) { return find_value(grant, "allow") == "r"; }
+
 }  // namespace
 
 bool allows_pool_access(std::string_view osd_capabilities, std::string_view pool_name,
@@ -81,24 +84,26 @@ bool allows_pool_access(std::string_view osd_capabilities, std::string_view pool
   });
 }
 
-KeyScope classify_key(std::string_view mds_capabilities, std::string_view osd_capabilities,
-                      const FilesystemInfo& filesystem, std::span<const PoolInfo> pools) {
-  if (absl::c_none_of(parse_grants(mds_capabilities),
+KeyScope classify_key(const KeyCapabilities& key, const FilesystemInfo& filesystem,
+                      std::span<const PoolInfo> pools) {
+  if (absl::c_none_of(parse_grants(key.mds),
                       [&](const Grant& grant) { return may_cover_filesystem(grant, filesystem.name); })) {
     return KeyScope::kUnrelated;
   }
-  bool covers_filesystem = false;
-  bool has_other_use = false;
-  for (const Grant& grant : parse_grants(osd_capabilities)) {
+  bool covers_data_pool = false;
+  bool has_other_use =
+      !parse_grants(key.manager).empty() || !absl::c_all_of(parse_grants(key.monitor), is_read_grant);
+  for (const Grant& grant : parse_grants(key.osd)) {
     for (const PoolInfo& pool : pools) {
       if (!covers_pool(grant, pool)) continue;
+      const bool is_data_pool = absl::c_linear_search(filesystem.data_pools, pool.id);
       const bool is_shared = pool.applications.size() > pool.applications.count("cephfs");
-      covers_filesystem |= filesystem.uses_pool(pool.id);
-      has_other_use |= !filesystem.uses_pool(pool.id) || find_value(grant, "profile") ||
-                       (is_shared && allows_class_calls(grant));
+      covers_data_pool |= is_data_pool;
+      has_other_use |=
+          !is_data_pool || find_value(grant, "profile") || (is_shared && allows_class_calls(grant));
     }
   }
-  if (!covers_filesystem) return KeyScope::kUnrelated;
+  if (!covers_data_pool) return KeyScope::kUnrelated;
   return has_other_use ? KeyScope::kAmbiguous : KeyScope::kConfined;
 }
 
@@ -113,9 +118,7 @@ KeyScope classify_monitor_capabilities(std::string_view monitor_capabilities,
       })) {
     return KeyScope::kUnrelated;
   }
-  const bool is_confined = absl::c_all_of(
-      grants, [&](const Grant& grant) { return find_value(grant, "fsname") == filesystem_name; });
-  return is_confined ? KeyScope::kConfined : KeyScope::kAmbiguous;
+  return KeyScope::kAmbiguous;
 }
 
 }  // namespace nsrebuild::store

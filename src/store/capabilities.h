@@ -16,16 +16,24 @@ bool allows_pool_access(std::string_view osd_capabilities, std::string_view pool
 
 // What a client with a certain key can be, with respect to one filesystem.
 enum class KeyScope : uint8_t {
-  kUnrelated,  // It cannot have mounted the filesystem.
+  kUnrelated,  // It cannot have mounted the filesystem, or cannot reach its files' data.
   kAmbiguous,
   kConfined,  // The key serves only to mount the filesystem.
 };
 
-// `pools` are all pools of the cluster.
-KeyScope classify_key(std::string_view mds_capabilities, std::string_view osd_capabilities,
-                      const FilesystemInfo& filesystem, std::span<const PoolInfo> pools);
+struct KeyCapabilities {
+  std::string mds;
+  std::string osd;
+  std::string monitor;
+  std::string manager;
+};
 
-// For a key of which only the monitor capabilities are known. `ceph fs authorize` names the filesystem there.
+// `pools` are all pools of the cluster.
+KeyScope classify_key(const KeyCapabilities& key, const FilesystemInfo& filesystem,
+                      std::span<const PoolInfo> pools);
+
+// For a key of which only the monitor capabilities are known. It is never kConfined, because its OSD
+// capabilities may serve any program.
 KeyScope classify_monitor_capabilities(std::string_view monitor_capabilities,
                                        std::string_view filesystem_name);
 

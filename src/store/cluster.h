@@ -26,12 +26,16 @@ struct RankHolder {
   std::string state;  // For example "up:replay" or "up:active".
 };
 
+// A FilesystemInfo::last_failure_id from this value on is the sum of it and an MDS map epoch.
+constexpr uint64_t kMdsEpochFailureIdBase = uint64_t{1} << 32;
+
 // One filesystem's MDS map.
 struct FilesystemInfo {
   std::string name;
   int64_t id = 0;
   uint64_t epoch = 0;  // Rises with every change of this filesystem's MDS map.
-  // Changes whenever an MDS that holds a rank fails or is failed. Only get_filesystem guarantees that.
+  // Changes whenever an MDS that holds a rank fails or is failed, or rank 0 stops. Only get_filesystem
+  // guarantees that.
   uint64_t last_failure_id = 0;
   PoolId metadata_pool = -1;
   std::vector<PoolId> data_pools;  // The first is the default data pool.
@@ -109,8 +113,13 @@ struct ClientInstance {
 
 struct MonitorSession {
   ClientInstance client;
-  bool is_confined = false;  // Its cephx key serves only to mount the filesystem.
+  bool is_confined = false;        // Its cephx key serves only to mount the filesystem.
+  std::string allocating_monitor;  // The monitor that allocated its global id. Empty if unknown.
 };
+
+// By monitor name, a global id that the monitor allocated after a filesystem's failure. The ids of one
+// monitor rise, but those of two monitors are unrelated.
+using IdWatermarks = std::map<std::string, uint64_t>;
 
 class Cluster {
  public:
@@ -123,7 +132,14 @@ class Cluster {
   virtual bool query_inline_data(const std::string& filesystem_name) = 0;
   // Making a filesystem joinable also reverts `fs set down true`, under which every rank would stop again.
   virtual void set_joinable(const std::string& filesystem_name, bool joinable) = 0;
+  // It also makes the filesystem joinable, and overrides a refusal because of an MDS health warning.
   virtual void set_max_mds(const std::string& filesystem_name, int32_t max_mds) = 0;
+  // Throws StoreError if the monitors would refuse set_max_mds or fail_mds. Changes nothing.
+  virtual void probe_max_mds_command(const std::string& /*filesystem_name*/) {}
+  // `ceph fs fail`.
+  virtual void fail_filesystem(const std::string& filesystem_name) = 0;
+  // `ceph mds fail`. Does nothing if no daemon has `global_id` any more.
+  virtual void fail_mds(uint64_t global_id) = 0;
   // `ceph mds repaired`. Succeeds if the rank is not damaged.
   virtual void mark_rank_repaired(const std::string& filesystem_name, Rank rank) = 0;
 
@@ -161,6 +177,8 @@ class Cluster {
   // The clients that are connected to a monitor with a cephx key that may permit mounting this filesystem.
   // Omits managers and the processes of nsrebuild.
   virtual std::vector<MonitorSession> list_possible_clients(const FilesystemInfo& filesystem) = 0;
+  // The lowest that are known. `filesystem` is stopped.
+  virtual IdWatermarks query_id_watermarks(const FilesystemInfo& /*filesystem*/) { return {}; }
 
   // Returns the global id of the active manager, or 0 if there is none.
   virtual uint64_t query_active_manager() = 0;

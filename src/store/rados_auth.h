@@ -5,6 +5,10 @@
 
 namespace nsrebuild::store {
 
+constexpr char kInvalidArgument[] = "capability_probe";
+
+// A monitor checks the capabilities before the arguments. One argument of `command` is kInvalidArgument.
+void probe_monitor_command(RadosClient& client, const nlohmann::json& command);
 void probe_monitor_commands(RadosClient& client, const std::string& filesystem_name);
 std::optional<bool> query_pool_access(RadosClient& client, const std::string& pool_name);
 std::vector<MonitorSession> list_possible_clients(RadosClient& client, const FilesystemInfo& filesystem,

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "store/ceph_json.h"
+#include "store/monitor_error.h"
 #include "store/placement.h"
 #include "store/rados_auth.h"
 
@@ -187,15 +188,7 @@ std::string RadosClient::run_monitor_command(const nlohmann::json& command) {
   std::string status;
   const int error_number = -rados_.mon_command(command.dump(), {}, &output, &status);
   if (error_number <= 0) return output.to_str();
-  if (error_number == EACCES || error_number == EPERM) {
-    status = fmt::format("{} lacks a monitor capability for it, or the monitors forbid it ({})", client_name_,
-                         status);
-  } else if (error_number == ETIMEDOUT) {
-    status = "no monitor quorum answered";
-  }
-  throw StoreError(fmt::format("monitor command '{}' failed: {}", command.at("prefix").get<std::string>(),
-                               status.empty() ? describe_errno(error_number) : status),
-                   error_number == EACCES ? EPERM : error_number);
+  throw make_monitor_error(command.at("prefix").get<std::string>(), client_name_, error_number, status);
 }
 
 void RadosClient::check_pool_exists(PoolId pool) {

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "store/ceph_json.h"
+#include "store/monitor_sessions.h"
 #include "store/pg_mapping.h"
 #include "store/pg_versions.h"
 #include "store/placement.h"
@@ -100,6 +101,15 @@ void run_concurrently(size_t count, const std::function<void(size_t)>& run_comma
   for (std::future<void>& worker : workers) worker.get();
 }
 
+// Ceph 20 needs the confirmation while any MDS has a health warning. Older monitors accept it.
+Json make_max_mds_command(const std::string& filesystem_name, const std::string& value) {
+  return {{"prefix", "fs set"},
+          {"fs_name", filesystem_name},
+          {"var", "max_mds"},
+          {"val", value},
+          {"yes_i_really_mean_it", true}};
+}
+
 class RadosCluster : public Cluster {
  public:
   explicit RadosCluster(std::shared_ptr<RadosClientPool> clients) : clients_(std::move(clients)) {}
@@ -115,13 +125,14 @@ class RadosCluster : public Cluster {
   }
 
   // The monitors reset last_failure_osd_epoch to 0 when they remove a standby-replay daemon, as `fs fail` may
-  // do last. The failure is then identified by its MDS map epoch, offset to differ from every OSD map epoch.
+  // do last, and a clean stop leaves it unchanged. The failure is then identified by its MDS map epoch,
+  // offset to differ from every OSD map epoch.
   FilesystemInfo get_filesystem(const std::string& name) override {
     FilesystemInfo info = Cluster::get_filesystem(name);
-    if (info.last_failure_id != 0) return info;
+    if (info.last_failure_id != 0 && !info.in_ranks.empty()) return info;
     const auto [failure_epoch, is_history_start] = find_failure_epoch(info);
     info.is_recreated = is_history_start;
-    info.last_failure_id = (uint64_t{1} << 32) + failure_epoch;
+    info.last_failure_id = kMdsEpochFailureIdBase + failure_epoch;
     const std::lock_guard lock(failure_epochs_mutex_);
     failure_epochs_[{info.id, info.epoch}] = {failure_epoch, is_history_start};
     return info;
@@ -145,10 +156,28 @@ class RadosCluster : public Cluster {
   }
 
   void set_max_mds(const std::string& filesystem_name, int32_t max_mds) override {
-    run_command({{"prefix", "fs set"},
-                 {"fs_name", filesystem_name},
-                 {"var", "max_mds"},
-                 {"val", std::to_string(max_mds)}});
+    run_command(make_max_mds_command(filesystem_name, std::to_string(max_mds)));
+  }
+
+  void probe_max_mds_command(const std::string& filesystem_name) override {
+    probe_monitor_command(clients_->get_first_client(),
+                          make_max_mds_command(filesystem_name, kInvalidArgument));
+    probe_monitor_command(clients_->get_first_client(),
+                          {{"prefix", "mds fail"}, {"role_or_gid", kInvalidArgument}});
+  }
+
+  void fail_filesystem(const std::string& filesystem_name) override {
+    run_command({{"prefix", "fs fail"}, {"fs_name", filesystem_name}, {"yes_i_really_mean_it", true}});
+  }
+
+  void fail_mds(uint64_t global_id) override {
+    try {
+      run_command({{"prefix", "mds fail"},
+                   {"role_or_gid", std::to_string(global_id)},
+                   {"yes_i_really_mean_it", true}});
+    } catch (const StoreError& error) {
+      if (error.get_error_number() != EINVAL) throw;  // The id is not in the map.
+    }
   }
 
   void mark_rank_repaired(const std::string& filesystem_name, Rank rank) override {
@@ -237,6 +266,10 @@ class RadosCluster : public Cluster {
 
   std::vector<MonitorSession> list_possible_clients(const FilesystemInfo& filesystem) override {
     return store::list_possible_clients(clients_->get_first_client(), filesystem, list_pools());
+  }
+
+  IdWatermarks query_id_watermarks(const FilesystemInfo& filesystem) override {
+    return store::query_id_watermarks(clients_->get_first_client(), filesystem);
   }
 
   uint64_t query_active_manager() override { return run_query({{"prefix", "mgr dump"}}).at("active_gid"); }

@@ -1,20 +1,41 @@
 """Which clients a job blocklists, when it does so, and what it tells the operator."""
 
+import contextlib
 import os
 import pty
 import re
 import shlex
 import subprocess
+import sys
 
 import pytest
-import rados
 
 from harness import damage, faults, mds_map
-from harness.cluster import RADOS_CONF
 from harness.process import NSREBUILD, get_ceph_major_version, wait_until
 
 # The client keeps written data in its cache until it is told to flush.
 WRITE_BACK_CONF = {"client_oc_max_dirty_age": "3600"}
+IDLE_CLIENT_SCRIPT = """
+import sys, rados
+with rados.Rados(conffile="", rados_id=sys.argv[1], conf={"keyring": sys.argv[2]}) as connection:
+    print(connection.get_addrs(), flush=True)
+    sys.stdin.read()
+"""
+
+
+@contextlib.contextmanager
+def connect_idle_client(cluster, name="admin", **capabilities):
+    """Yields the address of a librados client that mounts nothing. `capabilities` create its key."""
+    keyring_path = cluster.directory / (f"{name}.keyring" if capabilities else "keyring")
+    if capabilities:
+        words = [word for pair in capabilities.items() for word in pair]
+        cluster.run_tool("ceph", "auth", "get-or-create", f"client.{name}", *words, "-o", keyring_path)
+    command = [sys.executable, "-c", IDLE_CLIENT_SCRIPT, name, keyring_path]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, env=cluster.environment, text=True, **pipes) as process:
+        address = process.stdout.readline().strip()
+        assert address
+        yield address
 
 
 def read_blocklist(cluster):
@@ -118,19 +139,100 @@ def test_global_id_alone_blocklists_nobody_after_the_mds_map_was_recreated(start
 @pytest.mark.parametrize("monitor_capability", ["allow *", "allow rw, allow command sessions"])
 def test_rbd_clients_and_own_processes_are_neither_blocklisted_nor_listed(start_cluster, monitor_capability):
     cluster = start_cluster(cephx=True)
-    keyring_path = cluster.create_key("rbd", "profile rbd", f"profile rbd pool={cluster.data_pool}")[-1]
-    stop_filesystem(cluster)
-    destroy_session_records(cluster)
     cluster.run_tool("ceph", "osd", "pool", "create", "nsrebuild.cephfs")
     operator_key = cluster.create_key("operator", monitor_capability, "allow rw")
     faults.start_agent(cluster, "host0")
-    expected_blocklist = read_blocklist(cluster)
-    conf = {**RADOS_CONF, "keyring": str(keyring_path)}
-    with rados.Rados(conffile=str(cluster.conf_path), rados_id="rbd", conf=conf):
+    rbd_key = {"mon": "profile rbd", "osd": f"profile rbd pool={cluster.data_pool}"}
+    with connect_idle_client(cluster, "rbd", **rbd_key), connect_idle_client(cluster) as admin_address:
+        stop_filesystem(cluster)
+        destroy_session_records(cluster)
+        expected_blocklist = read_blocklist(cluster)
         document = cluster.query_nsrebuild("plan", *operator_key)
     assert read_blocklist(cluster) == expected_blocklist
-    # The test's own connection has the admin key, like the agent.
-    assert list_addresses(document, "ambiguous") == [cluster.connect_rados().get_addrs()]
+    # The idle client has the admin key, like the agent.
+    assert list_addresses(document, "ambiguous") == [admin_address]
+
+
+@pytest.mark.parametrize("may_read_keys", [True, False])
+def test_only_a_key_that_serves_nothing_but_a_mount_is_blocklisted(start_cluster, may_read_keys):
+    cluster = start_cluster(cephx=True)
+    cluster.run_tool("ceph", "osd", "pool", "create", "nsrebuild.cephfs")
+    monitor_capability = "allow *" if may_read_keys else "allow rw, allow command sessions"
+    operator_key = cluster.create_key("operator", monitor_capability, "allow rw")
+    mount_key = {"mon": "allow r fsname=cephfs", "mds": "allow rw", "osd": "allow rw tag cephfs data=cephfs"}
+    keys = {
+        "mount": mount_key,
+        "rbd": {**mount_key, "osd": mount_key["osd"] + ", profile rbd pool=images"},
+        "provisioner": {
+            "mon": "allow r",
+            "mgr": "allow rw",
+            "mds": "allow *",
+            "osd": "allow rw tag cephfs metadata=*",
+        },
+    }
+    cluster.run_tool("ceph", "osd", "pool", "create", "images", "1")
+    with contextlib.ExitStack() as stack:
+        addresses = {
+            name: stack.enter_context(connect_idle_client(cluster, name, **keys[name])) for name in keys
+        }
+        stop_filesystem(cluster)
+        destroy_session_records(cluster)
+        document = cluster.query_nsrebuild("plan", *operator_key)
+    blocklist = read_blocklist(cluster)
+    assert {name for name in keys if addresses[name] in blocklist} == ({"mount"} if may_read_keys else set())
+    ambiguous = {name for name in keys if addresses[name] in list_addresses(document, "ambiguous")}
+    assert ambiguous == ({"rbd"} if may_read_keys else set(keys))
+
+
+@pytest.mark.parametrize("answer, cephx", [("blocklist", True), ("ignore", False)])
+def test_ambiguous_client_keeps_the_filesystem_offline_until_the_answer(start_cluster, answer, cephx):
+    cluster = start_cluster(cephx=cephx)
+    old_client = cluster.mount_client()
+    stop_filesystem(cluster)
+    destroy_session_records(cluster)
+    with connect_idle_client(cluster) as later_address:
+        stopped = cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED)
+        assert "--ambiguous-clients" in stopped.stderr and not cluster.get_mds_map()["up"]
+        status = cluster.query_nsrebuild("status")
+        assert list_addresses(status, "ambiguous") == [old_client.address]
+        assert status["phase"] == "repaired" and status["clients"]["needs_answer"]
+        with connect_idle_client(cluster) as latest_address:
+            cluster.run_nsrebuild("publish", "--yes", "--ambiguous-clients", answer)
+    cluster.wait_until_active()
+    blocklisted = read_blocklist(cluster) & {old_client.address, later_address, latest_address}
+    assert blocklisted == ({old_client.address} if answer == "blocklist" else set())
+
+
+def test_agent_does_not_reopen_without_the_answer(cluster):
+    cluster.mount_client()
+    stop_filesystem(cluster)
+    destroy_session_records(cluster)
+    faults.start_agent(cluster, "host0")
+    faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["scan"], "recover", "--yes").kill()
+    wait_until(lambda: cluster.query_nsrebuild("status")["state"] != "running", "the agent has stopped")
+    status = cluster.query_nsrebuild("status")
+    assert status["phase"] == "repaired" and "--ambiguous-clients" in status["outcome"]
+    assert not cluster.get_mds_map()["up"]
+
+
+@pytest.mark.parametrize("is_session_old", [True, False], ids=["intact-records", "later-session"])
+def test_unrecorded_session_needs_no_answer(start_cluster, is_session_old):
+    cluster = start_cluster(cephx=True)
+    key = {"mon": "allow r", "mds": "allow rw", "osd": "allow rw tag cephfs data=cephfs"}
+    cluster.mount_client().write_file("/file", b"data")
+    if not is_session_old:
+        cluster.crash_mds_daemons()
+        cluster.fail_filesystem()
+        damage.overwrite_journal(cluster, 0, include_header=True)
+    with connect_idle_client(cluster) as admin_address, connect_idle_client(
+        cluster, "idle", **key
+    ) as address:
+        if is_session_old:
+            stop_filesystem(cluster)
+        cluster.recover_filesystem(expected_code=0)
+    assert not read_blocklist(cluster) & {admin_address, address}
+    if not is_session_old:
+        assert list_addresses(cluster.query_nsrebuild("status"), "ambiguous") == []
 
 
 def run_plan_on_terminal(cluster, answer, *arguments):

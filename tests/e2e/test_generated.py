@@ -165,7 +165,8 @@ def test_recovery_is_correct_with_spill_and_independent_of_the_agent_count(start
     assert status["plan"]["object_change_count"] == 0 and second_digest == digest
 
     cluster.start_daemons("mds")
-    start_mds_ranks(cluster)
+    cluster.skip_mds_logs()
+    cluster.run_nsrebuild("publish", "--yes")
     assert_scrub_clean(cluster)
     assert_recovery_changes_nothing(cluster)
     assert_checker_passes(cluster, namespace)

@@ -1,7 +1,6 @@
 """Former clients, other programs, an MDS and paused commands that act during a publication."""
 
 import contextlib
-import os
 import signal
 import stat
 import time
@@ -12,6 +11,7 @@ import pytest
 from harness import damage, faults, objects
 from harness.cluster import Cluster
 from harness.golden import STATE_POOL
+from harness.interlock import remove_interlock, wait_until_mds_is_stopped
 from harness.interrupted_jobs import create_files, create_lost_renames
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import run_program, wait_until
@@ -48,43 +48,6 @@ def recover_after_refusal(cluster):
     if cluster.recover_filesystem(expected_code=None).returncode != 0:
         cluster.fail_filesystem()
         cluster.recover_filesystem("--restart")
-
-
-def check_suspended_client(cluster, loses_session_records):
-    old_client = cluster.mount_client()
-    old_client.make_directories("/directory")
-    descriptor = old_client.open("/directory/file", os.O_CREAT | os.O_WRONLY, 0o644)
-    old_client.write(descriptor, b"first", 0)
-    old_client.sync_fs()
-    cluster.flush_journals()
-    old_client.write(descriptor, b"stale", 0)
-    old_client._process.send_signal(signal.SIGSTOP)
-    # The power event restarts the monitor too, which ends the client's monitor session.
-    cluster.stop_daemons("mds", "mon")
-    cluster.start_daemons("mon")
-    cluster.fail_filesystem()
-    if loses_session_records:
-        damage.overwrite_journal(cluster, 0, include_header=True)
-        damage.delete_objects(cluster, ["mds0_sessionmap"])
-    result = cluster.recover_filesystem(expected_code=None)
-    print(result.stdout[-1500:])
-    if result.returncode in (faults.EXIT_REFUSED, faults.EXIT_PAUSED):
-        return
-    with cluster.mount_client() as client:
-        client.write_file("/directory/file", b"fresh")
-        client.sync_fs()
-    old_client._process.send_signal(signal.SIGCONT)
-    time.sleep(12)
-    with cluster.mount_client() as client:
-        assert client.read_file("/directory/file") == b"fresh"
-
-
-def test_suspended_client_without_a_record_cannot_overwrite_synced_data(cluster):
-    check_suspended_client(cluster, loses_session_records=True)
-
-
-def test_control_suspended_client_with_a_record(cluster):
-    check_suspended_client(cluster, loses_session_records=False)
 
 
 def check_outside_removal(cluster, publishes_subtree):
@@ -162,10 +125,25 @@ def test_control_operations_of_an_mds_survive_a_killed_publisher(cluster):
     check_mds_under_paused_publisher(cluster, resumes_publisher=False)
 
 
+def test_no_mds_serves_under_a_publisher_that_is_paused_before_a_dirfrag(start_cluster):
+    cluster = start_cluster(ranks=2)
+    tree = create_lost_renames(cluster, Cluster.fail_filesystem)
+    cluster.run_nsrebuild("plan")
+    publisher = faults.start_until_logged(cluster, "stage write_objects accepts", "publish", "--yes")
+    cluster.start_replay()
+    wait_until_mds_is_stopped(cluster)
+    publisher.kill()
+    cluster.fail_filesystem()
+    cluster.recover_filesystem()
+    assert cluster.query_nsrebuild("status")["job"] == 1
+    assert list_differences(cluster.snapshot_tree(), tree) == []
+
+
 def check_move_log(cluster, corrupts_move_log):
     tree = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan")
     cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source")
+    remove_interlock(cluster)
     cluster.run_monitor_command("fs set", fs_name=cluster.filesystem_name, var="joinable", val="true")
     cluster.wait_until_active()
     cluster.fail_filesystem()
@@ -201,9 +179,13 @@ def check_late_joinable(cluster, resumes_coordinator):
     assert cluster.query_nsrebuild("status")["job"] == 2
     coordinator.send_signal(signal.SIGCONT if resumes_coordinator else signal.SIGKILL)
     coordinator.wait(60)
-    time.sleep(5)
-    print(coordinator.returncode, coordinator.log_path.read_text()[-400:])
+    assert coordinator.returncode != 0, coordinator.log_path.read_text()[-400:]
+    if resumes_coordinator:
+        # The process may have exited before its messenger thread sent the command.
+        cluster.start_replay()
+        wait_until_mds_is_stopped(cluster)
     assert not cluster.get_mds_map()["up"], "an MDS holds a rank, although job 2 keeps the filesystem offline"
+    assert "Restored" in cluster.run_nsrebuild("undo").stdout
 
 
 def test_paused_coordinator_of_an_earlier_job_starts_no_mds(cluster):

@@ -10,6 +10,7 @@ import rados
 from harness import damage, faults
 from harness.checks import assert_scrub_clean, assert_usable
 from harness.objects import read_namespace_versions, read_object, read_object_versions
+from harness.interlock import remove_interlock
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal, is_within
 
@@ -55,6 +56,7 @@ def assert_recovered(cluster, job_number=1):
 
 def start_mds(cluster):
     """The damage keeps the ranks from becoming active, but a daemon takes each of them."""
+    remove_interlock(cluster)
     epoch = cluster.get_mds_map()["last_failure_osd_epoch"]
     cluster.run_monitor_command("fs set", fs_name=cluster.filesystem_name, var="joinable", val="true")
     wait_until(
@@ -248,8 +250,16 @@ def test_client_of_a_destroyed_journal_is_blocklisted(start_cluster, monitor_cap
     damage.overwrite_journal(cluster, 0, include_header=True)
     damage.delete_objects(cluster, ["mds0_sessionmap"])
     cluster.run_tool("ceph", "osd", "pool", "create", STATE_POOL)
-    cluster.run_nsrebuild("plan", *cluster.create_key("operator", monitor_capability, "allow rw"))
-    # The test's own connection has a key for other pools too, so it is spared.
+    operator_key = cluster.create_key("operator", monitor_capability, "allow rw")
+    ambiguous = cluster.query_nsrebuild("plan", *operator_key)["clients"]["ambiguous"]
+    if monitor_capability != "allow *":
+        # The client's key is unreadable, so the operator decides.
+        assert client.address in [entry["address"] for entry in ambiguous]
+        assert client.address not in cluster.run_monitor_command("osd dump")["blocklist"]
+        cluster.run_nsrebuild(
+            "publish", "--yes", "--keep-offline", "--ambiguous-clients=blocklist", *operator_key
+        )
+    # The test's own connection has a key for other pools too, or began after the failure, so it is spared.
     assert list(cluster.run_monitor_command("osd dump")["blocklist"]).count(client.address) == 1
     assert cluster.list_objects(cluster.metadata_pool)
 

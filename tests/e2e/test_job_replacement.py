@@ -6,10 +6,11 @@ import tarfile
 
 import pytest
 
-from harness import damage, faults, golden, objects
+from harness import faults, golden, objects
 from harness.checks import assert_usable
 from harness.cluster import Cluster
 from harness.golden import STATE_POOL
+from harness.interlock import remove_interlock
 from harness.interrupted_jobs import create_lost_renames, describe_tree, publish_source, write_through_mount
 from harness.mount import is_fuse_accessible
 from harness.process import E2E_DIRECTORY, wait_until
@@ -27,6 +28,7 @@ def tree(cluster):
 
 
 def start_mds(cluster):
+    remove_interlock(cluster)
     cluster.run_monitor_command("fs set", fs_name=cluster.filesystem_name, var="joinable", val="true")
     cluster.wait_until_active()
 
@@ -84,8 +86,6 @@ def test_mount_operations_survive_with_no_damage_left(cluster, tree, starts_mds)
     cluster.run_nsrebuild("publish", "--yes", "--subtree", "/")
     write_through_mount(cluster, tree)
     if starts_mds:
-        # A mount of release 0.1.0 sets no interlock.
-        damage.set_omap_value(cluster, "mds0_sessionmap", "unfinished recovery: run nsrebuild recover", None)
         start_mds(cluster)
         cluster.fail_filesystem()
     cluster.recover_filesystem("--restart")

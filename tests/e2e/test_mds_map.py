@@ -1,5 +1,7 @@
 """The ranks and pools of a filesystem whose MDS map is wrong, and the ranks' objects under later use."""
 
+import errno
+
 import pytest
 
 from harness import damage, faults
@@ -56,6 +58,28 @@ def test_ranks_that_the_mds_map_lacks_are_replayed_and_reuse_no_inode(start_clus
     assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
 
 
+def test_max_mds_is_probed_before_an_mds_starts_and_is_always_confirmed(start_cluster):
+    cluster = start_cluster(ranks=2, cephx=True)
+    expected = crash_and_recreate_mds_map(cluster)
+    cluster.run_nsrebuild("plan")
+    commands = ("'osd blocklist'", "'fs set' with var=joinable", "'mds repaired'", "sessions")
+    monitor_capability = "allow r, allow service log w" + "".join(
+        f", allow command {text}" for text in commands
+    )
+    key = cluster.create_key("operator", monitor_capability, "allow rw")
+    assert "capability" in cluster.recover_filesystem(*key, expected_code=REFUSED).stderr
+    assert not cluster.get_mds_map()["up"]
+
+    log_path = cluster.directory / "log" / "cluster.log"
+    log_offset = len(log_path.read_text())
+    cluster.recover_filesystem()
+    # Ceph 20 refuses the command without the confirmation while an MDS has a health warning.
+    log_lines = log_path.read_text()[log_offset:].split("\n")
+    lines = [line for line in log_lines if '"max_mds"' in line]
+    assert lines and all("yes_i_really_mean_it" in line for line in lines)
+    assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
+
+
 def test_rank_that_only_inode_numbers_reveal_reuses_none(start_cluster):
     cluster = start_cluster(ranks=2)
     with cluster.mount_client() as client:
@@ -74,8 +98,8 @@ def test_rank_that_only_inode_numbers_reveal_reuses_none(start_cluster):
     assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
 
 
-def test_rank_registration_waits_for_a_daemon_and_resumes_after_a_kill(start_cluster):
-    cluster = start_cluster(ranks=2, standbys=0)
+def kill_registration_that_waits_for_a_daemon(cluster):
+    """Returns the tree."""
     expected = crash_and_recreate_mds_map(cluster)
     cluster.stop_daemons("mds.m1")
     cluster.run_tool("ceph", "mds", "fail", "m1")
@@ -85,6 +109,12 @@ def test_rank_registration_waits_for_a_daemon_and_resumes_after_a_kill(start_clu
         "the command waits for a second daemon",
     )
     command.kill()
+    return expected
+
+
+def test_rank_registration_waits_for_a_daemon_and_resumes_after_a_kill(start_cluster):
+    cluster = start_cluster(ranks=2, standbys=0)
+    expected = kill_registration_that_waits_for_a_daemon(cluster)
     assert cluster.get_mds_map()["max_mds"] == 1
     assert "not registered all ranks" in cluster.run_nsrebuild("cleanup", expected_code=REFUSED).stderr
 
@@ -92,6 +122,23 @@ def test_rank_registration_waits_for_a_daemon_and_resumes_after_a_kill(start_clu
     faults.start_until_logged(cluster, "restoring the inode table of rank 1", "recover", "--yes").kill()
     cluster.recover_filesystem()
     assert cluster.query_nsrebuild("status")["job"] == 1
+    set_rank_count(cluster, 2)
+    assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
+
+
+def test_interrupted_rank_registration_lets_no_client_overwrite_a_file(start_cluster):
+    cluster = start_cluster(ranks=2, standbys=0)
+    expected = kill_registration_that_waits_for_a_daemon(cluster)
+    # As if it had been killed just after it raised max_mds.
+    cluster.start_daemons("mds")
+    set_rank_count(cluster, 2)
+
+    with cluster.mount_client() as client, pytest.raises(OSError) as failure:
+        assert client.read_file("/rank1/1") == b"file 1 of rank 1"
+        cluster.pin_directory(client, "/rank1", 1)
+        client.write_file("/rank1/new", b"new")
+    assert failure.value.errno == errno.EROFS
+    cluster.run_nsrebuild("recover", "--yes")
     set_rank_count(cluster, 2)
     assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
 

@@ -5,6 +5,8 @@
 #include <regex>
 
 #include "lab/simulation/sequence/site.h"
+#include "lab/simulation/sequence/violation.h"
+#include "recovery/ambiguous_clients.h"
 #include "recovery/cleanup.h"
 #include "recovery/publishable_job.h"
 
@@ -20,34 +22,48 @@ recovery::Request make_request(const Command& command) {
   return {command.keeps_offline ? RequestKind::kRepair : RequestKind::kRecover};
 }
 
-job::RecoveryJob open_job(const job::Backend& backend, const engine::WorkerOptions& options,
-                          const Command& command) {
-  const job::JobSelector selector{.filesystem_name = kFilesystemName, .job_number = command.job_number};
-  if (command.name == "recover" || command.name == "plan")
-    return recovery::start_job(backend, selector, {.restart = command.restarts, .worker = options});
-  if (command.name == "publish")
-    return recovery::open_job_for_publication(backend, selector, make_request(command));
-  return job::RecoveryJob::open(backend, selector);
-}
-
 }  // namespace
 
 std::string Command::format_usage() const {
-  return fmt::format("{}{}{}{}{}", name, restarts ? " --restart" : "", keeps_offline ? " --keep-offline" : "",
-                     subtree_path.empty() ? "" : " --subtree", job_number == 0 ? "" : " --job");
+  return fmt::format("{}{}{}{}{}{}{}", name, restarts ? " --restart" : "",
+                     keeps_offline ? " --keep-offline" : "", subtree_path.empty() ? "" : " --subtree",
+                     infers_owners ? " --infer-owners" : "", state_pool_name.empty() ? "" : " --state-pool",
+                     job_number == 0 ? "" : " --job");
 }
 
 void run_command(const job::Backend& backend, const engine::WorkerOptions& options, const Command& command) {
-  const job::RecoveryJob job = open_job(backend, options, command);
-  if (command.name == "cleanup") return recovery::clean_up_job(job, true);
-  recovery::run_request(job, make_request(command), options);
+  const job::JobSelector selector{kFilesystemName, command.state_pool_name, command.job_number};
+  const recovery::Request request = make_request(command);
+  const auto run_job = [&](const job::RecoveryJob& job) {
+    if (command.infers_owners && !job.get_parameters().settings.infer_owners)
+      throw Violation("job {} ignores --infer-owners", job.get_number());
+    // The simulated journals look reset, so an interrupted rollback may look like a reset session map.
+    if (request.kind == RequestKind::kRecover)
+      recovery::store_client_answer(job, recovery::ClientAnswer::kIgnore);
+    recovery::run_request(job, request, options);
+  };
+  if (command.name == "cleanup") {
+    recovery::clean_up_job(job::RecoveryJob::open(backend, selector), true, options);
+  } else if (command.name == "publish") {
+    run_job(recovery::open_job_for_publication(backend, selector, request));
+  } else if (command.name == "undo") {
+    run_job(job::RecoveryJob::open(backend, selector));
+  } else {
+    run_job(recovery::start_job(
+        backend, selector,
+        {.infer_owners = command.infers_owners, .restart = command.restarts, .worker = options}));
+  }
 }
 
 std::optional<Command> parse_next_step(const std::string& message) {
   static const std::regex pattern("`nsrebuild (recover|plan|publish|undo|cleanup)([^`]*)`");
   std::smatch match;
   if (!std::regex_search(message, match, pattern)) return std::nullopt;
-  return Command{.name = match[1], .restarts = match[2].str().find("--restart") != std::string::npos};
+  Command command{.name = match[1], .restarts = match[2].str().find("--restart") != std::string::npos};
+  static const std::regex pool_pattern("--state-pool (\\S+)");
+  const std::string arguments = match[2];
+  if (std::regex_search(arguments, match, pool_pattern)) command.state_pool_name = match[1];
+  return command;
 }
 
 }  // namespace nsrebuild::lab

@@ -4,6 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "lab/simulation/sequence/commands.h"
+#include "lab/simulation/sequence/job_observer.h"
+#include "lab/simulation/sequence/journal_replay.h"
+#include "lab/simulation/sequence/mds_map.h"
 #include "lab/simulation/sequence/mount_user.h"
 #include "lab/simulation/sequence/outside_writer.h"
 #include "lab/simulation/sequence/scrub.h"
@@ -26,14 +29,6 @@ constexpr Duration kMdsStartDuration = seconds(2);
 // Long enough for every late write that is not held to arrive, and for a thawed process to act.
 constexpr Duration kLateEffectTimeout = seconds(21);
 
-// The newest job, as `status` would show it. It selects steps and checks, and never affects the model.
-struct JobState {
-  uint64_t number = 0;
-  Phase phase = Phase::kAbandoned;  // Also if it is deleted.
-  bool is_scanned = false;
-  bool has_plan = false;
-};
-
 ModelTree create_empty_tree(Site& site) {
   create_filesystem(site.get_store(), site.get_cluster().get_filesystem(kFilesystemName).in_ranks.size());
   return read_tree(site.get_store(), load_metadata(site.get_store()));
@@ -41,7 +36,10 @@ ModelTree create_empty_tree(Site& site) {
 
 class Sequence {
  public:
-  explicit Sequence(uint64_t seed) : site_(seed), agents_(simulator_.draw_one_of({0, 0, 0, 1, 2})) {}
+  Sequence(uint64_t seed, bool has_operator_events)
+      : site_(seed),
+        has_operator_events_(has_operator_events),
+        agents_(simulator_.draw_one_of({0, 0, 0, 1, 2})) {}
 
   ScenarioResult run_to_end() {
     simulator_.run_until_idle([this] {
@@ -108,7 +106,56 @@ class Sequence {
         {service_ ? &Sequence::crash_mds : &Sequence::start_mds, service_ ? 10 : 2}};
     std::vector<Step> steps;
     for (const auto& [step, weight] : weights) steps.insert(steps.end(), weight, step);
+    if (has_operator_events_ && !service_) {
+      const std::pair<Step, size_t> operator_weights[] = {
+          {&Sequence::recreate_filesystem, has_written ? 4 : 1},
+          {&Sequence::start_mds, has_written ? 4 : 0},
+          {&Sequence::clear_blocklist, job.has_plan ? 3 : 1},
+          {&Sequence::replay_after_killed_command, job.has_client_writes ? 30 : 1},
+          {&Sequence::run_cleanup_during_scan, needs_job ? 3 : 0},
+          {&Sequence::run_plans_with_different_options, needs_job ? 3 : 1}};
+      for (const auto& [step, weight] : operator_weights) steps.insert(steps.end(), weight, step);
+    }
     return simulator_.draw_element(steps);
+  }
+
+  void recreate_filesystem() {
+    advance_time({});
+    if (!get_mds_map(site_).up_ranks.empty()) return;
+    recreate_mds_map(site_);
+    observer_.record_recreation();
+  }
+  void clear_blocklist() { observer_.clear_blocklist(); }
+
+  void replay_after_killed_command() {
+    const bool kills_undo = simulator_.draw_chance(50);
+    const Command replacement{.name = "recover", .restarts = true, .keeps_offline = true};
+    site_.disable_faults();
+    if (kills_undo) wait_for_process(start_command(replacement));
+    site_.crash_at_system_object();
+    wait_for_process(start_command(kills_undo ? Command{"undo"} : replacement));
+    site_.count_event(kills_undo ? "MDS started after a killed undo"
+                                 : "MDS started after a killed replacement");
+    make_joinable();
+  }
+
+  void run_cleanup_during_scan() {
+    site_.disable_faults();
+    const SiteProcess& plan = start_command({.name = "plan"});
+    observer_.watch_scan(&plan);
+    while (plan.node->is_live() && !observer_.has_scan_started()) advance_time(milliseconds(5));
+    if (plan.node->is_live()) site_.count_event("cleanup started during a scan");
+    wait_for_process(start_command({.name = "cleanup"}));
+    observer_.watch_scan(nullptr);
+  }
+
+  void run_plans_with_different_options() {
+    const bool restarts = simulator_.draw_chance(50);
+    const SiteProcess& first = start_command({.name = "plan", .restarts = restarts});
+    advance_time(simulator_.draw_duration({}, milliseconds(simulator_.draw_one_of({1, 30, 300, 3000}))));
+    follow_process(start_command(
+        {.name = "recover", .restarts = restarts, .keeps_offline = true, .infers_owners = true}));
+    follow_process(first);
   }
 
   void run_plan() {
@@ -143,7 +190,11 @@ class Sequence {
     }));
   }
 
-  void run_step_command(const Command& command) { follow_process(start_command(command)); }
+  void run_step_command(Command command) {
+    if (has_operator_events_ && simulator_.draw_chance(state_pool_percent_))
+      command.state_pool_name = simulator_.draw_chance(80) ? "spare" : "nsrebuild.cephfs";
+    follow_process(start_command(command));
+  }
 
   const SiteProcess& start_command(const Command& command) {
     if (!command.subtree_path.empty()) spdlog::info("the subtree is {}", command.subtree_path);
@@ -223,12 +274,23 @@ class Sequence {
     if (!outside_writer_.inject_file()) return;
     site_.count_event("file injected from outside");
     // A job must notice a write during its scan. After that it need only notice one that it would overwrite.
-    if (const JobState job = read_job_state(); job.is_scanned) job_with_unscanned_write_ = job.number;
+    for (const JobState& job : list_newest_jobs(site_)) {
+      if (job.is_scanned) jobs_with_unscanned_write_.insert(job.key);
+    }
   }
 
   void start_mds() {
+    if (has_corrupt_session_map(site_.get_store()) && simulator_.draw_chance(70)) {
+      spdlog::info("the operator removes the interlock");
+      remove_interlock_keys(site_.get_store(), rank_count_);
+      is_interlock_overridden_ = true;
+    }
+    make_joinable();
+  }
+
+  void make_joinable() {
     spdlog::info("the operator makes the filesystem joinable");
-    site_.get_cluster().set_joinable(kFilesystemName, true);
+    site_.set_joinable(true, nullptr);
     advance_time({});
   }
 
@@ -239,33 +301,85 @@ class Sequence {
     service_.reset();
     site_.set_read_only(false);
     site_.get_cluster().fail_filesystem(kFilesystemName);
+    if (has_operator_events_)
+      site_.former_client_address = add_client_session(site_.get_store(), get_mds_map(site_).epoch);
   }
 
   // Also runs the MDS, if it has taken a rank.
   void advance_time(Duration duration) {
     simulator_.sleep_for(duration);
-    if (service_ || site_.get_cluster().get_filesystem(kFilesystemName).up_ranks.empty()) return;
+    if (service_ || get_mds_map(site_).up_ranks.empty()) return;
+    if (has_corrupt_session_map(site_.get_store())) return stop_mds_at_interlock();
+    if (is_mds_read_only()) return;
     simulator_.sleep_for(kMdsStartDuration);
-    const JobState job = read_job_state();
-    if (job.number == served_job_ || job.phase < Phase::kRepaired || job.phase > Phase::kFinished)
+    if (get_mds_map(site_).up_ranks.empty()) return;
+    if (has_corrupt_session_map(site_.get_store())) return stop_mds_at_interlock();
+    const JobState job = observer_.read_writing_job();
+    if (job.key == served_job_ || job.phase < Phase::kRepaired || job.phase > Phase::kFinished)
       return run_mds_on_damaged_tree();
+    if (has_corrupt_purge_queue(site_.get_store()) ||
+        get_mds_map(site_).count_registered_ranks() < rank_count_)
+      return run_mds_before_registration(job);
+    observer_.check_reopening(job);
     spdlog::info("the MDS serves the repair of job {}", job.number);
     site_.count_event("MDS started on a complete repair");
-    served_job_ = job.number;
+    served_job_ = job.key;
+    is_interlock_overridden_ = false;
     check_filesystem();
     site_.set_read_only(true);
     service_.emplace(simulator_, site_.get_store(), model_).run_clients();
+  }
+
+  // The filesystem stays joinable.
+  void stop_mds_at_interlock() {
+    spdlog::info("the MDS finds the interlock");
+    site_.count_event("MDS stopped by the interlock");
+    site_.get_cluster().fail_filesystem(kFilesystemName);
+    update_mds_map(site_, [](store::FilesystemInfo& filesystem) {
+      filesystem.damaged_ranks.merge(filesystem.failed_ranks);
+      filesystem.joinable = true;
+    });
+  }
+
+  // It reads the header of its purge queue when it starts.
+  bool is_mds_read_only() {
+    const store::FilesystemInfo filesystem = get_mds_map(site_);
+    const auto holder = filesystem.up_ranks.find(0);
+    if (holder == filesystem.up_ranks.end()) return false;
+    if (has_corrupt_purge_queue(site_.get_store()) &&
+        observer_.read_writing_job().phase == Phase::kActivating &&
+        std::exchange(read_only_daemon_id_, holder->second.global_id) != holder->second.global_id) {
+      site_.count_event("MDS started read-only");
+    }
+    return holder->second.global_id == read_only_daemon_id_;
+  }
+
+  // No job can protect an MDS map that the operator recreates and opens after its repair.
+  void run_mds_before_registration(const JobState& job) {
+    const bool is_recreated = job.filesystem_id != get_mds_map(site_).id;
+    if (is_recreated) observer_.check_opening_of_recreated_map();
+    if (!is_recreated && !has_corrupt_purge_queue(site_.get_store()))
+      throw Violation("clients can write, although job {} has not registered all ranks", job.number);
+    if (!is_recreated && job.phase == Phase::kActivating) return;
+    site_.former_client_address.clear();  // The operator has opened the repair to it.
+    site_.get_cluster().fail_filesystem(kFilesystemName);
   }
 
   // It may store some files before it fails.
   void run_mds_on_damaged_tree() {
     spdlog::info("an MDS starts before the repair is complete, and fails");
     site_.count_event("MDS started on an incomplete repair");
+    const bool can_replay = has_operator_events_ && !is_interlock_overridden_;
+    if (can_replay && replay_journaled_attributes(site_.get_store()) > 0)
+      site_.count_event("journal replayed");
     for (int count = simulator_.draw_one_of({0, 0, 1, 3}); count > 0; --count) inject_file();
+    if (can_replay && simulator_.draw_chance(40)) {
+      observer_.record_clean_stop();
+      return stop_mds_cleanly(site_);
+    }
     site_.get_cluster().fail_filesystem(kFilesystemName);
     if (simulator_.draw_chance(70)) return;
-    site_.get_cluster().update_state([](MemoryClusterState& state) {
-      store::FilesystemInfo& filesystem = state.filesystems.front();
+    update_mds_map(site_, [](store::FilesystemInfo& filesystem) {
       filesystem.damaged_ranks.merge(filesystem.failed_ranks);
     });
   }
@@ -274,37 +388,34 @@ class Sequence {
     const StoredMetadata metadata = load_metadata(site_.get_store());
     model_.check_tree(read_tree(site_.get_store(), metadata));
     scrub_objects(site_.get_store(), metadata);
-    if (served_job_ != job_with_unscanned_write_) scrub_statistics(metadata);
+    if (!jobs_with_unscanned_write_.contains(served_job_)) scrub_statistics(metadata);
   }
 
-  // Reads a copy of the store, since opening a job may write.
-  JobState read_job_state() {
-    MemoryStore store = site_.get_store();
-    const job::Backend backend{store, site_.get_cluster()};
-    const std::optional<job::JobCounter> counter = job::JobCounter::find(backend, {kFilesystemName});
-    if (!counter) return {};
-    const uint64_t number = counter->read_number();
-    const std::optional<job::RecoveryJob> job = job::RecoveryJob::find_by_number(backend, *counter, number);
-    if (!job) return {number};
-    return {number, job->get_control_object().read_control().phase,
-            job->get_engine_job().get_value(job::kScanTotalsValue).has_value(),
-            job->get_engine_job().get_value(job::kPlanValue).has_value()};
-  }
+  JobState read_job_state() { return read_default_job(site_); }
 
   Site site_;
   Simulator& simulator_ = site_.get_simulator();
+  const bool has_operator_events_;
+  const store::Rank rank_count_ = get_mds_map(site_).count_registered_ranks();
+  const uint64_t state_pool_percent_ =
+      has_operator_events_ ? simulator_.draw_one_of<uint64_t>({0, 30, 70}) : 0;
   // A sequence without --restart takes one job further.
   const uint64_t restart_percent_ = simulator_.draw_one_of<uint64_t>({0, 50, 80});
   Model model_{create_empty_tree(site_)};
   OutsideWriter outside_writer_{simulator_, site_.get_store(), model_};
   std::optional<Service> service_;  // Set while the MDS serves.
   std::vector<const SiteProcess*> agents_;
-  uint64_t served_job_ = 0;
-  uint64_t job_with_unscanned_write_ = 0;
+  JobObserver observer_{site_};
+  JobKey served_job_;
+  std::set<JobKey> jobs_with_unscanned_write_;
+  uint64_t read_only_daemon_id_ = 0;
+  bool is_interlock_overridden_ = false;  // No promise covers a replay over the mount's writes then.
 };
 
 }  // namespace
 
-ScenarioResult run_sequence(uint64_t seed) { return Sequence(seed).run_to_end(); }
+ScenarioResult run_sequence(uint64_t seed) { return Sequence(seed, false).run_to_end(); }
+
+ScenarioResult run_operator_sequence(uint64_t seed) { return Sequence(seed, true).run_to_end(); }
 
 }  // namespace nsrebuild::lab

@@ -12,5 +12,8 @@
 namespace nsrebuild::lab {
 
 ScenarioResult run_sequence(uint64_t seed);
+// Adds what operators do around the commands: another state pool, a recreated MDS map, a clean MDS stop, a
+// cleared blocklist, journal replay after a killed command, and commands that they start at once.
+ScenarioResult run_operator_sequence(uint64_t seed);
 
 }  // namespace nsrebuild::lab

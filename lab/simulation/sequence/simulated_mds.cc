@@ -29,6 +29,9 @@ void write_journal(MemoryStore& store, cephfs::Rank rank, const std::vector<ceph
                                                          kSequenceMetadataPool, payloads, position)) {
     write_metadata_object(store, name, std::move(data));
   }
+  // After a reset journal, version 0 would show that the sessions were reset too.
+  store.write_object({.object = get_metadata_object(cephfs::format_session_map_object_name(rank)),
+                      .omap_header = cephfs::encode_session_map_header({.version = 1})});
 }
 
 }  // namespace

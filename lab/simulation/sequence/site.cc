@@ -5,6 +5,7 @@
 #include "lab/simulation/sequence/stored_metadata.h"
 #include "lab/simulation/simulated_cluster.h"
 #include "mount/errno_error.h"
+#include "recovery/job_preconditions.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::lab {
@@ -31,6 +32,11 @@ bool is_file_data_write(const store::WriteRequest& request) {
          (request.remove || request.truncate_size || !request.write_data.empty());
 }
 
+bool is_system_object_write(const store::WriteRequest& request) {
+  const std::string& name = request.object.name;
+  return is_filesystem_write(request) && (name.starts_with("mds") || name.starts_with("200."));
+}
+
 bool is_removal(const store::WriteRequest& request) { return request.remove; }
 bool is_any_write(const store::WriteRequest& /*request*/) { return true; }
 
@@ -47,12 +53,21 @@ auto read_contents(MemoryStore& store, const store::ObjectId& object) {
 
 class ClusterClient : public SimulatedCluster {
  public:
-  ClusterClient(SimulatedNode& node, store::Cluster& cluster, std::string address)
-      : SimulatedCluster(node, cluster), address_(std::move(address)) {}
+  ClusterClient(const SiteProcess& process, Site& site, std::string address)
+      : SimulatedCluster(*process.node, site.get_cluster()),
+        process_(process),
+        site_(site),
+        address_(std::move(address)) {}
+
+  void set_joinable(const std::string& /*filesystem_name*/, bool joinable) override {
+    process_.node->run_operation(1, [&](size_t) { site_.set_joinable(joinable, &process_); });
+  }
 
   std::vector<std::string> get_client_addresses() override { return {address_}; }
 
  private:
+  const SiteProcess& process_;
+  Site& site_;
   const std::string address_;
 };
 
@@ -99,7 +114,11 @@ class Site::OsdSession : public store::ObjectStore {
 
   store::WriteResult apply_write(const store::WriteRequest& request) {
     MemoryStore& store = access_store();
-    if (!is_filesystem_write(request)) return store.write_object(request);
+    if (!is_filesystem_write(request)) {
+      const store::WriteResult result = store.write_object(request);
+      if (result.applied && site_.on_state_write) site_.on_state_write(process_, request);
+      return result;
+    }
     const auto prior_contents =
         site_.is_read_only_ ? std::optional(read_contents(store, request.object)) : std::nullopt;
     const store::WriteResult result = store.write_object(request);
@@ -143,8 +162,10 @@ SiteProcess& Site::start_process(const std::string& name, ProcessBody body) {
   simulator_.start_fiber(
       &node.get_process(), [this, &process, &node, address, options, body = std::move(body)] {
         try {
-          ClusterClient cluster(node, cluster_, address);
-          body({node, cluster, node.get_process()}, options);
+          ClusterClient cluster(process, *this, address);
+          job::Backend backend(node, cluster, node.get_process());
+          backend.check_mount_write = recovery::require_write_preconditions;
+          body(backend, options);
         } catch (const Error& error) {
           process.error = error;
         } catch (const mount::ErrnoError& error) {
@@ -177,6 +198,21 @@ void Site::draw_faults(std::function<bool()> can_corrupt_runs) {
   if (simulator_.draw_chance(50))
     options.fault_kinds = {Fault::kCrash, Fault::kCrashAll, Fault::kFreeze, Fault::kLateWrite};
   network_.set_options(std::move(options));
+}
+
+void Site::crash_at_system_object() {
+  NetworkOptions options = base_options_;
+  options.is_fault_target = is_system_object_write;
+  options.operations_per_fault = simulator_.draw_one_of<uint64_t>({1, 2, 3});
+  options.max_fault_count = 1;
+  options.fault_kinds = {Fault::kCrashAll};
+  network_.set_options(std::move(options));
+}
+
+void Site::set_joinable(bool joinable, const SiteProcess* process) {
+  const store::FilesystemInfo filesystem = cluster_.get_filesystem(kFilesystemName);
+  if (joinable && !filesystem.joinable && filesystem.up_ranks.empty()) opening_process_ = process;
+  cluster_.set_joinable(kFilesystemName, joinable);
 }
 
 void Site::report_violation(std::string violation) {

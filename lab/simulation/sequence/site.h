@@ -40,6 +40,19 @@ class Site {
   // While it is set, a process that changes an object of the filesystem is a violation.
   void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
 
+  // Kills every process at one of the next few writes to a journal or table.
+  void crash_at_system_object();
+
+  // `process` is null for the operator.
+  void set_joinable(bool joinable, const SiteProcess* process);
+  // The process that last made the filesystem joinable while no MDS held a rank. Null for the operator.
+  const SiteProcess* get_opening_process() const { return opening_process_; }
+
+  // Called after each applied write to a state pool.
+  std::function<void(const SiteProcess&, const store::WriteRequest&)> on_state_write;
+  // The address of a client of the failed MDS, which its session map records. Empty if there is none.
+  std::string former_client_address;
+
   void report_violation(std::string violation);
   bool has_violation() const { return !result_.violations.empty(); }
   void count_event(const std::string& name) { ++result_.event_counts[name]; }
@@ -55,6 +68,7 @@ class Site {
   Network network_;
   std::deque<SiteProcess> processes_;
   bool is_read_only_ = false;
+  const SiteProcess* opening_process_ = nullptr;
   ScenarioResult result_;
 };
 

@@ -60,6 +60,18 @@ TEST(SimulationTest, NoSequenceOfCommandsDestroysData) {
   }
 }
 
+TEST(SimulationTest, NoEventBetweenCommandsDestroysData) {
+  const CampaignResult campaign = run_seeds(run_operator_sequence);
+  EXPECT_THAT(campaign.violations, IsEmpty());
+  for (const char* event :
+       {"MDS map recreated", "MDS started read-only", "plan --state-pool succeeded", "MDS stopped cleanly",
+        "MDS stopped by the interlock", "blocklist cleared", "journal replayed",
+        "MDS started after a killed undo", "MDS started after a killed replacement",
+        "cleanup started during a scan", "recover --restart --keep-offline --infer-owners succeeded"}) {
+    EXPECT_THAT(campaign.event_counts, Contains(testing::Pair(event, testing::Ge(10))));
+  }
+}
+
 TEST(SimulationTest, SeedDeterminesTheSequence) {
   for (uint64_t seed = 1; seed <= 40; ++seed)
     EXPECT_EQ(run_sequence(seed).schedule_digest, run_sequence(seed).schedule_digest) << seed;

@@ -10,7 +10,9 @@ constexpr store::PoolId kTestStatePool = 100;
 
 inline RecoveryJob create_empty_job(store::ObjectStore& store, store::Cluster& cluster,
                                     uint64_t previous_number = 0) {
-  return RecoveryJob::create_or_join({store, cluster}, kTestStatePool, {"cephfs"}, previous_number);
+  const Backend backend{store, cluster};
+  return RecoveryJob::create_or_join(backend, {backend, {kTestStatePool}, "cephfs"}, {"cephfs"},
+                                     previous_number);
 }
 
 }  // namespace nsrebuild::job

@@ -5,6 +5,7 @@
 
 #include "cephfs/journal.h"
 #include "job_fixture.h"
+#include "recovery/ambiguous_clients.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -14,8 +15,13 @@ class ClusterWithSessions : public lab::MemoryCluster {
   using MemoryCluster::MemoryCluster;
   std::vector<store::MonitorSession> list_possible_clients(
       const store::FilesystemInfo& /*filesystem*/) override {
-    return {{{7, "127.0.0.1:0/2"}}, {{8, "127.0.0.1:0/3"}}};
+    return sessions;
   }
+  store::IdWatermarks query_id_watermarks(const store::FilesystemInfo& /*filesystem*/) override {
+    return {{"a", 100}};
+  }
+
+  std::vector<store::MonitorSession> sessions{{{7, "127.0.0.1:0/2"}}, {{8, "127.0.0.1:0/3"}}};
 };
 
 using FenceTest = JobFixture;
@@ -40,6 +46,95 @@ TEST_F(FenceTest, GlobalIdIdentifiesAClientUnlessItIsOnRecordWithAnotherAddress)
   EXPECT_THAT(cluster.get_state().blocklist, ::testing::ElementsAre("127.0.0.1:0/1", "127.0.0.1:0/3"));
   EXPECT_THAT(recovery::list_ambiguous_clients(job),
               ::testing::ElementsAre(::testing::Field(&store::ClientInstance::address, "127.0.0.1:0/2")));
+}
+
+// The fixture's damage destroys a journal.
+class AmbiguousClientTest : public JobFixture {
+ protected:
+  job::RecoveryJob start_own_job(const recovery::JobOptions& options = {}) {
+    return recovery::start_job({store_, monitors_}, selector_, options);
+  }
+
+  void expect_pause(const job::RecoveryJob& job) {
+    expect_error(ExitCode::kPaused, "--ambiguous-clients", [&] { run_request(job, RequestKind::kRecover); });
+    EXPECT_FALSE(monitors_.get_filesystem("cephfs").joinable);
+  }
+
+  ClusterWithSessions monitors_{cluster_.get_state(), &store_};
+};
+
+TEST_F(AmbiguousClientTest, WatermarkAppliesOnlyToTheIdsOfItsMonitor) {
+  monitors_.sessions = {{{99, "earlier"}, false, "a"},
+                        {{101, "later"}, true, "a"},
+                        {{102, "other monitor"}, false, "b"},
+                        {{103, "reconnected"}, false, ""}};
+  const job::RecoveryJob job = start_own_job();
+  expect_pause(job);
+  recovery::store_client_answer(job, recovery::ClientAnswer::kBlocklist);
+  run_request(job, RequestKind::kRecover);
+  EXPECT_THAT(monitors_.get_state().blocklist,
+              ::testing::UnorderedElementsAre("earlier", "other monitor", "reconnected"));
+}
+
+TEST_F(AmbiguousClientTest, ClientThatIsCutOffStaysAmbiguousUntilItIsBlocklisted) {
+  monitors_.sessions = {{{7, "cut off"}}};
+  const job::RecoveryJob job = start_own_job();
+  run_request(job, RequestKind::kPlan);
+  monitors_.sessions.clear();
+  expect_pause(job);
+  monitors_.update_state([](lab::MemoryClusterState& state) { state.blocklist.insert("cut off"); });
+  run_request(job, RequestKind::kRecover);
+  EXPECT_TRUE(monitors_.get_filesystem("cephfs").are_all_ranks_active());
+}
+
+TEST_F(AmbiguousClientTest, ClientThatReconnectsAfterThePlanNeedsAnAnswer) {
+  monitors_.sessions.clear();
+  const job::RecoveryJob job = start_own_job();
+  run_request(job, RequestKind::kRepair);
+  monitors_.sessions = {{{7, "reconnected"}}};
+  expect_pause(job);
+}
+
+TEST_F(AmbiguousClientTest, LossOutlivesAJobThatHasResetTheJournals) {
+  expect_pause(start_own_job());
+  // After an outside write, the next job keeps the repair.
+  store_.write_object(
+      {.object = {parameters_.data_pool, "", "20000100000.00000001"}, .replace_data = "data"});
+  const job::RecoveryJob job = start_own_job();
+  EXPECT_EQ(job.get_number(), 2);
+  expect_pause(job);
+}
+
+TEST_F(AmbiguousClientTest, LostJournalAloneNeedsNoAnswer) {
+  monitors_.sessions.clear();
+  run_request(start_own_job(), RequestKind::kRecover);
+  EXPECT_TRUE(monitors_.get_filesystem("cephfs").are_all_ranks_active());
+}
+
+TEST_F(AmbiguousClientTest, LostSessionMapNeedsAnAnswerAlsoFromTheNextJob) {
+  monitors_.sessions.clear();
+  store_.write_object({.object = {parameters_.metadata_pool, "", "mds1_sessionmap"}, .remove = true});
+  expect_pause(start_own_job());
+  // The first job's repair stays, with its new session map.
+  monitors_.update_state([](lab::MemoryClusterState& state) { ++state.filesystems[0].id; });
+  const job::RecoveryJob job = start_own_job();
+  ASSERT_EQ(job.get_number(), 2);
+  expect_error(ExitCode::kPaused, "session map of rank 1 is lost",
+               [&] { run_request(job, RequestKind::kRecover); });
+  recovery::store_client_answer(job, recovery::ClientAnswer::kIgnore);
+  run_request(job, RequestKind::kRecover);
+
+  // The next failure has complete records.
+  monitors_.fail_filesystem("cephfs");
+  run_request(start_own_job(), RequestKind::kRecover);
+  EXPECT_TRUE(monitors_.get_filesystem("cephfs").are_all_ranks_active());
+}
+
+TEST_F(AmbiguousClientTest, CorruptSessionOfAClientThatIsNotConnectedNeedsAnAnswer) {
+  monitors_.sessions.clear();
+  store_.write_object(
+      {.object = {parameters_.metadata_pool, "", "mds0_sessionmap"}, .set_omap = {{"client.9", "x"}}});
+  expect_error(ExitCode::kPaused, "client.9", [&] { run_request(start_own_job(), RequestKind::kRecover); });
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "lab/checker/checker.h"
 #include "lab/damage/injector.h"
 #include "lab/memory/memory_cluster.h"
+#include "lab/simulation/sequence/journal_replay.h"
 #include "recovery/recovery.h"
 
 namespace nsrebuild::testing {
@@ -66,8 +67,11 @@ class JobFixture : public ::testing::Test {
     hooked_.before_write = [](const auto&) {};
   }
 
-  // Lets an MDS take every rank.
-  void start_mds() { cluster_.set_joinable("cephfs", true); }
+  // Lets an MDS take every rank, as an operator can who overrides the interlock.
+  void start_mds() {
+    lab::remove_interlock_keys(store_, parameters_.rank_count);
+    cluster_.set_joinable("cephfs", true);
+  }
   void stop_mds() { cluster_.fail_filesystem("cephfs"); }
 
   PoolContents dump_filesystem() const {

@@ -26,8 +26,9 @@ class JobScopeTest : public JobFixture {
   job::RecoveryJob make_format_1_plan(const std::vector<uint32_t>& ranks) {
     const store::FilesystemInfo filesystem = cluster_.get_filesystem("cephfs");
     const job::JobCounter counter(
-        backend_, recovery::create_state_pool(backend_, filesystem, selector_.get_state_pool_name()),
-        filesystem.id);
+        backend_,
+        {recovery::create_state_pool(backend_, filesystem, selector_.get_state_pool_name()), filesystem.id},
+        filesystem.name);
     std::string parameters;
     const auto append_fields = [&](const auto&... fields) { (append_serialized(parameters, fields), ...); };
     append_fields(uint32_t{1}, filesystem.name, filesystem.id, filesystem.last_failure_id,
@@ -52,7 +53,7 @@ class JobScopeTest : public JobFixture {
 TEST_F(JobScopeTest, RankThatTheMdsMapLacksIsReadAndRegistered) {
   recreate_mds_map();
   EXPECT_THAT(run_request(start_job(), RequestKind::kRepair),
-              ::testing::HasSubstr("only with `nsrebuild publish`"));
+              ::testing::HasSubstr("until `nsrebuild publish`"));
   run_request(open_job(), RequestKind::kRecover);
   expect_recovered();
   EXPECT_THAT(cluster_.get_filesystem("cephfs").stopped_ranks, ::testing::ElementsAre(1));

@@ -45,6 +45,7 @@ class ReplacementTest : public ::testing::Test {
     filesystem_.add_file(healthy_, "removed");
     filesystem_.add_directory(healthy_, "empty");
     filesystem_.recover();
+    lab::remove_interlock_keys(store_, 1);
     for (const auto& [object, contents] : store_.dump_pool(kStatePool))
       store_.write_object({.object = object, .remove = true});
     damage_filesystem();
@@ -143,6 +144,7 @@ class ReplacementTest : public ::testing::Test {
   }
 
   void start_and_stop_mds() {
+    lab::remove_interlock_keys(store_, 1);
     cluster_.set_joinable("cephfs", true);
     cluster_.fail_filesystem("cephfs");
   }
@@ -439,6 +441,78 @@ TEST_F(ReplacementTest, PartlyResetJournalDoesNotRestoreAnUnlinkedFile) {
   store_.write_object({.object = first_object, .replace_data = creations.substr(0, 4096)});
   start_job();
   EXPECT_EQ(filesystem_.read_object(first_object).data, creations.substr(0, 4096));
+}
+
+TEST_F(ReplacementTest, InodeWithTwoDentriesOfOneVersionEndsAsWithoutAReplacement) {
+  const InodeNumber tied = filesystem_.add_file(source_, "tied");
+  filesystem_.write_dentry(target_, "copy", filesystem_.read_dentry(source_, "tied"));
+  filesystem_.write_backtrace(kDataPool, filesystem_.add_file(healthy_, "winner"), {{source_, "tied", 500}});
+  const State damaged = save_state();
+  recover_filesystem();
+  expected_ = read_tree();
+  ASSERT_FALSE(has_dentry(target_, "copy"));
+  restore_state(damaged);
+
+  const auto prior_xattrs = filesystem_.read_object(get_data_object(tied)).xattrs;
+  interrupt_moves();
+  ASSERT_TRUE(has_dentry(target_, "copy"));
+  // The job had not yet written lost+found or the backtrace, either of which would decide the case.
+  const auto prior_objects = damaged.store.dump_pool(kMetadataPool);
+  for (const auto& [object, contents] : store_.dump_pool(kMetadataPool)) {
+    if (object.rados_namespace.empty() && !prior_objects.contains(object))
+      store_.write_object({.object = object, .remove = true});
+  }
+  store_.write_object({.object = get_data_object(tied), .set_xattrs = prior_xattrs});
+  start_and_stop_mds();
+  restart_and_compare();
+}
+
+// A coordinator that has lost its lease may still complete a change of phase, which its successor then meets.
+TEST_F(ReplacementTest, SuccessorOfAPausedCoordinatorContinuesInTheNewPhase) {
+  make_plan();
+  job::ControlObject control(store_, {});
+  run_command([&](const job::Backend& backend) {
+    control = job::ControlObject(store_, job::RecoveryJob::open(backend, selector_).get_location());
+  });
+  std::optional<State> last_publishing_state;
+  hooked_.after_write = [&](const store::WriteRequest&) {
+    if (control.read_control().phase == job::Phase::kPublishing) last_publishing_state = save_state();
+  };
+  run_request(RequestKind::kRecover);
+  restore_state(last_publishing_state.value());
+
+  // The successor stores this value after it has read the phase.
+  bool has_advanced = false;
+  hooked_.after_write = [&](const store::WriteRequest& request) {
+    if (request.set_omap.contains("value.publication_attempt_count") && !std::exchange(has_advanced, true))
+      control.advance_phase(job::Phase::kPublishing, job::Phase::kReopening);
+  };
+  EXPECT_THAT(run_request(RequestKind::kRecover), HasSubstr("all of its ranks are active"));
+  EXPECT_TRUE(has_advanced);
+  EXPECT_EQ(read_tree(), expected_);
+}
+
+// An MDS that started at such a point would replay its journal over the tree and the mount's writes.
+TEST_F(ReplacementTest, InterlockIsSetWheneverTheFilesystemIsPartlyWritten) {
+  const auto dump_objects = [&] {
+    PoolContents contents = dump_contents(store_, {kMetadataPool, kDataPool});
+    std::erase_if(contents, [](const auto& entry) {
+      return !entry.first.rados_namespace.empty() || entry.first.name == "mds0_sessionmap";
+    });
+    return contents;
+  };
+  const PoolContents damaged = dump_objects();
+  const auto check = [&] { EXPECT_TRUE(lab::has_corrupt_session_map(store_) || dump_objects() == damaged); };
+  const auto repair_and_undo = [&] {
+    start_job({.restart = true});
+    run_request(RequestKind::kRepair);
+    run_request(RequestKind::kUndo);
+  };
+  check_each_crash(repair_and_undo, check);
+  EXPECT_FALSE(lab::has_corrupt_session_map(store_));
+  make_plan();
+  write_through_mount();
+  check_each_crash(repair_and_undo, check);
 }
 
 TEST_F(ReplacementTest, LaterChangesToMovedInodesStay) {

@@ -38,18 +38,34 @@ TEST(CapabilitiesTest, KeyWithAnyOtherUseIsNotConfined) {
       {"allow rw tag cephfs", KeyScope::kUnrelated},
       {"allow rw tag cephfs data=fs2", KeyScope::kUnrelated}};
   for (const auto& [text, expected] : expected_scopes) {
-    EXPECT_EQ(classify_key("allow rw", text, filesystem, pools), expected) << text;
-    EXPECT_EQ(classify_key("", text, filesystem, pools), KeyScope::kUnrelated) << text;
-    EXPECT_EQ(classify_key("allow rw fsname=fs2", text, filesystem, pools), KeyScope::kUnrelated) << text;
+    EXPECT_EQ(classify_key({"allow rw", text}, filesystem, pools), expected) << text;
+    EXPECT_EQ(classify_key({"", text}, filesystem, pools), KeyScope::kUnrelated) << text;
+    EXPECT_EQ(classify_key({"allow rw fsname=fs2", text}, filesystem, pools), KeyScope::kUnrelated) << text;
   }
-  EXPECT_EQ(classify_key("allow rw", "allow rw tag cephfs *=*", filesystem, std::span(pools).first(3)),
+  EXPECT_EQ(classify_key({"allow rw", "allow rw tag cephfs *=*"}, filesystem, std::span(pools).first(3)),
             KeyScope::kConfined);
 }
 
-TEST(CapabilitiesTest, MonitorCapabilitiesConfineOnlyByTheFilesystemName) {
-  EXPECT_EQ(classify_monitor_capabilities("allow r fsname=fs", "fs"), KeyScope::kConfined);
-  for (const char* text :
-       {"", "allow r", "allow r fsname=fs, allow r fsname=fs2", "allow r fsname=fs, profile rbd"}) {
+TEST(CapabilitiesTest, KeyThatAlsoManagesTheFilesystemIsNotConfined) {
+  const FilesystemInfo filesystem{.name = "fs", .metadata_pool = 1, .data_pools = {2}};
+  const std::vector<PoolInfo> pools = {
+      {.id = 1, .name = "metadata", .applications = {{"cephfs", {{"metadata", "fs"}}}}},
+      {.id = 2, .name = "data", .applications = {{"cephfs", {{"data", "fs"}}}}}};
+  const std::string data = "allow rw tag cephfs data=fs";
+  const std::vector<std::pair<KeyCapabilities, KeyScope>> expected_scopes = {
+      {{"allow rw fsname=fs", data, "allow r fsname=fs"}, KeyScope::kConfined},
+      {{"allow rw fsname=fs", data, "allow r fsname=fs, profile rbd"}, KeyScope::kAmbiguous},
+      {{"allow rw", data, "allow rw"}, KeyScope::kAmbiguous},
+      {{"allow rw", data, "allow r", "allow rw"}, KeyScope::kAmbiguous},
+      {{"allow rw", "allow rw tag cephfs *=*", "allow r"}, KeyScope::kAmbiguous},
+      {{"allow *", "allow rw tag cephfs metadata=*", "allow r", "allow rw"}, KeyScope::kUnrelated}};
+  for (const auto& [key, expected] : expected_scopes)
+    EXPECT_EQ(classify_key(key, filesystem, pools), expected) << key.osd << "; " << key.monitor;
+}
+
+TEST(CapabilitiesTest, MonitorCapabilitiesNeverConfineAKey) {
+  for (const char* text : {"", "allow r", "allow r fsname=fs", "allow r fsname=fs, allow r fsname=fs2",
+                           "allow r fsname=fs, profile rbd"}) {
     EXPECT_EQ(classify_monitor_capabilities(text, "fs"), KeyScope::kAmbiguous) << text;
   }
   for (const char* text : {"profile rbd", "allow r fsname=fs2"})

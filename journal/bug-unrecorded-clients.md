@@ -1,0 +1,29 @@
+# Clients without a session record were left free, or blocklisted on a guess (I7, I8, L1)
+
+**Found by** models: I7 by reading, I8 in field trials, L1 as the checker of clients' records.
+
+**Symptom.** With session records lost, `recover --yes` reopened although an ambiguous session, or a suspended client in no list, could
+write its cache over newer data. Conversely, an RBD client whose key had `fsname=` and a CSI provisioner were blocklisted.
+
+**Cause.** Nothing waited for the operator's decision, and two things counted as proof of a mount that were none.
+
+**Fix.** A key is evidence only if records are lost, all of its capabilities are readable, and they serve nothing but a mount. The job
+writes the repair and stops before reopening, with exit code 5, while a session is ambiguous, or if a client may be unlisted: a session map is lost
+or reset, a record names a client without its address, or the key may not list sessions. The answer is an object of the job, so it survives a takeover.
+A job inherits the loss from a predecessor that has reset the records without reopening.
+
+The monitors show no session's start time. Its `osd_epoch` is only the last map sent, and global ids of different monitors are
+unrelated. So an id is compared with a later id of the same monitor: that of a restarted MDS daemon, or of the job's first query.
+
+**Wrong guess.** That a session map of version 0 beside a reset event shows `reset session`. A repair leaves version 0 too, and the
+event stays live after an MDS has run. The reset must be the journal's last event.
+
+**Still open.** A client that is suspended or cut off, and whose session only a lost journal recorded. No surviving record has its
+address, and the blocklist takes nothing else: a data object's last request has only the global id. The one remaining measure is to stop
+after every lost journal, which would make `recover --yes` fail on the very incident it is for, for an answer that the job cannot check.
+The runbook's client check covers the case.
+
+**Cost.** After the loss of a session map, `--yes` alone no longer reopens. With the runbook's keys, which cannot read other keys, more
+sessions are ambiguous.
+
+**Tests.** `test_suspended_client.py`, `test_fencing.py`, `fence_test.cc`, `capabilities_test.cc`.
