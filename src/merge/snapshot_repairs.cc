@@ -43,7 +43,8 @@ bool changes_data(const Resolution& resolution) {
   const std::optional<InodeSummary>& summary = resolution.summary;
   if (!summary || resolution.file_type != DT_REG) return false;
   const FileState& file = resolution.file;
-  return file.size != summary->size || file.mtime_ns != 0 || file.truncate_sequence != 0;
+  return file.size != summary->size || file.mtime_ns != 0 || file.truncate_sequence != 0 ||
+         resolution.snapshots.has_larger_clones;
 }
 
 std::vector<InodeNumber> list_realm_directories(const Resolution& resolution) {
@@ -98,6 +99,19 @@ void require_snapshot_repairs(const SnapshotContext& context, Resolution& resolu
   resolution.lost_reason = Finding::kDeleted;
 }
 
+bool require_clone_sizes(const DataExtents& extents, Resolution& resolution) {
+  SnapshotState& state = resolution.snapshots;
+  if (!state.has_later_whiteout || changes_data(resolution)) return false;
+  const InodeSummary& summary = *resolution.summary;
+  const SnapId first_id = std::max(summary.first, get_last_old_inode_id(summary) + 1);
+  state.has_larger_clones = std::any_of(extents.lower_bound(first_id), extents.end(), [&](const auto& entry) {
+    return !entry.second.is_head && entry.second.size > summary.size;
+  });
+  if (state.has_larger_clones)
+    resolution.findings.push_back({Finding::kSnapRealmStale, "its clones are larger than the file"});
+  return state.has_larger_clones;
+}
+
 SnapIds list_needed_extents(const SnapshotContext& context, const Resolution& resolution,
                             const Placement& placement) {
   if (resolution.snapshots.object_ranges.empty() || !context.history.has_snapshots) return {};
@@ -105,7 +119,7 @@ SnapIds list_needed_extents(const SnapshotContext& context, const Resolution& re
   const std::optional<InodeSummary>& summary = resolution.summary;
   const bool is_recorded = summary && summary->first <= context.history.max_first && placement.exists &&
                            !placement.lost_reason && !resolution.snapshots.source_location &&
-                           !changes_data(resolution);
+                           !changes_data(resolution) && !resolution.snapshots.has_later_whiteout;
   const auto has_lost_entries = [&](InodeNumber directory) {
     return context.get_realm(directory).has_lost_entries;
   };

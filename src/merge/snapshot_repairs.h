@@ -15,6 +15,10 @@ void require_snapshot_repairs(const SnapshotContext& context, Resolution& resolu
 SnapIds list_needed_extents(const SnapshotContext& context, const Resolution& resolution,
                             const Placement& placement);
 
+// Returns whether a snapshot has data beyond the recorded size of a file whose head has none. `resolution`
+// then gets a finding, and must be placed again.
+bool require_clone_sizes(const DataExtents& extents, Resolution& resolution);
+
 // Whether the removal of a file's hard link may be recorded in its directory, and lost on the file's rank.
 bool may_have_lost_link_removal(const SnapshotHistory& history, const Resolution& resolution);
 
@@ -24,7 +28,7 @@ bool may_have_lost_link_removal(const SnapshotHistory& history, const Resolution
 // snapshots of a link whose removal is lost, and its last unlink would purge it.
 SnapIds list_snapshots_outside_realm(const SnapshotContext& context, const Resolution& resolution);
 
-// Whether the repair changes a file's size, mtime or truncation.
+// Whether the repair changes a file's size, mtime or truncation, in the head or in a snapshot.
 bool changes_data(const Resolution& resolution);
 
 }  // namespace nsrebuild::merge

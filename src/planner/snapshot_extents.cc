@@ -20,14 +20,15 @@ bool is_permission_probe(const store::ReadResult& clone) {
 class FileExtents {
  public:
   explicit FileExtents(const ExtentRequest& request) : file_(*request.file) {
-    if (request.snap_ids.empty()) return;
+    if (request.snap_ids.empty() && !request.lists_clones) return;
     layout_ = merge::expand_layout(merge::get_snapshot_file_state(file_).layout);
     if (!cephfs::is_valid_layout(layout_)) return;
+    lists_clones_ = request.lists_clones;
     for (const cephfs::SnapId id : request.snap_ids) extents_[id];
   }
 
   void request_snap_sets(store::ReadQueue& queue) {
-    if (extents_.empty()) return;
+    if (extents_.empty() && !lists_clones_) return;
     for (const auto& [first_index, count] : file_.snapshots.object_ranges) {
       for (uint64_t index = first_index; index - first_index < count; ++index) {
         queue.add_read({.object = get_object(index), .snap_set = true},
@@ -67,6 +68,7 @@ class FileExtents {
   // A snapshot above the snap set's sequence reads the head. Any other reads the clone that lists it, if any.
   void add_snap_set(uint64_t index, const store::ReadResult& result) {
     const store::SnapSet& snap_set = result.snap_set;
+    if (lists_clones_) return add_clone_ids(snap_set);
     for (auto& [id, extent] : extents_) {
       if (id > snap_set.sequence) {
         // The MDS creates object 0 for the backtrace, without a snapshot context.
@@ -87,6 +89,13 @@ class FileExtents {
     }
   }
 
+  void add_clone_ids(const store::SnapSet& snap_set) {
+    for (const store::Clone& clone : snap_set.clones) {
+      if (clone.size == 0) continue;
+      for (const cephfs::SnapId id : clone.snap_ids) extents_[id];
+    }
+  }
+
   void add_object(cephfs::SnapId id, ObjectVersion version, uint64_t object_size) {
     DataExtent& extent = extents_.at(id);
     const uint64_t end_offset = cephfs::get_object_end_offset(layout_, version.first, object_size);
@@ -100,6 +109,7 @@ class FileExtents {
 
   const merge::Resolution& file_;
   cephfs::FileLayout layout_;
+  bool lists_clones_ = false;
   merge::DataExtents extents_;
   std::map<cephfs::SnapId, ObjectVersion> last_objects_;
 };

@@ -8,7 +8,8 @@ namespace nsrebuild::planner {
 
 struct ExtentRequest {
   const merge::Resolution* file = nullptr;
-  merge::SnapIds snap_ids;  // If empty, nothing is read.
+  merge::SnapIds snap_ids;    // If empty, nothing is read unless lists_clones is set.
+  bool lists_clones = false;  // If set, the result has only the ids of the nonempty clones, and no extents.
 };
 
 // Returns one result for each request. Reads in batches of bounded size.

@@ -77,6 +77,7 @@ class SnapshotPlacer {
   void load_realms(std::span<const PlacedInode> inodes);
   std::map<InodeNumber, std::vector<merge::EntryLocation>> read_journaled_removals(
       std::span<const PlacedInode> inodes);
+  void discard_unknown_snapshots(merge::DataExtents& extents);
   void emit_views(merge::SnapshotViews views);
 
   engine::TaskContext& context_;
@@ -84,7 +85,7 @@ class SnapshotPlacer {
   const merge::SnapshotHistory& history_;
   RealmReader realms_;
   MarkEmitter marks_;
-  std::unique_ptr<engine::Table> journaled_removals_;
+  std::unique_ptr<engine::Table> journaled_removals_, snapshots_;
   std::optional<Ancestry> ancestry_;
 };
 
