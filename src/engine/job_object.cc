@@ -11,8 +11,9 @@ OmapValues read_job_keys(const JobContext& context, std::vector<std::string> key
 }
 
 void throw_corrupt_job_key(std::string_view key) {
-  throw Error(fmt::format("key '{}' of the object '{}' in the state pool is missing or corrupt", key,
-                          kJobObjectName));
+  throw Error(fmt::format("key '{}' of the object '{}' in the state pool is missing or corrupt{}", key,
+                          kJobObjectName,
+                          key == kParametersKey ? "" : "; `nsrebuild recover --restart` replaces the job"));
 }
 
 Control decode_control(const JobContext& context, const OmapValues& values) {

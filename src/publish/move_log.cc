@@ -243,8 +243,11 @@ void write_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
 }
 
 std::vector<store::ObjectId> list_move_log_shards(const job::RecoveryJob& job) {
-  const uint64_t change_count = job.read_plan_summary().value().object_change_count;
-  std::vector<store::ObjectId> shards(std::min(change_count / kObjectChangesPerShard + 1, kMaxShardCount));
+  // A damaged job may have lost its summary.
+  const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
+  std::vector<store::ObjectId> shards(
+      summary ? std::min(summary->object_change_count / kObjectChangesPerShard + 1, kMaxShardCount)
+              : kMaxShardCount);
   for (size_t index = 0; index < shards.size(); ++index)
     shards[index] = {job.get_location().pool, job.get_location().rados_namespace,
                      fmt::format("moves.{}", index)};

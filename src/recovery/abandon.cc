@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "engine/job_salvage.h"
 #include "engine/run.h"
 #include "mount/write_log.h"
 #include "publish/mds_interlock.h"
@@ -109,7 +110,8 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
   if (control.phase == Phase::kRetired) return;
   // The plan and the filesystem may change between attempts, so each attempt checks them in new stages.
   const uint64_t attempt = coordinator.increment_value(kAttemptCountValue);
-  const bool is_readable = are_undo_images_readable(coordinator, attempt);
+  const bool is_readable =
+      !coordinator.get_value(engine::kLostLogValue) && are_undo_images_readable(coordinator, attempt);
   // A job of format 1 has published without a move log.
   if (control.has_started_publication) publish::write_move_log(coordinator, job, kPhase, !is_readable);
   if (is_readable) record_log_reset(coordinator, job, kPhase);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "engine/job_salvage.h"
 #include "recovery/abandon.h"
 #include "recovery/inherited_evidence.h"
 #include "recovery/job_preconditions.h"
@@ -13,6 +14,8 @@
 #include "recovery/outside_writes.h"
 #include "recovery/pool_snapshots.h"
 #include "recovery/preconditions.h"
+#include "recovery/rank_registration.h"
+#include "recovery/read_only_rank.h"
 #include "recovery/recovery.h"
 
 namespace nsrebuild::recovery {
@@ -46,14 +49,42 @@ void require_own_job(const job::RecoveryJob& job, const store::FilesystemInfo& f
   }
 }
 
+// A job with corrupt keys can run no request, not even its retirement. The log of an ended job is not needed.
+void salvage_damaged_jobs(const job::Backend& backend, const job::JobCounter& counter,
+                          const store::FilesystemInfo& filesystem) {
+  for (uint64_t number = counter.read_number(); number > 0; --number) {
+    const engine::JobLocation location = counter.get_job_location(number);
+    const job::ControlObject control_object(counter.get_store(), location);
+    const Phase phase = control_object.read_control().phase;
+    const bool checks_log = !job::is_final_phase(phase) || phase == Phase::kAbandoned;
+    engine::salvage_job(counter.get_store(), location, backend.runtime, checks_log, [&] {
+      require_stopped(filesystem);
+      control_object.update_control([](job::Control& control) {
+        if (!job::is_final_phase(control.phase))
+          control.interrupt_repair(control.has_writes() ? Phase::kAbandoned : Phase::kRetired);
+      });
+    });
+  }
+}
+
+// Whether MDS daemons have completed an interrupted activation, and one has failed since. A command then
+// concerns a later incident.
+bool has_outlived_activation(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
+  return filesystem.are_all_ranks_active() && job.has_mds_run(filesystem) &&
+         !RankRegistration::is_pending(job) && !is_root_rank_read_only(job);
+}
+
 std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobCounter& counter,
                                              const store::FilesystemInfo& filesystem,
                                              const JobOptions& options) {
+  if (options.restart) salvage_damaged_jobs(backend, counter, filesystem);
   const std::vector<job::RecoveryJob> jobs = job::RecoveryJob::list_jobs(backend, counter);
   if (jobs.empty()) return std::nullopt;
   const job::RecoveryJob& job = jobs.front();
   require_own_job(job, filesystem);
   PreviousJob previous{job, job.get_control_object().read_control().phase};
+  if (previous.phase == Phase::kActivating && has_outlived_activation(job, filesystem))
+    previous.phase = job.get_control_object().advance_phase(Phase::kActivating, Phase::kFinished).phase;
   if (job::is_final_phase(previous.phase) ||
       (previous.phase == Phase::kActivating && !filesystem.up_ranks.empty()))
     return previous;

@@ -188,6 +188,23 @@ TEST_F(PreconditionTest, InterlockThatIsStoredAfterAnMdsHasStartedLeavesTheJobSt
   EXPECT_TRUE(job.query_stale_reason());
 }
 
+TEST_F(PreconditionTest, InterruptedActivationIsResumedOnlyUntilAnMdsHasFailed) {
+  const job::RecoveryJob job = make_plan();
+  hooked_.before_write = [&](const store::WriteRequest& request) {
+    if (request.object.name == "recovery_control" && cluster_.get_filesystem("cephfs").joinable)
+      throw Error("injected failure");
+  };
+  expect_error(ExitCode::kFailure, "injected failure", [&] { run_request(job, RequestKind::kRecover); });
+  hooked_.before_write = [](const auto&) {};
+  EXPECT_EQ(start_job().get_number(), 1);
+  EXPECT_EQ(read_phase(), Phase::kActivating);
+  expect_error(ExitCode::kRefused, "already reopened", [&] { run_request(job, RequestKind::kRepair); });
+
+  stop_mds();
+  start_mds();
+  expect_error(ExitCode::kRefused, "ceph fs fail cephfs", [&] { start_job(); });
+}
+
 TEST_F(PreconditionTest, UndoDoesNotOfferAnMdsMapThatLacksARank) {
   const auto plan_and_undo = [&] { return run_request(make_plan(), RequestKind::kUndo); };
   EXPECT_THAT(plan_and_undo(), HasSubstr("joinable true"));
