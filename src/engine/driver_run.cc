@@ -48,7 +48,9 @@ void DriverRun::load_catalog() {
   for (const Stage& stage : catalog_.get_stages()) {
     if (stage.is_sealed) visible_stages_.insert(stage.index);
   }
-  term_.set_progress(describe_stages());
+  Progress progress = describe_stages();
+  if (retry_reason_) progress.wait_reasons.push_back(*retry_reason_);
+  term_.set_progress(std::move(progress));
 }
 
 void DriverRun::recover_from_failure(const Failure& failure) {
@@ -56,7 +58,9 @@ void DriverRun::recover_from_failure(const Failure& failure) {
   load_catalog();
   if (failure.kind == FailureKind::kTransient) {
     spdlog::warn("retrying: {}", failure.message);
-    return wait_with_reason(failure.message, kRetryDelay);
+    wait_with_reason(failure.message, kRetryDelay);
+    retry_reason_ = failure.message;
+    return;
   }
   for (const Stage& stage : catalog_.get_stages()) {
     const std::vector<RunInfo> runs = list_runs(stage.runs);
@@ -244,11 +248,12 @@ void DriverRun::execute_stage(const Stage& stage, const StageDescriptor& descrip
   }
   if (!copies.empty()) store_.write_batch(copies);
 
-  Scheduler scheduler(context_.runtime, term_.channel, stage, std::move(launch), [&](Commit commit) {
-    const auto time_us = static_cast<uint64_t>(context_.runtime.get_wall_time().count());
-    spdlog::debug("phase {}: stage {} accepts a commit", stage.definition.phase, stage.definition.name);
-    append_entry(CommitAccepted{stage.index, time_us, std::move(commit)});
-  });
+  Scheduler scheduler(
+      context_.runtime, term_.channel, timeout_times_, stage, std::move(launch), [&](Commit commit) {
+        const auto time_us = static_cast<uint64_t>(context_.runtime.get_wall_time().count());
+        spdlog::debug("phase {}: stage {} accepts a commit", stage.definition.phase, stage.definition.name);
+        append_entry(CommitAccepted{stage.index, time_us, std::move(commit)});
+      });
   Duration progress_time = context_.runtime.get_monotonic_time();
   StageMeter meter(stage, progress_time);
   const auto update_coverage = [&] {

@@ -67,7 +67,9 @@ class DriverRun : public Coordinator {
   Catalog catalog_;
   std::set<uint64_t> visible_stages_;  // The sealed stages, and those that this run of the driver has passed.
   std::optional<AgentCoverage> agent_coverage_;
-  std::string phase_;  // Of the latest stage.
+  TimeoutTimes timeout_times_;
+  std::optional<std::string> retry_reason_;  // `status` shows it until a stage runs.
+  std::string phase_;                        // Of the latest stage.
 };
 
 }  // namespace nsrebuild::engine

@@ -18,6 +18,8 @@ constexpr int kProgressSmoothingFactor = 8;
 constexpr Duration kMinAgeForYield = std::chrono::milliseconds(100);
 // After this long, an unanswered yield request no longer counts as work for an idle thread.
 constexpr Duration kYieldTimeout = std::chrono::milliseconds(300);
+// A worker whose attempt has timed out may be cut off from the monitors. Others are preferred for this long.
+constexpr Duration kSuspectDuration = std::chrono::seconds(60);
 // A task that fails on this many workers that have completed other work is itself the cause.
 constexpr int kMaxExclusionsPerTask = 3;
 
@@ -35,10 +37,11 @@ std::string describe_task(const Stage& stage, uint32_t task_index) {
 
 }  // namespace
 
-Scheduler::Scheduler(Runtime& runtime, WorkerChannel& channel, const Stage& stage, StageLaunch launch,
-                     std::function<void(Commit)> accept_commit)
+Scheduler::Scheduler(Runtime& runtime, WorkerChannel& channel, TimeoutTimes& timeout_times,
+                     const Stage& stage, StageLaunch launch, std::function<void(Commit)> accept_commit)
     : runtime_(runtime),
       channel_(channel),
+      timeout_times_(timeout_times),
       stage_(stage),
       launch_(std::move(launch)),
       accept_commit_(std::move(accept_commit)),
@@ -120,6 +123,7 @@ void Scheduler::handle_failure(const RunningAttempt& attempt, const Failure& fai
   }
   if (task_errors_.insert_or_assign(task_index, reason).second) spdlog::warn("retrying {}", reason);
   queue_.mark_failed(task_index);
+  if (failure.kind == FailureKind::kTransient) timeout_times_[attempt.worker_id] = now;
   worker.retry_time = now + kRetryDelay;
 }
 
@@ -145,6 +149,7 @@ void Scheduler::accept_commit(AttemptId id, Commit commit) {
     }
   }
   workers_[attempt.worker_id].has_commit = true;
+  timeout_times_.erase(attempt.worker_id);
   changed_workers_.insert(attempt.worker_id);
   accept_commit_(std::move(commit));
 }
@@ -175,13 +180,19 @@ void Scheduler::remove_attempt(AttemptId id) {
 
 // Lists each worker's first idle thread, then each one's second, and so on: work spreads over the hosts.
 std::vector<Scheduler::WorkerState*> Scheduler::list_idle_threads(Duration now) {
-  const bool has_agents = std::any_of(workers_.begin(), workers_.end(), [](const auto& entry) {
-    return entry.second.is_usable() && entry.second.info.is_agent;
+  std::erase_if(timeout_times_, [&](const auto& entry) { return now - entry.second >= kSuspectDuration; });
+  const bool has_trusted_worker = std::ranges::any_of(workers_, [&](const auto& entry) {
+    return entry.second.is_usable() && !timeout_times_.contains(entry.first);
   });
+  const auto is_eligible = [&](const WorkerState& worker) {
+    return worker.is_usable() && !(has_trusted_worker && timeout_times_.contains(worker.info.id));
+  };
+  const bool has_agents = std::ranges::any_of(
+      workers_, [&](const auto& entry) { return is_eligible(entry.second) && entry.second.info.is_agent; });
   std::vector<std::pair<size_t, WorkerState*>> threads;  // The load that each thread would add to.
   for (auto& [id, worker] : workers_) {
     const bool is_preferred = id == launch_.preferred_worker;
-    if (!worker.is_usable() || now < worker.retry_time ||
+    if (!is_eligible(worker) || now < worker.retry_time ||
         (has_agents && !worker.info.is_agent && !is_preferred))
       continue;
     for (size_t load = worker.attempt_ids.size() + worker.blocked_thread_count;

@@ -22,12 +22,15 @@ struct StageLaunch {
   WorkerId preferred_worker = 0;  // Gets the work while it has an idle thread, even if it is not an agent.
 };
 
+// By worker: when an attempt last timed out, unless the worker has committed since. It outlives a stage.
+using TimeoutTimes = std::map<WorkerId, Duration>;
+
 // Not thread-safe.
 class Scheduler {
  public:
   // `accept_commit` must apply the commit to `stage`.
-  Scheduler(Runtime& runtime, WorkerChannel& channel, const Stage& stage, StageLaunch launch,
-            std::function<void(Commit)> accept_commit);
+  Scheduler(Runtime& runtime, WorkerChannel& channel, TimeoutTimes& timeout_times, const Stage& stage,
+            StageLaunch launch, std::function<void(Commit)> accept_commit);
   // Cancels the remaining attempts.
   ~Scheduler();
 
@@ -85,6 +88,7 @@ class Scheduler {
 
   Runtime& runtime_;
   WorkerChannel& channel_;
+  TimeoutTimes& timeout_times_;
   const Stage& stage_;
   const StageLaunch launch_;
   const std::function<void(Commit)> accept_commit_;

@@ -376,9 +376,9 @@ class BrokenAgentTest : public JobFaultTest, public testing::WithParamInterface<
  protected:
   static void fail_task(TaskContext& /*context*/) { throw store::StoreError("no capability", EPERM); }
 
-  void start_broken_agent() {
+  void start_broken_agent(const TaskFunction& fail = fail_task) {
     Program program = program_;
-    for (auto& [name, function] : program.functions) function = fail_task;
+    for (auto& [name, function] : program.functions) function = fail;
     start_process(
         [program](const Job& job, const WorkerOptions& options) { job.run_agent(program, options); },
         "broken");
@@ -389,6 +389,18 @@ INSTANTIATE_TEST_SUITE_P(HealthyAgentCount, BrokenAgentTest, testing::Values(0, 
 TEST_P(BrokenAgentTest, OtherHostsRunItsTasks) {
   run_script([&] {
     start_broken_agent();
+    start_agents(GetParam());
+    start_command();
+    wait_for_success();
+  });
+}
+
+TEST_P(BrokenAgentTest, OtherHostsRunTheTasksOfAnAgentThatReachesNoMonitor) {
+  run_script([&] {
+    start_broken_agent([&](TaskContext& /*context*/) {
+      simulator_.sleep_for(seconds(30));
+      throw store::StoreError("the monitors do not answer", ETIMEDOUT);
+    });
     start_agents(GetParam());
     start_command();
     wait_for_success();
@@ -487,6 +499,18 @@ TEST_F(JobFaultTest, StatusNamesATransientErrorUntilItEnds) {
     EXPECT_THAT(job_.get_status().progress.wait_reasons, testing::IsEmpty());
     EXPECT_GT(job_.get_status().progress.stages.front().remaining_us, 0);
     wait_for_success();
+  });
+}
+
+TEST_F(JobFaultTest, StatusNamesATimeoutOfTheDriverWhileItTriesAgain) {
+  program_.driver = [&](Coordinator& /*coordinator*/, std::string_view /*request*/) -> std::string {
+    simulator_.sleep_for(seconds(30));
+    throw store::StoreError("PG 1.7 is inactive", ETIMEDOUT);
+  };
+  run_script([&] {
+    start_command();
+    simulator_.sleep_for(seconds(45));
+    EXPECT_THAT(job_.get_status().progress.wait_reasons, Contains(HasSubstr("PG 1.7 is inactive")));
   });
 }
 
