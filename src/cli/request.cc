@@ -96,8 +96,7 @@ void start_and_run_job(const Connection& connection, const CommonOptions& option
           fmt::format("{}. Omit --restart, which would replace job {}", error.what(), job.get_number()),
           ExitCode::kPaused);
     }
-    if (is_new_job || error.get_exit_code() != ExitCode::kRefused || !recovery::read_outside_write(job))
-      throw;
+    if (is_new_job || !recovery::is_outside_write_refusal(job, error)) throw;
     run_job(start_job());
   }
 }

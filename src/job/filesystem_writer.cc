@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "job/own_writes.h"
 #include "job/writer_registry.h"
 
 namespace nsrebuild::job {
@@ -43,7 +44,9 @@ void FilesystemWriter::check_precondition() const {
 std::vector<bool> FilesystemWriter::write_objects(std::vector<GuardedWrite> writes) const {
   std::vector<store::WriteRequest> requests;
   std::map<size_t, store::WriteRequest> changes_to_absent_objects;  // By index in `writes`.
+  const uint64_t own_mtime_ns = make_own_mtime_ns(job_.get_backend().runtime);
   for (GuardedWrite& write : writes) {
+    if (!write.request_.mtime_ns) write.request_.mtime_ns = own_mtime_ns;
     if (write.request_.require_absent) {
       const store::WriteRequest& change = changes_to_absent_objects[requests.size()] =
           std::move(write.request_);

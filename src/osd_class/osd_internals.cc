@@ -127,7 +127,7 @@ class BlueStorePg : public scan::PgReader, private scan::PgReader::Object {
     const auto info = store::decode_object_info(onode_.object_info);
     if (!info) return std::nullopt;
     return scan::ObjectAttributes{info->size,    info->mtime_ns, info->truncate_sequence, onode_.backtrace,
-                                  onode_.layout, onode_.symlink, onode_.has_loss_marker};
+                                  onode_.layout, onode_.symlink, onode_.has_loss_marker,  info->user_version};
   }
 
   std::optional<std::string_view> read_omap_header() override {

@@ -5,6 +5,7 @@
 #include "cephfs/session_map.h"
 #include "job/fence_check.h"
 #include "job/interlock_keys.h"
+#include "merge/system_object_key.h"
 #include "publish/object_claim.h"
 #include "publish/object_stage.h"
 
@@ -110,7 +111,7 @@ void restore_session_maps(const job::FilesystemWriter& writer, engine::DatasetRe
   for (const store::ObjectId& object : job::list_session_maps(writer.get_job().get_parameters().settings)) {
     std::vector<store::WriteRequest>& rank_writes = writes.emplace_back();
     bool keeps_key = false;
-    const uint64_t key = get_system_object_key(object.name);
+    const uint64_t key = merge::get_system_object_key(object.name);
     for (auto cursor = datasets.open_cursor(kSystemChangesDataset, {key, key}); cursor->is_valid();
          cursor->advance()) {
       const auto part = deserialize<planner::ObjectChange>(cursor->get_payload());

@@ -1,7 +1,6 @@
 #include "publish/object_stage.h"
 
 #include <absl/algorithm/container.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
@@ -110,10 +109,6 @@ class ObjectTask {
 };
 
 }  // namespace
-
-uint64_t get_system_object_key(std::string_view object_name) {
-  return XXH3_64bits(object_name.data(), object_name.size());
-}
 
 bool is_log_object(const store::ObjectId& object) {
   return cephfs::parse_object_name(object.name).has_value();

@@ -14,8 +14,6 @@ namespace nsrebuild::publish {
 // ObjectChange: the journals, purge queues and tables. It is sealed with the plan.
 constexpr std::string_view kSystemChangesDataset = "plan_system_objects";
 
-uint64_t get_system_object_key(std::string_view object_name);
-
 // Whether an object of kSystemChangesDataset belongs to a journal, its pointer or a purge queue.
 bool is_log_object(const store::ObjectId& object);
 

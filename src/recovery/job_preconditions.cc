@@ -8,6 +8,7 @@
 #include "recovery/blocklist_check.h"
 #include "recovery/inherited_evidence.h"
 #include "recovery/outside_writes.h"
+#include "recovery/pool_conditions.h"
 #include "recovery/preconditions.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
@@ -78,10 +79,11 @@ void require_current_plan(const job::RecoveryJob& job, const store::FilesystemIn
   job::require_current_format(job);
 }
 
-void require_no_outside_write_seen(const job::RecoveryJob& job, engine::Coordinator* coordinator) {
+void require_no_outside_write_seen(const job::RecoveryJob& job, engine::Coordinator* coordinator,
+                                   bool omits_data_pools) {
   // The scan ends with a comparison of its own.
   if (coordinator != nullptr && coordinator->get_value(job::kPlanValue)) {
-    require_no_outside_write(*coordinator, job);
+    require_no_outside_write(*coordinator, job, omits_data_pools);
   } else if (const auto reason = read_outside_write(job)) {
     job::throw_stale_job(job, *reason);
   }
@@ -146,7 +148,7 @@ void require_no_unfinished_job_elsewhere(const job::Backend& backend, const stor
 }
 
 store::FilesystemInfo require_preconditions(const job::RecoveryJob& job, Action action,
-                                            engine::Coordinator* coordinator) {
+                                            engine::Coordinator* coordinator, bool omits_data_pools) {
   const job::Control control = job.get_control_object().read_control();
   store::FilesystemInfo filesystem =
       job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
@@ -169,10 +171,12 @@ store::FilesystemInfo require_preconditions(const job::RecoveryJob& job, Action 
   }
   if (action == Action::kAwaitMds || action == Action::kAwaitFirstStart) return filesystem;
 
+  if (is_repair && control.phase < Phase::kActivating) require_exclusive_pools(job.get_backend(), filesystem);
+  if (action == Action::kWrite && !control.has_writes()) require_consistent_pgs(job, filesystem);
   require_only_unfinished_job(job, filesystem, may_write && action != Action::kContinue);
   // A former client may have written while its entry was missing, so the comparison follows.
   if (may_write) restore_blocklist(job, filesystem);
-  if (is_repair) require_no_outside_write_seen(job, coordinator);
+  if (is_repair) require_no_outside_write_seen(job, coordinator, omits_data_pools);
 
   if (action == Action::kStartMds) require_protected_registration(job, filesystem);
   if (action == Action::kSkipRepair) require_usable_without_repair(job, filesystem);

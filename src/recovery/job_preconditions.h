@@ -26,7 +26,8 @@ enum class Action : uint8_t {
 // that it has checked. It restores lost blocklist entries and, before a write, stores the job::StatePointer.
 // With `coordinator` it compares the pools with the job's evidence; without, it uses the last comparison.
 store::FilesystemInfo require_preconditions(const job::RecoveryJob& job, Action action,
-                                            engine::Coordinator* coordinator = nullptr);
+                                            engine::Coordinator* coordinator = nullptr,
+                                            bool omits_data_pools = false);
 
 // require_preconditions for Action::kWrite, as the job::WriteCheck of the layers below.
 void require_write_preconditions(const job::RecoveryJob& job);

@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "engine/envelope.h"
 #include "engine/failure.h"
 #include "job/fence_check.h"
+#include "job/own_writes.h"
+#include "recovery/change_attribution.h"
 #include "recovery/concurrency.h"
 #include "recovery/recovery.h"
 #include "scan/pool_comparison.h"
@@ -15,83 +16,102 @@ namespace {
 constexpr char kPhase[] = "check";
 constexpr char kOutsideWriteValue[] = "outside_write";
 
-// A point of a job after which it writes nothing to the filesystem for some time.
+// A point of a job at which it records a scan::PoolBaseline.
 struct BaselinePoint {
   std::string_view value_name;
   std::string_view description;
-  std::vector<std::string> format_1_object_names;  // Latest first.
-};
-const BaselinePoint kScanStart{"scan_baseline", "the scan began", {"pool_versions.1", "pool_versions.0"}};
-const BaselinePoint kRepairEnd{"repair_baseline", "the repair ended", {"pool_versions.2"}};
 
-// Returns null if the job's own writes may have outdated every baseline.
+  // The scan::PoolStates at which the last comparison found no outside write.
+  std::string get_checked_value_name() const { return fmt::format("{}.checked", value_name); }
+  // The scan::PoolStates of a comparison that has not ended, or the empty string.
+  std::string get_target_value_name() const { return fmt::format("{}.target", value_name); }
+};
+constexpr BaselinePoint kScanStart{job::kScanBaselineValue, "the scan began"};
+constexpr BaselinePoint kRepairEnd{"repair_baseline", "the repair ended"};
+
+// Returns null once an MDS may have written, or the job is being undone or replaced. The plan of an earlier
+// format is never published.
 const BaselinePoint* find_current_point(const job::RecoveryJob& job) {
-  const job::Control control = job.get_control_object().read_control();
-  if (control.phase == job::Phase::kRepaired) return &kRepairEnd;
-  return control.has_writes() ? nullptr : &kScanStart;
+  const job::Phase phase = job.get_control_object().read_control().phase;
+  if (phase > job::Phase::kRepaired || job.get_parameters().format_version != job::kJobFormatVersion)
+    return nullptr;
+  // Only a repair that is meant to stay offline records its end.
+  const bool has_ended =
+      phase == job::Phase::kRepaired && job.get_engine_job().get_value(kRepairEnd.value_name);
+  return has_ended ? &kRepairEnd : &kScanStart;
 }
 
-scan::PoolVersions query_pool_versions(const job::RecoveryJob& job) {
+scan::PoolStates query_pool_states(const job::RecoveryJob& job, bool omits_data_pools = false) {
   const merge::Settings& settings = job.get_parameters().settings;
-  scan::PoolVersions versions{{settings.metadata_pool, {}}};
-  for (const store::PoolId pool : settings.data_pools) versions[pool];
+  scan::PoolStates states{{settings.metadata_pool, {}}};
+  if (!omits_data_pools) {
+    for (const store::PoolId pool : settings.data_pools) states[pool];
+  }
   std::vector<std::function<void()>> queries;
-  for (auto& entry : versions) {
-    queries.emplace_back([&] { entry.second = job.get_backend().cluster.query_pg_versions(entry.first); });
+  for (auto& entry : states) {
+    queries.emplace_back(
+        [&] { entry.second = scan::query_pool_state(job.get_backend().cluster, entry.first); });
   }
   run_concurrently(job.get_backend().runtime, queries);
-  return versions;
+  return states;
 }
 
-scan::PoolBaseline query_baseline(const job::RecoveryJob& job, std::string manifest_dataset) {
-  return {job.get_backend().cluster.wait_for_latest_osd_map(), query_pool_versions(job),
-          std::move(manifest_dataset)};
+scan::PoolBaseline read_baseline(const job::RecoveryJob& job, const BaselinePoint& point) {
+  const std::optional<std::string> value = job.get_engine_job().get_value(point.value_name);
+  if (!value) job::throw_stale_job(job, "its record of the PG versions has been lost");
+  return deserialize<scan::PoolBaseline>(*value);
 }
 
-// A baseline of format 1 has no manifests.
-std::optional<scan::PoolBaseline> read_baseline(const job::RecoveryJob& job, const BaselinePoint& point) {
-  if (const auto value = job.get_engine_job().get_value(point.value_name))
-    return deserialize<scan::PoolBaseline>(*value);
-  for (const std::string& name : point.format_1_object_names) {
-    const store::ObjectId object{job.get_location().pool, job.get_location().rados_namespace, name};
-    const auto pools = engine::decode_record<std::map<store::PoolId, std::vector<std::optional<uint64_t>>>>(
-        job.get_backend().store.read_object({.object = object, .data = store::ByteRange{}}).data);
-    if (!pools) continue;
-    scan::PoolBaseline baseline;
-    for (const auto& [pool, versions] : *pools) {
-      for (const auto& version : versions) baseline.versions[pool].push_back(version.value_or(UINT64_MAX));
-    }
-    return baseline;
-  }
-  return std::nullopt;
+scan::PoolStates read_checked_states(const job::RecoveryJob& job, const BaselinePoint& point) {
+  const std::optional<std::string> value = job.get_engine_job().get_value(point.get_checked_value_name());
+  return value ? deserialize<scan::PoolStates>(*value) : read_baseline(job, point).states;
 }
 
 scan::PoolComparison make_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                     const scan::PoolVersions& versions) {
-  return {coordinator, job.get_backend().cluster, job.get_parameters().settings, kPhase, versions};
+                                     const scan::PoolStates& states) {
+  return {coordinator, job.get_backend().cluster, job.get_parameters().settings, kPhase, states};
 }
 
-std::optional<std::string> describe_change(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                           const BaselinePoint& point) {
-  const std::optional<scan::PoolBaseline> recorded = read_baseline(job, point);
-  if (!recorded && &point == &kRepairEnd) return std::nullopt;  // The repair was not meant to stay offline.
-  if (!recorded) return "its record of the PG versions has been lost";
-  const scan::PoolBaseline current = query_baseline(job, recorded->manifest_dataset);
-  const std::vector<std::string> pg_ids = scan::list_changed_pgs(recorded->versions, current.versions);
-  if (pg_ids.empty()) return std::nullopt;
-  if (recorded->manifest_dataset.empty()) return "another program may have written to PG " + pg_ids.front();
-  if (const auto change = make_comparison(coordinator, job, current.versions).find_changed_object(*recorded))
-    return "another program has " + *change;
-  coordinator.set_value(point.value_name, serialize(current));
+// Compares the pools of `target`, and records them as checked if only the job has changed them.
+std::optional<scan::ChangedObject> compare_pools(engine::Coordinator& coordinator,
+                                                 const job::RecoveryJob& job, const BaselinePoint& point,
+                                                 const scan::PoolStates& target) {
+  scan::PoolStates checked = read_checked_states(job, point);
+  if (scan::list_changed_pgs(checked, target).empty()) return std::nullopt;
+  coordinator.set_value(point.get_target_value_name(), serialize(target));
+  const std::string dataset =
+      make_comparison(coordinator, job, target).list_changed_objects(read_baseline(job, point), checked);
+  std::optional<scan::ChangedObject> change = scan::read_first_change(coordinator, dataset);
+  // A mount may have started to write during the comparison.
+  if (change && &point == &kScanStart && job.get_control_object().read_control().has_writes())
+    change = find_outside_change(coordinator, job, dataset, kPhase);
+  if (change) return change;
+  for (const auto& [pool, state] : target) checked[pool] = state;
+  coordinator.set_value(point.get_checked_value_name(), serialize(checked));
+  coordinator.set_value(point.get_target_value_name(), "");
   return std::nullopt;
+}
+
+// An interrupted comparison is finished first, so that a takeover loses none of its work.
+std::optional<scan::ChangedObject> find_change(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                               const BaselinePoint& point, bool omits_data_pools) {
+  const std::string target = coordinator.get_value(point.get_target_value_name()).value_or("");
+  // Until the plan is sealed, a takeover may scan objects again.
+  if (!target.empty() && coordinator.get_value(job::kPlanValue)) {
+    if (auto change = compare_pools(coordinator, job, point, deserialize<scan::PoolStates>(target)))
+      return change;
+  }
+  omits_data_pools &= job.get_control_object().read_control().has_writes();
+  return compare_pools(coordinator, job, point, query_pool_states(job, omits_data_pools));
 }
 
 }  // namespace
 
 void read_without_outside_writes(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                  const std::function<void()>& read_filesystem) {
-  coordinator.memoize_value(kScanStart.value_name,
-                            [&] { return serialize(query_baseline(job, scan::kManifestDataset)); });
+  coordinator.memoize_value(kScanStart.value_name, [&] {
+    return serialize(scan::PoolBaseline{query_pool_states(job), scan::kManifestDataset});
+  });
   std::exception_ptr failure;
   try {
     read_filesystem();
@@ -108,22 +128,23 @@ void read_without_outside_writes(engine::Coordinator& coordinator, const job::Re
 }
 
 void record_repaired_pools(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
-  scan::PoolBaseline baseline = query_baseline(job, "");
-  baseline.manifest_dataset = make_comparison(coordinator, job, baseline.versions).write_manifests();
+  scan::PoolBaseline baseline{query_pool_states(job)};
+  baseline.manifest_dataset = make_comparison(coordinator, job, baseline.states).write_manifests();
   // Later requests can read the datasets of sealed stages.
   coordinator.seal_datasets({}, baseline.manifest_dataset, "");
   coordinator.set_value(kRepairEnd.value_name, serialize(baseline));
 }
 
-void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                              bool omits_data_pools) {
   if (const auto reason = coordinator.get_value(kOutsideWriteValue)) job::throw_stale_job(job, *reason);
   const BaselinePoint* point = find_current_point(job);
   if (point == nullptr) return;
-  const std::optional<std::string> change = describe_change(coordinator, job, *point);
-  // A mount may have started to write during the comparison.
+  const std::optional<scan::ChangedObject> change = find_change(coordinator, job, *point, omits_data_pools);
   if (!change || find_current_point(job) != point) return;
   job::require_not_stale(job);  // It names an MDS, if that is the writer.
-  const std::string reason = fmt::format("{} since {}", *change, point->description);
+  const std::string reason = fmt::format(
+      "{} since {}", scan::describe_change(job.get_backend().cluster, *change), point->description);
   coordinator.set_value(kOutsideWriteValue, reason);
   job::throw_stale_job(job, reason);
 }
@@ -137,9 +158,9 @@ std::optional<std::string> find_outside_write(const job::RecoveryJob& job,
   if (auto reason = read_outside_write(job)) return reason;
   const BaselinePoint* point = find_current_point(job);
   if (point == nullptr || !job.get_engine_job().get_value(job::kPlanValue)) return std::nullopt;
+  if (point == &kScanStart && job.get_control_object().read_control().has_writes()) return std::nullopt;
   try {
-    const std::optional<scan::PoolBaseline> recorded = read_baseline(job, *point);
-    if (recorded && scan::list_changed_pgs(recorded->versions, query_pool_versions(job)).empty())
+    if (scan::list_changed_pgs(read_checked_states(job, *point), query_pool_states(job)).empty())
       return std::nullopt;
     run_request(job, {RequestKind::kCheck}, worker);
   } catch (const Error& error) {

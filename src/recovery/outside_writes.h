@@ -1,6 +1,6 @@
-// Detects an offline tool, an unfenced client or new damage that changes the filesystem's objects while the
-// job itself writes none. The guards of publication cover only the objects that the plan changes; this covers
-// all of them, and ignores the objects of other applications in the same pools.
+// Detects an offline tool, an unfenced client or new damage that changes the filesystem's objects during a
+// job. The guards of publication cover only the objects that the plan changes; this covers all of them, and
+// ignores the writes of the job and its mounts, and the objects of other applications in the same pools.
 #pragma once
 
 #include <functional>
@@ -20,15 +20,22 @@ void read_without_outside_writes(engine::Coordinator& coordinator, const job::Re
 void record_repaired_pools(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
 // Throws Error(kRefused), naming the object, if one has changed since the state was last recorded; the job is
-// then stale. Does nothing if the job or a mount may have written since.
-void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+// then stale. With `omits_data_pools`, it omits the data pools once the job or a mount has written: a mount
+// that is in use changes most of their PGs.
+void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                              bool omits_data_pools = false);
 
 // Returns why require_no_outside_write has refused the job, if it has.
 std::optional<std::string> read_outside_write(const job::RecoveryJob& job);
 
-// The same after a new check, for a command that has submitted no request. If PG versions have changed, that
-// takes a request, which `worker` may run. A job that has no plan, a running request or an unreachable PG is
-// not checked now, but by its driver.
+// Whether a request failed with `error` for that reason. A command that has resumed the job then replaces it.
+inline bool is_outside_write_refusal(const job::RecoveryJob& job, const Error& error) {
+  return error.get_exit_code() == ExitCode::kRefused && read_outside_write(job);
+}
+
+// read_outside_write after a new check, for a command that has submitted no request. If PG versions have
+// changed, that takes a request, which `worker` may run. A job that has no plan, a running request, an
+// unfinished publication or an unreachable PG is not checked now, but by its driver.
 std::optional<std::string> find_outside_write(const job::RecoveryJob& job,
                                               const engine::WorkerOptions& worker);
 

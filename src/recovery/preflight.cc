@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "recovery/concurrency.h"
+#include "recovery/pool_conditions.h"
 #include "recovery/preconditions.h"
 
 namespace nsrebuild::recovery {
@@ -55,6 +56,9 @@ void survey_pool(const job::Backend& backend, PoolSurvey& survey) {
     require_usable_pool(backend, survey.pool, survey.placements);
     require_capability(format_pool_capability(survey.pool.name),
                        [&] { sample_objects(backend.store, survey); });
+    // With an inactive PG the query would only time out. The job repeats it before its first write.
+    if (absl::c_none_of(survey.placements, std::mem_fn(&store::PgPlacement::is_inactive)))
+      require_consistent_pgs(backend.cluster, survey.pool);
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != ETIMEDOUT) throw;
     survey.timeout_message = error.what();
@@ -132,6 +136,7 @@ Preflight run_preflight(const job::Backend& backend, const store::FilesystemInfo
   checks.emplace_back([&] {
     require_capability(kMonitorCapability, [&] { backend.cluster.probe_monitor_commands(filesystem.name); });
   });
+  checks.emplace_back([&] { require_exclusive_pools(backend, filesystem); });
   for (PoolSurvey& survey : preflight.pools) checks.emplace_back([&] { survey_pool(backend, survey); });
   checks.emplace_back([&] { require_usable_state_pool(backend, filesystem, state_pool_name); });
   checks.emplace_back([&] {

@@ -12,6 +12,7 @@
 #include "publish/publish.h"
 #include "recovery/abandon.h"
 #include "recovery/ambiguous_clients.h"
+#include "recovery/change_attribution.h"
 #include "recovery/fence.h"
 #include "recovery/inherited_evidence.h"
 #include "recovery/job_preconditions.h"
@@ -86,7 +87,9 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
                                const Request& request) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const Phase phase = control.require_phase(Phase::kPlanning, Phase::kFinished).phase;
-  if (phase < Phase::kFinished) require_preconditions(job, Action::kContinue, &coordinator);
+  // The request that ends the publication compares the data pools before any journal is reset.
+  const bool omits_data_pools = request.kind == RequestKind::kPublishSubtree || phase == Phase::kReopening;
+  if (phase < Phase::kFinished) require_preconditions(job, Action::kContinue, &coordinator, omits_data_pools);
   if (!coordinator.get_value(job::kPlanValue)) make_plan(coordinator, job);
   if (request.kind == RequestKind::kPlan) return "The plan is committed.";
 
@@ -152,6 +155,7 @@ engine::Program make_program(const job::RecoveryJob& job) {
   register_inherited_evidence_tasks(program.functions);
   register_system_object_task(program.functions);
   register_truncation_task(program.functions);
+  register_attribution_task(program.functions);
   for (auto& [name, function] : program.functions) {
     function = [fence, body = std::move(function)](engine::TaskContext& context) {
       fence->confirm_fence(kMaxFenceAgeForReads);

@@ -8,6 +8,7 @@
 #include "cephfs/journal.h"
 #include "cephfs/read_only_header.h"
 #include "cephfs/session_map.h"
+#include "merge/system_object_key.h"
 #include "planner/plan_overlay.h"
 #include "publish/object_stage.h"
 #include "recovery/truncations.h"
@@ -93,7 +94,7 @@ void plan_replacements(engine::TaskContext& context) {
     for (const planner::ObjectChange& part :
          make_replacement(object, read_whole_object(context.get_store(), object), contents)) {
       context.get_output(publish::kSystemChangesDataset)
-          .append_record(publish::get_system_object_key(name), part);
+          .append_record(merge::get_system_object_key(name), part);
     }
   }
 }

@@ -140,9 +140,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
 
 void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
                                           const ObjectAttributes* attributes) {
-  append_to_manifest(
-      totals_.manifest, rados_namespace, id,
-      attributes != nullptr && id.index == 0 ? std::optional(attributes->mtime_ns) : std::nullopt);
+  append_to_manifest(totals_.manifest, rados_namespace, id,
+                     attributes != nullptr && id.index == 0 ? attributes->version : 0);
   data_object_.pool = pool_;
   data_object_.rados_namespace = rados_namespace;
   data_object_.index = id.index;
@@ -212,7 +211,7 @@ std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::Dirfrag
                                                                  const ObjectAttributes& attributes,
                                                                  std::string_view header) {
   append_to_manifest(totals_.manifest, "", cephfs::ObjectId{dirfrag.inode, dirfrag.frag.value},
-                     attributes.mtime_ns);
+                     attributes.version);
   if (attributes.backtrace) {
     decode_own_backtrace(dirfrag.inode, attributes, *attributes.backtrace, false);
     writer_.write_record(dirfrag.inode, own_backtrace_);

@@ -1,7 +1,6 @@
 // A manifest names objects of one pool. It shows which of them are later created, removed or reverted.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,17 +12,14 @@ namespace nsrebuild::scan {
 
 struct ManifestEntry {
   store::ObjectId object;
-  uint32_t mtime_hash = 0;  // 0 if the object was only listed.
-
-  // True if the entry has no mtime.
-  bool matches_mtime(uint64_t mtime_ns) const;
+  uint64_t version = 0;  // 0 if the object was only listed.
 };
 
 void append_to_manifest(std::string& manifest, std::string_view rados_namespace, std::string_view name,
-                        std::optional<uint64_t> mtime_ns = std::nullopt);
+                        uint64_t version = 0);
 // The same for the name format_object_name(id.inode, id.index), in fewer bytes.
 void append_to_manifest(std::string& manifest, std::string_view rados_namespace, cephfs::ObjectId id,
-                        std::optional<uint64_t> mtime_ns = std::nullopt);
+                        uint64_t version = 0);
 
 std::vector<ManifestEntry> decode_manifest(store::PoolId pool, std::string_view manifest);
 

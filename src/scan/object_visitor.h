@@ -41,7 +41,8 @@ struct ObjectAttributes {
   std::optional<std::string_view> layout;
   std::optional<std::string_view> symlink;
   bool has_loss_marker = false;
-  NSREBUILD_FIELDS(size, mtime_ns, truncate_sequence, backtrace, layout, symlink, has_loss_marker)
+  uint64_t version = 0;
+  NSREBUILD_FIELDS(size, mtime_ns, truncate_sequence, backtrace, layout, symlink, has_loss_marker, version)
 };
 
 // Receives the omap entries of one dirfrag.

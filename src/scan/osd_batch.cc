@@ -91,7 +91,10 @@ class BatchBuilder : private engine::Output {
     std::optional<ObjectAttributes> attributes = object.read_attributes();
     if (!attributes) return false;
     if (classified.id.index != 0 || !object.rados_namespace.empty()) {
-      attributes = {attributes->size, attributes->mtime_ns, attributes->truncate_sequence};
+      attributes = {.size = attributes->size,
+                    .mtime_ns = attributes->mtime_ns,
+                    .truncate_sequence = attributes->truncate_sequence,
+                    .version = attributes->version};
     }
     read_bytes_ += attributes->backtrace.value_or("").size();
     if (classified.kind == ObjectKind::kDirfrag)

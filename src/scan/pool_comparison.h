@@ -1,54 +1,55 @@
-// Finds an object of the filesystem that was written, created or removed since its PG had a given version.
+// Finds the objects of a filesystem that were written, created, removed or reverted since a baseline.
 // journal/outside-writers.md explains the method.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "engine/stage.h"
 #include "merge/settings.h"
-#include "store/cluster.h"
+#include "scan/pool_state.h"
 
 namespace nsrebuild::scan {
 
-// The result of Cluster::query_pg_versions for each pool of a filesystem.
-using PoolVersions = std::map<store::PoolId, std::vector<uint64_t>>;
+enum class ChangeKind : uint8_t {
+  kWritten,
+  kRemoved,
+  kReverted,  // It has another version, which no later write has given it.
+};
 
-// The state of a filesystem's pools at one time.
-struct PoolBaseline {
-  uint64_t osd_map_epoch = 0;  // Queried before `versions`.
-  PoolVersions versions;
-  std::string manifest_dataset;  // Listed after `versions` were queried.
-  NSREBUILD_FIELDS(osd_map_epoch, versions, manifest_dataset)
+struct ChangedObject {
+  store::ObjectId object;
+  ChangeKind kind = ChangeKind::kWritten;
+  uint64_t mtime_ns = 0;  // Unless it is removed.
+  NSREBUILD_FIELDS(object, kind, mtime_ns)
 };
 
 void register_comparison_tasks(engine::TaskRegistry& registry);
 
-// Returns the ids of the PGs of `current` that may have been written since `recorded`, by any application.
-std::vector<std::string> list_changed_pgs(const PoolVersions& recorded, const PoolVersions& current);
+std::optional<ChangedObject> read_first_change(engine::DatasetReader& reader, std::string_view dataset);
 
-// The stages of one driver run, for pools that had `versions` just before its construction. A later driver
-// run resumes them if it finds the same versions.
+// Returns a phrase such as "another program has written object 1.00000000 in pool 'metadata'".
+std::string describe_change(store::Cluster& cluster, const ChangedObject& change);
+
+// The stages of one driver run, for pools that had `states` before. A later driver run resumes them if it has
+// the same states.
 class PoolComparison {
  public:
   PoolComparison(engine::StageRunner& runner, store::Cluster& cluster, merge::Settings settings,
-                 std::string phase, PoolVersions versions);
+                 std::string phase, PoolStates states);
 
   // Lists the filesystem's objects, and returns the dataset with their manifests.
   std::string write_manifests() const;
-  // Reads only the changed PGs, and returns a phrase such as "removed object 1.00000000 in pool 'metadata'".
-  std::optional<std::string> find_changed_object(const PoolBaseline& baseline) const;
+  // Reads only the PGs that have changed since `checked`. Returns a dataset of ChangedObject, each under the
+  // key that its changes have in a plan.
+  std::string list_changed_objects(const PoolBaseline& baseline, const PoolStates& checked) const;
 
  private:
-  std::string make_stage_name(std::string_view function) const;
-
   engine::StageRunner& runner_;
   store::Cluster& cluster_;
   merge::Settings settings_;
   std::string phase_;
-  PoolVersions versions_;
+  PoolStates states_;
 };
 
 }  // namespace nsrebuild::scan

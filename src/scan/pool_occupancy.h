@@ -3,15 +3,16 @@
 
 #include "engine/stage.h"
 #include "merge/absent_objects.h"
+#include "scan/pool_walker.h"
 
 namespace nsrebuild::scan {
 
-// Records that the positions in `range` of `pool` hold `object_count` objects.
-void count_occupancy(engine::TaskContext& context, store::PoolId pool, engine::KeyRange range,
+// Records that the positions in `range` of the pool of `task` hold `object_count` objects.
+void count_occupancy(engine::TaskContext& context, const PoolTask& task, engine::KeyRange range,
                      uint64_t object_count);
 
-// `pool_tasks` are those of make_pool_tasks, and `result` is that of their stage.
-merge::PoolOccupancies summarize_occupancy(const std::vector<engine::TaskSpec>& pool_tasks,
+// `result` is that of the scan stage. The PGs are those that the stage began with.
+merge::PoolOccupancies summarize_occupancy(const std::vector<store::PoolId>& data_pools,
                                            const engine::StageResult& result);
 
 }  // namespace nsrebuild::scan

@@ -20,7 +20,9 @@ constexpr uint64_t kMaxOmapPageSize = 1024;
 
 void append_pool_tasks(store::Cluster& cluster, PoolTask pool, std::vector<engine::TaskSpec>& tasks) {
   uint64_t next_position = 0;
-  for (const store::PgPlacement& pg : cluster.list_pg_placements(pool.pool)) {
+  const std::vector<store::PgPlacement> placements = cluster.list_pg_placements(pool.pool);
+  pool.pg_count = placements.size();
+  for (const store::PgPlacement& pg : placements) {
     if (pg.range.first != next_position) break;
     tasks.push_back({serialize(pool), {pg.range.first, pg.range.last}, pg.host, "PG " + pg.pg_id});
     next_position = uint64_t{pg.range.last} + 1;
@@ -38,7 +40,8 @@ ObjectAttributes get_attributes(const store::ReadResult& result) {
           find_xattr(result, cephfs::kBacktraceXattr),
           find_xattr(result, cephfs::kLayoutXattr),
           find_xattr(result, cephfs::kSymlinkXattr),
-          find_xattr(result, merge::kLossMarkerXattr).has_value()};
+          find_xattr(result, merge::kLossMarkerXattr).has_value(),
+          result.version};
 }
 
 // Returns the position of each object, or nothing if a foreign object's locator key makes them unknown.

@@ -18,8 +18,9 @@ struct PoolTask {
   store::PoolId pool = -1;
   bool is_metadata_pool = false;
   bool is_secondary_pool = false;  // A data pool other than the first.
+  uint32_t pg_count = 0;           // Of the pool, when its tasks were made.
   static constexpr size_t kRequiredFieldCount = 2;
-  NSREBUILD_FIELDS(pool, is_metadata_pool, is_secondary_pool)
+  NSREBUILD_FIELDS(pool, is_metadata_pool, is_secondary_pool, pg_count)
 };
 
 // Returns one task for each PG. Throws Error unless the tasks of each pool tile its hash space.

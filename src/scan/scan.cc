@@ -68,7 +68,7 @@ void run_pool_task(engine::TaskContext& context) {
       [&](uint64_t listed_count) {
         context.add_counter(kListedObjectsCounter, listed_count);
         const uint64_t last_position = walker.get_last_position();
-        count_occupancy(context, task.pool, {std::exchange(next_position, last_position + 1), last_position},
+        count_occupancy(context, task, {std::exchange(next_position, last_position + 1), last_position},
                         listed_count);
         const EvidenceExtractor::Totals totals = extractor.take_totals();
         write_totals(context, totals);
@@ -118,13 +118,12 @@ void register_tasks(engine::TaskRegistry& registry) {
 
 ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,
                     const ScanOptions& options) {
-  const std::vector<engine::TaskSpec> pool_tasks = make_pool_tasks(cluster, settings);
   engine::StageResult pools = runner.run_stage(
       {.name = kScanStageName,
        .function = kScanStageName,
        .phase = kPhase,
        .parameters = serialize(PoolStageParameters{options, settings.pool_snapshots.may_have_clones}),
-       .tasks = pool_tasks});
+       .tasks = make_pool_tasks(cluster, settings)});
   ScanTotals totals{.listed_object_count = pools.counters[kListedObjectsCounter],
                     .dentry_count = pools.counters[kDentriesCounter],
                     .osd_decoded_object_count = pools.counters[kOsdReadCounter]};
@@ -144,13 +143,13 @@ ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const 
                     .phase = kPhase,
                     .inputs = {kAncestorChainsDataset},
                     .has_bulk_input = true});
-  engine::StageResult system =
-      runner.run_stage({.name = kSystemStageName,
-                        .function = kSystemStageName,
-                        .phase = kPhase,
-                        .parameters = serialize(settings),
-                        .side_inputs = {kSystemObjectsDataset},
-                        .tasks = make_system_tasks(settings, summarize_occupancy(pool_tasks, pools))});
+  engine::StageResult system = runner.run_stage(
+      {.name = kSystemStageName,
+       .function = kSystemStageName,
+       .phase = kPhase,
+       .parameters = serialize(settings),
+       .side_inputs = {kSystemObjectsDataset},
+       .tasks = make_system_tasks(settings, summarize_occupancy(settings.data_pools, pools))});
   totals.journal_entry_count = system.counters[kJournalEntriesCounter];
   return totals;
 }

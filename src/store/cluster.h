@@ -100,6 +100,7 @@ struct PgPlacement {
   // Fewer than min_size of its OSDs are up. A PG that is inactive for another reason shows as a StoreError
   // with ETIMEDOUT when it is accessed.
   bool is_inactive = false;
+  uint32_t primary_start_epoch = 0;  // The OSD map epoch in which the primary last came up.
 };
 
 struct ClientInstance {
@@ -164,6 +165,8 @@ class Cluster {
   // By PG index, the version that the PG last gave to an object, or to its removal. Throws StoreError with
   // ETIMEDOUT, naming the PG, if one does not answer.
   virtual std::vector<uint64_t> query_pg_versions(PoolId pool) = 0;
+  // The ids of the PGs in which a scrub has found errors, as far as their primaries or the monitors know.
+  virtual std::set<std::string> list_inconsistent_pgs(PoolId /*pool*/) { return {}; }
   virtual uint32_t count_up_osds() = 0;
   // The summary of each failing check of `ceph health`, by its code. Those about PGs need ceph-mgr.
   virtual std::map<std::string, std::string> query_health_checks() = 0;

@@ -66,16 +66,18 @@ std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
   if (reader.read_integer<uint8_t>() > kKnownVersion) return std::nullopt;
   reader.read_integer<uint32_t>();  // payload length
   const bool is_head = names_head(reader);
-  reader.skip_structure();          // soid
-  reader.skip_structure();          // locator
-  reader.skip_string();             // category
-  reader.read_integer<uint64_t>();  // version, before its epoch
+  reader.skip_structure();  // soid
+  reader.skip_structure();  // locator
+  reader.skip_string();     // category
+  const auto log_version = reader.read_integer<uint64_t>();
   const auto write_epoch = reader.read_integer<uint32_t>();
   reader.skip_bytes(kEversionSize);  // prior_version
   const uint64_t writer_id = read_client_id(reader);
   reader.skip_structure();  // last_reqid
-  ObjectInfo info{
-      .size = reader.read_integer<uint64_t>(), .write_epoch = write_epoch, .writer_id = writer_id};
+  ObjectInfo info{.size = reader.read_integer<uint64_t>(),
+                  .log_version = log_version,
+                  .write_epoch = write_epoch,
+                  .writer_id = writer_id};
   info.mtime_ns = uint64_t{reader.read_integer<uint32_t>()} * std::nano::den;
   info.mtime_ns += reader.read_integer<uint32_t>();
   if (is_head) {
@@ -84,7 +86,16 @@ std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
     reader.skip_bytes(reader.read_integer<uint32_t>() * sizeof(uint64_t));  // legacy_snaps
   }
   info.truncate_sequence = reader.read_integer<uint64_t>();
-  return reader.is_truncated() ? std::nullopt : std::optional(info);
+  if (reader.is_truncated()) return std::nullopt;
+  reader.skip_bytes(sizeof(uint64_t) + 1);  // truncate_size, lost
+  for (auto watcher_count = reader.read_integer<uint32_t>(); watcher_count > 0 && !reader.is_truncated();
+       --watcher_count) {
+    reader.skip_bytes(1 + sizeof(uint64_t));  // entity_name_t
+    reader.skip_structure();                  // watch_info_t
+  }
+  const auto user_version = reader.read_integer<uint64_t>();
+  if (!reader.is_truncated()) info.user_version = user_version;
+  return info;
 }
 
 }  // namespace nsrebuild::store

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "store/ceph_json.h"
+#include "store/inconsistent_pgs.h"
 #include "store/monitor_sessions.h"
 #include "store/pg_mapping.h"
 #include "store/pg_versions.h"
@@ -24,6 +25,7 @@ using Json = nlohmann::json;
 struct OsdInfo {
   std::string host;
   bool is_rotational = false;
+  uint32_t start_epoch = 0;
 };
 
 FilesystemInfo parse_filesystem(const Json& filesystem) {
@@ -237,13 +239,17 @@ class RadosCluster : public Cluster {
       const OsdInfo osd = mapping.primary_osd < 0 ? OsdInfo{} : osds[mapping.primary_osd];
       placements.push_back({format_pg_id(pool, pg_index), compute_pg_range(pg_index, info.pg_count),
                             mapping.primary_osd, osd.host, osd.is_rotational,
-                            mapping.acting_osd_count < info.min_size});
+                            mapping.acting_osd_count < info.min_size, osd.start_epoch});
     }
     return placements;
   }
 
   std::vector<uint64_t> query_pg_versions(PoolId pool) override {
     return read_pg_versions(clients_->get_first_client(), pool, get_pool(pool).pg_count);
+  }
+
+  std::set<std::string> list_inconsistent_pgs(PoolId pool) override {
+    return store::list_inconsistent_pgs(clients_->get_first_client(), get_pool(pool));
   }
 
   uint32_t count_up_osds() override { return run_query({{"prefix", "osd stat"}}).at("num_up_osds"); }
@@ -348,6 +354,8 @@ class RadosCluster : public Cluster {
       if (node.at("type") != "host") continue;
       for (const Json& osd : node.at("children")) osds[osd].host = node.at("name");
     }
+    for (const Json& osd : run_query({{"prefix", "osd info"}}))
+      osds[osd.at("osd")].start_epoch = osd.at("up_from");
     return osds;
   }
 

@@ -133,6 +133,7 @@ std::optional<ReadResult> ReadOperation::take_result(const ReadRequest& request,
     }
     result.truncate_sequence = info->truncate_sequence;
     result.write_epoch = info->write_epoch;
+    result.is_trimmed_since_write = result.version < info->log_version;
     result.writer_id = info->writer_id;
   }
   for (const auto& [name, value] : xattrs_)

@@ -67,8 +67,9 @@ def test_new_job_keeps_the_earlier_audit_log(cluster, states):
     import_and_query_job(cluster, states / "repaired")
     audit_log = cluster.run_nsrebuild("audit").stdout
     assert_restart_required(cluster, "publish", "--yes")
-    # The import has changed the PG versions that the job recorded.
-    assert "another program" in cluster.run_nsrebuild("recover", "--yes").stderr
+    assert_restart_required(cluster, "recover", "--yes")
+    # The import has changed the PG versions that the job recorded, which must not stop its replacement.
+    cluster.recover_filesystem("--restart")
     assert cluster.query_nsrebuild("status")["job"] == 2
     assert cluster.snapshot_tree()["/fenced/file"].size == 4
     assert cluster.run_nsrebuild("audit", "--job", 1).stdout == audit_log

@@ -8,6 +8,7 @@ import pytest
 
 from harness import damage, faults
 from harness.checks import assert_usable
+from harness.mount import Mount, is_fuse_accessible, read_entry
 from harness.objects import format_object_name, read_object_versions
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal
@@ -163,3 +164,22 @@ def test_pg_merge_neither_prevents_sealing_nor_hides_a_write(start_cluster, is_w
     else:
         faults.resume_until_exit(command)
         assert_trees_equal(cluster.snapshot_tree(), tree, DATA_FIELDS)
+
+
+@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+@pytest.mark.parametrize("removes_dirfrag", [False, True])
+def test_mount_write_hides_no_outside_write(cluster, removes_dirfrag):
+    tree = create_damaged_filesystem(cluster)
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/lost")
+    if removes_dirfrag:
+        damage.delete_dirfrags(cluster, tree["/intact"].inode)
+    with Mount(cluster, "--read-write") as mount:
+        (mount / "lost/new").write_bytes(b"new")
+        (mount / "lost/file").write_bytes(b"shorter")
+        tree.update({path: read_entry(mount / path) for path in ("/lost/new", "/lost/file")})
+    if removes_dirfrag:
+        message = cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
+        assert f"removed object {format_object_name(tree['/intact'].inode)}" in message
+    assert cluster.query_nsrebuild("recover", "--yes")["job"] == 1 + removes_dirfrag
+    assert_trees_equal(assert_usable(cluster), tree, DATA_FIELDS)

@@ -8,6 +8,7 @@
 #include "lab/simulation/sequence/violation.h"
 #include "recovery/ambiguous_clients.h"
 #include "recovery/cleanup.h"
+#include "recovery/outside_writes.h"
 #include "recovery/publishable_job.h"
 
 namespace nsrebuild::lab {
@@ -49,9 +50,17 @@ void run_command(const job::Backend& backend, const engine::WorkerOptions& optio
   } else if (command.name == "undo") {
     run_job(job::RecoveryJob::open(backend, selector));
   } else {
-    run_job(recovery::start_job(
-        backend, selector,
-        {.infer_owners = command.infers_owners, .restart = command.restarts, .worker = options}));
+    recovery::JobOptions job_options{
+        .infer_owners = command.infers_owners, .restart = command.restarts, .worker = options};
+    bool is_new_job = false;
+    job_options.on_preflight = [&](const recovery::Preflight& /*preflight*/) { is_new_job = true; };
+    const job::RecoveryJob job = recovery::start_job(backend, selector, job_options);
+    try {
+      run_job(job);
+    } catch (const Error& error) {
+      if (is_new_job || !recovery::is_outside_write_refusal(job, error)) throw;
+      run_job(recovery::start_job(backend, selector, job_options));
+    }
   }
 }
 

@@ -72,6 +72,31 @@ TEST_F(OutsideWriteTest, ChangeOfAnyKindOfObjectPreventsSealingAndIsNamed) {
   }
 }
 
+TEST_F(OutsideWriteTest, ChangeAfterTheJobsOwnWritesIsNamed) {
+  const job::RecoveryJob job = make_plan();
+  run_partly(job, RequestKind::kRecover, 20);
+  const lab::MemoryStore partly_published = store_;
+  PoolContents unchanged = dump_filesystem();
+  std::erase_if(unchanged, [&](const auto& entry) {
+    return !damaged_contents_.contains(entry.first) || damaged_contents_.at(entry.first) != entry.second;
+  });
+  for (const store::PoolId pool : {parameters_.metadata_pool, parameters_.data_pool}) {
+    const auto found = std::ranges::find_if(unchanged, [&](const auto& entry) {
+      return entry.first.pool == pool && entry.first.name.starts_with("100000") &&
+             entry.first.name.ends_with(".00000000");
+    });
+    for (const bool is_removal : {false, true}) {
+      store_ = partly_published;
+      store_.write_object({.object = found->first, .remove = is_removal});
+      expect_error(ExitCode::kRefused, "object " + found->first.name + " in pool",
+                   [&] { run_request(job, RequestKind::kRecover); });
+    }
+  }
+  store_ = partly_published;
+  run_request(job, RequestKind::kRecover);
+  expect_recovered();
+}
+
 TEST_F(OutsideWriteTest, UnchangedPgsAreNotReadAgain) {
   const job::RecoveryJob job = make_plan();
   run_request(start_job(), RequestKind::kRecover);

@@ -129,7 +129,10 @@ TEST_F(PublicationTest, ClaimedObjectKeepsTheWritesOfTheMount) {
   const ObjectChange& change = find_statistics_change();
   publish::claim_object(lease, {&change, 1});
   EXPECT_TRUE(has_planned_contents(change));
-  store_.write_object({.object = change.object, .omap_header = "written by the mount"});
+  lease.get_writer().update_objects({{change.object}},
+                                    [](size_t /*index*/, const store::ReadResult& /*object*/) {
+                                      return store::WriteRequest{.omap_header = "written by the mount"};
+                                    });
   publish::claim_object(lease, {&change, 1});
 
   expect_error(ExitCode::kRefused, "a client has written", [&] { run_request(job_, RequestKind::kUndo); });

@@ -409,6 +409,8 @@ TEST_F(ReplacementTest, InterruptedUnlinkIsCompletedBesideAnOutsideWrite) {
       [&] {
         filesystem_.edit_dentry(healthy_, "first",
                                 [](cephfs::Dentry& dentry) { dentry.store.inode.uid = 7; });
+        expect_error(ExitCode::kRefused, "another program has written",
+                     [&] { run_request(RequestKind::kRecover); });
         recover_filesystem();
         EXPECT_EQ(filesystem_.read_dentry(healthy_, "first").store.inode.uid, 7);
         EXPECT_THAT(filesystem_.verify_tree().violation_counts, IsEmpty());

@@ -31,6 +31,18 @@ TEST(ObjectInfoTest, NamesTheLastWriterOnlyIfItIsAClient) {
   EXPECT_EQ(decode_object_info(record).value().writer_id, 0);
 }
 
+TEST(ObjectInfoTest, UserVersionFollowsTheWatchers) {
+  const std::string truncate_size_and_lost_flag = "000000000000000000";
+  for (const std::string watchers : {"00000000",
+                                     "01000000"
+                                     "080100000000000000"
+                                     "040302000000ffff"}) {
+    const std::string record =
+        boost::algorithm::unhex(kRecordHex + truncate_size_and_lost_flag + watchers + "2f19000000000000");
+    EXPECT_EQ(decode_object_info(record).value_or(ObjectInfo{}).user_version, 0x192f);
+  }
+}
+
 TEST(ObjectInfoTest, CloneHasASnapshotListInPlaceOfTheLockHolder) {
   std::string record = boost::algorithm::unhex(std::string(kRecordHex));
   record.replace(record.find("\xfe\xff"), 8, boost::algorithm::unhex(std::string("0200000000000000")));

@@ -1,0 +1,90 @@
+#include "recovery/change_attribution.h"
+
+#include <algorithm>
+
+#include "engine/groups.h"
+#include "job/interlock_keys.h"
+#include "job/own_writes.h"
+#include "publish/object_stage.h"
+#include "scan/object_visitor.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+using planner::ObjectChange;
+using scan::ChangedObject;
+
+constexpr char kFunction[] = "attribute_changes";
+
+struct AttributionParameters {
+  std::string input_dataset;
+  std::string output_dataset;
+  store::PoolId metadata_pool = -1;
+  bool has_client_writes = false;
+  std::vector<store::ObjectId> session_maps;
+  NSREBUILD_FIELDS(input_dataset, output_dataset, metadata_pool, has_client_writes, session_maps)
+};
+
+// `planned` has the changes under the key of `changed`.
+bool is_own_change(const AttributionParameters& parameters, const ChangedObject& changed,
+                   std::span<const ObjectChange> planned) {
+  const store::ObjectId& object = changed.object;
+  // They hold the MDS interlock, and the repair discards their other contents.
+  if (std::ranges::count(parameters.session_maps, object) > 0) return true;
+  const bool is_removed = changed.kind == scan::ChangeKind::kRemoved;
+  const auto is_published = [&](const ObjectChange& change) {
+    if (change.object != object) return false;
+    return is_removed ? change.removes_object
+                      : job::has_published_mtime(change, changed.mtime_ns, parameters.metadata_pool);
+  };
+  if (std::ranges::any_of(planned, is_published)) return true;
+  if (!is_removed) return job::has_own_mtime(changed.mtime_ns);
+  // A truncation through the mount removes later data objects.
+  return parameters.has_client_writes &&
+         scan::classify_object(object.pool == parameters.metadata_pool, object.rados_namespace, object.name)
+                 .kind == scan::ObjectKind::kLaterDataObject;
+}
+
+void attribute_changes(engine::TaskContext& context) {
+  const auto parameters = deserialize<AttributionParameters>(context.get_stage_parameters());
+  engine::GroupReader<ChangedObject> changed_objects(context, parameters.input_dataset);
+  engine::GroupReader<ObjectChange> object_changes(context, planner::kObjectChangesDataset);
+  engine::GroupReader<ObjectChange> system_changes(context, publish::kSystemChangesDataset);
+  engine::for_each_key_batch(context, {parameters.input_dataset}, [&](std::span<const uint64_t> keys) {
+    for (const uint64_t key : keys) {
+      std::vector<ObjectChange> planned;
+      const auto add_change = [&](ObjectChange&& change) {
+        if (change.part_index == 0) planned.push_back(std::move(change));
+      };
+      object_changes.read_group(key, add_change);
+      system_changes.read_group(key, add_change);
+      changed_objects.read_group(key, [&](const ChangedObject& changed) {
+        if (!is_own_change(parameters, changed, planned))
+          context.get_output(parameters.output_dataset).append_record(key, changed);
+      });
+    }
+  });
+}
+
+}  // namespace
+
+void register_attribution_task(engine::TaskRegistry& registry) { registry[kFunction] = attribute_changes; }
+
+std::optional<ChangedObject> find_outside_change(engine::StageRunner& runner, const job::RecoveryJob& job,
+                                                 const std::string& dataset, const std::string& phase) {
+  const AttributionParameters parameters{dataset, kFunction + dataset.substr(dataset.find('.')),
+                                         job.get_parameters().settings.metadata_pool,
+                                         job.get_control_object().read_control().has_client_writes,
+                                         job::list_session_maps(job.get_parameters().settings)};
+  runner.run_stage({.name = parameters.output_dataset,
+                    .function = kFunction,
+                    .phase = phase,
+                    .parameters = serialize(parameters),
+                    .inputs = {dataset},
+                    .joined_inputs = {std::string(planner::kObjectChangesDataset),
+                                      std::string(publish::kSystemChangesDataset)},
+                    .record_cost_us = 5});
+  return scan::read_first_change(runner, parameters.output_dataset);
+}
+
+}  // namespace nsrebuild::recovery

@@ -1,0 +1,51 @@
+#include "scan/pool_state.h"
+
+#include "store/placement.h"
+
+namespace nsrebuild::scan {
+
+const PgState& PoolState::get_pg_at(uint32_t position) const {
+  return pgs[store::compute_pg_index(position, pgs.size())];
+}
+
+PoolState query_pool_state(store::Cluster& cluster, store::PoolId pool) {
+  PoolState state{.osd_map_epoch = cluster.wait_for_latest_osd_map()};
+  for (const uint64_t version : cluster.query_pg_versions(pool)) state.pgs.push_back({version});
+  for (const store::PgPlacement& placement : cluster.list_pg_placements(pool)) {
+    PgState& pg = state.pgs[store::compute_pg_index(placement.range.first, state.pgs.size())];
+    pg = {pg.version, placement.primary_osd, placement.primary_start_epoch};
+  }
+  return state;
+}
+
+// An object that RADOS gives up or reverts raises no version, but the primary that had it is gone then. A PG
+// has the version 0 again after a backfill. Both need a new OSD map.
+std::vector<std::string> list_changed_pgs(const PoolStates& recorded, const PoolStates& current) {
+  std::vector<std::string> pg_ids;
+  for (const auto& [pool, state] : current) {
+    const PoolState& earlier = recorded.at(pool);
+    for (uint32_t index = 0; index < state.pgs.size(); ++index) {
+      const store::HashRange range = store::compute_pg_range(index, state.pgs.size());
+      const PgState& pg = state.pgs[index];
+      const bool is_merged = &earlier.get_pg_at(range.first) != &earlier.get_pg_at(range.last);
+      const bool is_unknown =
+          state.osd_map_epoch != earlier.osd_map_epoch && (pg.version == 0 || pg.primary_osd < 0);
+      if (is_merged || is_unknown || pg != earlier.get_pg_at(range.first))
+        pg_ids.push_back(store::format_pg_id(pool, index));
+    }
+  }
+  return pg_ids;
+}
+
+// A backfill or a merge can lower a PG's version, so versions are comparable only within one OSD map epoch.
+bool is_written_since(const PoolBaseline& baseline, const store::ObjectId& object,
+                      const store::ReadResult& result) {
+  const PoolState& state = baseline.states.at(object.pool);
+  if (result.is_trimmed_since_write) return false;
+  if (result.write_epoch != 0 && result.write_epoch != state.osd_map_epoch)
+    return result.write_epoch > state.osd_map_epoch;
+  return result.version >
+         state.get_pg_at(store::compute_position(object.rados_namespace, object.name)).version;
+}
+
+}  // namespace nsrebuild::scan

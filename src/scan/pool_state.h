@@ -1,0 +1,49 @@
+// The state of each PG at one time. It shows which PGs need no comparison of their objects.
+// journal/outside-writers.md explains the method.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "store/cluster.h"
+
+namespace nsrebuild::scan {
+
+struct PgState {
+  uint64_t version = 0;  // See Cluster::query_pg_versions.
+  int32_t primary_osd = -1;
+  uint32_t primary_start_epoch = 0;
+  NSREBUILD_FIELDS(version, primary_osd, primary_start_epoch)
+  bool operator==(const PgState&) const = default;
+};
+
+struct PoolState {
+  uint64_t osd_map_epoch = 0;  // Queried before `pgs`.
+  std::vector<PgState> pgs;    // By PG index.
+  NSREBUILD_FIELDS(osd_map_epoch, pgs)
+
+  // A PG that splits passes its state on to the new PGs.
+  const PgState& get_pg_at(uint32_t position) const;
+};
+
+using PoolStates = std::map<store::PoolId, PoolState>;
+
+// The state of a filesystem's pools, and their objects.
+struct PoolBaseline {
+  PoolStates states;
+  std::string manifest_dataset;  // Listed after `states` were queried.
+  NSREBUILD_FIELDS(states, manifest_dataset)
+};
+
+PoolState query_pool_state(store::Cluster& cluster, store::PoolId pool);
+
+// Returns the ids of the PGs of `current` in which any application, or RADOS itself, may have changed an
+// object since `recorded`.
+std::vector<std::string> list_changed_pgs(const PoolStates& recorded, const PoolStates& current);
+
+// Whether a client has written `object` since `baseline`. `result` was read with truncate_sequence.
+bool is_written_since(const PoolBaseline& baseline, const store::ObjectId& object,
+                      const store::ReadResult& result);
+
+}  // namespace nsrebuild::scan
