@@ -67,8 +67,8 @@ def test_paused_replay_of_a_truncation_keeps_later_data(cluster, monkeypatch):
         truncation = subprocess.Popen(["truncate", "--size", "0", mount / "sparse"])
         pause_at_removal(cluster, mount.process, first_object)
     assert truncation.wait(timeout=60) != 0
-    # The replay starts with the same object, wherever the mount was stopped.
-    cluster.open_pool(cluster.data_pool).write(first_object, b"old")
+    # The replay starts with the same object.
+    assert first_object in cluster.list_objects(cluster.data_pool)
 
     publisher = cluster.start_nsrebuild("publish", "--yes", environment=environment)
     pause_at_removal(cluster, publisher, first_object)
