@@ -167,7 +167,7 @@ def test_publisher_wakes_after_undo(damaged_cluster):
     publisher = faults.start_until_logged(cluster, faults.WRITE_LOG_LINE, "publish", "--yes")
     undo_repair(cluster)
     expected_versions = read_namespace_versions(cluster)
-    faults.resume_until_exit(publisher, faults.EXIT_PAUSED)
+    assert "is blocklisted" in faults.resume_until_exit(publisher, 1)
     assert read_namespace_versions(cluster) == expected_versions
     assert faults.hash_pool(cluster, cluster.metadata_pool) == expected_hash
 

@@ -4,7 +4,6 @@ import contextlib
 import signal
 import stat
 import time
-from pathlib import Path
 
 import pytest
 
@@ -37,10 +36,6 @@ ssize_t sendmsg(int descriptor, const struct msghdr* message, int flags) {
   return original(descriptor, message, flags);
 }
 """
-
-
-def is_stopped(process):
-    return Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
 
 
 def recover_after_refusal(cluster):
@@ -90,7 +85,7 @@ def create_stale_metadata(cluster):
 def check_mds_under_paused_publisher(cluster, resumes_publisher):
     create_stale_metadata(cluster)
     cluster.run_nsrebuild("plan")
-    publisher = faults.start_until_logged(cluster, faults.WRITE_LOG_LINE, "publish", "--yes")
+    publisher = faults.start_until_logged(cluster, "starting with mds0_sessionmap", "publish", "--yes")
     cluster.run_monitor_command("fs set", fs_name=cluster.filesystem_name, var="joinable", val="true")
     cluster.wait_until_active()
     with cluster.mount_client() as client:
@@ -129,12 +124,12 @@ def test_no_mds_serves_under_a_publisher_that_is_paused_before_a_dirfrag(start_c
     cluster = start_cluster(ranks=2)
     tree = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan")
-    publisher = faults.start_until_logged(cluster, "stage write_objects accepts", "publish", "--yes")
+    publisher = faults.start_until_logged(cluster, faults.WRITE_LOG_LINE, "publish", "--yes")
     cluster.start_replay()
     wait_until_mds_is_stopped(cluster)
-    publisher.kill()
     cluster.fail_filesystem()
-    cluster.recover_filesystem()
+    cluster.skip_mds_logs()
+    faults.resume_until_exit(publisher)
     assert cluster.query_nsrebuild("status")["job"] == 1
     assert list_differences(cluster.snapshot_tree(), tree) == []
 
@@ -174,7 +169,7 @@ def check_late_joinable(cluster, resumes_coordinator):
         "cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl", stdin_text=STOP_BEFORE_JOINABLE_SOURCE
     )
     coordinator = cluster.start_nsrebuild("recover", "--yes", environment={"LD_PRELOAD": str(library)})
-    wait_until(lambda: is_stopped(coordinator), "the coordinator stops before `joinable true`")
+    wait_until(lambda: faults.is_stopped(coordinator), "the coordinator stops before `joinable true`")
     cluster.recover_filesystem("--restart", "--keep-offline")
     assert cluster.query_nsrebuild("status")["job"] == 2
     coordinator.send_signal(signal.SIGCONT if resumes_coordinator else signal.SIGKILL)

@@ -114,7 +114,7 @@ def test_agent_that_was_paused_in_a_write_serves_the_next_job(cluster, tree):
     environment = {**faults.SHIM_ENVIRONMENT, "FAULT_STOP_AT": faults.WRITE_LOG_LINE, "SPDLOG_LEVEL": "debug"}
     agent = cluster.start_nsrebuild("agent", *faults.WORKER_OPTIONS, environment=environment)
     faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["publish"], "publish", "--yes").kill()
-    wait_until(lambda: faults.WRITE_LOG_LINE in agent.log_path.read_text(), "the agent begins a write")
+    wait_until(lambda: faults.is_stopped(agent), "the agent begins a write")
     assert "interrupted during a write" in cluster.run_nsrebuild("plan", "--restart").stderr
     agent.send_signal(signal.SIGCONT)
     faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["publish"], "publish", "--yes").kill()

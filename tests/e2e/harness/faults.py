@@ -50,16 +50,20 @@ def lift_fault(cluster, fault, pid):
         os.kill(pid, signal.SIGCONT)
 
 
+def is_stopped(process):
+    return Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
+
+
 def start_until_logged(cluster, log_line, command, *arguments):
     """Starts nsrebuild, and returns the process once it has stopped itself after logging `log_line`."""
     environment = {**SHIM_ENVIRONMENT, "FAULT_STOP_AT": log_line, "SPDLOG_LEVEL": "debug"}
     process = cluster.start_nsrebuild(command, *WORKER_OPTIONS, *arguments, environment=environment)
 
-    def is_stopped():
+    def has_logged():
         assert process.poll() is None, f"exited before logging {log_line!r}:\n{process.log_path.read_text()}"
-        return Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
+        return is_stopped(process)
 
-    wait_until(is_stopped, f"{command} logs {log_line!r}", interval=0.01)
+    wait_until(has_logged, f"{command} logs {log_line!r}", interval=0.01)
     return process
 
 
