@@ -246,7 +246,7 @@ template <class Codec>
 void transcode(Codec& codec, Ref<Codec, RenamedDentry> dentry) {
   codec.transcode_envelope({"rename_rollback::drec", 2, 2}, dentry, [&](Codec& fields, uint8_t /*version*/) {
     fields(dentry.dirfrag, dentry.dirfrag_mtime, dentry.dirfrag_rctime, dentry.primary_inode,
-           dentry.remote_inode, dentry.name);
+           dentry.remote_inode, dentry.name, dentry.remote_type);
   });
 }
 
@@ -257,6 +257,13 @@ void transcode(Codec& codec, Ref<Codec, RenameRollback> rollback) {
   });
 }
 
+template <class Codec>
+void transcode(Codec& codec, Ref<Codec, LinkRollback> rollback) {
+  codec.transcode_envelope({"link_rollback", 2, 3}, rollback, [&](Codec& fields, uint8_t /*version*/) {
+    fields(rollback.request_id, rollback.inode, rollback.is_increment);
+  });
+}
+
 }  // namespace wire
 
 RenameRollback decode_rename_rollback(std::string_view bytes) {
@@ -264,6 +271,12 @@ RenameRollback decode_rename_rollback(std::string_view bytes) {
 }
 
 std::string encode_rename_rollback(const RenameRollback& rollback) { return wire::encode(rollback); }
+
+LinkRollback decode_link_rollback(std::string_view bytes) {
+  return wire::decode_prefix<LinkRollback>(bytes, "link rollback");
+}
+
+std::string encode_link_rollback(const LinkRollback& rollback) { return wire::encode(rollback); }
 
 const MetaBlob* JournalEvent::get_metablob() const {
   return std::visit(

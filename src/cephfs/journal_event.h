@@ -119,6 +119,7 @@ struct RenamedDentry {
   InodeNumber primary_inode = 0;  // 0 unless it is a primary dentry.
   InodeNumber remote_inode = 0;
   std::string name;
+  uint8_t remote_type = 0;
   Envelope envelope{2, 2};
 };
 
@@ -132,6 +133,17 @@ struct RenameRollback {
 
 RenameRollback decode_rename_rollback(std::string_view bytes);
 std::string encode_rename_rollback(const RenameRollback& rollback);
+
+// The start of PeerUpdateEvent::rollback for a link or an unlink.
+struct LinkRollback {
+  RequestId request_id;
+  InodeNumber inode = 0;
+  bool is_increment = false;  // Of nlink.
+  Envelope envelope{3, 2};
+};
+
+LinkRollback decode_link_rollback(std::string_view bytes);
+std::string encode_link_rollback(const LinkRollback& rollback);
 
 struct OpenEvent {
   Time stamp;

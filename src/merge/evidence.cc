@@ -146,6 +146,7 @@ FragmentSummary::Fnode summarize_fnode(const cephfs::Fnode& fnode) {
 }
 
 CompactLayout compact_layout(const cephfs::FileLayout& layout) {
+  if (layout.object_size == 0) return {};
   if (layout.pool < 0 || layout == cephfs::make_default_layout(layout.pool)) return {layout.pool};
   return {layout.pool, layout};
 }

@@ -7,13 +7,10 @@
 #include <tuple>
 
 #include "base/text.h"
+#include "merge/peer_renames.h"
 
 namespace nsrebuild::merge {
 namespace {
-
-bool have_same_location(const Claim& left, const Claim& right) {
-  return left.parent == right.parent && left.name == right.name;
-}
 
 void sort_distinct_claims(std::vector<Claim>& claims) {
   const auto get_identity = [](const Claim& claim) {
@@ -102,38 +99,6 @@ void report_possible_rename(const Claim& destination, Resolution& resolution) {
                                                  escape_name(destination.name), destination.parent)});
 }
 
-// Returns where the renames that only peers recorded lead from the winning claim, or nullopt if none applies.
-// Their versions do not order them, but each names the location that it ends.
-std::optional<Claim> follow_peer_renames(const InodeEvidence& evidence, const std::vector<Claim>& claims,
-                                         const Claim& winner, const Settings& settings) {
-  std::vector<PeerRename> renames = evidence.peer_renames;
-  // The inode was renamed back if the peer's journal has it at the source again.
-  std::erase_if(renames, [&newest = evidence.journal_primary](const PeerRename& rename) {
-    return newest && newest->rank == rename.rank && newest->journal_offset > rename.journal_offset &&
-           newest->parent == rename.source_parent && newest->name == rename.source_name;
-  });
-  if (renames.empty()) return std::nullopt;
-  absl::c_sort(renames, [](const PeerRename& left, const PeerRename& right) {
-    return std::tie(left.rank, left.journal_offset) < std::tie(right.rank, right.journal_offset);
-  });
-  Claim location = winner;
-  for (const PeerRename& rename : renames) {
-    const Claim destination{rename.parent, rename.name, winner.version + 1, Source::kJournal, rename.rank};
-    // If the leader's record of the rename survives, the winning claim is later than the rename.
-    const bool has_leader_record = absl::c_any_of(claims, [&](const Claim& claim) {
-      const bool is_replica = claim.source == Source::kDescendantBacktrace ||
-                              (claim.source == Source::kJournal && claim.source_object != rename.leader_rank);
-      return !is_replica && claim.version > rename.version && have_same_location(claim, destination);
-    });
-    if (location.parent == rename.source_parent && location.name == rename.source_name &&
-        !has_leader_record && is_valid_location(destination) &&
-        absl::c_linear_search(settings.incomplete_journal_ranks, rename.leader_rank)) {
-      location = destination;
-    }
-  }
-  return have_same_location(location, winner) ? std::nullopt : std::optional(location);
-}
-
 // Whether a lost journal entry may have renamed the directory away from `winner` while a peer rank had a
 // replica.
 bool may_have_lost_peer_rename(const InodeEvidence& evidence, const Claim& winner, const Settings& settings) {
@@ -190,6 +155,7 @@ void resolve_location(const InodeEvidence& evidence, const Settings& settings, R
   std::vector<Claim>& claims = resolution.claims = evidence.claims;
   sort_distinct_claims(claims);
   if (!claims.empty()) resolution.max_version = claims.front().version;
+  drop_rolled_back_claims(evidence, claims);
   if (cephfs::is_base_inode(evidence.inode) || cephfs::is_stray_directory(evidence.inode)) {
     resolution.location = find_fixed_location(evidence.inode, claims);
     return;
@@ -199,10 +165,18 @@ void resolve_location(const InodeEvidence& evidence, const Settings& settings, R
   const auto strongest = absl::c_find_if(claims, is_valid_location);
   if (strongest == claims.end()) return;
   const Claim winner = *strongest;
-  if (const auto renamed = follow_peer_renames(evidence, claims, winner, settings)) {
-    resolution.location = *claims.insert(claims.begin(), *renamed);
-    resolution.rule = Rule::kPeerRename;
-    return;
+  if (!evidence.peer_renames.empty()) {
+    const RenameChain chain = follow_peer_renames(evidence, claims, winner, settings);
+    if (have_same_location(chain.destination, winner)) {
+      if (winner.source != Source::kDentry) resolution.rename_stamp = chain.stamp;
+    } else if (chain.may_be_reverted) {
+      report_possible_rename(chain.destination, resolution);
+    } else {
+      resolution.location = *claims.insert(claims.begin(), chain.destination);
+      resolution.rename_stamp = chain.stamp;
+      resolution.rule = Rule::kPeerRename;
+      return;
+    }
   }
   resolution.location = winner;
   const auto runner_up = std::find_if(strongest, claims.end(), [&](const Claim& claim) {

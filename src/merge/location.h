@@ -7,10 +7,14 @@
 
 namespace nsrebuild::merge {
 
+inline bool have_same_location(const Claim& left, const Claim& right) {
+  return left.parent == right.parent && left.name == right.name;
+}
+
 // Whether an ordinary inode may be linked at the parent and name of `claim`.
 bool is_valid_location(const Claim& claim);
 
-// Sets claims, location, rule and max_version.
+// Sets claims, location, rename_stamp, rule and max_version.
 void resolve_location(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution);
 
 }  // namespace nsrebuild::merge

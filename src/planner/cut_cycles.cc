@@ -1,6 +1,7 @@
 // Every cycle has an edge whose child is not deeper than its parent, whatever number "depth" assigns to each
 // directory. With the length of the directory's own backtrace as its depth, such edges are rare: they are
 // near renamed and rebuilt directories. Walking up from them alone therefore finds every cycle.
+#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <tuple>
@@ -12,24 +13,34 @@
 namespace nsrebuild::planner {
 namespace {
 
-// Cuts the edge with the weakest source, then the lowest version, then the lowest inode.
+// Each directory's backtrace and audit records repeat its path, so one cut would make a long cycle's cost
+// quadratic. A path with more directories exceeds PATH_MAX.
+constexpr size_t kMaxDirectoriesPerCut = 2000;
+
+// Cuts the edge with the weakest source, then the lowest version, then the lowest inode, and below it one
+// edge in kMaxDirectoriesPerCut.
 void cut_cycle(const Ancestry& ancestry, InodeNumber member, Emitter& emitter) {
-  const auto get_strength = [&](InodeNumber inode) {
-    const merge::Claim& link = ancestry.find_row(inode)->link;
-    return std::tuple(-static_cast<int>(link.source), link.version, inode);
+  const auto get_link = [&](InodeNumber inode) -> const merge::Claim& {
+    return ancestry.find_row(inode)->link;
   };
-  InodeNumber weakest = member;
-  for (InodeNumber inode = ancestry.find_row(member)->link.parent; inode != member;
-       inode = ancestry.find_row(inode)->link.parent) {
-    if (get_strength(inode) < get_strength(weakest)) weakest = inode;
+  const auto get_strength = [&](InodeNumber inode) {
+    return std::tuple(-static_cast<int>(get_link(inode).source), get_link(inode).version, inode);
+  };
+  std::vector members{member};
+  while (get_link(members.back()).parent != member) members.push_back(get_link(members.back()).parent);
+  absl::c_reverse(members);
+  absl::c_rotate(members, absl::c_min_element(members, [&](InodeNumber left, InodeNumber right) {
+                   return get_strength(left) < get_strength(right);
+                 }));
+  for (size_t index = 0; index < members.size(); index += kMaxDirectoriesPerCut) {
+    const merge::Claim& link = get_link(members[index]);
+    emitter.emit_record(kVerdictsDataset, members[index],
+                        merge::Verdict{.kind = merge::Verdict::kEvicted,
+                                       .reason = Finding::kCycle,
+                                       .parent = link.parent,
+                                       .name = link.name,
+                                       .rule = merge::Rule::kWeakestEdge});
   }
-  const merge::Claim& link = ancestry.find_row(weakest)->link;
-  emitter.emit_record(kVerdictsDataset, weakest,
-                      merge::Verdict{.kind = merge::Verdict::kEvicted,
-                                     .reason = Finding::kCycle,
-                                     .parent = link.parent,
-                                     .name = link.name,
-                                     .rule = merge::Rule::kWeakestEdge});
 }
 
 }  // namespace

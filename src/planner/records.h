@@ -65,6 +65,9 @@ struct NameRecord {
   NSREBUILD_FIELDS(name, value)
 };
 
+// Key: the parent. A merge::NameContest whose result depends on whether any directory has lost entries.
+constexpr std::string_view kDeferredNamesDataset = "deferred_names";
+
 // Key: the directory. EntryChange.
 constexpr std::string_view kEntryChangesDataset = "entry_changes";
 // The directory itself has findings.

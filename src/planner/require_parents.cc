@@ -17,7 +17,8 @@ void require_directory(InodeNumber inode, DirectoryRow row, bool is_journal_only
     emitter.emit_contender({.inode = inode,
                             .claim = row.link,
                             .is_journal_only = is_journal_only,
-                            .is_backtrace_only = row.has_lost_attributes});
+                            .absence_proof = row.absence_proof,
+                            .rename_stamp = row.rename_stamp});
   if (row.state != DirectoryRow::kReferenced) return;
   row.revision = DirectoryRow::kRequired;
   row.state = DirectoryRow::kLive;

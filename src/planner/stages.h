@@ -20,6 +20,8 @@ void require_parents(engine::TaskContext& context);
 void verify_claims(engine::TaskContext& context);
 // By parent: settles null dentries and name collisions, and finds misplaced dentries.
 void settle_names(engine::TaskContext& context);
+// By parent: settles the names of kDeferredNamesDataset. Skipped if there are none.
+void settle_deferred_names(engine::TaskContext& context);
 // By parent: finds every cycle and cuts its weakest edge.
 void cut_cycles(engine::TaskContext& context);
 // By inode: turns resolutions and verdicts into entry changes.
@@ -43,7 +45,6 @@ void check_dentries(engine::TaskContext& context);
 
 constexpr std::string_view kFileCounter = "files";
 constexpr std::string_view kDirectoryCounter = "directories";
-constexpr std::string_view kIncompleteDirectoryCounter = "incomplete_directories";
 constexpr std::string_view kChangedInodeCounter = "changed_inodes";
 constexpr std::string_view kCustomLayoutMaximum = "has_custom_layouts";
 constexpr std::string_view kUnlistedSnapshotCounter = "unlisted_snapshots";

@@ -5,7 +5,7 @@
 
 #include <tuple>
 
-#include "cephfs/journal_event.h"
+#include "cephfs/journal.h"
 #include "scan/evidence_writer.h"
 
 namespace nsrebuild::scan {
@@ -17,10 +17,12 @@ class MetablobExtractor {
  public:
   MetablobExtractor(cephfs::Rank rank, engine::Output& output) : rank_(rank), writer_(output) {}
 
-  // `metablob` has passed check_metablob, and is from the entry at stream offset `position`.
-  void extract_metablob(const cephfs::MetaBlob& metablob, uint64_t position);
-  // The same for a prepared update whose request is taken to have committed.
-  void extract_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position);
+  // Call it for every event, in journal order. Its metablob has passed check_metablob.
+  void record_versions(const cephfs::JournalEvent& event, cephfs::ByteRange entry);
+  // `metablob` has passed check_metablob, and is from `entry`.
+  void extract_metablob(const cephfs::MetaBlob& metablob, cephfs::ByteRange entry);
+  // The same for a prepared update whose request is taken to have committed, or else is rolled back.
+  void extract_peer_update(const cephfs::PeerUpdateEvent& update, bool is_committed, cephfs::ByteRange entry);
   // Writes the deferred records.
   void flush_evidence();
 
@@ -47,6 +49,10 @@ class MetablobExtractor {
   absl::flat_hash_map<PrimaryKey, std::unique_ptr<DeferredPrimary>> primaries_;
   absl::flat_hash_map<cephfs::InodeNumber, merge::ParentReference> parents_;
   std::map<cephfs::DirfragId, merge::FragmentSummary::Fnode> fnodes_;
+  std::map<cephfs::DirfragId, merge::JournalVersions> versions_;
+  uint64_t epoch_ = 0;  // See merge::JournalVersions.
+  uint64_t previous_entry_end_ = 0;
+  uint64_t deferred_entry_bytes_ = 0;
 };
 
 }  // namespace nsrebuild::scan

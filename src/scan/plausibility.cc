@@ -14,13 +14,13 @@ void check_inode_store(const cephfs::InodeStore& store) {
   require_plausible(cephfs::is_known_file_type(inode.mode), "file type");
   require_plausible(inode.size < kFileSizeLimit, "size");
   check_version(inode.version);
+  // An MDS loads a file without a layout too. The planner gives it one.
+  require_plausible(inode.layout.object_size == 0 || cephfs::is_valid_layout(inode.layout), "layout");
   if (inode.is_directory()) {
-    require_plausible(inode.layout.object_size == 0 || cephfs::is_valid_layout(inode.layout), "layout");
     require_plausible(cephfs::is_valid_dir_hash(inode.dir_hash), "dir_hash");
     require_plausible(store.frag_tree.is_valid(), "fragtree");
   } else {
     require_plausible(cephfs::is_regular_inode(inode.number), "file type");
-    require_plausible(cephfs::is_valid_layout(inode.layout), "layout");
   }
   if (!store.snap_blob.empty()) cephfs::decode_snap_realm(store.snap_blob);
 }

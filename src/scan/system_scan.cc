@@ -36,7 +36,8 @@ class SystemScanner {
         settings_(deserialize<merge::Settings>(context.get_stage_parameters())),
         output_(context.get_output(merge::kEvidenceDataset)) {}
 
-  // A peer's prepared update takes effect only if its request committed, so it is extracted in a second pass.
+  // A peer's prepared update is rolled back unless its request committed, so it is extracted in a second
+  // pass.
   void scan_journal(cephfs::Rank rank) {
     const LogReader journal = open_log(rank, false);
     MetablobExtractor extractor(rank, output_);
@@ -49,12 +50,14 @@ class SystemScanner {
             snap_table.apply_event(*update);
           is_reset |= std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
           const cephfs::MetaBlob* metablob = event.get_metablob();
-          if (metablob == nullptr) return;
-          check_metablob(*metablob);
+          if (metablob != nullptr) check_metablob(*metablob);
+          const cephfs::ByteRange entry{position, journal.get_entry_end(position, payload)};
+          extractor.record_versions(event, entry);
           const auto* update = std::get_if<cephfs::PeerUpdateEvent>(&event.body);
           if (update != nullptr) track_peer_update(*update, position);
-          if (update == nullptr || update->operation != cephfs::PeerOperation::kPrepare) {
-            extractor.extract_metablob(*metablob, position);
+          if (metablob != nullptr &&
+              (update == nullptr || update->operation != cephfs::PeerOperation::kPrepare)) {
+            extractor.extract_metablob(*metablob, entry);
           }
         });
     for (auto& [leader, requests] : undecided_) {
@@ -66,9 +69,11 @@ class SystemScanner {
       }
     }
     std::sort(accepted_positions_.begin(), accepted_positions_.end());
-    journal.reread_entries(accepted_positions_, [&](uint64_t position, std::string_view payload) {
+    journal.reread_entries(prepared_positions_, [&](uint64_t position, std::string_view payload) {
       extractor.extract_peer_update(
-          std::get<cephfs::PeerUpdateEvent>(cephfs::decode_journal_event(payload).body), position);
+          std::get<cephfs::PeerUpdateEvent>(cephfs::decode_journal_event(payload).body),
+          absl::c_binary_search(accepted_positions_, position),
+          {position, journal.get_entry_end(position, payload)});
     });
     extractor.flush_evidence();
     if (is_reset || journal.has_loss_from(report, 0))
@@ -104,6 +109,7 @@ class SystemScanner {
 
   void track_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position) {
     if (update.operation == cephfs::PeerOperation::kPrepare) {
+      prepared_positions_.push_back(position);
       undecided_[update.leader_rank][update.request_id].push_back(position);
     } else {
       decide_request(update.leader_rank, update.request_id,
@@ -193,6 +199,7 @@ class SystemScanner {
   merge::Settings settings_;
   engine::Output& output_;
   UndecidedUpdates undecided_;
+  std::vector<uint64_t> prepared_positions_;
   std::vector<uint64_t> accepted_positions_;
 };
 

@@ -61,14 +61,20 @@ TEST_F(FindingTest, PromotedLinkSurvivesASecondReadingOfTheJournal) {
   }
 }
 
+// Another rank had the dirfrag between the two creations, and stored it.
 TEST_F(FindingTest, JournalOnlyFileExistsUnlessItsDirfragIsNewer) {
-  cephfs::MetaBlob blob;
+  std::vector payloads{cephfs::encode_journal_event({cephfs::ResetJournalEvent{}})};
   for (const auto& [name, version] : {std::pair{"stale", 50}, std::pair{"new", 500}}) {
     cephfs::FullBit bit = make_full_bit(directory_a, "file", name, version);
     bit.store.inode.number = fs.allocate_inode();
-    blob.add_lump({directory_a}).full_bits.push_back(bit);
+    cephfs::UpdateEvent update;
+    cephfs::Dirlump& lump = update.metablob.add_lump({directory_a});
+    lump.fnode.version = version + 1;
+    lump.full_bits.push_back(bit);
+    payloads.push_back(cephfs::encode_journal_event({cephfs::ImportStartEvent{}}));
+    payloads.push_back(cephfs::encode_journal_event({update}));
   }
-  fs.write_journal(blob);
+  fs.write_log(cephfs::get_journal_inode(0), payloads);
   recover_and_verify();
   EXPECT_EQ(outcome.list_codes(find_inode("/a/new")),
             (Codes{"dentry-restored", "backtrace-missing", "data-uncertain"}));

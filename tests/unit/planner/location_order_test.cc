@@ -15,7 +15,41 @@ class LocationOrderTest : public FindingTest {
     metablob.add_lump({directory_a}).null_bits = {{.name = "file", .version = 500}};
     fs.write_journal(metablob);
   }
+
+  // Returns an inode whose only record claims /a/file at a high version. The stored dentry has ctime 2000.
+  InodeNumber write_rival_backtrace(uint64_t mtime_seconds) {
+    fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { dentry.store.inode.ctime = {2000, 0}; });
+    const InodeNumber inode = fs.allocate_inode();
+    fs.write_backtrace(kDataPool, inode, {{directory_a, "file", 5000}, {kRoot, "a", 1}});
+    fs.write_object({.object = get_data_object(inode),
+                     .replace_data = "rival",
+                     .mtime_ns = mtime_seconds * 1'000'000'000});
+    return inode;
+  }
 };
+
+TEST_F(LocationOrderTest, DentryBeatsABacktraceFromBeforeItsDirfragWasLost) {
+  const InodeNumber rival = write_rival_backtrace(1900);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_EQ(find_inode(format_lost_path("name-collision", rival, "file")), rival);
+}
+
+TEST_F(LocationOrderTest, LaterBacktraceBeatsADentryThatWasRolledBack) {
+  const InodeNumber rival = write_rival_backtrace(2100);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), rival);
+}
+
+TEST_F(LocationOrderTest, LongCycleIsCutIntoPieces) {
+  constexpr size_t kLength = 2100;
+  const InodeNumber first = fs.allocate_inode() + 1000;
+  fs.write_object({.object = get_dirfrag(first), .omap_header = cephfs::encode_fnode({})});
+  std::vector<cephfs::Backpointer> ancestors;
+  for (size_t index = 1; index <= kLength; ++index) ancestors.push_back({first + index % kLength, "d", 5000});
+  fs.write_backtrace(kMetadataPool, first, ancestors);
+  EXPECT_EQ(fs.recover().summary.finding_counts[Finding::kCycle], 2);
+}
 
 TEST_F(LocationOrderTest, JournalRenamesAnInodeThatDataScanHasInjected) {
   journal_rename_below_backtrace({});

@@ -1,0 +1,44 @@
+#include "merge/committed_versions.h"
+
+#include <absl/algorithm/container.h>
+
+#include <tuple>
+
+#include "merge/fragments.h"
+
+namespace nsrebuild::merge {
+namespace {
+
+// Whether the rank has made every change of the dirfrag from the start of `earlier` to the end of `later`.
+bool is_continuation(const JournalVersions& earlier, const JournalVersions& later) {
+  return earlier.frag == later.frag && earlier.rank == later.rank &&
+         (earlier.epoch == later.epoch || later.first <= earlier.last + 1);
+}
+
+}  // namespace
+
+void find_committed_versions(std::vector<JournalVersions> ranges, DirectoryState& directory) {
+  absl::c_sort(ranges, [](const JournalVersions& left, const JournalVersions& right) {
+    return std::tie(left.frag, left.rank, left.epoch, left.first) <
+           std::tie(right.frag, right.rank, right.epoch, right.first);
+  });
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    JournalVersions& range = ranges[index];
+    if (index > 0 && is_continuation(ranges[index - 1], range)) {
+      range.first = std::min(range.first, ranges[index - 1].first);
+      range.last = std::max(range.last, ranges[index - 1].last);
+    }
+    const FragmentSummary* stored = find_fragment(directory, range.frag);
+    if (stored == nullptr || !stored->fnode || stored->fnode->version > range.last) continue;
+    if (range.first <= get_committed_version(directory, *stored))
+      directory.committed_versions[range.frag] = range.first - 1;
+  }
+}
+
+uint64_t get_committed_version(const DirectoryState& directory, const FragmentSummary& fragment) {
+  const auto found = directory.committed_versions.find(fragment.frag);
+  if (found != directory.committed_versions.end()) return found->second;
+  return fragment.fnode ? fragment.fnode->version : 0;
+}
+
+}  // namespace nsrebuild::merge

@@ -1,0 +1,115 @@
+// A stored fnode may be newer than the stored dentries, or may be from a rank that had the dirfrag later.
+#include "journal_history_fixture.h"
+
+namespace nsrebuild::testing {
+namespace {
+
+class CommittedVersionTest : public JournalHistoryTest {
+ protected:
+  void store_link() {
+    fs.add_link(directory_c, "link", file);
+    fs.recover();
+  }
+
+  void journal_link(uint64_t version, cephfs::Rank rank = 0) {
+    journal_change(directory_c, version, rank).remote_bits = {
+        {.name = "link", .version = version, .inode = file, .dentry_type = DT_REG}};
+  }
+
+  void journal_unlink(uint64_t version, cephfs::Rank rank = 0) {
+    journal_change(directory_c, version, rank).null_bits = {{.name = "link", .version = version}};
+  }
+
+  void journal_import() { journals[0].push_back({cephfs::ImportStartEvent{}}); }
+
+  void recover_with_fnode(uint64_t version) {
+    set_fnode_version(directory_c, version);
+    recover_ranks();
+  }
+};
+
+TEST_F(CommittedVersionTest, EntriesThatOnlyTheFnodeIncludesAreRestored) {
+  const InodeNumber created = journal_creation(directory_c, "created", 500);
+  journal_link(502);
+  const InodeNumber written = journal_creation(directory_c, "written", 504);
+  fs.write_object({.object = get_data_object(written), .replace_data = "data"});
+  recover_with_fnode(505);
+  EXPECT_EQ(find_inode("/c/created"), created);
+  EXPECT_EQ(find_inode("/c/link"), file);
+  EXPECT_EQ(find_inode("/c/written"), written);
+}
+
+TEST_F(CommittedVersionTest, UnlinkThatOnlyTheFnodeIncludesApplies) {
+  store_link();
+  journal_unlink(500);
+  recover_with_fnode(501);
+  EXPECT_EQ(find_inode("/c/link"), 0);
+  EXPECT_EQ(get_inode("/a/file").nlink, 1);
+}
+
+TEST_F(CommittedVersionTest, RenameThatOnlyTheFnodeIncludesReplacesAHardLink) {
+  store_link();
+  const InodeNumber created = journal_creation(directory_c, "link", 500);
+  recover_with_fnode(501);
+  EXPECT_EQ(find_inode("/c/link"), created);
+}
+
+TEST_F(CommittedVersionTest, StoredLinkThatTheJournalRecreatesStays) {
+  store_link();
+  journal_unlink(500);
+  journal_link(502);
+  journal_creation(directory_c, "later", 504);
+  recover_with_fnode(505);
+  EXPECT_EQ(find_inode("/c/link"), file);
+}
+
+TEST_F(CommittedVersionTest, UnrelatedImportDoesNotMakeTheFnodeAProof) {
+  const InodeNumber created = journal_creation(directory_c, "created", 500);
+  journal_import();
+  journal_creation(directory_c, "later", 502);
+  recover_with_fnode(503);
+  EXPECT_EQ(find_inode("/c/created"), created);
+}
+
+TEST_F(CommittedVersionTest, ImportedDirtyDentryIsRestored) {
+  const InodeNumber created = journal_creation(directory_c, "created", 500);
+  cephfs::MetaBlob metablob = *journals[0].back().get_metablob();
+  metablob.lumps.begin()->second.fnode.version = 509;
+  journals[0] = {{cephfs::ImportStartEvent{.metablob = metablob}}};
+  recover_with_fnode(505);
+  EXPECT_EQ(find_inode("/c/created"), created);
+}
+
+// In the histories below, another rank made the change at version 502, and has trimmed its journal.
+TEST_F(CommittedVersionTest, FnodeOfALaterRankRefutesAJournaledLink) {
+  journal_link(500);
+  recover_with_fnode(503);
+  EXPECT_EQ(find_inode("/c/link"), 0);
+}
+
+TEST_F(CommittedVersionTest, FnodeOfALaterRankKeepsARecreatedLink) {
+  store_link();
+  journal_unlink(500);
+  recover_with_fnode(503);
+  EXPECT_EQ(find_inode("/c/link"), file);
+}
+
+TEST_F(CommittedVersionTest, EventsBeforeTheDirfragReturnedAreRefuted) {
+  journal_link(500);
+  journal_import();
+  const InodeNumber later = journal_creation(directory_c, "later", 504);
+  recover_with_fnode(505);
+  EXPECT_EQ(find_inode("/c/link"), 0);
+  EXPECT_EQ(find_inode("/c/later"), later);
+}
+
+TEST_F(CommittedVersionTest, ReplicaOfTheNewerFnodeDoesNotKeepAJournaledLink) {
+  journal_link(500);
+  journal_change(directory_c, 502).null_bits = {{.name = "replica", .version = 500}};
+  std::get<cephfs::UpdateEvent>(journals[0].back().body).had_peers = true;
+  recover_with_fnode(503);
+  EXPECT_EQ(find_inode("/c/link"), 0);
+}
+
+}  // namespace
+}  // namespace nsrebuild::testing
