@@ -13,7 +13,7 @@ size. A reader that finds a hole rereads the inode, in case another mount has tr
 replayed after an early MDS start. The inode now gets a new `truncate_seq` before the data is written, so OSDs hide that
 data. Then 6,000 seeds passed.
 
-**Cost.** An extending flush takes one more log write, and the first one of an existing file another transaction. Data
+**Cost.** An extending flush takes one more log write, and the first one after an open another transaction. Data
 that a full pool refused must be written again.
 
 **Tests.** `test_mount_follow.py`, `test_mount_append_zeros.py`, `test_mount_full_pool.py`, `FileSizeTest`. The

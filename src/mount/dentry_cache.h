@@ -16,6 +16,7 @@ class DentryCache {
     ViewKind kind = ViewKind::kCurrent;
     uint64_t write_count = 0;
     engine::Duration read_at{};
+    engine::Duration lifetime = kCacheTimeout;
   };
   using ListingPtr = std::shared_ptr<const std::string>;  // Consecutive serialized ListedEntry records.
 
@@ -33,7 +34,8 @@ class DentryCache {
   // An empty value records that the dentry is absent.
   void insert_dentry(const Stamp& stamp, InodeNumber directory, std::string_view name, std::string value) {
     const size_t heap_bytes = name.size() + value.size();
-    dentries_.insert_value({stamp.kind, directory, std::string(name)}, {stamp, std::move(value)}, heap_bytes);
+    dentries_.insert_value({stamp.kind, directory, std::string(name)},
+                           {extend_lifetime(stamp), std::move(value)}, heap_bytes);
   }
   std::optional<std::string> find_dentry(ViewKind kind, InodeNumber directory, std::string_view name) {
     auto cached = dentries_.find_value({kind, directory, std::string(name)});
@@ -42,7 +44,7 @@ class DentryCache {
   }
 
   void insert_listing(const Stamp& stamp, InodeNumber directory, const ListingPtr& listing) {
-    listings_.insert_value(directory, {stamp, listing}, listing->size());
+    listings_.insert_value(directory, {extend_lifetime(stamp), listing}, listing->size());
   }
   ListingPtr find_listing(ViewKind kind, InodeNumber directory) {
     const auto cached = listings_.find_value(directory);
@@ -53,10 +55,20 @@ class DentryCache {
   std::atomic<uint64_t>& get_write_count(InodeNumber directory) {
     return write_counts_[directory % write_counts_.size()];
   }
-  // An old view never changes, so it does not expire.
+  // Before a plan, each read is confirmed by a search for the job. On a slow cluster that outlasts
+  // kCacheTimeout, and nothing would ever be cached.
+  Stamp extend_lifetime(Stamp stamp) {
+    constexpr int kLifetimePerReadTime = 20;
+    constexpr std::chrono::minutes kMaxLifetime{5};
+    if (stamp.kind != ViewKind::kBeforePlan) return stamp;
+    stamp.lifetime = std::clamp<engine::Duration>(
+        kLifetimePerReadTime * (runtime_.get_monotonic_time() - stamp.read_at), kCacheTimeout, kMaxLifetime);
+    return stamp;
+  }
+  // The old view of a plan never changes. Before a plan, another tool may repair the objects.
   bool is_valid(const Stamp& stamp, ViewKind kind, InodeNumber directory) {
     return stamp.kind == kind && stamp.write_count == get_write_count(directory) &&
-           (kind < ViewKind::kCurrent || runtime_.get_monotonic_time() - stamp.read_at < kCacheTimeout);
+           (kind == ViewKind::kPrior || runtime_.get_monotonic_time() - stamp.read_at < stamp.lifetime);
   }
 
   engine::Runtime& runtime_;

@@ -159,10 +159,14 @@ std::unique_ptr<FileHandle> Filesystem::make_file_handle(const Entry& entry) {
   return std::make_unique<FileHandle>(share_open_file(entry), read_ahead_pool_);
 }
 
-FileSlice Filesystem::read_file(FileHandle& handle, uint64_t offset, uint64_t length) {
+FileSlice Filesystem::read_file(FileHandle& handle, uint64_t offset, uint64_t length, bool fills_page_cache) {
   monitor_.get_plan();  // Throws if the mount is closed.
   for (;;) {
-    const InodeSnapshot inode = handle.file->prepare_read();
+    InodeSnapshot inode = handle.file->prepare_read();
+    if (std::exchange(fills_page_cache, false)) {
+      if (InodeSnapshot untruncated = handle.file->find_untruncated_inode(offset + length))
+        inode = untruncated;
+    }
     try {
       return handle.read_ahead.read_range(inode, offset, length);
     } catch (const OutdatedSizeError&) {
@@ -211,7 +215,12 @@ Entry Filesystem::set_attributes(InodeNumber inode, const AttributeChange& chang
   };
   Entry entry = get_entry(inode);
   // Also while it is not open: a file that is opened meanwhile must get the result.
-  if (entry.store.inode.is_regular_file()) return share_open_file(entry)->update_inode(change.size, update);
+  if (entry.store.inode.is_regular_file()) {
+    const std::shared_ptr<OpenFile> file = share_open_file(entry);
+    entry = file->update_inode(change.size, update);
+    if (file.use_count() == 1) file->finish_truncation();
+    return entry;
+  }
   if (change.size) throw ErrnoError(EINVAL);
   entry = writer_.update_inode(entry.node, [&](cephfs::InodeStore& store, Transaction&) { update(store); });
   nodes_.update_node(entry.node, 0);

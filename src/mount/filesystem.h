@@ -32,6 +32,11 @@ struct FileHandle {
       : file(std::move(open_file)), read_ahead(pool), refusal_count(file->get_refusal_count()) {}
 
   void flush_writes() { file->flush_and_report(refusal_count); }
+  // Call it before the handle is destroyed.
+  void close_file() {
+    flush_writes();
+    if (file.use_count() == 1) file->finish_truncation();
+  }
 
   std::shared_ptr<OpenFile> file;
   ReadAhead read_ahead;
@@ -70,7 +75,7 @@ class Filesystem {
   std::unique_ptr<FileHandle> open_file(InodeNumber inode, bool is_for_writing);
   // Opens the file that create_inode returned. It cannot fail, so a failed creation leaves no file.
   std::unique_ptr<FileHandle> make_file_handle(const Entry& entry);
-  FileSlice read_file(FileHandle& handle, uint64_t offset, uint64_t length);
+  FileSlice read_file(FileHandle& handle, uint64_t offset, uint64_t length, bool fills_page_cache = false);
 
   Entry create_inode(InodeNumber directory, const std::string& name, uint32_t mode, const Caller& caller);
   void write_file(FileHandle& handle, uint64_t offset, std::string_view bytes, bool is_append = false);

@@ -215,7 +215,8 @@ void handle_create(fuse_req_t request, fuse_ino_t directory, const char* name, m
 
 void handle_read(fuse_req_t request, fuse_ino_t, size_t length, off_t offset, fuse_file_info* info) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
-    const FileSlice slice = filesystem.read_file(get_handle<FileHandle>(info), offset, length);
+    const FileSlice slice =
+        filesystem.read_file(get_handle<FileHandle>(info), offset, length, (info->flags & O_DIRECT) == 0);
     fuse_reply_buf(request, slice.bytes.data(), slice.bytes.size());
   });
 }
@@ -241,9 +242,12 @@ void handle_flush(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
 }
 
 // Pages of a shared mapping can be written after the last flush.
-void handle_release(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+void handle_release(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   const std::unique_ptr<FileHandle> handle(&get_handle<FileHandle>(info));
-  handle_flush(request, node_id, info);
+  run_operation(request, kWrite, [&](Filesystem&) {
+    handle->close_file();
+    fuse_reply_err(request, 0);
+  });
 }
 
 void handle_opendir(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {

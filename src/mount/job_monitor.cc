@@ -6,6 +6,12 @@
 #include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
+namespace {
+
+// The result of a longer poll is outdated, for example because the process was paused.
+constexpr std::chrono::seconds kMaxPollDuration{3};
+
+}  // namespace
 
 JobMonitor::JobMonitor(const job::Backend& backend, job::JobSelector selector,
                        store::FilesystemInfo filesystem)
@@ -46,8 +52,10 @@ void JobMonitor::poll_job() {
   if (!filesystem.up_ranks.empty() || filesystem.last_failure_id != filesystem_.last_failure_id) {
     close_mount("an MDS has started");
   }
+  // A poll that takes longer than kCacheTimeout must not make every call repeat it.
+  const engine::Duration ended_at = backend_.runtime.get_monotonic_time();
   const std::lock_guard lock(mutex_);
-  polled_at_ = std::max(polled_at_, started_at);
+  polled_at_ = std::max(polled_at_, std::min(ended_at, started_at + kMaxPollDuration));
 }
 
 void JobMonitor::close_mount(const std::string& reason) {

@@ -17,7 +17,8 @@ class JobMonitor {
   // Does not use the plan of a job that has already ended, or that is stale for `filesystem`.
   JobMonitor(const job::Backend& backend, job::JobSelector selector, store::FilesystemInfo filesystem);
 
-  // Returns null if there was no plan at most kCacheTimeout ago. Throws ESTALE once the mount is closed.
+  // Returns null if there was no plan at the latest poll, which it repeats after kCacheTimeout. Throws ESTALE
+  // once the mount is closed.
   std::shared_ptr<Plan> get_plan();
   // Like get_plan, but the result is at least as new as the call.
   std::shared_ptr<Plan> read_plan();

@@ -36,7 +36,7 @@ std::optional<NameTarget> MountedTree::resolve_name(const NodePtr& directory, st
   // A directory that the plan deletes has no old view: its objects stay until reopening.
   const std::optional<Entry> parent = find_repaired_entry(*directory);
   if (!parent) return target;
-  target.is_final = kind == ViewKind::kCurrent;
+  target.is_final = kind == ViewKind::kCurrent || kind == ViewKind::kPlanned;
   const std::optional<cephfs::Dentry> repaired =
       target.is_final ? dentry : repaired_tree_.get_reader().find_dentry(*parent->node, name);
   target.is_current = repaired && repaired->get_inode_number() == inode;

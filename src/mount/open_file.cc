@@ -1,5 +1,8 @@
 #include "mount/open_file.h"
 
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
 #include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
@@ -24,12 +27,10 @@ void hide_data_beyond(cephfs::Inode& inode, uint64_t size, uint64_t end_offset) 
   inode.size = inode.truncate_size = size;
 }
 
-// Discards the data in [size, old_size) once `transaction` commits.
-void shrink_file(cephfs::Inode& inode, uint64_t old_size, uint64_t size, Transaction& transaction) {
-  const Truncation truncation{inode.number, inode.layout, old_size, size};
+Truncation make_truncation(const cephfs::Inode& inode, uint64_t old_size, uint64_t size) {
+  Truncation truncation{inode.number, inode.layout, old_size, size};
   if (!is_bounded_range(truncation)) throw ErrnoError(EFBIG);
-  transaction.set_truncation(truncation);
-  hide_data_beyond(inode, size, old_size);
+  return truncation;
 }
 
 }  // namespace
@@ -57,6 +58,22 @@ InodeSnapshot OpenFile::prepare_read() {
   return snapshot_;
 }
 
+InodeSnapshot OpenFile::find_untruncated_inode(uint64_t end_offset) {
+  const std::lock_guard lock(mutex_);
+  return end_offset >= entry_.store.inode.size + getpagesize() ? untruncated_snapshot_ : nullptr;
+}
+
+void OpenFile::finish_truncation() {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(untruncated_snapshot_, nullptr)) return;
+  try {
+    writer_.get_log().cut_file_objects(entry_.node->inode);
+  } catch (const Error& error) {
+    spdlog::warn("the truncation of inode {:#x} is stored, and its objects are cut later: {}",
+                 entry_.node->inode, error.what());
+  }
+}
+
 void OpenFile::write_range(uint64_t offset, std::string_view bytes, bool is_append, uint64_t& refusal_count) {
   const std::lock_guard lock(mutex_);
   if (dirty_bytes_ >= kMaxDirtyBytes || dirty_extents_.size() >= kMaxDirtyExtentCount ||
@@ -64,6 +81,7 @@ void OpenFile::write_range(uint64_t offset, std::string_view bytes, bool is_appe
     flush_locked();
   }
   report_refusal(refusal_count);
+  untruncated_snapshot_ = nullptr;
   // The kernel's size may include writes that were dropped, or lack those of the lease's previous holder.
   const uint64_t size = std::max(entry_.store.inode.size, dirty_end_offset_);
   if (is_append && (offset > size || writer_.has_taken_over())) offset = size;
@@ -106,21 +124,31 @@ Entry OpenFile::update_inode(std::optional<uint64_t> size,
                              const std::function<void(cephfs::InodeStore&)>& update) {
   const std::lock_guard lock(mutex_);
   flush_locked();
+  std::optional<Truncation> truncation;
   if (size) {
     const cephfs::Inode inode = prepare_objects();
     writer_.require_permitted_size(inode, *size);
+    if (*size < inode.size) truncation = make_truncation(inode, inode.size, *size);
     discard_hidden_data(writer_.get_filesystem_writer(), inode, *size);
   }
   const auto update_all = [&](cephfs::InodeStore& store, Transaction& transaction) {
     cephfs::Inode& inode = store.inode;
-    if (size && *size < inode.size) shrink_file(inode, inode.size, *size, transaction);
+    if (truncation) {
+      hide_data_beyond(inode, *size, inode.size);
+      transaction.defer_truncation(*truncation);
+    }
     if (size) {
       set_size(inode, *size);
       inode.mtime = inode.ctime;
     }
     update(store);
   };
+  const InodeSnapshot prior_snapshot = snapshot_;
   set_entry(writer_.update_inode(entry_.node, update_all), true);
+  if (truncation) {
+    untruncated_snapshot_ = prior_snapshot;
+    hides_later_data_ = true;
+  }
   return entry_;
 }
 
@@ -134,7 +162,7 @@ void OpenFile::flush_locked() {
     last_refusal_ = std::current_exception();
     drop_dirty_extents();
     set_entry(entry_, true);  // A part of an overwrite may be stored.
-    writer_.get_log().roll_back_extension(entry_.node->inode);
+    writer_.get_log().cut_file_objects(entry_.node->inode);
     return;
   }
   drop_dirty_extents();
@@ -142,6 +170,7 @@ void OpenFile::flush_locked() {
 
 // It uses a transaction of its own, because a replay of the truncation must not discard later data.
 cephfs::Inode OpenFile::prepare_objects() {
+  untruncated_snapshot_ = nullptr;
   set_entry(writer_.prepare_data_write(entry_.node), false);
   const cephfs::Inode stored = entry_.store.inode;
   const bool is_inline = stored.inline_version != cephfs::kNoInlineData;
@@ -155,7 +184,10 @@ cephfs::Inode OpenFile::prepare_objects() {
     inode.inline_version = cephfs::kNoInlineData;
     inode.inline_data.clear();
     // A truncation that the MDS did not finish leaves data beyond the size.
-    if (inode.truncate_from > inode.size) shrink_file(inode, inode.truncate_from, inode.size, transaction);
+    if (inode.truncate_from > inode.size) {
+      transaction.set_truncation(make_truncation(inode, inode.truncate_from, inode.size));
+      hide_data_beyond(inode, inode.size, inode.truncate_from);
+    }
     inode.truncate_pending = 0;
     inode.truncate_from = 0;
     set_size(inode, inode.size);
@@ -172,7 +204,7 @@ void OpenFile::store_dirty_extents() {
   discard_hidden_data(filesystem_writer, inode, size);
   const std::optional<Truncation> rollback = make_rollback(inode, dirty_extents_);
   // The rollback cannot run once an MDS has started.
-  if (rollback && !hides_later_data_ && !writer_.is_new_inode(inode.number)) {
+  if (rollback && !hides_later_data_) {
     writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& /*transaction*/) {
       hide_data_beyond(store.inode, store.inode.size, size);
     });

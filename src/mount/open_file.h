@@ -18,6 +18,12 @@ class OpenFile {
   Entry reload_entry();
   // Flushes, so that the file's objects match the result.
   InodeSnapshot prepare_read();
+  // Returns the inode from before the latest truncation, if the kernel has requested the pages below
+  // `end_offset` for that size. It fills a short reply with zeros until it has applied the new size, so the
+  // objects are cut only by the next write or truncation, or when the file is closed.
+  InodeSnapshot find_untruncated_inode(uint64_t end_offset);
+  // Call it when no other handle is open.
+  void finish_truncation();
   // `refusal_count` is as for flush_and_report. An append ignores an outdated `offset`.
   void write_range(uint64_t offset, std::string_view bytes, bool is_append, uint64_t& refusal_count);
   // The number of times that buffered writes were dropped.
@@ -47,6 +53,7 @@ class OpenFile {
   std::mutex mutex_;
   Entry entry_;
   InodeSnapshot snapshot_;
+  InodeSnapshot untruncated_snapshot_;
   std::vector<FileExtent> dirty_extents_;
   size_t dirty_bytes_ = 0;
   uint64_t dirty_end_offset_ = 0;

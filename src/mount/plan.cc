@@ -1,6 +1,7 @@
 #include "mount/plan.h"
 
 #include "merge/inode_key.h"
+#include "publish/view_switch.h"
 
 namespace nsrebuild::mount {
 
@@ -56,6 +57,13 @@ bool Plan::is_unpublished(InodeNumber directory) {
   if (!may_be_unpublished(directory)) return false;
   if (!commits_.is_published(*find_directory(directory))) return true;
   published_directories_.insert_value(directory, true);
+  return false;
+}
+
+bool Plan::is_unswitched(InodeNumber directory) {
+  if (!may_be_unswitched(directory)) return false;
+  if (!publish::is_view_switched(job_, directory)) return true;
+  switched_directories_.insert_value(directory, true);
   return false;
 }
 

@@ -41,6 +41,10 @@ class Plan {
   bool may_be_unpublished(InodeNumber directory);
   // Like may_be_unpublished, but reads the commit before it returns true.
   bool is_unpublished(InodeNumber directory);
+  // Whether no switch of the directory's view has been seen: see publish/view_switch.h.
+  bool may_be_unswitched(InodeNumber directory) { return !switched_directories_.find_value(directory); }
+  // Like may_be_unswitched, but reads the switch before it returns true.
+  bool is_unswitched(InodeNumber directory);
 
  private:
   job::RecoveryJob job_;
@@ -55,6 +59,7 @@ class Plan {
   BoundedCache<InodeNumber, std::shared_ptr<const planner::PlannedDirectory>> cached_directories_{32 << 20};
   BoundedCache<InodeNumber, std::optional<publish::DentryPosition>> move_sources_{8 << 20};
   BoundedCache<InodeNumber, bool> published_directories_{8 << 20};
+  BoundedCache<InodeNumber, bool> switched_directories_{8 << 20};
 };
 
 }  // namespace nsrebuild::mount

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "job/control.h"
+#include "mount/fragment_split.h"
 #include "mount/tree.h"
 #include "mount/write_log.h"
 #include "store/omap_paging.h"
@@ -54,6 +55,26 @@ class Settlement {
                                });
   }
 
+  // Those that move_orphans has used.
+  const std::set<InodeNumber>& get_stray_directories() const { return stray_directories_; }
+
+  // An MDS does not split a base inode.
+  void split_fragments(InodeNumber inode) {
+    if (cephfs::is_base_inode(inode) || cephfs::is_stray_directory(inode)) return;
+    const NodePtr node = locate_directory(inode);
+    cephfs::InodeStore directory = *node->directory;
+    directory.frag_tree = copy_oversized_fragments(writer_, directory);
+    if (directory.frag_tree != node->directory->frag_tree) {
+      Transaction transaction = start_transaction();
+      transaction
+          .update_inode(*node, [&](cephfs::InodeStore& store) { store.frag_tree = directory.frag_tree; })
+          .value();
+      commit_record(transaction.finish_record());
+      tree_.get_reader().invalidate_directory(inode);
+    }
+    remove_split_fragments(writer_, directory);
+  }
+
   void queue_directory(InodeNumber inode) {
     const NodePtr node = locate_directory(inode);
     queue_[{get_depth(*node), inode}] = node;
@@ -94,7 +115,7 @@ class Settlement {
   void move_to_stray_directory(const cephfs::Dentry& dentry) {
     const cephfs::Inode& inode = dentry.store.inode;
     const NodePtr stray = locate_directory(get_orphan_stray_directory(inode.number));
-    queue_[{get_depth(*stray), stray->inode}] = stray;
+    stray_directories_.insert(stray->inode);
     const std::string name = cephfs::format_stray_dentry_name(inode.number);
     Transaction transaction = start_transaction();
     if (transaction.find_dentry(*stray, name)) return;
@@ -145,6 +166,7 @@ class Settlement {
   const store::FilesystemInfo& filesystem_;
   ViewResolver views_;
   Tree tree_;
+  std::set<InodeNumber> stray_directories_;
   std::map<std::pair<size_t, InodeNumber>, NodePtr> queue_;  // By depth.
 };
 
@@ -160,10 +182,14 @@ void settle_mount_writes(const job::FilesystemWriter& writer, const store::Files
   store.write_object(
       {.object = control_object, .require_exists = true, .remove_omap_keys = replay_write_log(writer)});
 
-  Settlement settlement(writer, filesystem);
+  // Nodes from before a split have the old fragtree, so the statistics need another instance.
+  Settlement preparation(writer, filesystem);
   for (uint32_t index = 0; has_orphans && index < kOrphanDirectoryCount; ++index) {
-    settlement.move_orphans(get_orphan_directory_object(location, kFirstOrphanDirectory + index));
+    preparation.move_orphans(get_orphan_directory_object(location, kFirstOrphanDirectory + index));
   }
+  for (const InodeNumber directory : directories) preparation.split_fragments(directory);
+  Settlement settlement(writer, filesystem);
+  for (const InodeNumber stray : preparation.get_stray_directories()) settlement.queue_directory(stray);
   for (const InodeNumber directory : directories) settlement.queue_directory(directory);
   settlement.settle_statistics();
 }

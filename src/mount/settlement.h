@@ -7,7 +7,8 @@ namespace nsrebuild::mount {
 
 // 1. Completes the transactions that a mount had logged.
 // 2. Moves unlinked inodes into rank 0's stray directories, from which the MDS purges them.
-// 3. Updates the statistics of the modified directories and their ancestors, up to the base inodes.
+// 3. Splits the oversized dirfrags of the modified directories.
+// 4. Updates the statistics of the modified directories and their ancestors, up to the base inodes.
 //
 // Call it after the mount lease is revoked, every planned object is written and the base inodes and stray
 // directories exist. It is idempotent, and only reads if no mount has written.

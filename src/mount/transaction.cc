@@ -9,12 +9,6 @@
 namespace nsrebuild::mount {
 namespace {
 
-void count_dentry(cephfs::Fnode& fnode, const cephfs::Dentry& dentry, int64_t sign) {
-  const bool is_directory = dentry.is_primary() && dentry.store.inode.is_directory();
-  (is_directory ? fnode.fragstat.subdirectory_count : fnode.fragstat.file_count) += sign;
-  if (dentry.is_primary()) add_statistics(fnode.rstat, dentry.store.inode.accounted_rstat, sign);
-}
-
 void account_inode(cephfs::Inode& inode) {
   if (!inode.is_directory()) inode.rstat.byte_count = static_cast<int64_t>(inode.size);
   inode.rstat.ctime = std::max(inode.rstat.ctime, inode.ctime);
@@ -119,6 +113,12 @@ void drop_creation(const job::FilesystemWriter& writer, std::span<const WriteSte
 }
 
 }  // namespace
+
+void count_dentry(cephfs::Fnode& fnode, const cephfs::Dentry& dentry, int64_t sign) {
+  const bool is_directory = dentry.is_primary() && dentry.store.inode.is_directory();
+  (is_directory ? fnode.fragstat.subdirectory_count : fnode.fragstat.file_count) += sign;
+  if (dentry.is_primary()) add_statistics(fnode.rstat, dentry.store.inode.accounted_rstat, sign);
+}
 
 void add_statistics(cephfs::NestStat& total, const cephfs::NestStat& delta, int64_t sign) {
   total.byte_count += sign * delta.byte_count;

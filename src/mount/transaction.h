@@ -31,6 +31,7 @@ struct TransactionRecord {
   // By dirfrag: the stored values of the omap keys that its step changes. Format 1 lacks them.
   std::map<store::ObjectId, std::map<std::string, std::string>> prior_entries;
   InodeNumber extended_inode = 0;  // Not stored: see WriteLog::begin_extension.
+  bool defers_truncation = false;  // Not stored: see WriteLog::cut_file_objects.
   static constexpr size_t kRequiredFieldCount = 3;
   NSREBUILD_FIELDS(steps, truncation, modified_directories, prior_entries)
 };
@@ -64,6 +65,10 @@ class Transaction {
   void relink_inode(const Node& directory, const std::string& name, const cephfs::Dentry& dentry,
                     cephfs::Time modified_at);
   void set_truncation(Truncation truncation) { record_.truncation = std::move(truncation); }
+  void defer_truncation(Truncation truncation) {
+    set_truncation(std::move(truncation));
+    record_.defers_truncation = true;
+  }
   void finish_extension(InodeNumber inode) { record_.extended_inode = inode; }
 
   TransactionRecord finish_record();
@@ -88,6 +93,9 @@ class Transaction {
   std::map<store::ObjectId, Fragment> fragments_;
   TransactionRecord record_;
 };
+
+// Adds `sign` times a head dentry to the statistics of `fnode`.
+void count_dentry(cephfs::Fnode& fnode, const cephfs::Dentry& dentry, int64_t sign);
 
 // Adds `sign` times the counts of `delta` to `total`, and keeps the later time.
 void add_statistics(cephfs::NestStat& total, const cephfs::NestStat& delta, int64_t sign = 1);

@@ -49,10 +49,6 @@ cephfs::InodeStore make_child(const Entry& directory, InodeNumber number, uint32
     if (S_ISDIR(mode)) child.inode.mode |= S_ISGID;
   }
   if (!S_ISDIR(mode) && layout.pool != default_pool) child.inode.old_pools = {default_pool};
-  if (!S_ISDIR(mode)) {
-    ++child.inode.truncate_seq;
-    child.inode.truncate_size = 0;
-  }
   inherit_permissions(directory.store, caller.umask, child);
   return child;
 }
@@ -233,7 +229,7 @@ Entry TreeWriter::update_inode(const NodePtr& node, const InodeUpdate& update) {
 Entry TreeWriter::prepare_data_write(const NodePtr& node) {
   require_writable(node);
   complete_pending();
-  get_log().roll_back_extension(node->inode);
+  get_log().cut_file_objects(node->inode);
   Entry entry = load_writable_inode(node);
   require_usable_layout(entry.store.inode);
   get_log().claim_objects(node->inode, 0);

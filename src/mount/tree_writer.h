@@ -44,8 +44,6 @@ class TreeWriter {
   Entry prepare_data_write(const NodePtr& node);
   // Acquires the lease.
   WriteLog& get_log();
-  // Whether a mount of this job has created `inode`. Its truncate_size hides any data beyond its size.
-  bool is_new_inode(InodeNumber inode) const { return monitor_.get_plan()->is_mount_inode(inode); }
   // Whether another mount had written when this one acquired the lease.
   bool has_taken_over() const { return has_taken_over_; }
   // Whether no other process changes the tree.

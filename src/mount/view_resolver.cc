@@ -31,7 +31,8 @@ ViewKind ViewResolver::get_view_kind(InodeNumber directory) {
   if (monitor_ == nullptr) return ViewKind::kCurrent;
   const std::shared_ptr<Plan> plan = monitor_->get_plan();
   if (!plan) return ViewKind::kBeforePlan;
-  return plan->may_be_unpublished(directory) ? unpublished_kind_ : ViewKind::kCurrent;
+  if (!plan->may_be_unpublished(directory)) return ViewKind::kCurrent;
+  return plan->may_be_unswitched(directory) ? unpublished_kind_ : ViewKind::kPlanned;
 }
 
 View ViewResolver::get_view(const Node& directory) {
@@ -48,6 +49,7 @@ View ViewResolver::get_view(const Node& directory) {
 
 bool ViewResolver::confirm_view(ViewKind kind, InodeNumber directory) {
   if (kind == ViewKind::kBeforePlan) return monitor_->read_plan() == nullptr;
+  if (kind == ViewKind::kPrior && !monitor_->get_plan()->is_unswitched(directory)) return false;
   if (kind != ViewKind::kCurrent) return monitor_->get_plan()->is_unpublished(directory);
   // A rollback may have overwritten a part of a published directory. Then read_plan throws ESTALE.
   if (monitor_ != nullptr && monitor_->get_plan()->find_directory(directory)) monitor_->read_plan();
@@ -57,8 +59,9 @@ bool ViewResolver::confirm_view(ViewKind kind, InodeNumber directory) {
 std::shared_ptr<const PriorValues> ViewResolver::find_prior_values(ViewKind kind,
                                                                    const store::ObjectId& object,
                                                                    InodeNumber inode, uint64_t index) {
-  if (kind != unpublished_kind_) return nullptr;
-  if (auto cached = prior_values_.find_value(object.name)) return std::move(*cached);
+  if (kind != ViewKind::kPrior && kind != ViewKind::kPlanned) return nullptr;
+  const std::pair cache_key{kind, object.name};
+  if (auto cached = prior_values_.find_value(cache_key)) return std::move(*cached);
   std::shared_ptr<PriorValues> values;
   size_t heap_bytes = 0;
   monitor_->get_plan()->read_changes(inode, index, [&](planner::ObjectChange& change) {
@@ -66,7 +69,7 @@ std::shared_ptr<const PriorValues> ViewResolver::find_prior_values(ViewKind kind
     if (!values) values = std::make_shared<PriorValues>();
     heap_bytes += kMapNodeBytes + add_prior_values(change, kind, *values);
   });
-  prior_values_.insert_value(object.name, values, heap_bytes);
+  prior_values_.insert_value(cache_key, values, heap_bytes);
   return values;
 }
 
@@ -115,7 +118,7 @@ cephfs::FragTree ViewResolver::get_prior_frag_tree(const Node& directory) {
       directory.inode,
       {parent->inode, parent_view.find_frag(directory.name), cephfs::format_dentry_key(directory.name)});
   const std::shared_ptr<Plan> plan = monitor_->get_plan();
-  if (!prior && parent_view.kind == ViewKind::kCurrent && plan->find_directory(parent->inode)) {
+  if (!prior && parent_view.kind != ViewKind::kPrior && plan->find_directory(parent->inode)) {
     if (const auto source = plan->find_move_source(directory.inode))
       prior = find_overwritten_frag_tree(directory.inode, *source);
   }

@@ -13,7 +13,7 @@ namespace nsrebuild::mount {
 
 enum class ViewKind : uint8_t {
   kBeforePlan,  // The stored objects. They do not change until a plan is committed.
-  kPrior,       // The stored objects overlaid with the plan's prior values, until the directory is published.
+  kPrior,       // The stored objects overlaid with the plan's prior values, until its view is switched.
   kCurrent,     // The stored objects, which only a read-write mount changes.
   kPlanned,     // Like kPrior, but with the planned values: the repaired view before it is published.
 };
@@ -41,7 +41,8 @@ struct PriorValues {
 
 class ViewResolver {
  public:
-  // Without a `monitor`, every view is kCurrent. `unpublished_kind` is kPrior or kPlanned.
+  // Without a `monitor`, every view is kCurrent. `unpublished_kind`, kPrior or kPlanned, is that of a planned
+  // directory whose view is not switched.
   ViewResolver(JobMonitor* monitor, store::PoolId metadata_pool, ViewKind unpublished_kind = ViewKind::kPrior)
       : monitor_(monitor), metadata_pool_(metadata_pool), unpublished_kind_(unpublished_kind) {}
 
@@ -73,7 +74,7 @@ class ViewResolver {
   JobMonitor* monitor_;
   store::PoolId metadata_pool_;
   ViewKind unpublished_kind_;
-  BoundedCache<std::string, std::shared_ptr<const PriorValues>> prior_values_{128 << 20};
+  BoundedCache<std::pair<ViewKind, std::string>, std::shared_ptr<const PriorValues>> prior_values_{128 << 20};
 };
 
 }  // namespace nsrebuild::mount

@@ -19,6 +19,10 @@ constexpr uint64_t kInodeReservationSize = 1024;
 
 std::string format_slot_key(size_t slot) { return fmt::format("{}{}", kSlotPrefix, slot); }
 
+std::string encode_record(const TransactionRecord& record) {
+  return serialize(kLogFormatVersion) + serialize(record);
+}
+
 void for_each_logged_transaction(
     const job::RecoveryJob& job,
     const std::function<void(const std::string& key, TransactionRecord)>& consume) {
@@ -106,8 +110,8 @@ void WriteLog::complete_pending(const std::function<void(const TransactionRecord
 }
 
 bool WriteLog::has_pending_transactions() {
-  const std::scoped_lock lock(pending_mutex_, extensions_mutex_);
-  return !pending_.empty() || !extensions_.empty();
+  const std::scoped_lock lock(pending_mutex_, truncations_mutex_);
+  return !pending_.empty() || !truncations_.empty();
 }
 
 void WriteLog::claim_objects(InodeNumber inode, uint64_t index) {
@@ -140,11 +144,11 @@ void WriteLog::commit_transaction(size_t slot, const TransactionRecord& record) 
   try {
     log_transaction(slot, record);
     is_logged = true;
-    forget_extension(record.extended_inode);
+    forget_truncation(record.extended_inode);
     if (finish_transaction(slot, record)) return;
   } catch (const store::StoreError& error) {
     if (!is_logged && is_refused_write(error)) throw;
-    forget_extension(record.extended_inode);
+    forget_truncation(record.extended_inode);
     const std::lock_guard lock(pending_mutex_);
     pending_.emplace(slot, record);
     throw InterruptedWriteError(error);
@@ -154,28 +158,33 @@ void WriteLog::commit_transaction(size_t slot, const TransactionRecord& record) 
 }
 
 void WriteLog::begin_extension(const Truncation& rollback) {
-  std::unique_lock lock(extensions_mutex_);
-  extensions_.insert_or_assign(rollback.inode, rollback);
-  lock.unlock();
+  add_truncation(rollback);
   log_transaction(rollback.inode, {.truncation = rollback});
 }
 
-void WriteLog::roll_back_extension(InodeNumber inode) {
-  std::unique_lock lock(extensions_mutex_);
-  const auto found = extensions_.find(inode);
-  if (found == extensions_.end()) return;
+void WriteLog::cut_file_objects(InodeNumber inode) {
+  std::unique_lock lock(truncations_mutex_);
+  const auto found = truncations_.find(inode);
+  if (found == truncations_.end()) return;
   const TransactionRecord rollback{.truncation = found->second};
   lock.unlock();
   finish_transaction(inode, rollback);
-  forget_extension(inode);
+  forget_truncation(inode);
 }
 
-void WriteLog::forget_extension(InodeNumber inode) {
-  const std::lock_guard lock(extensions_mutex_);
-  extensions_.erase(inode);
+void WriteLog::add_truncation(const Truncation& truncation) {
+  const std::lock_guard lock(truncations_mutex_);
+  truncations_.insert_or_assign(truncation.inode, truncation);
 }
 
-bool WriteLog::finish_transaction(size_t slot, const TransactionRecord& record) {
+void WriteLog::forget_truncation(InodeNumber inode) {
+  const std::lock_guard lock(truncations_mutex_);
+  truncations_.erase(inode);
+}
+
+bool WriteLog::finish_transaction(size_t slot, TransactionRecord record) {
+  const std::optional<Truncation> deferred =
+      record.defers_truncation ? std::exchange(record.truncation, std::nullopt) : std::nullopt;
   bool is_applied = false;
   try {
     is_applied = apply_transaction(lease_.get_writer(), record);
@@ -186,6 +195,10 @@ bool WriteLog::finish_transaction(size_t slot, const TransactionRecord& record) 
   // If the lease is lost by now, the next holder finds the transaction applied.
   store::WriteRequest request = lease_.make_guarded_write();
   request.remove_omap_keys = {format_slot_key(slot)};
+  if (deferred && is_applied) {
+    add_truncation(*deferred);
+    request.set_omap[format_slot_key(deferred->inode)] = encode_record({.truncation = deferred});
+  }
   store_.write_object(request);
   return is_applied;
 }
@@ -206,8 +219,7 @@ void WriteLog::write_control_keys(std::map<std::string, std::string> values,
 }
 
 void WriteLog::log_transaction(size_t slot, const TransactionRecord& record) {
-  std::map<std::string, std::string> values{
-      {format_slot_key(slot), serialize(kLogFormatVersion) + serialize(record)}};
+  std::map<std::string, std::string> values{{format_slot_key(slot), encode_record(record)}};
   for (const InodeNumber directory : record.modified_directories) {
     values.emplace(fmt::format("{}{:x}", kModifiedPrefix, directory), serialize(directory));
   }

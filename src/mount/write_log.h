@@ -2,8 +2,8 @@
 //
 // A transaction is logged by a write that applies only while the lease is held, and is applied afterwards.
 // The next lease holder, or reopening, applies the logged transactions again. Each directory lock has one log
-// slot, which is cleared before its transaction is acknowledged. A file that is being extended has a slot of
-// its own, whose number is that of its inode.
+// slot, which is cleared before its transaction is acknowledged. A file with data beyond its size has a slot
+// of its own, whose number is that of its inode.
 #pragma once
 
 #include "mount/plan.h"
@@ -48,19 +48,20 @@ class WriteLog {
   // Call it before data is written beyond a file's size. Until a transaction with that `extended_inode` is
   // logged, a replay applies `rollback`.
   void begin_extension(const Truncation& rollback);
-  // Applies the rollback of the unfinished extension of `inode`, if it has one. Call it before the file's
-  // data or size changes again.
-  void roll_back_extension(InodeNumber inode);
+  // Applies the rollback of the unfinished extension of `inode`, or its deferred truncation, if it has one.
+  // Call it before the file's data or size changes again.
+  void cut_file_objects(InodeNumber inode);
   // Disables `undo`. Call it before the first write to the filesystem.
   void record_client_writes();
 
  private:
-  void forget_extension(InodeNumber inode);
+  void add_truncation(const Truncation& truncation);
+  void forget_truncation(InodeNumber inode);
   void write_control_keys(std::map<std::string, std::string> values,
                           std::vector<std::string> removed_keys = {});
   void log_transaction(size_t slot, const TransactionRecord& record);
   // Applies the transaction in `slot`, and clears the slot. Returns the result of apply_transaction.
-  bool finish_transaction(size_t slot, const TransactionRecord& record);
+  bool finish_transaction(size_t slot, TransactionRecord record);
 
   store::ObjectStore& store_;
   std::shared_ptr<Plan> plan_;
@@ -71,8 +72,8 @@ class WriteLog {
   std::mutex pending_mutex_;
   std::map<size_t, TransactionRecord> pending_;
 
-  std::mutex extensions_mutex_;
-  std::map<InodeNumber, Truncation> extensions_;
+  std::mutex truncations_mutex_;
+  std::map<InodeNumber, Truncation> truncations_;
 
   std::mutex allocation_mutex_;
   uint64_t allocated_count_ = 0;

@@ -9,6 +9,7 @@
 #include "publish/move_log.h"
 #include "publish/object_stage.h"
 #include "publish/selection.h"
+#include "publish/view_switch.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -153,6 +154,7 @@ std::vector<std::string> list_sealed_datasets() {
 void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence) {
   register_object_task(registry, fence);
   register_move_log_tasks(registry);
+  register_view_switch_tasks(registry);
   registry[kCheckPlanFunction] = check_plan_range;
   registry[kFindTopAncestorFunction] = find_top_ancestor_in_range;
   registry[kCommitFunction] = [location = fence->get_job().get_location()](engine::TaskContext& context) {
@@ -187,6 +189,7 @@ Publication publish_directories(engine::Coordinator& coordinator, const job::Rec
                     .subtree = subtree});
 
   job::enforce_fence(coordinator, job);
+  switch_views(coordinator, job, subtree, stage_suffix, kPhase);
   Publication publication;
   for (const job::CommitBand& band : bands) {
     engine::StageResult result = commit_band(coordinator, stage_suffix, {band, subtree});

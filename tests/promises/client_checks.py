@@ -6,6 +6,7 @@ objects of the reference round. Each check takes a Record and yields a descripti
 
 import collections
 import dataclasses
+import functools
 import itertools
 import math
 import posixpath
@@ -58,6 +59,9 @@ class Views:
             if "old_name" in call and call.get("error") != "EROFS":
                 self._renamed_names[call["round"], call["directory"]].add(call["old_name"])
 
+    def get_old_view(self, directory):
+        return self._old_views.get(directory)
+
     def get_repaired_view(self, directory):
         return {name: dentry.inode for name, dentry in self.repaired.directories.get(directory, {}).items()}
 
@@ -68,6 +72,27 @@ class Views:
     def is_rebuilt_or_moved(self, directory):
         is_moved = not self.repaired.get_locations(directory) <= self.damaged.get_locations(directory)
         return is_moved or directory not in self.damaged.directories
+
+    @functools.cached_property
+    def move_ends(self):
+        """Maps each directory of the repaired tree to those with which it exchanges an inode."""
+        ends = collections.defaultdict(set)
+        for inode in self.damaged.dentries_by_inode:
+            locations = self.damaged.get_locations(inode) ^ self.repaired.get_locations(inode)
+            parents = {parent for parent, _ in locations if parent in self.repaired.paths}
+            for parent in parents:
+                ends[parent] |= parents - {parent}
+        return ends
+
+    def list_switched_directories(self, path):
+        """Those whose view `publish --subtree path` may change: its own, ancestors, and ends of moves."""
+        pending = [inode for other, inode in self.repaired.directory_paths.items() if is_within(other, path)]
+        directories = set()
+        for inode in pending:
+            if inode not in directories:
+                directories.add(inode)
+                pending += [*self.repaired.list_ancestors(inode), *self.move_ends.get(inode, ())]
+        return directories
 
     def is_interrupted(self, call):
         """Whether the call's mount was killed or may have lost its lease, or RADOS may have timed out."""
@@ -145,25 +170,22 @@ def check_atomic_views(record):
                 yield f"neither view: {observation.event}"
 
 
-def find_early_subtrees(views, round_index, publications):
-    """Maps a parent to its first rebuilt or moved subtree that was requested while it had its old view."""
-    subtrees = {}
-    for command in views.record.select_events("command_start", round=round_index):
-        inode = (
-            "--subtree" in command["arguments"] and views.repaired.directory_paths[command["arguments"][-1]]
-        )
-        if inode and views.is_rebuilt_or_moved(inode):
-            parent = views.repaired.list_ancestors(inode)[1]
-            if publications.get((parent, "repaired"), command)["end"] >= command["end"]:
-                subtrees.setdefault(parent, inode)
-    return subtrees
+def find_early_directories(views, round_index):
+    """Maps each directory that may precede those below it to the start of the first such command."""
+    start_times = {}
+    for command in reversed(views.record.select_events("command_start", round=round_index)):
+        if "--subtree" in command["arguments"]:
+            directories = views.list_switched_directories(command["arguments"][-1])
+            start_times.update(dict.fromkeys(directories, command["end"]))
+    return start_times
 
 
 def check_publication_order(record):
     """P5: a directory is published once for all mounts, after those below it, and only on request.
 
     A write that is accepted counts as seeing the repaired view of its directory, and of each rebuilt or
-    moved directory above it. A rebuilt or moved subtree is published with its parent, ahead of its siblings.
+    moved directory above it. Both ends of a move change their views together. So a subtree takes along the
+    other ends of its moves and all ancestors, ahead of the other directories below those.
     """
     views = Views(record)
     for round_index in list_rounds(record):
@@ -176,16 +198,22 @@ def check_publication_order(record):
                 publications.setdefault((observation.directory, observation.view), observation.event)
                 if observation.event["end"] < publish_time:
                     yield f"repaired before `publish`: {observation.event}"
-        early_subtrees = find_early_subtrees(views, round_index, publications)
+        early_directories = find_early_directories(views, round_index)
         for observation in observations:
             if observation.view != "old" or observation.event["end"] > undo_time:
                 continue
             ancestors = views.repaired.list_ancestors(observation.directory)
-            for ancestor, view in itertools.product(ancestors, ("repaired", "subtree")):
-                is_sibling = early_subtrees.get(ancestor, ancestor) not in ancestors
-                if view == "repaired" and is_sibling and ancestor != observation.directory:
-                    continue
-                publication = publications.get((ancestor, view))
+            successors = [observation.directory, *views.move_ends.get(observation.directory, ())]
+            successors += [
+                inode
+                for inode in ancestors
+                if early_directories.get(inode, math.inf) > observation.event["end"]
+            ]
+            for key in [
+                *itertools.product(successors, ["repaired"]),
+                *itertools.product(ancestors, ["subtree"]),
+            ]:
+                publication = publications.get(key)
                 if publication and publication["end"] < observation.event["start"]:
                     yield f"the old view {observation.event} follows {publication}"
                     break

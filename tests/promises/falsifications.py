@@ -288,6 +288,27 @@ def keep_old_view_after_early_parent_and_full_publication(record):
     ]
 
 
+@detected_by(client_checks.check_publication_order)
+def switch_one_end_of_a_move(record):
+    views = client_checks.Views(record)
+    ends = views.move_ends
+    source = next(inode for inode in ends if ends[inode] and views.get_old_view(inode) is not None)
+    target = min(ends[source])
+    call = {**find_call(record, "old"), "round": record.events[-1]["round"] + 1}
+    old_blob = store_blob(record, views.get_old_view(source))
+    record.blobs["repaired view"] = views.get_repaired_view(target)
+    record.events += [
+        {
+            "kind": "command_start",
+            "round": call["round"],
+            "end": 1,
+            "arguments": ["publish", "--subtree", "/"],
+        },
+        {**call, "directory": target, "blob": "repaired view", "start": 2, "end": 3},
+        {**call, "directory": source, "blob": old_blob, "start": 4, "end": 5},
+    ]
+
+
 @detected_by(client_checks.check_publication_order, client_checks.check_fence_before_plan)
 def accept_write_in_damaged_directory(record):
     call = find_call(record, "old")

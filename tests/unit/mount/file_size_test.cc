@@ -94,6 +94,18 @@ TEST_F(FileSizeTest, AnOpenFileOnAnotherMountReadsNoZerosAfterATruncation) {
   EXPECT_EQ(reader->read_file(*handle, 0, 100).bytes, "fi");
 }
 
+TEST_F(FileSizeTest, PagesThatWereRequestedBeforeATruncationGetTheFormerBytes) {
+  const uint64_t page_size = getpagesize();
+  std::unique_ptr<FileHandle> handle = writer_->open_file(file_, true);
+  writer_->write_file(*handle, 0, std::string(3 * page_size, 'x'));
+  writer_->set_attributes(file_, {.size = 2});
+  EXPECT_EQ(writer_->read_file(*handle, 0, 3 * page_size, true).bytes, std::string(3 * page_size, 'x'));
+  EXPECT_EQ(writer_->read_file(*handle, 0, page_size, true).bytes, "xx");
+  EXPECT_EQ(writer_->read_file(*handle, 0, 3 * page_size).bytes, "xx");
+  handle->close_file();
+  EXPECT_EQ(fs_.read_object(nsrebuild::testing::get_data_object(file_)).data, "xx");
+}
+
 TEST_F(FileSizeTest, ARefusedAppendLeavesNothingAndIsReportedToItsWriterOnly) {
   const std::unique_ptr<FileHandle> handle = writer_->open_file(file_, true);
   writer_->write_file(*handle, 5, "refused");

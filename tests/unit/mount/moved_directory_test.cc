@@ -24,14 +24,19 @@ TEST(MovedDirectoryTest, KeepsItsOldFragtreeUntilItIsPublished) {
   }
   fs.write_backtrace(testing::kMetadataPool, moved, {{cephfs::kRootInode, "moved", 900}});
   fs.write_backtrace(testing::kMetadataPool, urgent, {{cephfs::kRootInode, "urgent", 900}});
-  recovery::run_request(fs.start_job(), {recovery::RequestKind::kPublishSubtree, "/urgent"}, {});
+  const job::RecoveryJob job = fs.start_job();
+  const auto start_mount = [&] {
+    return Filesystem({fs.get_store(), fs.get_cluster()}, {"cephfs"},
+                      fs.get_cluster().get_filesystem("cephfs"), false);
+  };
+  Filesystem earlier_mount = start_mount();
+  ASSERT_EQ(resolve_path(earlier_mount, "/source/moved"), moved);
+  recovery::run_request(job, {recovery::RequestKind::kPublishSubtree, "/urgent"}, {});
   ASSERT_THAT(fs.read_dentry(cephfs::kRootInode, "moved").store.frag_tree.get_leaves(), ::testing::SizeIs(2));
 
-  for (const char* path : {"/source/moved", "/moved"}) {
-    Filesystem filesystem({fs.get_store(), fs.get_cluster()}, {"cephfs"},
-                          fs.get_cluster().get_filesystem("cephfs"), false);
-    EXPECT_EQ(list_names(filesystem, resolve_path(filesystem, path)), expected) << path;
-  }
+  EXPECT_EQ(list_names(earlier_mount, moved), expected);
+  Filesystem later_mount = start_mount();
+  EXPECT_EQ(list_names(later_mount, resolve_path(later_mount, "/moved")), expected);
 }
 
 }  // namespace

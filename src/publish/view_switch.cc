@@ -1,0 +1,203 @@
+#include "publish/view_switch.h"
+
+#include <fmt/format.h>
+
+#include "engine/groups.h"
+#include "merge/inode_key.h"
+#include "scan/plausibility.h"
+
+namespace nsrebuild::publish {
+namespace {
+
+using cephfs::InodeNumber;
+using InodeSet = absl::flat_hash_set<InodeNumber>;
+
+constexpr char kListNamesStage[] = "list_name_changes";
+constexpr char kListSubtreeStage[] = "list_subtree_directories";
+// NameChange, under merge::get_inode_key of its inode and also of its directory.
+constexpr std::string_view kNameChangesDataset = "name_changes";
+// In the control object.
+constexpr char kAllDirectoriesKey[] = "switched/all";
+// Their keys stay below 1 MiB.
+constexpr size_t kMaxDirectoryCount = 20'000;
+constexpr size_t kMaxInodeCount = 1'000'000;
+
+std::string format_switch_key(InodeNumber directory) { return fmt::format("switched/{:x}", directory); }
+
+// The plan removes a head dentry of `inode` from `directory`, or adds one.
+struct NameChange {
+  InodeNumber inode = 0;
+  InodeNumber directory = 0;
+  bool is_addition = false;
+  NSREBUILD_FIELDS(inode, directory, is_addition)
+};
+
+// Returns 0 if `value` is absent or corrupt.
+InodeNumber decode_linked_inode(const std::optional<std::string>& value) {
+  cephfs::Dentry dentry;
+  return value && scan::try_decode_dentry(*value, cephfs::kHeadSnapId, dentry) ? dentry.get_inode_number()
+                                                                               : 0;
+}
+
+void emit_name_changes(const planner::ObjectChange& change, engine::Output& output) {
+  // Users see no name there, and it would connect every directory that has lost a file.
+  if (cephfs::is_stray_directory(change.inode)) return;
+  for (const auto& [omap_key, value] : change.omap) {
+    const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
+    if (!key || !key->is_head()) continue;
+    const InodeNumber removed = decode_linked_inode(value.prior);
+    const InodeNumber added = decode_linked_inode(value.planned);
+    if (removed == added) continue;
+    for (const NameChange& name :
+         {NameChange{removed, change.inode}, NameChange{added, change.inode, true}}) {
+      if (name.inode == 0) continue;
+      output.append_record(merge::get_inode_key(name.inode), name);
+      output.append_record(merge::get_inode_key(name.directory), name);
+    }
+  }
+}
+
+void list_name_changes(engine::TaskContext& context) {
+  engine::GroupReader<planner::ObjectChange> changes(context, planner::kObjectChangesDataset);
+  engine::for_each_key_batch(context, {planner::kObjectChangesDataset}, [&](std::span<const uint64_t> keys) {
+    for (const uint64_t key : keys) {
+      changes.read_group(key, [&](const planner::ObjectChange& change) {
+        emit_name_changes(change, context.get_output(kNameChangesDataset));
+      });
+    }
+  });
+}
+
+struct ListSubtreeStage {
+  Subtree subtree;
+  std::string dataset;  // Gets the key of each planned directory at, below or above the subtree's path.
+  NSREBUILD_FIELDS(subtree, dataset)
+};
+
+void list_subtree_directories(engine::TaskContext& context) {
+  const auto stage = deserialize<ListSubtreeStage>(context.get_stage_parameters());
+  for (auto cursor = context.open_cursor(planner::kPlannedDirectoriesDataset, context.get_range());
+       cursor->is_valid(); cursor->advance()) {
+    if (stage.subtree.contains_directory(deserialize<planner::PlannedDirectory>(cursor->get_payload()).path))
+      context.get_output(stage.dataset).append_payload(cursor->get_key(), "");
+  }
+}
+
+// A breadth-first search from directories to the inodes whose names in them change, and back.
+class MoveClosure {
+ public:
+  explicit MoveClosure(engine::DatasetReader& datasets)
+      : names_(datasets.open_table(kNameChangesDataset)),
+        planned_directories_(datasets.open_table(planner::kPlannedDirectoriesDataset)) {}
+
+  void add_directory(InodeNumber directory) {
+    if (!is_too_large() && directories_.insert(directory).second) pending_directories_.push_back(directory);
+  }
+  bool is_too_large() const {
+    return directories_.size() > kMaxDirectoryCount || inodes_.size() > kMaxInodeCount;
+  }
+
+  const InodeSet& expand_directories() {
+    while (!pending_directories_.empty() && !is_too_large()) {
+      const std::vector<InodeNumber> directories = std::exchange(pending_directories_, {});
+      look_up_inodes<planner::PlannedDirectory>(*planned_directories_, directories,
+                                                [&](InodeNumber, const auto& planned) {
+                                                  for (const InodeNumber ancestor : planned.ancestors)
+                                                    add_directory(ancestor);
+                                                });
+      std::vector<InodeNumber> inodes;
+      look_up_inodes<NameChange>(*names_, directories, [&](InodeNumber, const NameChange& name) {
+        if (!is_too_large() && inodes_.insert(name.inode).second) inodes.push_back(name.inode);
+      });
+      add_other_ends(inodes);
+    }
+    return directories_;
+  }
+
+ private:
+  template <class Record, class Consumer>
+  static void look_up_inodes(engine::Table& table, std::span<const InodeNumber> inodes, Consumer consume) {
+    std::vector<uint64_t> keys(inodes.size());
+    std::ranges::transform(inodes, keys.begin(), merge::get_inode_key);
+    std::ranges::sort(keys);
+    table.lookup_keys(keys, [&](uint64_t key, std::string_view payload) {
+      consume(merge::get_key_inode(key), deserialize<Record>(payload));
+    });
+  }
+
+  void add_other_ends(std::span<const InodeNumber> inodes) {
+    InodeSet changed_directories;
+    InodeSet linked_inodes;
+    look_up_inodes<NameChange>(*names_, inodes, [&](InodeNumber inode, const NameChange& name) {
+      if (name.inode != inode) {
+        changed_directories.insert(inode);
+        return;
+      }
+      add_directory(name.directory);
+      if (name.is_addition) linked_inodes.insert(inode);
+    });
+    // The old names in a directory vanish with its own.
+    for (const InodeNumber directory : changed_directories) {
+      if (!linked_inodes.contains(directory)) add_directory(directory);
+    }
+  }
+
+  std::unique_ptr<engine::Table> names_;
+  std::unique_ptr<engine::Table> planned_directories_;
+  InodeSet directories_;
+  std::vector<InodeNumber> pending_directories_;
+  InodeSet inodes_;
+};
+
+// Returns the keys to store.
+std::vector<std::string> select_directories(engine::StageRunner& runner, const std::string& path,
+                                            const std::string& stage_suffix,
+                                            const std::string& progress_phase) {
+  runner.run_stage({.name = kListNamesStage,
+                    .function = kListNamesStage,
+                    .phase = progress_phase,
+                    .inputs = {std::string(planner::kObjectChangesDataset)},
+                    .record_cost_us = 10});
+  const ListSubtreeStage stage{{path, "/"}, "subtree_directories" + stage_suffix};
+  runner.run_stage({.name = kListSubtreeStage + stage_suffix,
+                    .function = kListSubtreeStage,
+                    .phase = progress_phase,
+                    .parameters = serialize(stage),
+                    .inputs = {std::string(planner::kPlannedDirectoriesDataset)}});
+  MoveClosure closure(runner);
+  for (auto cursor = runner.open_cursor(stage.dataset, {}); cursor->is_valid() && !closure.is_too_large();
+       cursor->advance()) {
+    closure.add_directory(merge::get_key_inode(cursor->get_key()));
+  }
+  const InodeSet& directories = closure.expand_directories();
+  if (closure.is_too_large()) return {kAllDirectoriesKey};
+  std::vector<std::string> keys(directories.size());
+  std::ranges::transform(directories, keys.begin(), format_switch_key);
+  return keys;
+}
+
+}  // namespace
+
+void register_view_switch_tasks(engine::TaskRegistry& registry) {
+  registry[kListNamesStage] = list_name_changes;
+  registry[kListSubtreeStage] = list_subtree_directories;
+}
+
+void switch_views(engine::StageRunner& runner, const job::RecoveryJob& job,
+                  const std::optional<Subtree>& subtree, const std::string& stage_suffix,
+                  const std::string& progress_phase) {
+  std::vector<std::string> keys{kAllDirectoriesKey};
+  if (subtree && subtree->path != "/")
+    keys = select_directories(runner, subtree->path, stage_suffix, progress_phase);
+  store::WriteRequest request{.object = job.get_control_object().get_object_id(), .require_exists = true};
+  for (std::string& key : keys) request.set_omap.emplace(std::move(key), "");
+  job.get_store().write_object(request);
+}
+
+bool is_view_switched(const job::RecoveryJob& job, cephfs::InodeNumber directory) {
+  const store::ReadRequest request{.object = job.get_control_object().get_object_id(),
+                                   .omap_keys = {kAllDirectoriesKey, format_switch_key(directory)}};
+  return !job.get_store().read_object(request).omap.empty();
+}
+
+}  // namespace nsrebuild::publish
