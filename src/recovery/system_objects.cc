@@ -10,6 +10,7 @@
 #include "cephfs/session_map.h"
 #include "merge/system_object_key.h"
 #include "planner/plan_overlay.h"
+#include "planner/snapshot_history.h"
 #include "publish/object_stage.h"
 #include "recovery/truncations.h"
 #include "recovery/whole_object.h"
@@ -79,6 +80,8 @@ void repair_tables(Replacements& replacements, engine::Coordinator& coordinator,
   }
   const store::ObjectId object{pool, "", cephfs::kSnapTableObjectName};
   auto table = read_table(coordinator.get_store(), object, cephfs::decode_snap_table, {});
+  // The old journal outlives this write, and its events must not be applied to the repaired table again.
+  table.version = std::max(table.version, planner::read_table_report(coordinator).replayed_version);
   for (const store::PoolId data_pool : settings.data_pools) {
     table.need_to_purge[static_cast<int32_t>(data_pool)].insert(summary.released_snap_ids.begin(),
                                                                 summary.released_snap_ids.end());
@@ -145,8 +148,9 @@ void plan_system_objects(engine::Coordinator& coordinator, const job::RecoveryJo
   }
   if (const auto inodes = list_truncated_inodes(coordinator, summary, "plan"); !inodes.empty()) {
     planner::PlanOverlay repaired(coordinator, coordinator.get_store(), &planner::ValueChange::planned);
-    for (auto& [name, data] : make_root_journal(repaired, filesystem, inodes)) {
-      replacements[name] = {.data = std::move(data)};
+    for (const cephfs::Rank rank : settings.ranks) {
+      for (auto& [name, data] : make_rank_journal(repaired, rank, filesystem, inodes))
+        replacements[name] = {.data = std::move(data)};
     }
   }
   repair_tables(replacements, coordinator, settings, summary);
@@ -184,7 +188,7 @@ void update_root_journal(engine::Coordinator& coordinator, const job::Filesystem
     return store::ObjectId{filesystem.metadata_pool, "",
                            cephfs::format_object_name(cephfs::get_journal_inode(0), index)};
   };
-  const std::map<std::string, std::string> objects = make_root_journal(store, filesystem, inodes);
+  const std::map<std::string, std::string> objects = make_rank_journal(store, 0, filesystem, inodes);
   for (const auto& [name, data] : objects) {
     replace_object({filesystem.metadata_pool, "", name}, ObjectContents{.data = data});
   }

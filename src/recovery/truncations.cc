@@ -27,8 +27,10 @@ void filter_audit_log(engine::TaskContext& context) {
 // Every bit is context, so replay dirties nothing. The MDS journals the inode when the truncation ends.
 class TruncationEventBuilder {
  public:
-  TruncationEventBuilder(store::ObjectReader& reader, const store::FilesystemInfo& filesystem)
+  TruncationEventBuilder(store::ObjectReader& reader, const store::FilesystemInfo& filesystem,
+                         cephfs::Rank rank)
       : reader_(reader),
+        rank_(rank),
         max_file_size_(filesystem.max_file_size),
         views_(nullptr, filesystem.metadata_pool),
         tree_(reader, views_, filesystem) {}
@@ -46,13 +48,14 @@ class TruncationEventBuilder {
     for (const mount::Node* node = entry->node.get(); node->parent; node = node->parent.get()) {
       path.push_back(node);
     }
-    // What stays in a stray directory of another rank, or has no link, is reachable only through snapshots.
     const cephfs::InodeNumber base = path.back()->parent->inode;
-    if (base != cephfs::kRootInode && base != cephfs::get_mdsdir_inode(0)) return;
+    if (base != cephfs::get_mdsdir_inode(rank_) && (base != cephfs::kRootInode || rank_ != 0)) return;
     const cephfs::Inode& stored = entry->store.inode;
     // The limit bounds the MDS's work if truncate_from is corrupt.
     const uint64_t truncate_from = std::min(stored.truncate_from, max_file_size_);
-    if (stored.nlink == 0 || stored.truncate_size >= truncate_from) return;
+    // The MDS purges a deleted file that has no old_inode for a snapshot.
+    if ((stored.nlink == 0 && entry->store.old_inodes.empty()) || stored.truncate_size >= truncate_from)
+      return;
 
     for (size_t index = path.size(); --index > 0;) {
       if (added_directories_.insert(path[index]->inode).second) add_full_bit(*path[index]);
@@ -85,6 +88,7 @@ class TruncationEventBuilder {
   }
 
   store::ObjectReader& reader_;
+  cephfs::Rank rank_;
   uint64_t max_file_size_;
   mount::ViewResolver views_;
   mount::Tree tree_;
@@ -113,16 +117,19 @@ std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
   return files;
 }
 
-std::map<std::string, std::string> make_root_journal(store::ObjectReader& reader,
+std::map<std::string, std::string> make_rank_journal(store::ObjectReader& reader, cephfs::Rank rank,
                                                      const store::FilesystemInfo& filesystem,
                                                      const std::vector<TruncatedFile>& files) {
-  TruncationEventBuilder builder(reader, filesystem);
-  for (const TruncatedFile& file : files) builder.add_truncation(file);
-  std::vector payloads{cephfs::encode_journal_event(cephfs::make_initial_event(0))};
+  TruncationEventBuilder builder(reader, filesystem, rank);
+  for (const TruncatedFile& file : files) {
+    if (rank == 0 || (file.link && cephfs::is_stray_directory(file.link->parent)))
+      builder.add_truncation(file);
+  }
+  std::vector payloads{cephfs::encode_journal_event(cephfs::make_initial_event(rank))};
   if (!builder.get_event().metablob.truncate_start.empty()) {
     payloads.push_back(cephfs::encode_journal_event({builder.get_event()}));
   }
-  return cephfs::make_journal_objects(cephfs::get_journal_inode(0), filesystem.metadata_pool, payloads);
+  return cephfs::make_journal_objects(cephfs::get_journal_inode(rank), filesystem.metadata_pool, payloads);
 }
 
 }  // namespace nsrebuild::recovery

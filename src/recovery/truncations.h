@@ -24,9 +24,10 @@ std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
                                                  const planner::PlanSummary& summary,
                                                  const std::string& progress_phase);
 
-// Returns the objects of a fresh journal of rank 0, which has the whole tree after a reset. It resumes those
-// truncations of `files` that are unfinished in the repaired tree that `reader` shows.
-std::map<std::string, std::string> make_root_journal(store::ObjectReader& reader,
+// Returns the objects of a fresh journal of `rank`. After a reset, each rank has its strays, and rank 0 the
+// whole tree. It resumes those truncations of `files` that are unfinished there, in the repaired tree that
+// `reader` shows.
+std::map<std::string, std::string> make_rank_journal(store::ObjectReader& reader, cephfs::Rank rank,
                                                      const store::FilesystemInfo& filesystem,
                                                      const std::vector<TruncatedFile>& files);
 
