@@ -1,0 +1,69 @@
+"""The scan waits for an unfound object. The files that `mark_unfound_lost` then damages need a finding."""
+
+import json
+
+import pytest
+
+from cases import stop_flushed
+from cases.data import create_directory
+from harness.objects import format_object_name, read_object
+from harness.process import wait_until
+
+OBJECT_SIZE = 65536
+OUTDATED_OSD, CURRENT_OSD = 0, 1
+
+
+def stop_osd(cluster, osd):
+    cluster.stop_daemons(f"osd.{osd}")
+    cluster.run_monitor_command("osd down", ids=[str(osd)])
+
+
+def query_pg(cluster, pg_id):
+    return json.loads(cluster.run_tool("ceph", "pg", pg_id, "query", timeout=60).stdout)
+
+
+def create_unfound_objects(start_cluster):
+    """Returns the cluster, and the PG in which object 0 of /files/small and 1 of /files/large are unfound."""
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf={"osd_pool_default_min_size": 1})
+    client = cluster.mount_client()
+    create_directory(client, "/files", f"stripe_unit={OBJECT_SIZE} object_size={OBJECT_SIZE}")
+    client.write_file("/files/small", b"content")
+    client.write_file("/files/large", b"x" * 3 * OBJECT_SIZE)
+    tree = stop_flushed(cluster, client)
+    names = [
+        format_object_name(tree["/files/small"].inode),
+        format_object_name(tree["/files/large"].inode, 1),
+    ]
+    pg_id = cluster.run_monitor_command("osd map", pool=cluster.data_pool, object=names[0])["pgid"]
+    cluster.run_monitor_command("osd primary-affinity", id=OUTDATED_OSD, weight=0.0)
+    stop_osd(cluster, OUTDATED_OSD)
+    pool = cluster.open_pool(cluster.data_pool)
+    for name in names:
+        pool.write(name, read_object(pool, name))
+    cluster.run_monitor_command("osd set", key="norecover")
+    cluster.start_daemons(f"osd.{OUTDATED_OSD}")
+    for pool_id in (cluster.get_mds_map()["metadata_pool"], pg_id.partition(".")[0]):
+        wait_until(
+            lambda: len((pg := query_pg(cluster, f"{pool_id}.0"))["acting"]) == 2 and "active" in pg["state"],
+            "both OSDs have peered",
+        )
+    stop_osd(cluster, CURRENT_OSD)
+    cluster.run_monitor_command("osd lost", id=CURRENT_OSD, yes_i_really_mean_it=True)
+    cluster.run_monitor_command("osd unset", key="norecover")
+    wait_until(lambda: "unfound" in query_pg(cluster, pg_id)["state"], "objects are unfound", interval=0.5)
+    return cluster, pg_id
+
+
+@pytest.mark.parametrize("is_scanning", [True, False], ids=["scanning", "control"])
+def test_every_file_with_a_deleted_object_has_a_finding(start_cluster, is_scanning):
+    cluster, pg_id = create_unfound_objects(start_cluster)
+    if is_scanning:
+        command = cluster.start_nsrebuild("plan")
+        wait_until(lambda: f"PG {pg_id}" in command.log_path.read_text(), "the scan waits for the PG")
+    cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "delete", timeout=60)
+    if is_scanning:
+        command.wait(timeout=120)
+        print(command.log_path.read_text())
+    cluster.recover_filesystem()
+    reported = {record["path"] for record in cluster.read_audit_log() if record["code"].startswith("data-")}
+    assert reported == {"/files/small", "/files/large"}
