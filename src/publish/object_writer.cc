@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -19,6 +20,7 @@ struct Observation {
   uint64_t version = 0;
   bool matches_prior = false;
   bool matches_planned = false;
+  bool has_unplanned_contents = false;  // The job created it, and another program has added to it.
 };
 
 enum class Action : uint8_t { kNone, kCreate, kWrite, kRemove, kTouch, kConflict };
@@ -29,13 +31,22 @@ struct PendingChange {
   Action action = Action::kNone;
 };
 
+// Whether `change` lists all contents of an object that it creates. The header arrives with the last part.
+bool creates_whole_object(const ObjectChange& change) {
+  return !change.prior_version && change.part_index == 0 && (change.omap_header || change.omap.empty());
+}
+
 // Requests omap fields only if `change` has any: an erasure-coded pool has no omap.
 store::ReadRequest make_read_request(const ObjectChange& change) {
   store::ReadRequest request{.object = change.object,
                              .xattrs = !change.xattrs.empty(),
                              .omap_header = change.omap_header || !change.omap.empty()};
   if (change.data) request.data.emplace();
-  for (const auto& [key, value] : change.omap) request.omap_keys.push_back(key);
+  if (request.omap_header && creates_whole_object(change)) {
+    request.omap_range.emplace();
+  } else {
+    for (const auto& [key, value] : change.omap) request.omap_keys.push_back(key);
+  }
   return request;
 }
 
@@ -59,11 +70,20 @@ bool match_contents(const ObjectChange& change, const store::ReadResult& stored,
          match_entries(change.omap, stored.omap, side) && match_entries(change.xattrs, stored.xattrs, side);
 }
 
+bool has_unplanned_contents(const ObjectChange& change, const store::ReadResult& stored) {
+  if (!creates_whole_object(change)) return false;
+  const auto has_unlisted_key = [](const auto& entries, const std::map<std::string, ValueChange>& changes) {
+    return std::ranges::any_of(entries, [&](const auto& entry) { return !changes.contains(entry.first); });
+  };
+  return (stored.size != 0 && !change.data) || has_unlisted_key(stored.omap, change.omap) ||
+         has_unlisted_key(stored.xattrs, change.xattrs);
+}
+
 Observation observe_object(const ObjectChange& change, const store::ReadResult& stored) {
   // An object that was absent matches only if it is a placeholder. The header arrives with the last part.
   const bool is_foreign = !change.prior_version && (stored.size != 0 || !stored.omap_header.empty());
   return {stored.exists, stored.version, !is_foreign && match_contents(change, stored, &ValueChange::prior),
-          match_contents(change, stored, &ValueChange::planned)};
+          match_contents(change, stored, &ValueChange::planned), has_unplanned_contents(change, stored)};
 }
 
 Action choose_apply_action(const ObjectChange& change, const Observation& object) {
@@ -87,7 +107,7 @@ Action choose_revert_action(const ObjectChange& change, const Observation& objec
     return change.removes_object ? Action::kCreate : Action::kConflict;
   }
   if (!object.matches_prior && !object.matches_planned) return Action::kConflict;
-  if (!change.prior_version) return Action::kRemove;
+  if (!change.prior_version) return object.has_unplanned_contents ? Action::kConflict : Action::kRemove;
   if (!object.matches_prior) return Action::kWrite;
   return object.version == change.prior_version ? Action::kTouch : Action::kNone;
 }
@@ -162,7 +182,8 @@ class BatchWriter {
       if (!pending.observation) requests.push_back(make_read_request(*pending.change));
     }
     if (requests.empty()) return;
-    const std::vector<store::ReadResult> results = writer_.get_job().get_store().read_batch(requests);
+    const std::vector<store::ReadResult> results =
+        store::read_all_pages(writer_.get_job().get_store(), requests);
     auto result = results.begin();
     for (PendingChange& pending : pending_) {
       if (!pending.observation) pending.observation = observe_object(*pending.change, *result++);
@@ -201,8 +222,8 @@ class BatchWriter {
     writer_.check_precondition();
     throw Error(
         fmt::format("object '{}' in pool {} was modified by another program after the plan was "
-                    "made; `nsrebuild recover --restart` makes a new plan",
-                    escape_name(object.name), object.pool));
+                    "made; `nsrebuild recover --restart{}` makes a new plan",
+                    escape_name(object.name), object.pool, writer_.get_job().format_options()));
   }
 
   const job::FilesystemWriter& writer_;

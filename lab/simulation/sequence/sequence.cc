@@ -254,7 +254,13 @@ class Sequence {
       wait_for_process(process);
       return process.error;
     };
-    if (const std::optional<Error> error = run_to_completion({"recover"})) {
+    std::optional<Error> error = run_to_completion({"recover"});
+    // A command that is only sent to another state pool has not looked at that pool's job yet.
+    if (error && std::string_view(error->what()).find("has the unfinished job") != std::string_view::npos) {
+      const std::optional<Command> redirected = parse_next_step(error->what());
+      if (redirected && !redirected->restarts) error = run_to_completion(*redirected);
+    }
+    if (error) {
       const std::optional<Command> next_step = parse_next_step(error->what());
       if (!next_step) throw Violation("a fault-free recover fails and names no next step: {}", error->what());
       site_.count_event("named next step followed");

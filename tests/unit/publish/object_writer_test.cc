@@ -24,6 +24,12 @@ struct Crash {};
 
 class ObjectWriterTest : public ::testing::TestWithParam<std::tuple<Operation, uint32_t>> {
  protected:
+  ObjectWriterTest() {
+    cluster_.update_state([](lab::MemoryClusterState& state) {
+      state.pools.push_back({.id = job::kTestStatePool, .name = "spare"});
+    });
+  }
+
   // Each part changes one key, adds one and removes one, as far as the operation allows.
   void reset_object() {
     const auto [operation, part_count] = GetParam();
@@ -168,6 +174,28 @@ TEST_P(ObjectWriterTest, RevertsAnyPartialWriteDespiteACrashAtEveryStep) {
       run_to_end(WriteMode::kRevert);
       EXPECT_EQ(dump_contents(), prior_) << "steps " << apply_step << " and " << revert_step;
     }
+  }
+}
+
+class CreatedObjectTest : public ObjectWriterTest {};
+
+INSTANTIATE_TEST_SUITE_P(OnePart, CreatedObjectTest, ::testing::Values(std::tuple(Operation::kCreate, 1U)));
+
+TEST_P(CreatedObjectTest, RevertKeepsWhatAnotherProgramAddedToACreatedObject) {
+  for (const store::WriteRequest& addition :
+       {store::WriteRequest{.object = object_, .replace_data = "restored"},
+        store::WriteRequest{.object = object_, .set_xattrs = {{"layout", "restored"}}},
+        store::WriteRequest{.object = object_, .set_omap = {{"other", "restored"}}}}) {
+    reset_object();
+    changes_.back().data.reset();
+    run_to_end(WriteMode::kApply);
+    store_.write_object(addition);
+    const PoolContents expected = dump_contents();
+    EXPECT_THAT(
+        [&] { run_to_end(WriteMode::kCheckRevert); },
+        ::testing::ThrowsMessage<Error>(::testing::HasSubstr("recover --restart --state-pool spare")));
+    run_to_end(WriteMode::kRollBack);
+    EXPECT_EQ(dump_contents(), expected);
   }
 }
 
