@@ -70,11 +70,16 @@ class FactCollector : public scan::ObjectVisitor {
                                 "omap key " + format_link(id_.inode, omap_key));
       }
       if (!key->is_head()) {
-        if (dentry.is_primary()) owner_.add_fact(dentry.get_inode_number(), SnapshotLink{});
+        if (dentry.is_primary() && dentry.store.inode.is_directory())
+          owner_.add_fact(dentry.get_inode_number(), SnapshotLink{});
         return;
       }
       ++fragment_.head_dentry_count;
-      if (dentry.is_primary()) owner_.add_link(id_.inode, key->name, dentry.store);
+      if (dentry.is_primary()) {
+        owner_.add_link(id_.inode, key->name, dentry.store);
+      } else if (dentry.get_inode_number() != 0) {
+        owner_.add_fact(dentry.get_inode_number(), RemoteLink{id_.inode, std::string(key->name)});
+      }
       for (uint8_t dir_hash = 0; !id_.frag.is_root() && cephfs::is_valid_dir_hash(dir_hash); ++dir_hash) {
         if (!id_.frag.contains(cephfs::hash_dentry_name(dir_hash, key->name))) {
           fragment_.misplaced_hashes |= 1U << dir_hash;
@@ -100,7 +105,7 @@ class FactCollector : public scan::ObjectVisitor {
   void add_link(InodeNumber parent, std::string_view name, const cephfs::InodeStore& store) {
     const cephfs::Inode& inode = store.inode;
     add_fact(inode.number, PrimaryLink{parent, std::string(name), inode.version, inode.is_directory(),
-                                       inode.dir_hash, store.frag_tree, inode.layout.pool});
+                                       inode.dir_hash, store.frag_tree, inode.layout.pool, inode.nlink});
   }
 
   void add_backtrace(InodeNumber inode, std::string_view bytes) {

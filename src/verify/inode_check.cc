@@ -45,6 +45,7 @@ class InodeChecker {
     std::optional<PrimaryLink> link;
     std::vector<cephfs::Frag> leaves;  // Of `link`, in order.
     std::vector<bool> is_leaf_present;
+    int64_t remote_count = 0;
     bool is_in_snapshot = false;
     bool is_reported_unreachable = false;
   };
@@ -95,6 +96,22 @@ class InodeChecker {
     state_.link = std::move(link);
   }
 
+  void add_fact(const RemoteLink& remote) {
+    ++state_.remote_count;
+    if (state_.link) return;
+    report_inode_violation("dangling_link",
+                           fmt::format("{} is a hard link to it, but it has no primary dentry",
+                                       format_link(remote.parent, remote.name)));
+  }
+
+  // An MDS purges a file when its nlink reaches 0, whatever names remain.
+  void check_link_count(const PrimaryLink& link) {
+    const int64_t name_count = state_.remote_count + (cephfs::is_stray_directory(link.parent) ? 0 : 1);
+    if (link.is_directory || link.link_count == name_count) return;
+    report_inode_violation("link_count",
+                           fmt::format("nlink is {}, but it has {} names", link.link_count, name_count));
+  }
+
   void add_fact(const SnapshotLink&) { state_.is_in_snapshot = true; }
 
   void add_fact(const Fragment& fragment) {
@@ -143,6 +160,7 @@ class InodeChecker {
 
   void finish_inode() {
     if (belongs_to_unused_rank()) return;
+    if (state_.link) check_link_count(*state_.link);
     for (size_t index = 0; index < state_.leaves.size(); ++index) {
       if (state_.is_leaf_present[index]) continue;
       report_inode_violation("missing_fragment", fmt::format("{} is absent or empty",

@@ -26,10 +26,19 @@ struct PrimaryLink {
   uint8_t dir_hash = 0;
   cephfs::FragTree frag_tree;
   store::PoolId layout_pool = -1;  // -1 for a directory without a layout.
-  NSREBUILD_FIELDS(parent, name, version, is_directory, dir_hash, frag_tree, layout_pool)
+  int32_t link_count = 0;
+  NSREBUILD_FIELDS(parent, name, version, is_directory, dir_hash, frag_tree, layout_pool, link_count)
 };
 
-// A primary snapshot dentry of the inode.
+// A remote head dentry of the inode.
+struct RemoteLink {
+  InodeNumber parent = 0;
+  std::string name;
+  NSREBUILD_FIELDS(parent, name)
+};
+
+// A primary snapshot dentry of a directory, whose dirfrags then outlive its removal. The head objects of a
+// file do not.
 struct SnapshotLink {
   NSREBUILD_FIELDS()
 };
@@ -60,7 +69,7 @@ struct ListedObject {
 };
 
 // An inode's facts sort in this order.
-using Fact = std::variant<PrimaryLink, SnapshotLink, Fragment, StoredBacktrace, ListedObject>;
+using Fact = std::variant<PrimaryLink, RemoteLink, SnapshotLink, Fragment, StoredBacktrace, ListedObject>;
 
 constexpr char kViolationCounterPrefix[] = "violation:";
 

@@ -46,13 +46,15 @@ void check_tables(engine::DatasetReader& datasets, const merge::Settings& settin
   std::set<std::string> stored_names;
   for (auto cursor = datasets.open_cursor(kTablesDataset, {}); cursor->is_valid(); cursor->advance())
     stored_names.emplace(cursor->get_payload());
+  const auto check_table = [&](cephfs::Rank rank, const std::string& name) {
+    if (stored_names.contains(name)) return;
+    report.violations.push_back({"missing_table", cephfs::get_mdsdir_inode(rank), name + " is absent"});
+    ++report.violation_counts[report.violations.back().code];
+  };
+  check_table(0, cephfs::kSnapTableObjectName);
   for (const cephfs::Rank rank : settings.ranks) {
-    for (const std::string& name :
-         {cephfs::format_inode_table_object_name(rank), cephfs::format_session_map_object_name(rank)}) {
-      if (stored_names.contains(name)) continue;
-      report.violations.push_back({"missing_table", cephfs::get_mdsdir_inode(rank), name + " is absent"});
-      ++report.violation_counts[report.violations.back().code];
-    }
+    check_table(rank, cephfs::format_inode_table_object_name(rank));
+    check_table(rank, cephfs::format_session_map_object_name(rank));
   }
 }
 

@@ -1,3 +1,5 @@
+#include <dirent.h>
+
 #include "../scan/scan_fixture.h"
 #include "lab/damage/injector.h"
 #include "recovery/verification.h"
@@ -18,7 +20,8 @@ class VerifyTest : public testing::Test, protected FilesystemBuilder {
     write_metadata("100.00000000.inode",
                    cephfs::encode_base_inode(cephfs::make_system_directory_inode(0x100, {})));
     write_dirfrag({0x100}, {});
-    for (const char* name : {"mds0_inotable", "mds0_sessionmap"}) write_metadata(name, "table");
+    for (const char* name : {"mds0_inotable", "mds0_sessionmap", "mds_snaptable"})
+      write_metadata(name, "table");
     link_directory(kRootInode, "directory", kDirectory);
     write_dirfrag({kDirectory}, {{"file_head", encode_primary(make_inode_store(kFile))}});
     write_backtrace(kFile, {{kDirectory, "file", 5}, {kRootInode, "directory", 5}});
@@ -58,11 +61,36 @@ TEST_F(VerifyTest, ObjectsWithoutADentryAreUnreachable) {
   EXPECT_THAT(count_violations(), ElementsAre(Pair("unreachable_inode", 3)));
 }
 
-TEST_F(VerifyTest, SnapshotDentryAccountsForItsInodeButIsNoSecondPrimary) {
-  write_backtrace(kFile + 1, {{kDirectory, "removed", 5}});
-  write_dirfrag({kDirectory}, {{"removed_4", encode_primary(make_inode_store(kFile + 1))},
+TEST_F(VerifyTest, SnapshotDentryAccountsForARemovedDirectoryButIsNoSecondPrimary) {
+  write_dirfrag({kDirectory + 1}, {});
+  write_dirfrag({kDirectory}, {{"removed_4", encode_primary(make_inode_store(kDirectory + 1, S_IFDIR))},
+                               {"purged_4", encode_primary(make_inode_store(kFile + 1))},
                                {"file_4", encode_primary(make_inode_store(kFile))}});
   EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(VerifyTest, SnapshotDentryDoesNotAccountForTheHeadObjectsOfAFile) {
+  write_backtrace(kFile + 1, {{kDirectory, "live", 5}});
+  write_dirfrag({kDirectory}, {{"live_4", encode_primary(make_inode_store(kFile + 1))}});
+  EXPECT_THAT(count_violations(), ElementsAre(Pair("unreachable_inode", 1)));
+}
+
+TEST_F(VerifyTest, AbsentSnapTableIsAViolation) {
+  remove_metadata("mds_snaptable");
+  EXPECT_THAT(count_violations(), ElementsAre(Pair("missing_table", 1)));
+}
+
+TEST_F(VerifyTest, HardLinksNeedAPrimaryDentryThatCountsThem) {
+  const auto encode_link = [](InodeNumber inode) {
+    return cephfs::encode_dentry(cephfs::make_remote_dentry(inode, DT_REG));
+  };
+  write_dirfrag({kDirectory}, {{"link_head", encode_link(kFile)}, {"dangling_head", encode_link(kFile + 1)}});
+  EXPECT_THAT(count_violations(), ElementsAre(Pair("dangling_link", 1), Pair("link_count", 1)));
+
+  cephfs::InodeStore file = make_inode_store(kFile);
+  file.inode.nlink = 2;
+  write_dirfrag({kDirectory}, {{"file_head", encode_primary(file)}});
+  EXPECT_THAT(count_violations(), ElementsAre(Pair("dangling_link", 1)));
 }
 
 TEST_F(VerifyTest, SecondPrimaryIsListedWithBothLinks) {
