@@ -29,7 +29,8 @@ std::string describe_errno(int error_number) { return std::generic_category().me
 
 [[noreturn]] void refuse_connection(const std::string& message) { throw Error(message, ExitCode::kRefused); }
 
-// librados ignores the arguments in $CEPH_ARGS that select the client name and the configuration file.
+// librados ignores the arguments in $CEPH_ARGS that select the cluster, the client name and the configuration
+// file.
 std::string find_ceph_argument(std::initializer_list<std::string_view> flags) {
   const char* const ceph_args = std::getenv("CEPH_ARGS");
   const std::vector<std::string> words =
@@ -131,7 +132,8 @@ uint32_t choose_client_count() {
 
 RadosClient::RadosClient(const ConnectionOptions& options)
     : client_name_(resolve_client_name(options)), operation_timeout_(options.operation_timeout) {
-  if (rados_.init2(client_name_.c_str(), "ceph", 0) < 0) {
+  const std::string cluster_name = find_ceph_argument({"--cluster"});
+  if (rados_.init2(client_name_.c_str(), cluster_name.empty() ? "ceph" : cluster_name.c_str(), 0) < 0) {
     refuse_connection(fmt::format("'{}' is not a valid Ceph client name", client_name_));
   }
   configure_client(rados_, options);
