@@ -144,7 +144,8 @@ def test_every_step(prepared_cluster):
     run_section(cluster, "Clean up")
 
     assert "nsrebuild" not in cluster.run_tool("ceph", "auth", "ls").stdout
-    assert [json.loads(line) for line in (cluster.directory / "audit.jsonl").read_text().splitlines()]
+    (export_path,) = cluster.directory.glob("audit-*.jsonl")
+    assert [json.loads(line) for line in export_path.read_text().splitlines()]
     tree = assert_usable(cluster)
     assert tree["/projects/urgent/new/second"].size == 3
     assert_trees_equal(exclude_subtree(tree, "/projects/urgent/new"), cluster.expected_tree, DATA_FIELDS)
