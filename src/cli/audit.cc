@@ -1,7 +1,9 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/plan_access.h"
 #include "report/audit_log.h"
@@ -29,23 +31,40 @@ report::AuditFilter make_filter(const AuditOptions& options) {
   return filter;
 }
 
-void run_audit(const CommonOptions& options, const AuditOptions& audit_options) {
-  const report::AuditFilter filter = make_filter(audit_options);
-  const CommittedPlan plan(options);
-  bool has_match = false;
-  report::for_each_audit_record(*plan.datasets, filter, [&](const merge::AuditRecord& record) {
-    has_match = true;
-    fmt::print("{}\n", report::make_record_json(record).dump());
-  });
-  if (std::fflush(stdout) != 0) throw fmt::system_error(errno, "cannot write the audit log");
-  if (!has_match) fmt::print(stderr, "No audit record of job {} matches.\n", plan.job.get_number());
-  if (!filter.is_empty()) return;
+void set_audit_exported(const job::RecoveryJob& job, bool is_exported) {
   try {
-    plan.job.get_control_object().update_control(
-        [](job::Control& control) { control.is_audit_exported = true; });
+    job.get_control_object().update_control(
+        [&](job::Control& control) { control.is_audit_exported = is_exported; });
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != EPERM) throw;  // A read-only client may read the log too.
   }
+}
+
+std::string format_record_text(const merge::AuditRecord& record) {
+  std::string text =
+      fmt::format("{} {}", audit::get_finding_info(record.finding).code, report::format_inode(record.inode));
+  if (!record.path.empty()) text += " " + escape_name(record.path);
+  if (!record.previous_path.empty()) text += fmt::format(" (was {})", escape_name(record.previous_path));
+  return record.detail.empty() ? text : text + ": " + record.detail;
+}
+
+void run_audit(const CommonOptions& options, const AuditOptions& audit_options, bool prints_text) {
+  const report::AuditFilter filter = make_filter(audit_options);
+  const CommittedPlan plan(options);
+  const bool is_export = filter.is_empty() && !prints_text && isatty(STDOUT_FILENO) == 0;
+  // The shell may just have truncated the file of an earlier export.
+  if (is_export) set_audit_exported(plan.job, false);
+  bool has_match = false;
+  report::for_each_audit_record(*plan.datasets, filter, [&](const merge::AuditRecord& record) {
+    has_match = true;
+    fmt::print("{}\n", prints_text ? format_record_text(record) : report::make_record_json(record).dump());
+  });
+  // A pipe, a socket or a terminal cannot be synchronized.
+  if (std::fflush(stdout) != 0 ||
+      (is_export && fsync(STDOUT_FILENO) != 0 && errno != EINVAL && errno != EROFS))
+    throw fmt::system_error(errno, "cannot write the audit log");
+  if (!has_match) fmt::print(stderr, "No audit record of job {} matches.\n", plan.job.get_number());
+  if (is_export) set_audit_exported(plan.job, true);
 }
 
 }  // namespace
@@ -57,7 +76,9 @@ void register_audit_command(CLI::App& app, CommonOptions& options) {
   command.add_option("--code", audit_options->codes, "Only this finding code; repeatable")->delimiter(',');
   command.add_option("--inode", audit_options->inode, "Only this inode: 0x and hex digits, or decimal");
   command.add_option("--path", audit_options->path, "Only what is or was at or below this path");
-  command.callback([&options, audit_options] { run_audit(options, *audit_options); });
+  command.callback([&options, &command, audit_options] {
+    run_audit(options, *audit_options, command.count("--format") > 0 && !options.is_json());
+  });
 }
 
 }  // namespace nsrebuild::cli

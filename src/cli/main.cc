@@ -64,6 +64,8 @@ int run_command_line(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     if (app.exit(error) != 0) return static_cast<int>(ExitCode::kUsage);
   }
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+    throw fmt::system_error(errno, "cannot write to stdout");
   return static_cast<int>(ExitCode::kSuccess);
 }
 

@@ -29,6 +29,26 @@ std::string get_project_name(std::string_view path, bool is_directory) {
              : std::string(path.substr(1, end - 1));
 }
 
+// Returns the stored dentry that the inode leaves, if the plan moves it or removes a duplicate.
+const merge::Claim* find_former_location(const merge::FindingGroup& findings) {
+  if (!findings.record.path.empty() || absl::c_none_of(findings.notes, [](const merge::FindingNote& note) {
+        return note.finding == Finding::kMoved || note.finding == Finding::kDuplicatePrimary;
+      })) {
+    return nullptr;
+  }
+  const auto claim = absl::c_find_if(findings.record.claims, [&](const merge::Claim& candidate) {
+    return candidate.source == merge::Source::kDentry &&
+           (candidate.parent != findings.parent || candidate.name != findings.name);
+  });
+  return claim == findings.record.claims.end() ? nullptr : &*claim;
+}
+
+// Audit records that still lack their previous path.
+struct MovedInode {
+  merge::Claim former_location;
+  std::vector<merge::AuditRecord> records;
+};
+
 // The effect of a directory's entry changes.
 struct EntryTotals {
   Usage usage;
@@ -67,7 +87,8 @@ class PathTracer {
   explicit PathTracer(engine::TaskContext& context)
       : context_(context),
         emitter_(context),
-        ancestry_(context, context.get_memory_budget()),
+        ancestry_(context, context.get_memory_budget() / 2),
+        former_ancestry_(context, context.get_memory_budget() / 2),
         changes_(context, kEntryChangesDataset),
         requests_(context, kPathRequestsDataset),
         resolutions_(context, kResolutionsDataset) {}
@@ -77,6 +98,7 @@ class PathTracer {
         context_, {kEntryChangesDataset, kPathRequestsDataset}, [&](std::span<const uint64_t> keys) {
           ancestry_.load_ancestors(keys);
           for (const uint64_t key : keys) trace_directory(key);
+          flush_moved_inodes();
           losses_.flush_losses(context_);
           for (const auto& [inode, delta] : std::exchange(deltas_, {})) {
             emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{SubtreeDelta{delta}});
@@ -209,6 +231,8 @@ class PathTracer {
     add_lost_attribute_findings(request, chain, emitter_);
     count_losses(request.findings, chain);
     const std::optional<merge::Ownership> likely_ownership = record.likely_ownership;
+    const merge::Claim* former_location = find_former_location(request.findings);
+    if (former_location != nullptr) moved_inodes_.push_back({*former_location});
     for (merge::FindingNote& note : request.findings.notes) {
       (is_lost || note.finding == Finding::kDentryRemoved ? record.previous_path : record.path) = path;
       record.finding = note.finding;
@@ -217,17 +241,40 @@ class PathTracer {
       const bool is_about_owner =
           note.finding == Finding::kAttributesLost || note.finding == Finding::kOwnerInferred;
       record.likely_ownership = is_about_owner ? likely_ownership : std::nullopt;
-      emitter_.emit_audit_record(record);
+      if (former_location != nullptr) {
+        moved_inodes_.back().records.push_back(record);
+      } else {
+        emitter_.emit_audit_record(record);
+      }
       ProjectSummary& summary = projects_[project];
       ++summary.finding_counts[note.finding];
       if (note.finding == Finding::kAttributesLost && record.file_type == DT_REG && record.size == 0)
         ++summary.possible_symlink_count;
+    }
+    constexpr size_t kMaxPendingInodeCount = 256;
+    if (moved_inodes_.size() >= kMaxPendingInodeCount) flush_moved_inodes();
+  }
+
+  void flush_moved_inodes() {
+    std::vector<uint64_t> keys;
+    keys.reserve(moved_inodes_.size());
+    for (const MovedInode& moved : moved_inodes_)
+      keys.push_back(merge::get_inode_key(moved.former_location.parent));
+    former_ancestry_.load_ancestors(keys);
+    for (MovedInode& moved : std::exchange(moved_inodes_, {})) {
+      const std::vector<Ancestor> chain = former_ancestry_.list_chain(moved.former_location.parent);
+      for (merge::AuditRecord& record : moved.records) {
+        if (!chain.empty()) record.previous_path = format_path(chain, moved.former_location.name);
+        emitter_.emit_audit_record(record);
+      }
     }
   }
 
   engine::TaskContext& context_;
   Emitter emitter_;
   Ancestry ancestry_;
+  Ancestry former_ancestry_;  // Loading rows invalidates the chains of an Ancestry.
+  std::vector<MovedInode> moved_inodes_;
   LossCounter losses_;
   engine::GroupReader<EntryChange> changes_;
   engine::GroupReader<PathRequest> requests_;

@@ -7,7 +7,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/path.h"
 #include "base/text.h"
 
 namespace nsrebuild::report {
@@ -15,10 +14,45 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-bool matches_filter(const merge::AuditRecord& record, const AuditFilter& filter) {
-  return (filter.findings.empty() || filter.findings.contains(record.finding)) &&
-         (!filter.path || is_within_subtree(record.path, *filter.path) ||
-          is_within_subtree(record.previous_path, *filter.path));
+using Subtrees = std::set<std::string, std::less<>>;
+
+bool is_within_any(std::string_view path, const Subtrees& roots) {
+  if (!path.starts_with('/')) return false;
+  for (; !path.empty(); path = path.substr(0, path.rfind('/'))) {
+    if (roots.contains(path)) return true;
+  }
+  return roots.contains("/");
+}
+
+void visit_records(engine::DatasetReader& plan, engine::KeyRange range, const RecordConsumer& consume) {
+  for (auto cursor = plan.open_cursor(merge::kAuditDataset, range); cursor->is_valid(); cursor->advance())
+    consume(deserialize<merge::AuditRecord>(cursor->get_payload()));
+}
+
+// Returns `path`, and where the plan has moved the directories that were above, at or below it. Only the
+// record of a moved directory has a previous path, and that starts with the repaired path of its former
+// parent.
+Subtrees list_current_subtrees(engine::DatasetReader& plan, const std::string& path) {
+  Subtrees roots{path};
+  std::set<cephfs::InodeNumber> followed_inodes;  // A directory can move below its own former path.
+  for (size_t root_count = 0; path != "/" && root_count < roots.size();) {
+    root_count = roots.size();
+    visit_records(plan, {}, [&](const merge::AuditRecord& record) {
+      const std::string& previous = record.previous_path;
+      if (record.file_type != DT_DIR || record.path.empty() || !previous.starts_with('/') ||
+          followed_inodes.contains(record.inode))
+        return;
+      std::vector<std::string> moved;
+      if (is_within_any(previous, roots)) moved.push_back(record.path);
+      for (auto root = roots.lower_bound(previous + '/');
+           root != roots.end() && root->starts_with(previous + '/'); ++root)
+        moved.push_back(record.path + root->substr(previous.size()));
+      std::erase_if(moved, [&](const std::string& root) { return is_within_any(root, roots); });
+      if (!moved.empty()) followed_inodes.insert(record.inode);
+      roots.insert(moved.begin(), moved.end());
+    });
+  }
+  return roots;
 }
 
 std::string format_source_object(const merge::Claim& claim) {
@@ -46,13 +80,17 @@ Json make_claim_json(const merge::Claim& claim) {
 }  // namespace
 
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
-                           const std::function<void(const merge::AuditRecord&)>& consume) {
+                           const RecordConsumer& consume) {
   engine::KeyRange range;
   if (filter.inode) range = {merge::get_inode_key(*filter.inode), merge::get_inode_key(*filter.inode)};
-  for (auto cursor = plan.open_cursor(merge::kAuditDataset, range); cursor->is_valid(); cursor->advance()) {
-    const auto record = deserialize<merge::AuditRecord>(cursor->get_payload());
-    if (matches_filter(record, filter)) consume(record);
-  }
+  const Subtrees roots = filter.path ? list_current_subtrees(plan, *filter.path) : Subtrees{};
+  visit_records(plan, range, [&](const merge::AuditRecord& record) {
+    if (!filter.findings.empty() && !filter.findings.contains(record.finding)) return;
+    // Every record, also one without a path, is within the root.
+    if (!filter.path || *filter.path == "/" || is_within_any(record.path, roots) ||
+        is_within_any(record.previous_path, roots))
+      consume(record);
+  });
 }
 
 Json make_record_json(const merge::AuditRecord& record) {

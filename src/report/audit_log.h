@@ -16,14 +16,17 @@ namespace nsrebuild::report {
 struct AuditFilter {
   std::set<audit::Finding> findings;
   std::optional<cephfs::InodeNumber> inode;
-  std::optional<std::string> path;  // The record's path or previous path is this one or lies below it.
+  // The inode is or was at or below this absolute path, also through a directory that the plan moves.
+  std::optional<std::string> path;
 
   bool is_empty() const { return findings.empty() && !inode && !path; }
 };
 
+using RecordConsumer = std::function<void(const merge::AuditRecord&)>;
+
 // The order is the same for the same damage, however the job ran.
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
-                           const std::function<void(const merge::AuditRecord&)>& consume);
+                           const RecordConsumer& consume);
 
 nlohmann::ordered_json make_record_json(const merge::AuditRecord& record);
 

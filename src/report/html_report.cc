@@ -8,7 +8,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
-#include "report/audit_log.h"
 #include "report/report_template.h"
 
 namespace nsrebuild::report {
@@ -21,15 +20,22 @@ std::string quote_csv_path(std::string_view path) {
   return '"' + absl::StrReplaceAll(escape_name(path), {{"\"", "\"\""}}) + '"';
 }
 
-void append_bounded(Json& rows, Json row) {
-  if (rows.size() < kMaxListedEntryCount) rows.push_back(std::move(row));
-}
+struct BoundedList {
+  Json rows = Json::array();
+  uint64_t total_count = 0;
+
+  void append_row(Json row) {
+    if (total_count++ < kMaxListedEntryCount) rows.push_back(std::move(row));
+  }
+  Json make_json() const { return {{"rows", rows}, {"total_count", total_count}}; }
+};
 
 }  // namespace
 
-void write_report(engine::DatasetReader& plan, const Json& job, const std::string& csv_name,
+void write_report(const RecordSource& for_each_record, const Json& job, const std::string& csv_name,
                   std::ostream& html, std::ostream& csv) {
-  AuditFilter filter{{audit::Finding::kAttributesLost}};
+  using enum audit::Finding;
+  AuditFilter filter{{kAttributesLost, kMoved, kDataMissing, kDataUncertain}};
   Json findings = Json::array();
   for (const audit::FindingInfo& info : audit::list_findings()) {
     if (info.severity == audit::Severity::kLostFound) filter.findings.insert(info.finding);
@@ -39,32 +45,41 @@ void write_report(engine::DatasetReader& plan, const Json& job, const std::strin
                         {"action", info.action}});
   }
 
-  Json lost_found = Json::array();
-  Json lost_attributes = Json::array();
+  BoundedList lost_found;
+  BoundedList lost_attributes;
+  BoundedList lost_data;
+  BoundedList moved;
   csv << "last_known_path,current_path,reason,type,size,inode\r\n";
-  for_each_audit_record(plan, filter, [&](const merge::AuditRecord& record) {
+  for_each_record(filter, [&](const merge::AuditRecord& record) {
     const std::string_view type = get_type_name(record.file_type);
-    if (record.finding == audit::Finding::kAttributesLost) {
-      return append_bounded(
-          lost_attributes,
+    if (record.finding == kAttributesLost) {
+      return lost_attributes.append_row(
           Json::array({escape_name(record.path), type,
                        record.likely_ownership ? format_ownership(*record.likely_ownership) : ""}));
     }
     const std::string_view code = audit::get_finding_info(record.finding).code;
+    if (record.finding == kMoved)
+      return moved.append_row(
+          Json::array({escape_name(record.previous_path), escape_name(record.path), type}));
+    if (record.finding == kDataMissing || record.finding == kDataUncertain)
+      return lost_data.append_row(
+          Json::array({escape_name(record.path), escape_name(record.previous_path), code, record.detail}));
     // The audit log has no size for a subtree, and 0 would suggest that it is empty.
     const bool has_size = record.file_type != DT_DIR;
     fmt::print(csv, "{},{},{},{},{},{}\r\n", quote_csv_path(record.previous_path),
                quote_csv_path(record.path), code, type, has_size ? std::to_string(record.size) : "",
                format_inode(record.inode));
-    append_bounded(lost_found, Json::array({escape_name(record.previous_path), escape_name(record.path), code,
-                                            type, has_size ? Json(record.size) : Json("")}));
+    lost_found.append_row(Json::array({escape_name(record.previous_path), escape_name(record.path), code,
+                                       type, has_size ? Json(record.size) : Json("")}));
   });
 
   const Json data = {{"job", job},
                      {"findings", findings},
                      {"csv_name", escape_name(csv_name)},
-                     {"lost_found", lost_found},
-                     {"lost_attributes", lost_attributes}};
+                     {"lost_found", lost_found.make_json()},
+                     {"lost_attributes", lost_attributes.make_json()},
+                     {"lost_data", lost_data.make_json()},
+                     {"moved", moved.make_json()}};
   // No name can end the script element, and the page inserts names only as text nodes.
   html << absl::StrReplaceAll(kReportTemplate,
                               {{"REPORT_DATA", absl::StrReplaceAll(data.dump(), {{"<", "\\u003c"}})}});

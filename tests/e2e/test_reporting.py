@@ -12,6 +12,8 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from harness import damage, objects
+from harness.cluster import Cluster
+from harness.interrupted_jobs import create_lost_renames
 from harness.process import NSREBUILD, run_program
 
 # Each name, and the text that stands for it.
@@ -145,6 +147,44 @@ def test_report_shows_hostile_names_as_text(planned_cluster, browser, tmp_path):
         == sum(len(objects.read_object_versions(planned_cluster, pool)) for pool in pools)
     )
     assert read_column(browser, "timeline", 1)[:3] == ["fence", "scan", "resolve"]
+
+
+def test_report_finds_moved_entries_and_lost_data_and_is_private(cluster, browser, tmp_path):
+    tree = create_lost_renames(cluster, Cluster.fail_filesystem)
+    name = objects.format_object_name(tree["/target/directory/nested"].inode)
+    damage.delete_objects(cluster, [name], cluster.data_pool)
+    cluster.run_nsrebuild("plan")
+    html_path = tmp_path / "report.html"
+    html_path.touch()
+    html_path.chmod(0o644)
+    files = cluster.query_nsrebuild("report", "--output", html_path)
+    assert [Path(path).stat().st_mode & 0o777 for path in files.values()] == [0o600, 0o600]
+
+    browser.get(html_path.as_uri())
+    assert browser.get_log("browser") == []
+    assert read_column(browser, "lost-data", 1) == ["/target/directory/nested"]
+    for path, expected in (
+        ("/source/file", "/target/file"),
+        ("/source/directory/nested", "/target/directory"),
+    ):
+        search = browser.find_element(By.ID, "moved-search")
+        search.clear()
+        search.send_keys(path)
+        assert read_column(browser, "moved", 2) == [expected]
+
+    assert "data-missing" in cluster.run_nsrebuild("audit", "--path", "/source/directory").stdout
+    text = cluster.run_nsrebuild(
+        "audit", "--format", "text", "--path", "/source/file", "--code", "moved"
+    ).stdout
+    assert text == f"moved {tree['/target/file'].inode:#x} /target/file (was /source/file)\n"
+
+
+def test_failed_export_does_not_permit_cleanup(cluster):
+    create_lost_renames(cluster, Cluster.fail_filesystem)
+    cluster.recover_filesystem()
+    cluster.read_audit_log()
+    cluster.run_tool("sh", "-c", '"$0" audit --fs cephfs >/dev/full', NSREBUILD, expected_code=1)
+    assert "not been exported" in cluster.run_nsrebuild("cleanup", expected_code=3).stderr
 
 
 def test_documented_findings_are_those_of_the_program():
