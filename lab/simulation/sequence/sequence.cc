@@ -264,6 +264,8 @@ class Sequence {
       const std::optional<Command> next_step = parse_next_step(error->what());
       if (!next_step) throw Violation("a fault-free recover fails and names no next step: {}", error->what());
       site_.count_event("named next step followed");
+      if (!service_ && std::string_view(error->what()).find("run `ceph fs fail") != std::string_view::npos)
+        site_.get_cluster().fail_filesystem(kFilesystemName);
       std::optional<Error> next_error = run_to_completion(*next_step);
       if (!next_error && !service_) next_error = run_to_completion({"recover"});
       if (next_error) throw Violation("the step after '{}' fails too: {}", error->what(), next_error->what());
