@@ -53,9 +53,10 @@ std::optional<cephfs::Dentry> decode_primary_dentry(const std::string& value) {
 
 }  // namespace
 
-bool has_corrupt_session_map(MemoryStore& store) {
-  const store::ReadRequest request{.object = get_metadata_object(cephfs::format_session_map_object_name(0)),
-                                   .omap_range = store::OmapRange{}};
+bool has_corrupt_session_map(MemoryStore& store, uint32_t rank) {
+  const store::ReadRequest request{
+      .object = get_metadata_object(cephfs::format_session_map_object_name(rank)),
+      .omap_range = store::OmapRange{}};
   return absl::c_any_of(store::read_all_pages(store, {request}).front().omap,
                         [](const auto& entry) { return !entry.first.starts_with("client."); });
 }

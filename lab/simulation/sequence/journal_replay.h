@@ -5,8 +5,8 @@
 
 namespace nsrebuild::lab {
 
-// Whether rank 0's session map has a key that is not a client's name. The MDS then stops before its journal.
-bool has_corrupt_session_map(MemoryStore& store);
+// Whether the session map has a key that is not a client's name. The MDS then stops before its journal.
+bool has_corrupt_session_map(MemoryStore& store, uint32_t rank = 0);
 // Removes those keys from the session maps of `rank_count` ranks, as `cephfs-table-tool reset session` does.
 void remove_interlock_keys(MemoryStore& store, uint32_t rank_count);
 // Adds the session of a client to rank 0's session map, and returns its address.

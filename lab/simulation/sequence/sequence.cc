@@ -261,11 +261,13 @@ class Sequence {
       if (redirected && !redirected->restarts) error = run_to_completion(*redirected);
     }
     if (error) {
-      const std::optional<Command> next_step = parse_next_step(error->what());
+      const bool must_fail_filesystem =
+          !service_ && std::string_view(error->what()).find("`ceph fs fail") != std::string_view::npos;
+      std::optional<Command> next_step = parse_next_step(error->what());
+      if (must_fail_filesystem && !next_step) next_step = {"recover"};
       if (!next_step) throw Violation("a fault-free recover fails and names no next step: {}", error->what());
       site_.count_event("named next step followed");
-      if (!service_ && std::string_view(error->what()).find("run `ceph fs fail") != std::string_view::npos)
-        site_.get_cluster().fail_filesystem(kFilesystemName);
+      if (must_fail_filesystem) site_.get_cluster().fail_filesystem(kFilesystemName);
       std::optional<Error> next_error = run_to_completion(*next_step);
       if (!next_error && !service_) next_error = run_to_completion({"recover"});
       if (next_error) throw Violation("the step after '{}' fails too: {}", error->what(), next_error->what());
@@ -317,11 +319,11 @@ class Sequence {
   void advance_time(Duration duration) {
     simulator_.sleep_for(duration);
     if (service_ || get_mds_map(site_).up_ranks.empty()) return;
-    if (has_corrupt_session_map(site_.get_store())) return stop_mds_at_interlock();
+    if (is_any_rank_interlocked()) return stop_mds_at_interlock();
     if (is_mds_read_only()) return;
     simulator_.sleep_for(kMdsStartDuration);
     if (get_mds_map(site_).up_ranks.empty()) return;
-    if (has_corrupt_session_map(site_.get_store())) return stop_mds_at_interlock();
+    if (is_any_rank_interlocked()) return stop_mds_at_interlock();
     const JobState job = observer_.read_writing_job();
     if (job.key == served_job_ || job.phase < Phase::kRepaired || job.phase > Phase::kFinished)
       return run_mds_on_damaged_tree();
@@ -336,6 +338,14 @@ class Sequence {
     check_filesystem();
     site_.set_read_only(true);
     service_.emplace(simulator_, site_.get_store(), model_).run_clients();
+  }
+
+  // No rank becomes active while another rank of the MDS map cannot start.
+  bool is_any_rank_interlocked() {
+    return has_corrupt_session_map(site_.get_store()) ||
+           std::ranges::any_of(get_mds_map(site_).in_ranks, [&](store::Rank rank) {
+             return has_corrupt_session_map(site_.get_store(), rank);
+           });
   }
 
   // The filesystem stays joinable.
