@@ -1,5 +1,6 @@
 #include "store/object_info.h"
 
+#include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
 #include <boost/algorithm/hex.hpp>
@@ -37,8 +38,8 @@ TEST(ObjectInfoTest, UserVersionFollowsTheWatchers) {
                                      "01000000"
                                      "080100000000000000"
                                      "040302000000ffff"}) {
-    const std::string record =
-        boost::algorithm::unhex(kRecordHex + truncate_size_and_lost_flag + watchers + "2f19000000000000");
+    const std::string record = boost::algorithm::unhex(
+        absl::StrCat(kRecordHex, truncate_size_and_lost_flag, watchers, "2f19000000000000"));
     EXPECT_EQ(decode_object_info(record).value_or(ObjectInfo{}).user_version, 0x192f);
   }
 }
