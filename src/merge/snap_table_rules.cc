@@ -155,6 +155,25 @@ SnapIds correct_snapshot_names(const SnapshotHistory& history, const InodeEviden
   return invented_ids;
 }
 
+SnapIds list_unfinished_removals(const SnapshotHistory& history, const InodeEvidence& evidence,
+                                 const Resolution& resolution) {
+  const std::optional<InodeSummary>& summary = resolution.summary;
+  if (history.is_table_complete || evidence.reuse || !summary || !summary->directory ||
+      (summary->flags & InodeSummary::kInvalidSnapshotFields) != 0) {
+    return {};
+  }
+  // A removal raises the realm's sequence above the snapshot's id.
+  SnapIds ids;
+  for (const SnapId id : select_snap_ids(evidence.recorded_snap_ids, {cephfs::kFirstSnapId})) {
+    if (id < summary->realm_sequence && !history.is_removed(id) &&
+        absl::c_none_of(summary->directory->snapshots,
+                        [&](const cephfs::SnapInfo& own) { return own.id == id; })) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 std::vector<cephfs::SnapInfo> list_unnumbered_snapshots(const SnapshotHistory& history,
                                                         const Resolution& resolution) {
   std::vector<cephfs::SnapInfo> snapshots;

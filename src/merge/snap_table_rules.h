@@ -27,6 +27,10 @@ bool has_current_snapshot(const SnapshotHistory& history, const InodeEvidence& e
 // have.
 void restore_table_snapshots(const InodeEvidence& evidence, Resolution& resolution);
 
+// The snapshots whose removal the directory's newest realm has, and an incomplete table may have lost.
+SnapIds list_unfinished_removals(const SnapshotHistory& history, const InodeEvidence& evidence,
+                                 const Resolution& resolution);
+
 // The directory's snapshots whose creation is journaled, but whose id nothing records.
 std::vector<cephfs::SnapInfo> list_unnumbered_snapshots(const SnapshotHistory& history,
                                                         const Resolution& resolution);

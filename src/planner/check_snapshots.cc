@@ -64,7 +64,7 @@ void check_snapshots(engine::TaskContext& context) {
                              [&](const SnapshotMarkCount& count) { marks[count.mark] += count.inode_count; });
       if (const std::optional<DirectorySnapshot> snapshot = snapshots.read_last(id)) {
         check_snapshot(id, *snapshot, marks, has_clones, emitter);
-      } else {
+      } else if (!marks.contains(SnapshotMark::kRemoved)) {
         check_unknown_id(id, has_clones, emitter);
       }
     }

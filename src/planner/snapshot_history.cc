@@ -110,6 +110,11 @@ void plan_snap_table(engine::DatasetReader& reader, const engine::StageResult& r
   summary.last_snap_id =
       std::max(history.last_snap_id, newest_snap_id) + (is_table_current ? 0 : kSkippedSnapIdCount);
   summary.released_snap_ids = std::move(table.released_ids);
+  for (auto cursor = reader.open_cursor(kSnapshotMarksDataset, {}); cursor->is_valid(); cursor->advance()) {
+    const SnapId id = cursor->get_key();
+    if (deserialize<SnapshotMarkCount>(cursor->get_payload()).mark == SnapshotMark::kRemoved)
+      merge::insert_snap_ids(summary.released_snap_ids, {&id, 1});
+  }
 }
 
 bool has_snapshot_records(engine::DatasetReader& reader) {

@@ -29,6 +29,7 @@ enum class SnapshotMark : uint8_t {
   kUncertain,
   kUnlisted,  // A dentry or a realm shows that the id was used, and the snap table does not.
   kRenamed,   // A newer snapshot of its directory has its name.
+  kRemoved,   // See merge::list_unfinished_removals.
 };
 struct SnapshotMarkCount {
   SnapshotMark mark = SnapshotMark::kIncomplete;

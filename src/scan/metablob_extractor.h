@@ -7,6 +7,7 @@
 
 #include "cephfs/journal.h"
 #include "scan/evidence_writer.h"
+#include "scan/unstored_directories.h"
 
 namespace nsrebuild::scan {
 
@@ -23,7 +24,7 @@ class MetablobExtractor {
   void extract_metablob(const cephfs::MetaBlob& metablob, cephfs::ByteRange entry);
   // The same for a prepared update whose request is taken to have committed, or else is rolled back.
   void extract_peer_update(const cephfs::PeerUpdateEvent& update, bool is_committed, cephfs::ByteRange entry);
-  // Writes the deferred records.
+  // Call it after the last event.
   void flush_evidence();
 
  private:
@@ -36,6 +37,7 @@ class MetablobExtractor {
   // Inode, parent, name and dirtiness.
   using PrimaryKey = std::tuple<cephfs::InodeNumber, cephfs::InodeNumber, std::string, bool>;
 
+  void write_deferred_records();
   void extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump, uint64_t position,
                     cephfs::InodeNumber created_inode);
   void defer_primary(cephfs::InodeNumber parent, const cephfs::FullBit& bit, uint64_t position,
@@ -50,6 +52,7 @@ class MetablobExtractor {
   absl::flat_hash_map<cephfs::InodeNumber, merge::ParentReference> parents_;
   std::map<cephfs::DirfragId, merge::FragmentSummary::Fnode> fnodes_;
   std::map<cephfs::DirfragId, merge::JournalVersions> versions_;
+  UnstoredDirectories unstored_;
   uint64_t epoch_ = 0;  // See merge::JournalVersions.
   uint64_t previous_entry_end_ = 0;
   uint64_t deferred_entry_bytes_ = 0;

@@ -1,0 +1,58 @@
+#include "scan/unstored_directories.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_set.h>
+
+namespace nsrebuild::scan {
+namespace {
+
+// A clean head dentry was stored before, and is not restored from a journal.
+bool has_whole_directory(cephfs::Frag frag, const cephfs::Dirlump& lump) {
+  return frag.is_root() && (lump.state & cephfs::kDirlumpComplete) != 0 &&
+         absl::c_all_of(lump.full_bits, std::mem_fn(&cephfs::FullBit::is_dirty)) &&
+         absl::c_all_of(lump.remote_bits, std::mem_fn(&cephfs::RemoteBit::dirty));
+}
+
+}  // namespace
+
+void UnstoredDirectories::add_event(const cephfs::JournalEvent& event) {
+  const cephfs::MetaBlob* metablob = event.get_metablob();
+  if (metablob == nullptr) return;
+  for (const auto& [dirfrag, lump] : metablob->lumps) {
+    if (has_whole_directory(dirfrag.frag, lump)) complete_.insert(dirfrag.inode);
+    for (const cephfs::FullBit& bit : lump.full_bits) {
+      if (bit.last == cephfs::kHeadSnapId && bit.store.inode.is_directory())
+        link_directory(bit.store.inode.number, dirfrag);
+    }
+  }
+  if (const auto* exported = std::get_if<cephfs::ExportEvent>(&event.body)) discard_subtree(*exported);
+}
+
+void UnstoredDirectories::link_directory(cephfs::InodeNumber directory, cephfs::DirfragId parent) {
+  const cephfs::InodeNumber previous = std::exchange(parents_[directory], parent.inode);
+  if (previous != parent.inode) children_.erase({previous, directory});
+  children_[{parent.inode, directory}] = parent.frag;
+}
+
+// The later entries of these directories are in the importer's journal, which may have been trimmed. While it
+// has the import, it has a whole copy of each that is still unstored.
+void UnstoredDirectories::discard_subtree(const cephfs::ExportEvent& event) {
+  absl::flat_hash_set<cephfs::InodeNumber> visited{event.base.inode};
+  for (const cephfs::DirfragId& bound : event.bounds) {
+    if (bound.frag.is_root()) visited.insert(bound.inode);
+  }
+  for (std::vector pending{event.base}; !pending.empty();) {
+    const cephfs::DirfragId dirfrag = pending.back();
+    pending.pop_back();
+    complete_.erase(dirfrag.inode);
+    for (auto child = children_.lower_bound({dirfrag.inode, 0});
+         child != children_.end() && child->first.first == dirfrag.inode; ++child) {
+      const cephfs::InodeNumber inode = child->first.second;
+      const cephfs::Frag frag = child->second;
+      if ((frag.contains(dirfrag.frag) || dirfrag.frag.contains(frag)) && visited.insert(inode).second)
+        pending.push_back({inode});
+    }
+  }
+}
+
+}  // namespace nsrebuild::scan

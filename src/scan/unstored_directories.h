@@ -1,0 +1,28 @@
+// Finds the directories of which one rank's journal has every entry, so that an absent dirfrag is no loss.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "cephfs/journal_event.h"
+
+namespace nsrebuild::scan {
+
+class UnstoredDirectories {
+ public:
+  // Call it for every event, in journal order.
+  void add_event(const cephfs::JournalEvent& event);
+  const absl::btree_set<cephfs::InodeNumber>& get_directories() const { return complete_; }
+
+ private:
+  void link_directory(cephfs::InodeNumber directory, cephfs::DirfragId parent);
+  void discard_subtree(const cephfs::ExportEvent& event);
+
+  absl::btree_set<cephfs::InodeNumber> complete_;
+  // The last journaled dentry of each directory, in both directions.
+  absl::flat_hash_map<cephfs::InodeNumber, cephfs::InodeNumber> parents_;
+  absl::btree_map<std::pair<cephfs::InodeNumber, cephfs::InodeNumber>, cephfs::Frag> children_;
+};
+
+}  // namespace nsrebuild::scan
