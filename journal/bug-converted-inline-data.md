@@ -10,3 +10,8 @@ had its old contents, with no finding.
 **Cost.** None.
 
 **Tests.** `InlineFileTakesTheDataOfItsObjectOnlyIfAJournalIsLost`, and `test_inline_conversion.py`.
+
+**The same mistake elsewhere.** The same tester then truncated an inline file in a lost journal. That raises the
+`truncate_seq` of its empty object, which was ignored for inline files, so the OSD discarded the writes after a later
+conversion. The sequence is now raised, and the file keeps its last known inline data with `data-uncertain`: see
+`test_inline_truncation.py`.

@@ -10,3 +10,7 @@ scrambled, and the recovery replaced its intact `layout` xattr.
 **Cost.** All objects of such a file are read. If the objects fit both layouts or neither, the attributes still win.
 
 **Tests.** `LayoutXattrOfANonemptyFileWinsOnlyIfTheObjectsFitNoOther`, and `test_damaged_layout.py`.
+
+**Regression.** A tester, a model, found that a preallocated file could fit its former layout by chance, with no damage. Its
+trailing hole had counted against the journaled layout. The objects must now contradict that layout, and no backtrace write
+may be pending: see `test_layout_set_in_journal.py` and `TrailingHoleDoesNotContradictTheLayoutOfTheAttributes`.

@@ -20,3 +20,7 @@ test showed that.
 journal, an empty file in the default RADOS namespace still follows foreign data, with a finding to review.
 
 **Tests.** `FileExtentTest`, `FileExtentRuleTest`, `test_namespace_objects.py` and `test_reused_pool.py`.
+
+**Regression.** A tester, a model, changed the RADOS namespace of an empty file in a lost journal, and its data then had no
+path. Such a file now follows its data and belongs to root, which keeps the bytes reachable and exposes no later write: see
+`test_own_data_beyond_size.py`.

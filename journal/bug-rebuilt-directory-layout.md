@@ -18,3 +18,8 @@ rewrites, and a unit test showed that.
 written still looks as if it was created there.
 
 **Tests.** `DirectoryLayoutTest`, `test_stale_directory_layout.py` and `test_directory_layout.py`.
+
+**Regression.** A tester, a model, showed that one youngest file is too little: its directory may have been moved in, or it
+may have been written after its move, or have a layout of its own. Twenty other files and the xattr then lost. Now either all
+sampled files must agree, or the three youngest entries of the directory itself. `test_layout_of_moved_directory.py` has the
+three histories.

@@ -29,3 +29,10 @@ journal so does any backtrace of a file in its own pool.
 
 **Tests.** `UntrustedBacktraceTest`, which has a rollback beside each forgery, `test_forged_backtraces.py`,
 `test_reused_pool.py`, `test_namespace_objects.py` and `test_extreme_values.py`.
+
+**Regressions.** A tester, a model, rolled the metadata pool back past the move of a file in a second data pool. The intact
+destination directory went to lost+found, because that file's backtrace had the newest claim to the directory's own name. The
+move itself was rejected too. A claim to a name that the MDS's own records have is no longer tested, and a backtrace counts
+from any pool if the OSD names a daemon as its object's last writer, which a client cannot forge.
+`test_secondary_pool_claims.py` and `NewerClaimToItsOwnNameDoesNotEvictADirectory` show both. The cost above remains only for
+a file that was truncated, or written after its rename.

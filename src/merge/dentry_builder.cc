@@ -54,7 +54,7 @@ void apply_file_state(const FileState& file, cephfs::InodeStore& store) {
     inode.truncate_seq = file.truncate_sequence;
     inode.truncate_size = file.size;
     inode.truncate_from = 0;
-    if (file.size > 0) {
+    if (file.size > 0 && !file.keeps_inline_data) {
       inode.inline_version = cephfs::kNoInlineData;
       inode.inline_data.clear();
     }

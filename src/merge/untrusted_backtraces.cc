@@ -14,13 +14,6 @@ namespace {
 // No dirfrag has this many updates. A repair raises versions above every claim, and they must stay plausible.
 constexpr uint64_t kMaxVersionLead = uint64_t{1} << 48;
 
-// Only an MDS writes to the metadata pool.
-bool is_from_metadata_pool(const Claim& claim, const Settings& settings) {
-  return claim.source <= Source::kDentry ||
-         (claim.source == Source::kOwnBacktrace &&
-          claim.source_object == static_cast<uint64_t>(settings.metadata_pool));
-}
-
 void remove_own_claim(int64_t pool, InodeEvidence& evidence) {
   std::erase_if(evidence.claims, [&](const Claim& claim) {
     return claim.source == Source::kOwnBacktrace && claim.source_object == static_cast<uint64_t>(pool);
@@ -113,6 +106,12 @@ void limit_versions(InodeEvidence& evidence, const Settings& settings) {
 
 }  // namespace
 
+bool is_from_metadata_pool(const Claim& claim, const Settings& settings) {
+  return claim.source <= Source::kDentry ||
+         (claim.source == Source::kOwnBacktrace &&
+          claim.source_object == static_cast<uint64_t>(settings.metadata_pool));
+}
+
 void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings) {
   discard_foreign_backtraces(evidence, settings);
   disarm_earlier_backtraces(evidence, settings);
@@ -139,7 +138,8 @@ bool is_trusted_link(std::span<const BacktraceOrigin> origins, const InodeSummar
                          directory->directory->ownership != Ownership{0, 0, S_IRWXU};
   return absl::c_any_of(origins, [&](const BacktraceOrigin& origin) {
     if (origin.pool == settings.metadata_pool) return true;
-    return (origin.pool == settings.data_pools.front() || origin.pool == directory_pool) &&
+    return (origin.is_written_by_mds || origin.pool == settings.data_pools.front() ||
+            origin.pool == directory_pool) &&
            (!has_btime || !precedes_birth(origin.mtime_ns, *directory));
   });
 }

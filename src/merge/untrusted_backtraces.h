@@ -16,7 +16,12 @@ namespace nsrebuild::merge {
 struct BacktraceOrigin {
   int64_t pool = -1;
   uint64_t mtime_ns = 0;
+  bool is_written_by_mds =
+      false;  // The OSD names a daemon as the last writer, and that write was no truncation.
 };
+
+// Only an MDS writes to the metadata pool.
+bool is_from_metadata_pool(const Claim& claim, const Settings& settings);
 
 // Removes from `evidence` the backtraces and claims that its other records disprove.
 void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings);

@@ -12,6 +12,9 @@ namespace nsrebuild::planner {
 namespace {
 
 constexpr SubtreeReader::Limits kLayoutSampleLimits{.directory_count = 16, .entry_count = 64};
+constexpr SubtreeReader::Limits kChildSampleLimits{.directory_count = 1, .entry_count = 64};
+// Fewer files may have been moved in and written, or have layouts of their own.
+constexpr size_t kMinOverrulingFileCount = 3;
 
 const DirectoryRow* find_layout_owner(std::span<const Ancestor> chain) {
   const auto found = absl::c_find_if(chain, [](const Ancestor& ancestor) {
@@ -21,10 +24,11 @@ const DirectoryRow* find_layout_owner(std::span<const Ancestor> chain) {
 }
 
 // Returns the nearest files that would inherit a layout from `directory`.
-std::vector<RepairedEntry> sample_files(InodeNumber directory, SubtreeReader& subtrees) {
+std::vector<RepairedEntry> sample_files(InodeNumber directory, SubtreeReader::Limits limits,
+                                        SubtreeReader& subtrees) {
   using Action = SubtreeReader::Action;
   std::vector<RepairedEntry> files;
-  subtrees.visit_subtree(directory, kLayoutSampleLimits, [&](const RepairedEntry& entry) {
+  subtrees.visit_subtree(directory, limits, [&](const RepairedEntry& entry) {
     if (entry.file_type == DT_DIR && entry.layout.pool >= 0) return Action::kSkipChildren;
     if (entry.file_type == DT_REG && entry.is_primary) files.push_back(entry);
     return Action::kContinue;
@@ -47,16 +51,36 @@ struct LayoutInference {
   bool is_applied = false;
 };
 
-// The MDS does not rewrite a directory's `layout` xattr when its layout changes. So the file that was created
-// there last overrules the xattr, if it may be the later of the two.
-std::optional<LayoutInference> check_xattr_layout(const cephfs::FileLayout& layout,
-                                                  const std::vector<RepairedEntry>& files,
-                                                  const merge::Resolution& resolution) {
-  const auto newest = absl::c_max_element(files, [](const RepairedEntry& left, const RepairedEntry& right) {
-    return left.unmoved_birth_time < right.unmoved_birth_time;
+bool have_one_layout(std::span<const RepairedEntry> files) {
+  return absl::c_all_of(files,
+                        [&](const RepairedEntry& file) { return file.layout == files.front().layout; });
+}
+
+// Puts the youngest file first, and those that may have been moved last.
+void sort_by_age(std::vector<RepairedEntry>& files) {
+  absl::c_stable_sort(files, [](const RepairedEntry& left, const RepairedEntry& right) {
+    return left.unmoved_birth_time > right.unmoved_birth_time;
   });
-  if (newest == files.end() || newest->layout == layout) return std::nullopt;
-  return LayoutInference{newest->layout, newest->unmoved_birth_time && has_later_descendant(resolution)};
+}
+
+// The MDS does not rewrite a directory's `layout` xattr when its layout changes. So files that may have been
+// created later overrule it: all of `files`, or else the youngest entries of the directory itself.
+std::optional<LayoutInference> check_xattr_layout(InodeNumber directory, const cephfs::FileLayout& layout,
+                                                  std::vector<RepairedEntry> files, SubtreeReader& subtrees) {
+  if (files.empty()) return std::nullopt;
+  sort_by_age(files);
+  const RepairedEntry youngest = files.front();
+  if (youngest.layout == layout) return std::nullopt;
+  bool is_overruled = youngest.unmoved_birth_time && have_one_layout(files);
+  if (!is_overruled) {
+    std::vector<RepairedEntry> children = sample_files(directory, kChildSampleLimits, subtrees);
+    sort_by_age(children);
+    children.resize(kMinOverrulingFileCount);
+    is_overruled = children.back().unmoved_birth_time && children.back().layout == youngest.layout &&
+                   have_one_layout(children);
+  }
+  return LayoutInference{youngest.layout,
+                         is_overruled && has_later_descendant(subtrees.find_resolution(directory).value())};
 }
 
 std::optional<LayoutInference> infer_layout(std::span<const Ancestor> chain, SubtreeReader& subtrees,
@@ -65,14 +89,9 @@ std::optional<LayoutInference> infer_layout(std::span<const Ancestor> chain, Sub
   const cephfs::FileLayout layout = owner != nullptr
                                         ? merge::expand_layout(owner->layout)
                                         : cephfs::make_default_layout(settings.data_pools.front());
-  const std::vector<RepairedEntry> files = sample_files(chain.front().inode, subtrees);
-  if (owner == chain.front().row)
-    return check_xattr_layout(layout, files, subtrees.find_resolution(chain.front().inode).value());
-  if (files.empty() || files.front().layout == layout ||
-      absl::c_any_of(files,
-                     [&](const RepairedEntry& file) { return !(file.layout == files.front().layout); })) {
-    return std::nullopt;
-  }
+  const std::vector<RepairedEntry> files = sample_files(chain.front().inode, kLayoutSampleLimits, subtrees);
+  if (owner == chain.front().row) return check_xattr_layout(chain.front().inode, layout, files, subtrees);
+  if (files.empty() || files.front().layout == layout || !have_one_layout(files)) return std::nullopt;
   // The files may have been moved here, and the keys for their RADOS namespace would read every new file.
   const bool leaves_namespace = owner != nullptr && !owner->has_lost_attributes &&
                                 !layout.pool_namespace.empty() &&

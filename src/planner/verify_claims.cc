@@ -27,7 +27,10 @@ class OriginReader {
   }
 
   void request_origins(InodeNumber inode, const Claim& claim) {
-    for (const int64_t pool : pools_) reads_.get_request(get_object(pool, inode, claim)).xattrs = true;
+    for (const int64_t pool : pools_) {
+      store::ReadRequest& request = reads_.get_request(get_object(pool, inode, claim));
+      request.xattrs = request.truncate_sequence = true;
+    }
   }
   void read_origins(store::ObjectReader& reader) { reads_.execute(reader); }
 
@@ -37,7 +40,7 @@ class OriginReader {
       const store::ReadResult& object = reads_.get_result(get_object(pool, inode, claim));
       const auto bytes = object.xattrs.find(cephfs::kBacktraceXattr);
       if (bytes != object.xattrs.end() && has_link(bytes->second, inode, claim))
-        origins.push_back({pool, object.mtime_ns});
+        origins.push_back({pool, object.mtime_ns, object.writer_id == 0 && object.truncate_sequence <= 1});
     }
     return origins;
   }
@@ -76,7 +79,8 @@ class ClaimVerifier {
         ancestry_(context, context.get_memory_budget() / 2,
                   [](const DirectoryRow& row) { return row.layout.pool < 0 && !row.has_lost_attributes; }),
         contenders_(context, kUnverifiedClaimsDataset),
-        resolutions_(context, kResolutionsDataset) {}
+        resolutions_(context, kResolutionsDataset),
+        resolution_table_(context.open_table(kResolutionsDataset)) {}
 
   void verify_range() {
     engine::for_each_key_batch(context_, {kUnverifiedClaimsDataset}, [&](std::span<const uint64_t> keys) {
@@ -131,6 +135,19 @@ class ClaimVerifier {
            claim.version <= leaf->fnode->version;
   }
 
+  // A descendant's backtrace can be the newest claim to a name that the MDS's own records have too.
+  bool is_recorded_by_mds(const merge::Contender& contender) {
+    bool is_recorded = false;
+    const uint64_t key = get_inode_key(contender.inode);
+    resolution_table_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
+      is_recorded = absl::c_any_of(deserialize<merge::Resolution>(payload).claims, [&](const Claim& claim) {
+        return merge::is_from_metadata_pool(claim, emitter_.get_settings()) &&
+               claim.parent == contender.claim.parent && claim.name == contender.claim.name;
+      });
+    });
+    return is_recorded;
+  }
+
   void verify_contenders(std::vector<merge::Contender> contenders, const merge::InodeSummary& directory,
                          std::optional<int64_t> pool) {
     OriginReader reader(emitter_.get_settings());
@@ -141,8 +158,10 @@ class ClaimVerifier {
       const std::vector<merge::BacktraceOrigin> origins =
           reader.list_origins(contender.inode, contender.claim);
       // No object has the link of a claim that a rule has derived.
-      if (origins.empty() || merge::is_trusted_link(origins, &directory, pool.value_or(origins.front().pool),
-                                                    emitter_.get_settings())) {
+      if (origins.empty() ||
+          merge::is_trusted_link(origins, &directory, pool.value_or(origins.front().pool),
+                                 emitter_.get_settings()) ||
+          is_recorded_by_mds(contender)) {
         emitter_.emit_verified_contender(std::move(contender));
         continue;
       }
@@ -159,6 +178,7 @@ class ClaimVerifier {
   Ancestry ancestry_;
   engine::GroupReader<merge::Contender> contenders_;
   engine::GroupReader<merge::Resolution> resolutions_;
+  std::unique_ptr<engine::Table> resolution_table_;
 };
 
 }  // namespace

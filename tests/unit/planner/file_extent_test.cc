@@ -156,6 +156,31 @@ TEST_F(FileExtentTest, InlineFileTakesTheDataOfItsObjectOnlyIfAJournalIsLost) {
   }
 }
 
+TEST_F(FileExtentTest, TrailingHoleDoesNotContradictTheLayoutOfTheAttributes) {
+  const cephfs::FileLayout small{65536, 1, 65536, kDataPool};
+  write_data(get_data_object(file, 1), "tail");
+  edit_file([&](cephfs::Inode& inode) {
+    inode.size = kObjectSize + 4;
+    inode.layout = small;
+  });
+  write_layout_xattr(kDataPool, cephfs::make_default_layout(kDataPool), kDataPool);
+  recover_and_verify();
+  EXPECT_EQ(get_inode("/a/file").layout, small);
+}
+
+TEST_F(FileExtentTest, InlineFileKeepsItsDataAndGetsTheSequenceOfALostTruncation) {
+  write_data(get_data_object(file), "");
+  fs.get_store().set_truncate_sequence(get_data_object(file), 2);
+  edit_file([](cephfs::Inode& inode) {
+    inode.inline_version = 2;
+    inode.inline_data = "earlier";
+  });
+  fs.write_journal({});
+  recover_and_verify();
+  EXPECT_EQ(get_inode("/a/file").inline_data, "earlier");
+  EXPECT_GT(get_inode("/a/file").truncate_seq, 2);
+}
+
 TEST_F(FileExtentTest, FileOfACopiedPoolKeepsItsStriping) {
   edit_file([](cephfs::Inode& inode) { inode.layout = {65536, 4, kObjectSize, kDeletedPool}; });
   write_layout_xattr(kDataPool, {65536, 4, kObjectSize, kDeletedPool}, kDeletedPool);
@@ -163,9 +188,12 @@ TEST_F(FileExtentTest, FileOfACopiedPoolKeepsItsStriping) {
   EXPECT_EQ(get_inode("/a/file").layout, (cephfs::FileLayout{65536, 4, kObjectSize, kDataPool}));
 }
 
-TEST_F(FileExtentTest, EmptyFileFollowsForeignDataOnlyAfterALostJournalAndNeverOutOfItsNamespace) {
-  for (const auto& [is_journal_lost, own_namespace, expected_namespace] :
-       {std::tuple{false, "", ""}, {true, "owner", "owner"}, {true, "", "other"}}) {
+TEST_F(FileExtentTest, EmptyFileFollowsForeignDataOnlyAfterALostJournalAndIsRootsIfItLeavesItsNamespace) {
+  for (const auto& [is_journal_lost, own_namespace, expected_namespace, expected_uid] :
+       {std::tuple{false, "", "", 1001},
+        {false, "owner", "owner", 1001},
+        {true, "owner", "other", 0},
+        {true, "", "other", 1001}}) {
     const std::string name = fmt::format("empty-{}-{}", is_journal_lost, own_namespace);
     const InodeNumber inode = fs.add_file(directory_c, name, "");
     cephfs::Dentry dentry = fs.read_dentry(directory_c, name);
@@ -176,6 +204,7 @@ TEST_F(FileExtentTest, EmptyFileFollowsForeignDataOnlyAfterALostJournalAndNeverO
     if (is_journal_lost) fs.write_journal({});
     recover_and_verify();
     EXPECT_EQ(get_inode("/c/" + name).layout.pool_namespace, expected_namespace) << name;
+    EXPECT_EQ(get_inode("/c/" + name).uid, expected_uid) << name;
     EXPECT_EQ(outcome.list_codes(inode).contains("data-unreferenced"), get_inode("/c/" + name).size == 0);
     fs.write_object({.object = foreign, .remove = true});
     fs.write_object({.object = get_data_object(inode), .remove = true});

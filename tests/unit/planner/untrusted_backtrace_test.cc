@@ -83,6 +83,24 @@ TEST_F(UntrustedBacktraceTest, OtherPoolDoesNotMoveADirectory) {
   EXPECT_FALSE(is_directory_moved(kSecondDataPool));
 }
 
+TEST_F(UntrustedBacktraceTest, NewerClaimToItsOwnNameDoesNotEvictADirectory) {
+  write_backtrace(kSecondDataPool, fs.allocate_inode(),
+                  {{directory_b, "new", 1}, {directory_a, "b", kNewerVersion}, {kRoot, "a", 1}});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/b/nested"), nested);
+}
+
+TEST_F(UntrustedBacktraceTest, DirectoryBacktraceThatADescendantOutdatesIsRewritten) {
+  fs.edit_dentry(directory_a, "b",
+                 [](cephfs::Dentry& dentry) { dentry.store.inode.version = 2 * kNewerVersion; });
+  write_backtrace(kDataPool, nested,
+                  {{directory_b, "nested", 1}, {directory_a, "temporary", kNewerVersion}, {kRoot, "a", 1}});
+  recover_and_verify();
+  fs.write_object({.object = get_dirfrag(directory_a), .remove = true});
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/b"), directory_b);
+}
+
 TEST_F(UntrustedBacktraceTest, OtherPoolDoesNotMoveAFileEvenAfterALostJournal) {
   write_backtrace(kSecondDataPool, file, {{directory_c, "taken", kNewerVersion}, {kRoot, "c", 1}});
   fs.write_journal({});
