@@ -16,4 +16,4 @@ lost+found would let the operator free them with `rmdir`, but was not tried.
 
 **Cost.** One small record for each snapshot of a realm, whenever a journal changes that realm.
 
-**Tests.** `SnapshotRemovalTest`.
+**Tests.** `SnapshotRemovalTest`. `test_lost_snapshot_clones.py` is expected to fail.
