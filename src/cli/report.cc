@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -31,30 +32,39 @@ std::ofstream open_private_file(const std::filesystem::path& path) {
   return file;
 }
 
+// Whether the inode of an earlier job's `record` is still at its path, and no later job repeats the finding.
+bool is_in_effect(const merge::AuditRecord& record, const CommittedPlan& plan,
+                  const std::vector<std::unique_ptr<engine::DatasetReader>>& later_plans) {
+  bool is_repeated = false;
+  for (const auto& later_plan : later_plans) {
+    report::for_each_audit_record(*later_plan, {{record.finding}, record.inode},
+                                  [&](const merge::AuditRecord&) { is_repeated = true; });
+  }
+  return !is_repeated && report::find_path_inode(*plan.datasets, plan.job.get_backend().store,
+                                                 plan.job.get_parameters().settings.metadata_pool,
+                                                 record.path, report::TreeVersion::kRepaired) == record.inode;
+}
+
 // The published part of a replaced job stays in the tree, and only that job has its findings.
 void for_each_effective_record(const CommittedPlan& plan, const report::AuditFilter& filter,
                                const report::RecordConsumer& consume) {
-  std::vector<std::unique_ptr<engine::DatasetReader>> earlier_plans;
-  for (const job::RecoveryJob& predecessor : recovery::list_required_predecessors(plan.job))
-    earlier_plans.push_back(predecessor.get_engine_job().open_datasets());
   report::for_each_audit_record(*plan.datasets, filter, consume);
-
-  std::vector<engine::DatasetReader*> later_plans{plan.datasets.get()};
-  for (const auto& earlier_plan : earlier_plans) {
-    report::for_each_audit_record(*earlier_plan, filter, [&](const merge::AuditRecord& record) {
-      bool is_repeated = false;
-      for (engine::DatasetReader* later_plan : later_plans) {
-        report::for_each_audit_record(*later_plan, {{record.finding}, record.inode},
-                                      [&](const merge::AuditRecord&) { is_repeated = true; });
-      }
-      if (!is_repeated &&
-          report::find_path_inode(*plan.datasets, plan.job.get_backend().store,
-                                  plan.job.get_parameters().settings.metadata_pool, record.path,
-                                  report::TreeVersion::kRepaired) == record.inode) {
-        consume(record);
-      }
-    });
-    later_plans.push_back(earlier_plan.get());
+  std::vector<std::unique_ptr<engine::DatasetReader>> later_plans;
+  later_plans.push_back(plan.job.get_engine_job().open_datasets());
+  for (const job::RecoveryJob& predecessor : recovery::list_required_predecessors(plan.job)) {
+    try {
+      std::unique_ptr<engine::DatasetReader> earlier_plan = predecessor.get_engine_job().open_datasets();
+      report::for_each_audit_record(*earlier_plan, filter, [&](const merge::AuditRecord& record) {
+        if (is_in_effect(record, plan, later_plans)) consume(record);
+      });
+      later_plans.push_back(std::move(earlier_plan));
+    } catch (const store::StoreError&) {
+      throw;
+    } catch (const Error& error) {
+      // Damage to its plan is a reason for replacing a job.
+      spdlog::warn("the report may lack findings of the replaced job {}: {}", predecessor.get_number(),
+                   error.what());
+    }
   }
 }
 
