@@ -210,14 +210,17 @@ class RadosCluster : public Cluster {
 
   PoolInfo create_pool_like(const std::string& name, const PoolInfo& model, uint32_t pg_count) override {
     Json pool = find_element(query_pools(), "pool_name", name);
+    // Any other pool is the operator's, and may have objects of another application.
+    const bool is_own = pool.is_null() || name.starts_with(fmt::format("{}.", kPoolApplication));
     if (pool.is_null()) {
       create_pool(name, model, pg_count);
       pool = find_element(query_pools(), "pool_name", name);
     }
     PoolInfo info = parse_pool(pool);
     // The application tag is set last, so a pool without one is completed after an interrupted call.
-    if (pool.at("application_metadata").empty()) {
-      if (info.min_size != model.min_size && info.size == model.size) {
+    if (is_own && pool.at("application_metadata").empty()) {
+      const bool may_change_size = pool.value("flags_names", "").find("nosizechange") == std::string::npos;
+      if (may_change_size && info.min_size != model.min_size && info.size == model.size) {
         info.min_size = model.min_size;
         run_command({{"prefix", "osd pool set"},
                      {"pool", name},
