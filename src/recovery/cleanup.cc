@@ -37,7 +37,10 @@ bool has_finished_successor(const job::RecoveryJob& job) {
 }
 
 void require_exported_audit_log(const job::RecoveryJob& job, const job::Control& control) {
-  if (!control.has_writes() || control.is_audit_exported) return;
+  if (control.is_audit_exported) return;
+  if (!control.has_writes() &&
+      job.read_plan_summary().value_or(planner::PlanSummary{}).finding_counts.empty())
+    return;
   throw Error(fmt::format("the audit log of job {0} has not been exported; run `nsrebuild audit --fs {1} "
                           "--job {0} > FILE`, or add --discard-audit-log",
                           job.get_number(), job.get_parameters().filesystem_name),

@@ -51,7 +51,9 @@ TEST_F(LifecycleTest, RestartWaitsForTheRunningRequestOfTheAbandonedJob) {
   run_partly(first, RequestKind::kRecover, 20);
   std::atomic<bool> is_running = false;
   // The request renews its lease several times after the job is abandoned, as during a slow batch of writes.
-  const engine::Program program{.driver = [&](engine::Coordinator& coordinator, std::string_view) {
+  // Its worker may still get a task of the next request, so it has all task functions.
+  engine::Program program = recovery::make_program(first);
+  program.driver = [&](engine::Coordinator& coordinator, std::string_view) {
     is_running = true;
     is_running.notify_all();
     for (int abandoned_poll_count = 0; abandoned_poll_count < 30;) {
@@ -59,7 +61,7 @@ TEST_F(LifecycleTest, RestartWaitsForTheRunningRequestOfTheAbandonedJob) {
       if (first.get_control_object().read_control().phase > Phase::kPublishing) ++abandoned_poll_count;
     }
     return recovery::make_program(first).driver(coordinator, "repair");
-  }};
+  };
   auto request =
       std::async(std::launch::async, [&] { first.get_engine_job().run_request(program, "repair", {}); });
   is_running.wait(false);
