@@ -7,6 +7,7 @@ import stat
 import rados
 
 from harness.cluster import MDS_BENIGN_PATTERN, Cluster
+from harness.interlock import INTERLOCK_KEY
 from harness.process import wait_until
 from promises.snapshot import DATA_PREFIX, get_object_inode
 
@@ -77,7 +78,13 @@ class AttachedCluster(Cluster):
         return wait_until(run_once, f"{arguments} succeeds", timeout=COMMAND_TIMEOUT, interval=1).stdout
 
     def start_and_fail_mds(self):
-        """Lets MDS daemons take the ranks, until one is damaged or all are active."""
+        """Lets MDS daemons take the ranks, until one is damaged or all are active.
+
+        Only rank 0 keeps its interlock. It protects the mount's writes, and the others make the job stale.
+        """
+        for rank in range(1, self.rank_count):
+            arguments = ("rmomapkey", f"mds{rank}_sessionmap", INTERLOCK_KEY)
+            self.run_until_success("rados", "--pool", self.metadata_pool, *arguments)
 
         def is_settled():
             return self.get_mds_map()["damaged"] or len(self.get_active_daemons()) == self.rank_count
