@@ -21,6 +21,9 @@ now rows of `require_preconditions`, selected by what the caller is about to do.
 `cleanup` then lost the job in the moment it succeeded. A lookup that always read the object made `status` wait for the very PG that
 it should name, so an open job in the selected pool wins the lookup; the check, not the lookup, decides who writes.
 
+A tester then found that the pointer of a finished job sent the next incident's job into that pool, where the runbook's keys and the agents
+had no access. The pointer now has a flag `is_finished`, with which a new job neither follows it nor reads its pool.
+
 **Cost.** One object in the metadata pool until `undo` or the last `cleanup`.
 
 **Tests.** `precondition_test.cc`, `test_recover_finds_the_job_that_holds_half_done_moves`.

@@ -7,7 +7,7 @@ write its cache over newer data. Conversely, an RBD client whose key had `fsname
 
 **Cause.** Nothing waited for the operator's decision, and two things counted as proof of a mount that were none.
 
-**Fix.** A key is evidence only if records are lost, all of its capabilities are readable, and they serve nothing but a mount. The job
+**Fix.** A key is evidence only if all of its capabilities are readable, and they serve nothing but a mount. The job
 writes the repair and stops before reopening, with exit code 5, while a session is ambiguous, or if a client may be unlisted: a session map is lost
 or reset, a record names a client without its address, or the key may not list sessions. The answer is an object of the job, so it survives a takeover.
 A job inherits the loss from a predecessor that has reset the records without reopening.
@@ -18,6 +18,13 @@ unrelated. So an id is compared with a later id of the same monitor: that of a r
 **Wrong guess.** That a session map of version 0 beside a reset event shows `reset session`. A repair leaves version 0 too, and the
 event stays live after an MDS has run. The reset must be the journal's last event.
 
+That complete records show a session to have had no mount. The first fix therefore used keys only after a visible loss. A tester cut a
+journal at its lazily saved `write_pos`, where it looks complete, and the spared client overwrote newer data. A key for mounting now always
+counts, and an unrecorded session whose unreadable key names the filesystem is itself taken as a sign of lost records.
+
+That any other session with a holder's name is its successor. A hung predecessor keeps its session, and its old id hid every later
+client. The daemon must be a standby in the current map.
+
 **Still open.** A client that is suspended or cut off, and whose session only a lost journal recorded. No surviving record has its
 address, and the blocklist takes nothing else: a data object's last request has only the global id. The one remaining measure is to stop
 after every lost journal, which would make `recover --yes` fail on the very incident it is for, for an answer that the job cannot check.
@@ -26,4 +33,4 @@ The runbook's client check covers the case.
 **Cost.** After the loss of a session map, `--yes` alone no longer reopens. With the runbook's keys, which cannot read other keys, more
 sessions are ambiguous.
 
-**Tests.** `test_suspended_client.py`, `test_fencing.py`, `fence_test.cc`, `capabilities_test.cc`.
+**Tests.** `test_suspended_client.py`, `test_fencing.py`, `test_client_in_lost_tail.py`, `test_earlier_mds_instance.py`, `fence_test.cc`, `capabilities_test.cc`.

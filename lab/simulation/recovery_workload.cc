@@ -40,6 +40,8 @@ struct Fixture {
 Objects dump_filesystem(const MemoryStore& store) {
   Objects objects;
   for (const store::PoolId pool : kFilesystemPools) objects.merge(store.dump_pool(pool));
+  // The job::StatePointer is state of the job, which records its end after the MDS has started.
+  objects.erase({kFilesystemPools[0], "nsrebuild", "state_pointer"});
   for (auto& [id, object] : objects) object.version = object.mtime_ns = 0;
   return objects;
 }
@@ -182,7 +184,6 @@ class RecoveryWorkload : public Workload {
     const Objects damaged_objects = dump_filesystem(fixture_->damaged_store);
     uint64_t written_count = 0;
     for (auto [id, object] : result_.objects) {
-      if (!id.rados_namespace.empty() && id.pool == kFilesystemPools[0]) continue;  // The job::StatePointer.
       if (const auto found = damaged_objects.find(id);
           found != damaged_objects.end() && found->second == object)
         continue;

@@ -21,9 +21,24 @@
 namespace nsrebuild::cli {
 namespace {
 
-// Waits for a PG that does not answer, as a running job does.
+// The job's lookup precedes its preflight, and may wait for the metadata pool. The preflight names all
+// inactive PGs and the health warnings. Its errors are left to start_job, since a resumed job has no
+// preflight.
+void print_preflight_before_waiting(const job::Backend& backend, const CommonOptions& options) {
+  try {
+    const recovery::Preflight preflight =
+        recovery::run_preflight(backend, backend.cluster.get_filesystem(options.selector.filesystem_name),
+                                options.selector.get_state_pool_name());
+    fmt::print(stderr, "{}", format_preflight(preflight, options.worker.thread_count));
+  } catch (const Error& error) {
+    spdlog::debug("no preflight: {}", error.what());
+  }
+}
+
+// Waits for a PG that does not answer, as a running job does. Calls `before_first_wait` at most once.
 job::RecoveryJob start_job_with_retries(const job::Backend& backend, const job::JobSelector& selector,
-                                        const recovery::JobOptions& job_options) {
+                                        const recovery::JobOptions& job_options,
+                                        std::function<void()> before_first_wait) {
   constexpr std::chrono::seconds kRetryInterval{1};
   for (;; backend.runtime.sleep_for(kRetryInterval)) {
     try {
@@ -32,6 +47,7 @@ job::RecoveryJob start_job_with_retries(const job::Backend& backend, const job::
       if (!engine::is_transient(error)) throw;
       spdlog::warn("waiting: {}", error.what());
     }
+    if (before_first_wait) std::exchange(before_first_wait, nullptr)();
   }
 }
 
@@ -81,7 +97,10 @@ void start_and_run_job(const Connection& connection, const CommonOptions& option
     fmt::print(stderr, "{}", format_preflight(preflight, options.worker.thread_count));
   };
   const auto start_job = [&] {
-    job::RecoveryJob job = start_job_with_retries(connection.get_backend(), options.selector, job_options);
+    job::RecoveryJob job =
+        start_job_with_retries(connection.get_backend(), options.selector, job_options, [&] {
+          if (!is_new_job) print_preflight_before_waiting(connection.get_backend(), options);
+        });
     fmt::print(stderr, "Job {} of filesystem '{}'; its state is in pool '{}'.\n", job.get_number(),
                options.selector.filesystem_name,
                job.get_backend().cluster.get_pool(job.get_location().pool).name);

@@ -39,10 +39,10 @@ bool is_permission_error(const store::StoreError& error) {
 }
 
 // A key that cannot read the metadata pool still shows the jobs of the selected pool. It can write nothing.
-std::optional<JobSeries> read_recorded_series(const Backend& backend,
-                                              const store::FilesystemInfo& filesystem) {
+std::optional<StatePointer> read_state_pointer(const Backend& backend,
+                                               const store::FilesystemInfo& filesystem) {
   try {
-    return StatePointer(backend, filesystem.metadata_pool).get_series();
+    return StatePointer(backend, filesystem.metadata_pool);
   } catch (const store::StoreError& error) {
     if (!is_permission_error(error)) throw;
     return std::nullopt;
@@ -78,7 +78,8 @@ JobCounter::JobCounter(const Backend& backend, const JobSeries& series, std::str
       filesystem_name_(std::move(filesystem_name)),
       object_{series.state_pool, "", fmt::format("fs{}", series.filesystem_id)} {}
 
-std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSelector& selector) {
+std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSelector& selector,
+                                           bool is_for_new_job) {
   const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(selector.filesystem_name);
   std::optional<JobCounter> selected;
   if (const std::optional<store::PoolInfo> pool = backend.cluster.find_pool(selector.get_state_pool_name()))
@@ -86,13 +87,26 @@ std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSele
   // `status` must answer while a job waits for a PG of the metadata pool.
   if (selected && selected->has_open_job()) return selected;
 
-  const std::optional<JobSeries> series = read_recorded_series(backend, filesystem);
+  const std::optional<StatePointer> pointer = read_state_pointer(backend, filesystem);
+  const std::optional<JobSeries> series = pointer ? pointer->get_series() : std::nullopt;
   const std::optional<store::PoolInfo> pool =
       series ? find_state_pool(backend, filesystem, *series) : std::nullopt;
   if (!pool || (!selector.state_pool_name.empty() && selector.state_pool_name != pool->name)) return selected;
+  const bool is_optional = pointer->is_finished() && pool->name != selector.get_state_pool_name();
+  if (is_optional && is_for_new_job) return selected;
   JobCounter recorded(backend, *series, filesystem.name);
-  // A copy of the metadata pool in another cluster names an unrelated pool.
-  return recorded.read_number() > 0 ? recorded : selected;
+  try {
+    // A copy of the metadata pool in another cluster names an unrelated pool.
+    return recorded.read_number() > 0 ? recorded : selected;
+  } catch (const store::StoreError& error) {
+    if (!is_permission_error(error)) throw;
+    if (is_optional) return selected;
+    throw Error(
+        fmt::format("this Ceph client lacks the capability osd 'allow rw pool={}', for the pool of the "
+                    "filesystem's last job ({})",
+                    pool->name, error.what()),
+        ExitCode::kRefused);
+  }
 }
 
 bool JobCounter::has_open_job() const {

@@ -60,7 +60,9 @@ class JobCounter {
   JobCounter(const Backend& backend, const JobSeries& series, std::string filesystem_name);
   // Follows the StatePointer, unless `selector` names another pool or leads to a job that has not ended.
   // Returns nullopt if the state pool does not exist. Throws Error(kRefused) if the filesystem does not.
-  static std::optional<JobCounter> find(const Backend& backend, const JobSelector& selector);
+  // A new job does not follow a finished one into another pool, where the agents would not look for it.
+  static std::optional<JobCounter> find(const Backend& backend, const JobSelector& selector,
+                                        bool is_for_new_job = false);
 
   uint64_t read_number() const;  // 0 before the first job.
   void raise_number(uint64_t number) const;

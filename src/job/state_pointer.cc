@@ -11,8 +11,10 @@ StatePointer::StatePointer(const Backend& backend, store::PoolId metadata_pool)
   const store::ReadResult stored = store_.read_object({.object = object_, .data = store::ByteRange{}});
   if (!stored.exists) return;
   version_ = stored.version;
-  series_ = engine::decode_record<JobSeries>(stored.data);
-  if (series_) return;
+  if (const auto record = engine::decode_record<std::pair<JobSeries, bool>>(stored.data)) {
+    std::tie(series_, is_finished_) = *record;
+    return;
+  }
   throw Error(
       fmt::format("the record of the filesystem's state pool is corrupt; run `rados -p {} -N {} rm {}`, "
                   "and give --state-pool if the latest job had it",
@@ -20,12 +22,12 @@ StatePointer::StatePointer(const Backend& backend, store::PoolId metadata_pool)
       ExitCode::kRefused);
 }
 
-bool StatePointer::store_series(const JobSeries& series) const {
+bool StatePointer::store_series(const JobSeries& series, bool is_finished) const {
   // Without a time of its own, the object leaves the pool's contents equal in every run.
   const store::WriteRequest request{.object = object_,
                                     .require_absent = !version_,
                                     .require_version = version_,
-                                    .replace_data = engine::encode_record(series),
+                                    .replace_data = engine::encode_record(std::pair(series, is_finished)),
                                     .mtime_ns = 0,
                                     .ignores_full_flag = true};
   return store_.write_object(request).applied;

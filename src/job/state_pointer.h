@@ -26,8 +26,11 @@ class StatePointer {
 
   const std::optional<JobSeries>& get_series() const { return series_; }
 
+  // Whether the last job that wrote has reopened the filesystem, so that no later job depends on the series.
+  bool is_finished() const { return is_finished_; }
+
   // Gives the object a new version even if it already names `series`.
-  bool store_series(const JobSeries& series) const;
+  bool store_series(const JobSeries& series, bool is_finished = false) const;
   bool remove_object() const;
 
  private:
@@ -35,6 +38,7 @@ class StatePointer {
   store::ObjectId object_;
   std::optional<uint64_t> version_;
   std::optional<JobSeries> series_;
+  bool is_finished_ = false;
 };
 
 }  // namespace nsrebuild::job

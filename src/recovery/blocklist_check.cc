@@ -29,9 +29,9 @@ void restore_blocklist(const job::RecoveryJob& job, const store::FilesystemInfo&
   std::set<std::string> expected_addresses;
   add_recorded_addresses(job, job.get_counter(), job.get_number(), expected_addresses);
   // Until `job` writes, the pointer may name the jobs of another state pool.
-  const std::optional<job::JobSeries> series =
-      job::StatePointer(job.get_backend(), filesystem.metadata_pool).get_series();
-  if (series && series != job.get_counter().get_series() &&
+  const job::StatePointer pointer(job.get_backend(), filesystem.metadata_pool);
+  const std::optional<job::JobSeries>& series = pointer.get_series();
+  if (series && !pointer.is_finished() && series != job.get_counter().get_series() &&
       job::find_state_pool(job.get_backend(), filesystem, *series)) {
     add_recorded_addresses(job, {job.get_backend(), *series, filesystem.name}, UINT64_MAX,
                            expected_addresses);

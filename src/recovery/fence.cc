@@ -66,6 +66,10 @@ void classify_clients(const job::RecoveryJob& job, const scan::RecordedClients& 
   for (const store::MonitorSession& session : sessions) {
     const bool is_former = former.contains(session.client.address) || is_former_client(session);
     (is_former ? former : ambiguous)[session.client.address] = session.client;
+    // A journal that has lost its tail looks complete, so such a session may be the only trace of the loss.
+    fence.has_lost_records |=
+        !is_former && session.may_be_confined &&
+        std::ranges::count(fence.blocklisted, session.client.address, &store::ClientInstance::address) == 0;
   }
   if (read_client_answer(job) == ClientAnswer::kBlocklist) former.merge(ambiguous);
   for (const auto& [address, client] : former) ambiguous.erase(address);
@@ -159,8 +163,7 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
   const bool are_ids_current = !job::require_not_stale(job).is_recreated;
   const auto is_former_client = [&](const store::MonitorSession& session) {
     const auto record = recorded.find(session.client.global_id);
-    return (fence.has_lost_records && session.is_confined) ||
-           (are_ids_current && record != recorded.end() && record->second.empty());
+    return session.is_confined || (are_ids_current && record != recorded.end() && record->second.empty());
   };
   classify_clients(job, recorded, query_sessions(coordinator, job, spdlog::level::warn, fence),
                    is_former_client, fence);

@@ -39,7 +39,7 @@ std::vector<store::ClientInstance> list_ambiguous_clients(const job::RecoveryJob
 // are then no longer those of the failure.
 bool has_served_clients(const job::RecoveryJob& earlier, const job::RecoveryJob& job);
 
-// Stores as pending the clients that a session map or journal records and, if records are lost, those that
+// Stores as pending the clients that a session map or journal records, and those that
 // are connected with a key for only this filesystem. Changes nothing outside the job's state.
 void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 

@@ -47,7 +47,9 @@ void require_only_unfinished_job(const job::RecoveryJob& job, const store::Files
     if (!stores_pointer) return;
     // It is read after the pointer's version, because another process may have finished the job meanwhile.
     const job::Control control = job.get_control_object().read_control();
-    if (has_ended(control) || (control.has_writes() && pointer.get_series() == series)) return;
+    const bool is_stored =
+        pointer.get_series() == series && (!pointer.is_finished() || control.phase == Phase::kActivating);
+    if (has_ended(control) || (control.has_writes() && is_stored)) return;
     if (pointer.store_series(series)) return;
   }
 }
@@ -127,7 +129,7 @@ void require_usable_without_repair(const job::RecoveryJob& job, const store::Fil
 void require_no_unfinished_job_elsewhere(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                                          const job::StatePointer& pointer,
                                          const std::optional<job::JobSeries>& series) {
-  if (!pointer.get_series() || pointer.get_series() == series) return;
+  if (!pointer.get_series() || pointer.get_series() == series || pointer.is_finished()) return;
   const std::optional<store::PoolInfo> pool =
       job::find_state_pool(backend, filesystem, *pointer.get_series());
   if (!pool) return;

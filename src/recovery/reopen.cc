@@ -54,6 +54,18 @@ std::string describe_inactive_ranks(const store::FilesystemInfo& filesystem) {
                      lacks_daemons ? "; start more MDS daemons" : "");
 }
 
+// The phase is read after the pointer's version, because a later job stores the pointer before it writes.
+void finish_state_pointer(const job::RecoveryJob& job, const job::ControlObject& control) {
+  const job::JobSeries& series = job.get_counter().get_series();
+  while (true) {
+    const job::StatePointer pointer(job.get_backend(), job.get_parameters().settings.metadata_pool);
+    control.require_phase(Phase::kActivating, Phase::kFinished);
+    if (pointer.get_series() != series || pointer.is_finished() || !job.is_newest() ||
+        pointer.store_series(series, true))
+      return;
+  }
+}
+
 }  // namespace
 
 void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job, bool stays_offline) {
@@ -119,6 +131,7 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
   registration.register_ranks();
   make_root_rank_writable(coordinator, job);
   if (is_manager_restarting) wait_for_manager(coordinator, job);
+  finish_state_pointer(job, control);
   control.advance_phase(Phase::kActivating, Phase::kFinished);
   registration.require_no_allocation();
 }

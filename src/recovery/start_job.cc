@@ -223,7 +223,7 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
       "mon 'allow r'", [&] { return backend.cluster.get_filesystem(selector.filesystem_name); });
   const std::optional<job::JobCounter> counter =
       require_capability(format_pool_capability(selector.get_state_pool_name()),
-                         [&] { return job::JobCounter::find(backend, selector); });
+                         [&] { return job::JobCounter::find(backend, selector, true); });
   const std::string state_pool_name = counter
                                           ? backend.cluster.get_pool(counter->get_series().state_pool).name
                                           : selector.get_state_pool_name();
@@ -238,7 +238,8 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   const Preflight preflight = run_preflight(backend, filesystem, state_pool_name);
   const job::StatePointer pointer(backend, filesystem.metadata_pool);
   // Another command may have created the state pool, and the job that the pointer names.
-  if (!counter && job::JobCounter::find(backend, selector)) return start_job(backend, selector, options);
+  if (!counter && job::JobCounter::find(backend, selector, true))
+    return start_job(backend, selector, options);
   require_no_unfinished_job_elsewhere(backend, filesystem, pointer,
                                       counter ? std::optional(counter->get_series()) : std::nullopt);
   if (options.on_preflight) options.on_preflight(preflight);
@@ -249,7 +250,8 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
     abandon_job(*previous, options.worker);
     previous->job.release_state_pointer();
     // Without the pointer, later commands would not find the new job in this series.
-    if (job::JobCounter::find(backend, selector) != counter) return start_job(backend, selector, options);
+    if (job::JobCounter::find(backend, selector, true) != counter)
+      return start_job(backend, selector, options);
   }
   const job::JobParameters parameters = make_parameters(backend, filesystem, preflight, options);
   job::RecoveryJob job = job::RecoveryJob::create_or_join(

@@ -116,6 +116,7 @@ struct MonitorSession {
   ClientInstance client;
   bool is_confined = false;        // Its cephx key serves only to mount the filesystem.
   std::string allocating_monitor;  // The monitor that allocated its global id. Empty if unknown.
+  bool may_be_confined = false;    // Its key was made for the filesystem, but this client may not read it.
 };
 
 // By monitor name, a global id that the monitor allocated after a filesystem's failure. The ids of one

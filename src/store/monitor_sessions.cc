@@ -39,7 +39,11 @@ std::map<std::string, uint64_t> query_last_rank_holders(RadosClient& client,
         is_serving |= state != "up:replay" && state != "up:resolve";
       }
     }
-    if (is_serving) return holders;
+    if (!is_serving) continue;
+    // Without mds_enforce_unique_name, an older standby may have a holder's name.
+    for (const Json& daemon : dump.at("standbys"))
+      holders.erase("mds." + daemon.at("name").get<std::string>());
+    return holders;
   }
   return {};
 }
@@ -97,6 +101,9 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
 IdWatermarks query_id_watermarks(RadosClient& client, const FilesystemInfo& filesystem) {
   const std::map<std::string, uint64_t> holders = query_last_rank_holders(client, filesystem);
   const bool may_have_rebuilt_store = holders.empty() && filesystem.is_recreated;
+  // A hung predecessor of a holder keeps its session, but is no longer in the map.
+  const Json standbys =
+      parse_ceph_json(client.run_monitor_command({{"prefix", "fs dump"}, {"format", "json"}})).at("standbys");
   IdWatermarks watermarks;
   for (const MonitorSessions& monitor : query_monitor_sessions(client)) {
     const auto add_session = [&](const Json& session) {
@@ -108,9 +115,10 @@ IdWatermarks query_id_watermarks(RadosClient& client, const FilesystemInfo& file
     };
     absl::c_for_each(monitor.query_sessions, add_session);
     for (const Json& session : monitor.sessions) {
-      const auto holder = holders.find(session.at("entity_name"));
-      if (holder != holders.end() && session.at("con_type") == "mds" &&
-          session.at("global_id") != holder->second)
+      const auto is_session_daemon = [&](const Json& daemon) {
+        return daemon.at("gid") == session.at("global_id");
+      };
+      if (holders.contains(session.at("entity_name")) && absl::c_any_of(standbys, is_session_daemon))
         add_session(session);
     }
   }

@@ -230,7 +230,8 @@ def test_unrecorded_session_needs_no_answer(start_cluster, is_session_old):
         if is_session_old:
             stop_filesystem(cluster)
         cluster.recover_filesystem(expected_code=0)
-    assert not read_blocklist(cluster) & {admin_address, address}
+    # A journal that has lost its tail looks intact, so an older session with a key for mounting is fenced.
+    assert read_blocklist(cluster) & {admin_address, address} == ({address} if is_session_old else set())
     if not is_session_old:
         assert list_addresses(cluster.query_nsrebuild("status"), "ambiguous") == []
 

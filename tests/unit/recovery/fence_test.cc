@@ -105,6 +105,20 @@ TEST_F(AmbiguousClientTest, LossOutlivesAJobThatHasResetTheJournals) {
   expect_pause(job);
 }
 
+TEST_F(AmbiguousClientTest, KeyOfTheFilesystemCountsAlthoughTheRecordsLookComplete) {
+  monitors_.sessions.clear();
+  run_request(start_own_job(), RequestKind::kRecover);
+  monitors_.fail_filesystem("cephfs");
+  monitors_.sessions = {{.client = {7, "mount"}, .is_confined = true}, {.client = {8, "admin"}}};
+  run_request(start_own_job(), RequestKind::kRecover);
+  EXPECT_THAT(monitors_.get_state().blocklist, ::testing::ElementsAre("mount"));
+
+  monitors_.fail_filesystem("cephfs");
+  monitors_.sessions = {{.client = {9, "unreadable key"}, .may_be_confined = true}};
+  expect_pause(start_own_job());
+  EXPECT_FALSE(monitors_.get_state().blocklist.contains("unreadable key"));
+}
+
 TEST_F(AmbiguousClientTest, LostJournalAloneNeedsNoAnswer) {
   monitors_.sessions.clear();
   run_request(start_own_job(), RequestKind::kRecover);

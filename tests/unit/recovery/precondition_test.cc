@@ -72,6 +72,25 @@ TEST_F(PreconditionTest, AnotherStatePoolIsRefusedUntilTheJobHasEnded) {
   expect_recovered();
 }
 
+TEST_F(PreconditionTest, LaterIncidentNeedsNoAccessToTheStatePoolOfAFinishedJob) {
+  const job::RecoveryJob first = recovery::start_job(backend_, spare_selector_, {});
+  run_request(first, RequestKind::kRecover);
+  stop_mds();
+  hooked_.before_read = [&](const store::ReadRequest& request) {
+    if (request.object.pool == first.get_location().pool) throw store::StoreError("not permitted", EPERM);
+  };
+  EXPECT_FALSE(job::RecoveryJob::find(backend_, selector_));
+  run_request(start_job(), RequestKind::kRecover);
+  EXPECT_EQ(open_job().get_location().pool, cluster_.find_pool("nsrebuild.cephfs").value().id);
+}
+
+TEST_F(PreconditionTest, NewJobDoesNotFollowAFinishedOneIntoItsStatePool) {
+  run_request(recovery::start_job(backend_, spare_selector_, {}), RequestKind::kRecover);
+  stop_mds();
+  const job::RecoveryJob second = start_job();
+  EXPECT_EQ(cluster_.get_pool(second.get_location().pool).name, "nsrebuild.cephfs");
+}
+
 TEST_F(PreconditionTest, OfTwoPlansInDifferentStatePoolsOnlyOneIsPublished) {
   const job::RecoveryJob hidden = make_plan();
   const job::RecoveryJob spare = recovery::start_job(backend_, spare_selector_, {});
