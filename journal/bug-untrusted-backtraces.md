@@ -36,3 +36,6 @@ move itself was rejected too. A claim to a name that the MDS's own records have 
 from any pool if the OSD names a daemon as its object's last writer, which a client cannot forge.
 `test_secondary_pool_claims.py` and `NewerClaimToItsOwnNameDoesNotEvictADirectory` show both. The cost above remains only for
 a file that was truncated, or written after its rename.
+
+The same tester's random histories then lost the dirfrag of a directory whose dentry was only in a journal. That directory
+had counted as intact: see `AnyPoolAddsAnEntryToALostDirfragWhoseDentryOnlyAJournalHas`.

@@ -91,7 +91,8 @@ class ClaimVerifier {
  private:
   // Whether a lost record may have had the entries that only backtraces claim.
   static bool may_lack_entries(const merge::Resolution& directory) {
-    if (!directory.is_directory() || !directory.summary || merge::may_have_lost_entries(directory))
+    if (!directory.is_directory() || !directory.summary || directory.snapshots.has_lost_entries ||
+        merge::may_have_lost_entries(directory))
       return true;
     // After the loss of its metadata pool, a filesystem may have got a new, empty root.
     return directory.inode == cephfs::kRootInode &&

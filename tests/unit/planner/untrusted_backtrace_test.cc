@@ -66,6 +66,15 @@ TEST_F(UntrustedBacktraceTest, AnyPoolAddsAnEntryToALostDirfrag) {
   EXPECT_TRUE(is_new_file_linked(kSecondDataPool, 900));
 }
 
+TEST_F(UntrustedBacktraceTest, AnyPoolAddsAnEntryToALostDirfragWhoseDentryOnlyAJournalHas) {
+  cephfs::MetaBlob metablob;
+  metablob.add_lump({kRoot}).full_bits.push_back(make_full_bit(kRoot, "c", "c", 500));
+  write_complete_journal(metablob);
+  fs.remove_dentry(kRoot, "c");
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  EXPECT_TRUE(is_new_file_linked(kSecondDataPool));
+}
+
 TEST_F(UntrustedBacktraceTest, AnyPoolAddsAnEntryAfterALostJournal) {
   fs.write_journal({});
   EXPECT_TRUE(is_new_file_linked(kSecondDataPool, 900));
