@@ -44,6 +44,12 @@ def change_snapshot(record, label, changes, index=0):
     record.snapshots["falsified"] = snapshot
 
 
+@detected_by(stored_checks.check_undo)
+def keep_state_pointer_without_a_finished_job(record):
+    key = stored_checks.STATE_POINTER_KEY
+    change_snapshot(record, "undone", {key: record.get_snapshot("repaired").objects[key]})
+
+
 def edit_omap(snapshot, object_key, values):
     """Returns the change that sets `values`. None removes a key."""
     stored = snapshot.objects[object_key]

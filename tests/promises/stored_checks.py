@@ -13,6 +13,8 @@ from harness.objects import FIRST_USER_INODE
 from harness.tree import LOST_AND_FOUND, is_within
 from promises.snapshot import DATA_PREFIX, get_object_inode
 
+STATE_POINTER_KEY = "cephfs_metadata/nsrebuild/state_pointer"
+
 
 def list_changed_keys(actual, expected):
     """Ignores the empty objects that a late exclusive create may leave, as docs/publication.md states."""
@@ -24,9 +26,29 @@ def list_changed_keys(actual, expected):
     )
 
 
+def is_state_pointer_kept(record, time):
+    """The pointer outlives a rollback while a finished job exists.
+
+    Restoring the damage leaves that job but removes the pointer, so the next publication stores it again.
+    """
+    restore_times = [event["end"] for event in record.select_events("snapshot", label="restored")]
+    restore_time = max((end for end in restore_times if end <= time), default=math.inf)
+    return any(
+        restore_time < event["end"] < time and event["arguments"][0] in ("publish", "recover")
+        for event in record.select_events("command", exit_code=0)
+    )
+
+
 def compare_snapshots(record, label, expected_label):
-    for round_index, snapshot in record.list_distinct_snapshots(label):
-        if keys := list_changed_keys(snapshot, record.get_snapshot(expected_label)):
+    pointer = {STATE_POINTER_KEY: record.get_snapshot("repaired").objects.get(STATE_POINTER_KEY)}
+    rounds = {
+        (event["blob"], is_state_pointer_kept(record, event["end"])): event["round"]
+        for event in reversed(record.select_events("snapshot", label=label))
+    }
+    for (blob, has_pointer), round_index in rounds.items():
+        expected = record.get_snapshot(expected_label)
+        expected = expected.apply_changes(pointer) if has_pointer else expected
+        if keys := list_changed_keys(record.snapshots[blob], expected):
             yield f"round {round_index}: {len(keys)} objects are wrong when {label}: {keys[:5]}"
 
 
@@ -117,6 +139,14 @@ def get_reference_audit_log(record):
     return record.blobs[record.select_events("audit")[0]["blob"]]
 
 
+def subtract_unrecognized_objects(total, count):
+    scan = total["scan"]
+    object_counts = collections.Counter(scan["object_counts"])
+    object_counts["unrecognized"] -= count
+    listed_count = scan["listed_object_count"] - count
+    return {**total, "scan": {**scan, "object_counts": object_counts, "listed_object_count": listed_count}}
+
+
 def check_counts(record):
     """P3: the counts of every job equal those of the stored objects, and no audit record is repeated."""
     damaged, repaired = record.get_snapshot("damaged"), record.get_snapshot("repaired")
@@ -130,13 +160,18 @@ def check_counts(record):
     }
     # The successors of a job whose writes stay scan other objects.
     replaced_jobs = {event["round"]: event["job"] for event in record.select_events("replacement")}
+    statuses = record.select_events("status")
+    first_times = {event["job"]: event["end"] for event in reversed(statuses)}
+    pointer_counts = {job: int(is_state_pointer_kept(record, time)) for job, time in first_times.items()}
     rounds = {
-        event["blob"]: event["round"]
-        for event in record.select_events("status")
+        (event["blob"], pointer_counts[event["job"]]): event["round"]
+        for event in statuses
         if event["job"] <= replaced_jobs.get(event["round"], math.inf)
     }
     totals = [
-        (index, record.blobs[blob]) for blob, index in rounds.items() if all(record.blobs[blob].values())
+        (index, subtract_unrecognized_objects(record.blobs[blob], pointer_count))
+        for (blob, pointer_count), index in rounds.items()
+        if all(record.blobs[blob].values())
     ]
     for round_index, total in totals:
         counts = {
