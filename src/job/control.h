@@ -60,10 +60,15 @@ struct Control {
   // The last_failure_id up to which the interlock had stopped every MDS when it was released, or 0.
   uint64_t blocked_failure_id = 0;
   bool has_reopened = false;  // Set with Phase::kActivating.
+  // In Phase::kRetired: the writes of the publication or of a mount have stayed, and the plan is readable.
+  bool has_partial_publication = false;
+  // Unless it is empty, why the job is stale: a mount has overwritten the trace of another program's write.
+  std::string outside_write;
   // A later field must be an integer, a bool or text: see encode_control.
   static constexpr size_t kRequiredFieldCount = 6;
   NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes, has_started_publication, is_audit_exported,
-                   has_complete_tree, holds_evidence, holds_interlock, blocked_failure_id, has_reopened)
+                   has_complete_tree, holds_evidence, holds_interlock, blocked_failure_id, has_reopened,
+                   has_partial_publication, outside_write)
 
   // `target` is Phase::kUndoing or later.
   void interrupt_repair(Phase target) {

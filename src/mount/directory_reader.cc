@@ -118,8 +118,7 @@ Listing DirectoryReader::list_directory(const Node& directory) {
     Listing listing;
     listing.append_entry({directory.inode, DT_DIR, "."});
     listing.append_entry({directory.parent ? directory.parent->inode : directory.inode, DT_DIR, ".."});
-    const bool may_prefetch =
-        view.kind != ViewKind::kPrior && view.kind != ViewKind::kPlanned && view.frag_tree.splits.empty();
+    const bool may_prefetch = views_.is_stored_view(view.kind) && view.frag_tree.splits.empty();
     DentryCache::ListingPtr cached = may_prefetch ? cache_->find_listing(view.kind, view.directory) : nullptr;
     if (may_prefetch && !cached) {
       prefetch_listings(view);

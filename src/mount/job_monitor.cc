@@ -17,11 +17,20 @@ JobMonitor::JobMonitor(const job::Backend& backend, job::JobSelector selector,
                        store::FilesystemInfo filesystem)
     : backend_(backend), selector_(std::move(selector)), filesystem_(std::move(filesystem)) {
   const std::optional<job::RecoveryJob> job = job::RecoveryJob::find(backend_, selector_);
+  if (job) {
+    series_ = job->get_counter().get_series();
+    last_job_numbers_[*series_] = job->get_number();
+  }
+  if (const auto counter = find_hidden_counter())
+    last_job_numbers_[counter->get_series()] = counter->read_number();
   if (!job) return;
-  last_job_number_ = job->get_number();
-  // A stale job changes no object's contents any more.
-  if (job->find_stale_reason(filesystem_)) return;
+  replaced_plans_ = load_replaced_plans(backend_, job->get_counter(), filesystem_);
   const job::Control control = job->get_control_object().read_control();
+  // A stale job changes no object's contents any more, but it may have left a directory half written.
+  const bool is_complete = control.phase >= job::Phase::kReopening && control.phase <= job::Phase::kFinished;
+  const bool has_old_views =
+      control.has_writes() && !is_complete && describes_stored_objects(*job, filesystem_);
+  if (!has_old_views && job->find_stale_reason(filesystem_)) return;
   if (control.phase <= job::Phase::kReopening || control.phase == job::Phase::kUndoing) {
     job_.emplace(*job);
   } else if (control.phase <= job::Phase::kFinished) {
@@ -107,20 +116,49 @@ std::string JobMonitor::describe_state() const {
 std::optional<job::RecoveryJob> JobMonitor::find_job() {
   std::unique_lock lock(mutex_);
   if (job_) return job_;
-  const uint64_t last_job_number = last_job_number_;
   lock.unlock();
-  const std::vector<uint64_t> numbers = job::RecoveryJob::list_numbers(backend_, selector_);
-  const auto next_number = std::upper_bound(numbers.begin(), numbers.end(), last_job_number);
-  if (next_number == numbers.end()) return std::nullopt;
-  job::JobSelector selector = selector_;
-  selector.job_number = *next_number;
-  std::optional<job::RecoveryJob> job = job::RecoveryJob::find(backend_, selector);
+  const std::optional<job::JobCounter> counter = job::JobCounter::find(backend_, selector_);
+  if (!counter) return std::nullopt;
+  const std::vector<job::RecoveryJob> jobs = job::RecoveryJob::list_jobs(backend_, *counter);
   lock.lock();
-  if (job && job->get_number() > last_job_number_) {
-    last_job_number_ = job->get_number();
-    job_.emplace(*job);
+  if (job_) return job_;
+  uint64_t& last_job_number = last_job_numbers_[counter->get_series()];
+  const auto next_job = std::find_if(jobs.rbegin(), jobs.rend(), [&](const job::RecoveryJob& job) {
+    return job.get_number() > last_job_number;
+  });
+  if (next_job == jobs.rend()) return std::nullopt;
+  series_ = counter->get_series();
+  last_job_number = next_job->get_number();
+  return job_.emplace(*next_job);
+}
+
+// Returns the counter of the series that the state pointer names, unless that is series_.
+std::optional<job::JobCounter> JobMonitor::find_hidden_counter() {
+  const std::optional<job::JobSeries> series =
+      job::StatePointer(backend_, filesystem_.metadata_pool).get_series();
+  std::unique_lock lock(mutex_);
+  if (!series || series == series_) return std::nullopt;
+  lock.unlock();
+  if (!job::find_state_pool(backend_, filesystem_, *series)) return std::nullopt;
+  return job::JobCounter(backend_, *series, filesystem_.name);
+}
+
+// --state-pool, or an open job in the default pool, hides the jobs of other pools from find_job.
+void JobMonitor::check_hidden_jobs(const std::optional<job::JobCounter>& counter) {
+  if (!counter) return;
+  std::unique_lock lock(mutex_);
+  const uint64_t last_job_number = last_job_numbers_[counter->get_series()];
+  lock.unlock();
+  for (const job::RecoveryJob& job : job::RecoveryJob::list_jobs(backend_, *counter)) {
+    const job::Control control = job.get_control_object().read_control();
+    const bool is_new = job.get_number() > last_job_number;
+    if (!is_new && control.phase == job::Phase::kFinished) return;
+    if (control.has_writes() &&
+        (is_new || !job::is_final_phase(control.phase) || control.may_hold_evidence())) {
+      return close_mount(fmt::format("a job in another state pool has written; mount with `--state-pool {}`",
+                                     backend_.cluster.get_pool(counter->get_series().state_pool).name));
+    }
   }
-  return job;
 }
 
 // Only the newest job can be undone, so a check that follows the discovery of a newer one is the last.
@@ -139,9 +177,17 @@ void JobMonitor::update_plan() {
   while (!is_closed()) {
     const std::optional<job::RecoveryJob> job = find_job();
     check_undoable_job(job.has_value());
-    if (!job) return;
+    if (!job) {
+      const std::optional<job::JobCounter> counter = find_hidden_counter();
+      // The job that stored the pointer may have been created since the first search.
+      if (counter && find_job()) continue;
+      return check_hidden_jobs(counter);
+    }
     const job::Control control = job->get_control_object().read_control();
     const job::Phase phase = control.phase;
+    // While a job that has written is unfinished, no job of another series can write.
+    if (!control.has_writes()) check_hidden_jobs(find_hidden_counter());
+    if (is_closed()) return;
     if (control.has_client_writes) has_client_writes_ = true;
     if (phase <= job::Phase::kPublishing) return load_plan(*job);
     std::unique_lock lock(mutex_);
@@ -152,7 +198,8 @@ void JobMonitor::update_plan() {
     }
     // A job that was abandoned before its plan has changed nothing.
     lock.lock();
-    if (job_ && job_->get_number() == job->get_number()) job_.reset();
+    if (job_ && job_->get_counter() == job->get_counter() && job_->get_number() == job->get_number())
+      job_.reset();
   }
 }
 

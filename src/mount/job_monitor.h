@@ -3,9 +3,10 @@
 
 #include <atomic>
 #include <chrono>
+#include <map>
 #include <string>
 
-#include "mount/plan.h"
+#include "mount/replaced_plans.h"
 
 namespace nsrebuild::mount {
 
@@ -14,7 +15,7 @@ constexpr std::chrono::seconds kCacheTimeout{1};
 
 class JobMonitor {
  public:
-  // Does not use the plan of a job that has already ended, or that is stale for `filesystem`.
+  // Does not use the plan of a job that has already ended, or on whose objects an MDS has run.
   JobMonitor(const job::Backend& backend, job::JobSelector selector, store::FilesystemInfo filesystem);
 
   // Returns null if there was no plan at the latest poll, which it repeats after kCacheTimeout. Throws ESTALE
@@ -27,6 +28,8 @@ class JobMonitor {
 
   // Whether the mount follows no plan because the newest job had written every repair when the mount started.
   bool is_tree_repaired() const;
+  // Those that had been replaced when the mount started. A later replacement closes it.
+  const Plans& get_replaced_plans() const { return replaced_plans_; }
   // As of the latest read of the job.
   bool has_client_writes() const { return has_client_writes_; }
 
@@ -39,6 +42,14 @@ class JobMonitor {
   std::string describe_state() const;
 
  private:
+  struct SeriesOrder {
+    bool operator()(const job::JobSeries& left, const job::JobSeries& right) const {
+      return left.tie_fields() < right.tie_fields();
+    }
+  };
+
+  std::optional<job::JobCounter> find_hidden_counter();
+  void check_hidden_jobs(const std::optional<job::JobCounter>& counter);
   std::optional<job::RecoveryJob> find_job();
   void check_undoable_job(bool has_newer_job);
   void update_plan();
@@ -48,9 +59,12 @@ class JobMonitor {
   job::Backend backend_;
   job::JobSelector selector_;
   store::FilesystemInfo filesystem_;
+  Plans replaced_plans_;
 
   mutable std::mutex mutex_;
-  uint64_t last_job_number_ = 0;
+  // Per series, the newest job that has been followed or that existed when the mount started.
+  std::map<job::JobSeries, uint64_t, SeriesOrder> last_job_numbers_;
+  std::optional<job::JobSeries> series_;  // That of the job that was found last.
   std::optional<job::RecoveryJob> job_;
   std::optional<job::RecoveryJob> undoable_job_;  // It had written every repair when the mount started.
   std::shared_ptr<Plan> plan_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "job/control.h"
+#include "job/fence_check.h"
 #include "mount/fragment_split.h"
 #include "mount/tree.h"
 #include "mount/write_log.h"
@@ -179,8 +180,12 @@ void settle_mount_writes(const job::FilesystemWriter& writer, const store::Files
   bool has_orphans = false;
   const std::vector<InodeNumber> directories = read_modified_directories(store, control_object, has_orphans);
   if (directories.empty() && !has_orphans) return;
+  std::vector<std::string> slot_keys = replay_write_log(writer);
+  // A transaction that has stopped halfway may have left an inode both linked and orphaned.
+  const std::string outside_write = writer.get_job().get_control_object().read_control().outside_write;
+  if (!outside_write.empty()) job::throw_stale_job(writer.get_job(), outside_write);
   store.write_object(
-      {.object = control_object, .require_exists = true, .remove_omap_keys = replay_write_log(writer)});
+      {.object = control_object, .require_exists = true, .remove_omap_keys = std::move(slot_keys)});
 
   // Nodes from before a split have the old fragtree, so the statistics need another instance.
   Settlement preparation(writer, filesystem);

@@ -128,7 +128,8 @@ void add_statistics(cephfs::NestStat& total, const cephfs::NestStat& delta, int6
   total.ctime = std::max(total.ctime, delta.ctime);
 }
 
-bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record) {
+bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record,
+                       const std::function<void(const store::ObjectId&)>& on_conflict) {
   for (const WriteStep& step : record.steps) {
     bool is_applied = true;
     if (!write_if_possible(writer, step.object.pool, [&] { is_applied = apply_step(writer, step); }) &&
@@ -138,6 +139,7 @@ bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRec
       return true;
     }
     if (is_applied) continue;
+    if (on_conflict) on_conflict(step.object);
     const auto prior = record.prior_entries.find(step.object);
     if (prior == record.prior_entries.end() || !rebase_step(writer, step, prior->second)) return false;
   }
@@ -149,8 +151,13 @@ bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRec
 }
 
 Transaction::Transaction(store::ObjectReader& store, ViewResolver& views,
-                         const store::FilesystemInfo& filesystem, PrepareFunction prepare_object)
-    : store_(store), views_(views), filesystem_(filesystem), prepare_object_(std::move(prepare_object)) {}
+                         const store::FilesystemInfo& filesystem, PrepareFunction prepare_object,
+                         InspectFunction inspect_object)
+    : store_(store),
+      views_(views),
+      filesystem_(filesystem),
+      prepare_object_(std::move(prepare_object)),
+      inspect_object_(std::move(inspect_object)) {}
 
 std::optional<cephfs::Dentry> Transaction::find_dentry(const Node& directory, const std::string& name) {
   return load_fragment(directory, name).dentries.at(cephfs::format_dentry_key(name));
@@ -204,7 +211,7 @@ std::optional<cephfs::InodeStore> Transaction::update_inode(
   }
   prepare_object_(node.inode, 0);
   const store::ObjectId object = get_base_inode_object(filesystem_.metadata_pool, node.inode);
-  const store::ReadResult result = store_.read_object({.object = object, .data = store::ByteRange{}});
+  const store::ReadResult result = read_target({.object = object, .data = store::ByteRange{}});
   cephfs::InodeStore store = cephfs::decode_base_inode(result.data);
   update(store);
   ++store.inode.version;
@@ -246,7 +253,7 @@ void Transaction::relink_inode(const Node& directory, const std::string& name, c
   // A repeated step must not invalidate the guard of a later write to the same object as a dirfrag. A file's
   // object cannot be guarded, because data writes change its version.
   if (inode.is_directory()) {
-    const store::ReadResult result = store_.read_object({step.object});
+    const store::ReadResult result = read_target({step.object});
     step.require_absent = !result.exists;
     if (result.exists) step.require_version = result.version;
   }
@@ -267,6 +274,13 @@ TransactionRecord Transaction::finish_record() {
   return std::move(record_);
 }
 
+store::ReadResult Transaction::read_target(store::ReadRequest request) {
+  request.truncate_sequence = inspect_object_ && request.object.pool == filesystem_.metadata_pool;
+  store::ReadResult result = store_.read_object(request);
+  if (request.truncate_sequence) inspect_object_(request.object, result);
+  return result;
+}
+
 Transaction::Fragment& Transaction::load_fragment(const Node& directory, const std::string& name) {
   const cephfs::Frag frag = views_.get_view(directory).find_frag(name);
   const store::ObjectId object = views_.get_object(directory.inode, frag);
@@ -276,8 +290,7 @@ Transaction::Fragment& Transaction::load_fragment(const Node& directory, const s
   if (fragment.dentries.contains(key)) return fragment;
 
   if (is_new && !is_orphan_directory(directory.inode)) prepare_object_(directory.inode, frag.value);
-  const store::ReadResult result =
-      store_.read_object({.object = object, .omap_header = is_new, .omap_keys = {key}});
+  const store::ReadResult result = read_target({.object = object, .omap_header = is_new, .omap_keys = {key}});
   if (!result.exists && !is_orphan_directory(directory.inode)) throw ErrnoError(EIO);
   if (is_new) {
     fragment.step = {.object = object, .require_absent = !result.exists};

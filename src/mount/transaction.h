@@ -39,15 +39,19 @@ struct TransactionRecord {
 // Applies the steps in order, except those that are already applied. Stops and returns false at a step whose
 // contents have been changed otherwise, because a later step may remove the only other copy of an inode.
 // Reports and omits the writes to data objects that cannot exist, and drops a creation that needs one.
-bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record);
+// Calls `on_conflict`, if it is set, before it writes to or stops at an object that has changed since.
+bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record,
+                       const std::function<void(const store::ObjectId&)>& on_conflict = nullptr);
 
 class Transaction {
  public:
   // Called before an existing object `<inode>.<index>` is read in order to be written.
   using PrepareFunction = std::function<void(InodeNumber inode, uint64_t index)>;
+  // Called after a dirfrag or base inode is read, with its truncate_sequence, in order to be written.
+  using InspectFunction = std::function<void(const store::ObjectId&, const store::ReadResult&)>;
 
   Transaction(store::ObjectReader& store, ViewResolver& views, const store::FilesystemInfo& filesystem,
-              PrepareFunction prepare_object);
+              PrepareFunction prepare_object, InspectFunction inspect_object = nullptr);
 
   // Reads the dentry from the store, or as set_dentry left it.
   std::optional<cephfs::Dentry> find_dentry(const Node& directory, const std::string& name);
@@ -82,6 +86,7 @@ class Transaction {
     std::optional<size_t> step_index;  // Set once the fragment is modified.
   };
 
+  store::ReadResult read_target(store::ReadRequest request);
   Fragment& load_fragment(const Node& directory, const std::string& name);
   WriteStep make_backtrace_step(const Node& directory, const std::string& name,
                                 const cephfs::Inode& inode) const;
@@ -90,6 +95,7 @@ class Transaction {
   ViewResolver& views_;
   const store::FilesystemInfo& filesystem_;
   PrepareFunction prepare_object_;
+  InspectFunction inspect_object_;
   std::map<store::ObjectId, Fragment> fragments_;
   TransactionRecord record_;
 };

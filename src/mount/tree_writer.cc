@@ -268,8 +268,10 @@ bool TreeWriter::run_transaction(const std::vector<InodeNumber>& directories,
   WriteLog& log = get_log();
   const DirectoryLocks::Guard guard = tree_.get_locks().lock_directories(directories);
   complete_pending();
-  Transaction transaction(store_, mounted_tree_.get_repaired_views(), filesystem_,
-                          [&](InodeNumber inode, uint64_t index) { log.claim_objects(inode, index); });
+  Transaction transaction(
+      store_, mounted_tree_.get_repaired_views(), filesystem_,
+      [&](InodeNumber inode, uint64_t index) { log.claim_objects(inode, index); },
+      std::bind_front(&WriteLog::detect_outside_write, &log));
   if (!build(transaction)) return false;
   const TransactionRecord record = transaction.finish_record();
   const absl::Cleanup cleanup = [&] { invalidate_cache(record); };

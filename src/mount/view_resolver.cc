@@ -38,12 +38,22 @@ ViewKind ViewResolver::get_view_kind(InodeNumber directory) {
 View ViewResolver::get_view(const Node& directory) {
   View view{get_view_kind(directory.inode), directory.inode, directory.directory->frag_tree,
             directory.directory->inode.dir_hash};
-  if (view.kind == ViewKind::kPrior) {
-    view.frag_tree = get_prior_frag_tree(directory);
-  } else if (view.kind != ViewKind::kBeforePlan && monitor_ != nullptr) {
-    if (const auto planned = monitor_->get_plan()->find_directory(directory.inode))
-      view.frag_tree = planned->frag_tree;
+  if (monitor_ == nullptr) return view;
+  // The newest plan that the view includes. The fragtree that it has repaired may not have reached the
+  // dentry.
+  std::shared_ptr<Plan> included_plan;
+  if (view.kind == ViewKind::kCurrent || view.kind == ViewKind::kPlanned) {
+    included_plan = monitor_->get_plan();
+  } else {
+    const Plans omitted_plans = list_overlaid_plans(view.kind, directory.inode);
+    for (const std::shared_ptr<Plan>& plan : omitted_plans) {
+      if (auto prior = find_prior_frag_tree(plan, directory)) view.frag_tree = std::move(*prior);
+    }
+    const size_t index = omitted_plans.size() - (view.kind == ViewKind::kPrior ? 1 : 0);
+    if (index < monitor_->get_replaced_plans().size()) included_plan = monitor_->get_replaced_plans()[index];
   }
+  if (const auto planned = included_plan ? included_plan->find_directory(directory.inode) : nullptr)
+    view.frag_tree = planned->frag_tree;
   return view;
 }
 
@@ -59,16 +69,37 @@ bool ViewResolver::confirm_view(ViewKind kind, InodeNumber directory) {
 std::shared_ptr<const PriorValues> ViewResolver::find_prior_values(ViewKind kind,
                                                                    const store::ObjectId& object,
                                                                    InodeNumber inode, uint64_t index) {
-  if (kind != ViewKind::kPrior && kind != ViewKind::kPlanned) return nullptr;
-  const std::pair cache_key{kind, object.name};
+  return read_values(list_overlaid_plans(kind, inode), kind, object, inode, index);
+}
+
+Plans ViewResolver::list_overlaid_plans(ViewKind kind, InodeNumber directory) {
+  Plans plans;
+  if (kind == ViewKind::kCurrent) return plans;
+  if (kind != ViewKind::kBeforePlan) plans.push_back(monitor_->get_plan());
+  if (kind == ViewKind::kPlanned) return plans;
+  for (const std::shared_ptr<Plan>& plan : monitor_->get_replaced_plans()) {
+    if (!plan->is_unpublished(directory)) break;
+    plans.push_back(plan);
+  }
+  return plans;
+}
+
+std::shared_ptr<const PriorValues> ViewResolver::read_values(const Plans& plans, ViewKind kind,
+                                                             const store::ObjectId& object, InodeNumber inode,
+                                                             uint64_t index) {
+  if (plans.empty()) return nullptr;
+  const std::tuple cache_key{kind == ViewKind::kPlanned, object.name, plans.back()->get_job().get_number(),
+                             plans.front()->get_job().get_number()};
   if (auto cached = prior_values_.find_value(cache_key)) return std::move(*cached);
   std::shared_ptr<PriorValues> values;
   size_t heap_bytes = 0;
-  monitor_->get_plan()->read_changes(inode, index, [&](planner::ObjectChange& change) {
-    if (change.object != object) return;
-    if (!values) values = std::make_shared<PriorValues>();
-    heap_bytes += kMapNodeBytes + add_prior_values(change, kind, *values);
-  });
+  for (const std::shared_ptr<Plan>& plan : plans) {
+    plan->read_changes(inode, index, [&](planner::ObjectChange& change) {
+      if (change.object != object) return;
+      if (!values) values = std::make_shared<PriorValues>();
+      heap_bytes += kMapNodeBytes + add_prior_values(change, kind, *values);
+    });
+  }
   prior_values_.insert_value(cache_key, values, heap_bytes);
   return values;
 }
@@ -94,9 +125,9 @@ store::ObjectId ViewResolver::get_object(InodeNumber directory, cephfs::Frag fra
 }
 
 std::optional<cephfs::FragTree> ViewResolver::find_overwritten_frag_tree(
-    InodeNumber directory, const publish::DentryPosition& position) {
-  const auto values = find_prior_values(ViewKind::kPrior, get_object(position.directory, position.frag),
-                                        position.directory, position.frag.value);
+    const std::shared_ptr<Plan>& plan, InodeNumber directory, const publish::DentryPosition& position) {
+  const auto values = read_values({plan}, ViewKind::kPrior, get_object(position.directory, position.frag),
+                                  position.directory, position.frag.value);
   if (!values) return std::nullopt;
   const auto found = values->omap.find(position.omap_key);
   cephfs::Dentry prior;
@@ -110,19 +141,20 @@ std::optional<cephfs::FragTree> ViewResolver::find_overwritten_frag_tree(
 
 // The repaired fragtree is in the parent's dirfrag, which is written early if the mount writes to a healthy
 // parent, or if the parent is published for the sake of another subtree.
-cephfs::FragTree ViewResolver::get_prior_frag_tree(const Node& directory) {
+std::optional<cephfs::FragTree> ViewResolver::find_prior_frag_tree(const std::shared_ptr<Plan>& plan,
+                                                                   const Node& directory) {
   const Node* parent = directory.parent.get();
-  if (parent == nullptr) return directory.directory->frag_tree;
+  if (parent == nullptr) return std::nullopt;
   const View parent_view = get_view(*parent);
   std::optional<cephfs::FragTree> prior = find_overwritten_frag_tree(
-      directory.inode,
+      plan, directory.inode,
       {parent->inode, parent_view.find_frag(directory.name), cephfs::format_dentry_key(directory.name)});
-  const std::shared_ptr<Plan> plan = monitor_->get_plan();
-  if (!prior && parent_view.kind != ViewKind::kPrior && plan->find_directory(parent->inode)) {
-    if (const auto source = plan->find_move_source(directory.inode))
-      prior = find_overwritten_frag_tree(directory.inode, *source);
-  }
-  return prior.value_or(directory.directory->frag_tree);
+  if (prior || !plan->find_directory(parent->inode)) return prior;
+  const bool is_parent_old =
+      parent_view.kind != ViewKind::kPlanned &&
+      std::ranges::count(list_overlaid_plans(parent_view.kind, parent->inode), plan) > 0;
+  const auto source = is_parent_old ? std::nullopt : plan->find_move_source(directory.inode);
+  return source ? find_overwritten_frag_tree(plan, directory.inode, *source) : std::nullopt;
 }
 
 }  // namespace nsrebuild::mount

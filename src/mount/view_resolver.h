@@ -12,7 +12,7 @@
 namespace nsrebuild::mount {
 
 enum class ViewKind : uint8_t {
-  kBeforePlan,  // The stored objects. They do not change until a plan is committed.
+  kBeforePlan,  // The stored objects, overlaid with the prior values of replaced plans: see replaced_plans.h.
   kPrior,       // The stored objects overlaid with the plan's prior values, until its view is switched.
   kCurrent,     // The stored objects, which only a read-write mount changes.
   kPlanned,     // Like kPrior, but with the planned values: the repaired view before it is published.
@@ -63,18 +63,32 @@ class ViewResolver {
   engine::Runtime& get_runtime() const {
     return monitor_ != nullptr ? monitor_->get_runtime() : engine::get_system_runtime();
   }
+  // Whether a view of `kind` is the stored objects alone, for every directory.
+  bool is_stored_view(ViewKind kind) const {
+    return kind == ViewKind::kCurrent ||
+           (kind == ViewKind::kBeforePlan && monitor_->get_replaced_plans().empty());
+  }
   bool has_plan() { return monitor_ != nullptr && monitor_->get_plan() != nullptr; }
 
  private:
-  // Returns the fragtree in the dentry of `directory` at `position`, if the plan changes or removes it.
-  std::optional<cephfs::FragTree> find_overwritten_frag_tree(InodeNumber directory,
+  // The plans whose values a view of `kind` overlays on `directory`, newest first.
+  Plans list_overlaid_plans(ViewKind kind, InodeNumber directory);
+  std::shared_ptr<const PriorValues> read_values(const Plans& plans, ViewKind kind,
+                                                 const store::ObjectId& object, InodeNumber inode,
+                                                 uint64_t index);
+  // Returns the fragtree in the dentry of `directory` at `position`, if `plan` changes or removes it.
+  std::optional<cephfs::FragTree> find_overwritten_frag_tree(const std::shared_ptr<Plan>& plan,
+                                                             InodeNumber directory,
                                                              const publish::DentryPosition& position);
-  cephfs::FragTree get_prior_frag_tree(const Node& directory);
+  std::optional<cephfs::FragTree> find_prior_frag_tree(const std::shared_ptr<Plan>& plan,
+                                                       const Node& directory);
 
   JobMonitor* monitor_;
   store::PoolId metadata_pool_;
   ViewKind unpublished_kind_;
-  BoundedCache<std::pair<ViewKind, std::string>, std::shared_ptr<const PriorValues>> prior_values_{128 << 20};
+  // By side, object name, and the numbers of the oldest and the newest job.
+  BoundedCache<std::tuple<bool, std::string, uint64_t, uint64_t>, std::shared_ptr<const PriorValues>>
+      prior_values_{128 << 20};
 };
 
 }  // namespace nsrebuild::mount

@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "cephfs/backtrace.h"
+#include "job/own_writes.h"
 #include "mount/errno_error.h"
 #include "publish/object_claim.h"
+#include "scan/pool_comparison.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::mount {
@@ -18,6 +20,10 @@ constexpr char kReservedInodeCountKey[] = "reserved_inode_count";
 constexpr uint64_t kInodeReservationSize = 1024;
 
 std::string format_slot_key(size_t slot) { return fmt::format("{}{}", kSlotPrefix, slot); }
+
+std::string format_modified_key(InodeNumber directory) {
+  return fmt::format("{}{:x}", kModifiedPrefix, directory);
+}
 
 std::string encode_record(const TransactionRecord& record) {
   return serialize(kLogFormatVersion) + serialize(record);
@@ -35,6 +41,24 @@ void for_each_logged_transaction(
         }
         consume(key, deserialize<TransactionRecord>(value));
       });
+}
+
+void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object) {
+  const std::string reason =
+      scan::describe_change(job.get_backend().cluster, {object}) + " since the scan began";
+  job.get_control_object().update_control([&](job::Control& control) {
+    if (control.outside_write.empty() && control.phase <= job::Phase::kReopening)
+      control.outside_write = reason;
+  });
+}
+
+// No other transaction has the directories of a logged one, so a conflict is the write of another program. It
+// may have kept the object's mtime, by which other such writes are found.
+bool apply_logged_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record) {
+  return apply_transaction(writer, record, [&](const store::ObjectId& object) {
+    writer.check_precondition();
+    record_outside_write(writer.get_job(), object);
+  });
 }
 
 // A mount of release 0.2.0 logged truncations from any stored size, which may be corrupt.
@@ -61,7 +85,7 @@ std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, b
         return !step.require_version && step.object.pool != job.get_location().pool;
       });
     }
-    apply_transaction(writer, record);
+    apply_logged_transaction(writer, record);
     keys.push_back(key);
   });
   return keys;
@@ -76,6 +100,12 @@ std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
                              });
   has_orphans = std::erase_if(directories, is_orphan_directory) > 0;
   return directories;
+}
+
+bool is_modified_directory(store::ObjectReader& store, const store::ObjectId& control_object,
+                           InodeNumber directory) {
+  return !store.read_object({.object = control_object, .omap_keys = {format_modified_key(directory)}})
+              .omap.empty();
 }
 
 std::vector<std::string> read_logged_backtraces(const job::RecoveryJob& job, InodeNumber inode) {
@@ -94,6 +124,9 @@ std::vector<std::string> read_logged_backtraces(const job::RecoveryJob& job, Ino
 WriteLog::WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease)
     : store_(lease.get_job().get_store()), plan_(std::move(plan)), lease_(lease) {
   const store::ObjectId control_object = lease_.make_guarded_write().object;
+  const job::RecoveryJob& job = lease_.get_job();
+  if (const auto value = job.get_engine_job().get_value(job::kScanBaselineValue))
+    baseline_ = deserialize<scan::PoolBaseline>(*value);
   write_control_keys({}, replay_write_log(lease_.get_writer()));
   const store::ReadResult result =
       store_.read_object({.object = control_object, .omap_keys = {kReservedInodeCountKey}});
@@ -125,6 +158,21 @@ void WriteLog::claim_objects(InodeNumber inode, uint64_t index) {
     publish::claim_object(lease_, parts);
   }
   claimed_objects_.insert_value({inode, index}, true);
+}
+
+void WriteLog::detect_outside_write(const store::ObjectId& object, const store::ReadResult& result) {
+  if (!baseline_ || !result.exists || job::has_own_mtime(result.mtime_ns) ||
+      !scan::is_written_since(*baseline_, object, result)) {
+    return;
+  }
+  const std::optional<InodeNumber> base_inode = cephfs::parse_base_inode_object_name(object.name);
+  const cephfs::ObjectId id =
+      base_inode ? cephfs::ObjectId{*base_inode} : cephfs::parse_object_name(object.name).value();
+  bool is_published = false;
+  plan_->read_changes(id.inode, id.index, [&](const planner::ObjectChange& change) {
+    is_published |= change.object == object && job::has_published_mtime(change, result.mtime_ns, object.pool);
+  });
+  if (!is_published) record_outside_write(lease_.get_job(), object);
 }
 
 InodeNumber WriteLog::allocate_inode() {
@@ -187,7 +235,7 @@ bool WriteLog::finish_transaction(size_t slot, TransactionRecord record) {
       record.defers_truncation ? std::exchange(record.truncation, std::nullopt) : std::nullopt;
   bool is_applied = false;
   try {
-    is_applied = apply_transaction(lease_.get_writer(), record);
+    is_applied = apply_logged_transaction(lease_.get_writer(), record);
   } catch (const Error& error) {
     if (error.get_exit_code() != ExitCode::kRefused) throw;
     throw InterruptedWriteError(LeaseLostError(error.what()));
@@ -221,7 +269,7 @@ void WriteLog::write_control_keys(std::map<std::string, std::string> values,
 void WriteLog::log_transaction(size_t slot, const TransactionRecord& record) {
   std::map<std::string, std::string> values{{format_slot_key(slot), encode_record(record)}};
   for (const InodeNumber directory : record.modified_directories) {
-    values.emplace(fmt::format("{}{:x}", kModifiedPrefix, directory), serialize(directory));
+    values.emplace(format_modified_key(directory), serialize(directory));
   }
   std::vector<std::string> removed_keys;
   if (record.extended_inode != 0) removed_keys.push_back(format_slot_key(record.extended_inode));

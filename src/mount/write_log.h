@@ -9,6 +9,7 @@
 #include "mount/plan.h"
 #include "mount/transaction.h"
 #include "publish/mount_lease.h"
+#include "scan/pool_state.h"
 
 namespace nsrebuild::mount {
 
@@ -26,6 +27,9 @@ std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, b
 std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
                                                    const store::ObjectId& control_object, bool& has_orphans);
 
+bool is_modified_directory(store::ObjectReader& store, const store::ObjectId& control_object,
+                           InodeNumber directory);
+
 // Returns the encoded backtraces of `inode` that logged transactions write.
 std::vector<std::string> read_logged_backtraces(const job::RecoveryJob& job, InodeNumber inode);
 
@@ -40,6 +44,9 @@ class WriteLog {
   bool has_pending_transactions();
   // Takes an object `<inode>.<index>` over from the publisher.
   void claim_objects(InodeNumber inode, uint64_t index);
+  // Call it before the dirfrag or base inode `object` is written. `result` has its truncate_sequence. That
+  // write would hide an earlier one of another program, so it makes the job stale in that case.
+  void detect_outside_write(const store::ObjectId& object, const store::ReadResult& result);
   // Never returns a number twice, across mounts. Throws ENOSPC when the plan's range is exhausted.
   InodeNumber allocate_inode();
   // Requires the lock with the stripe `slot`. After an exception the transaction may still take effect.
@@ -66,6 +73,7 @@ class WriteLog {
   store::ObjectStore& store_;
   std::shared_ptr<Plan> plan_;
   publish::MountLease& lease_;
+  std::optional<scan::PoolBaseline> baseline_;
   std::atomic<bool> has_recorded_writes_ = false;
   BoundedCache<std::pair<InodeNumber, uint64_t>, bool> claimed_objects_{8 << 20};
 

@@ -70,7 +70,11 @@ std::vector<bool> CommitTable::are_published(std::span<const planner::PlannedDir
   const job::Control control = job::ControlObject(*store_, location_).read_control();
   std::vector<bool> results(directories.size(),
                             control.phase > job::Phase::kPublishing && control.phase < job::Phase::kUndoing);
-  if (control.phase != job::Phase::kPublishing) return results;
+  // A job that is retired after its reopening began has written every directory.
+  if (control.has_partial_publication && control.has_complete_tree) results.assign(results.size(), true);
+  const bool has_kept_commits =
+      control.has_partial_publication && !control.has_complete_tree && !control.commit_bands.empty();
+  if (control.phase != job::Phase::kPublishing && !has_kept_commits) return results;
 
   std::vector<store::ReadRequest> requests;
   for (const planner::PlannedDirectory& directory : directories) {

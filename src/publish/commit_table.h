@@ -34,6 +34,7 @@ class CommitTable {
   // Reads the current state: at most two round trips. True is final, unless `undo` starts, which makes every
   // directory unpublished at once. While it is false, any of the directory's planned objects, and any part of
   // one, may hold either its prior or its planned contents.
+  // The commits of a retired job count if its writes have stayed.
   bool is_published(const planner::PlannedDirectory& directory) const;
   std::vector<bool> are_published(std::span<const planner::PlannedDirectory> directories) const;
 

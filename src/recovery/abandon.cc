@@ -141,7 +141,10 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
   const bool holds_evidence = control.has_client_writes || (may_write && keep_reason) ||
                               count_unfinished_moves(coordinator, job, attempt) > 0;
   control_object.update_control([&](job::Control& current) {
-    if (current.phase == Phase::kAbandoned) current.holds_evidence = holds_evidence;
+    if (current.phase == Phase::kAbandoned) {
+      current.holds_evidence = holds_evidence;
+      current.has_partial_publication = keep_reason && is_readable;
+    }
     current.phase = Phase::kRetired;
   });
 }

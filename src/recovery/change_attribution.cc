@@ -5,6 +5,7 @@
 #include "engine/groups.h"
 #include "job/interlock_keys.h"
 #include "job/own_writes.h"
+#include "mount/write_log.h"
 #include "publish/object_stage.h"
 #include "scan/object_visitor.h"
 
@@ -22,8 +23,20 @@ struct AttributionParameters {
   store::PoolId metadata_pool = -1;
   bool has_client_writes = false;
   std::vector<store::ObjectId> session_maps;
-  NSREBUILD_FIELDS(input_dataset, output_dataset, metadata_pool, has_client_writes, session_maps)
+  std::optional<store::ObjectId>
+      settled_control_object;  // Set once the mount's writes may have been settled.
+  NSREBUILD_FIELDS(input_dataset, output_dataset, metadata_pool, has_client_writes, session_maps,
+                   settled_control_object)
 };
+
+// The settlement removes a dirfrag that it has split, unless that is the root frag.
+bool may_be_split_fragment(store::ObjectReader& store, const AttributionParameters& parameters,
+                           const ChangedObject& changed) {
+  const std::optional<cephfs::ObjectId> id = cephfs::parse_object_name(changed.object.name);
+  return parameters.settled_control_object && changed.kind == scan::ChangeKind::kRemoved &&
+         changed.object.pool == parameters.metadata_pool && id && id->index != 0 &&
+         mount::is_modified_directory(store, *parameters.settled_control_object, id->inode);
+}
 
 // `planned` has the changes under the key of `changed`.
 bool is_own_change(const AttributionParameters& parameters, const ChangedObject& changed,
@@ -59,7 +72,8 @@ void attribute_changes(engine::TaskContext& context) {
       object_changes.read_group(key, add_change);
       system_changes.read_group(key, add_change);
       changed_objects.read_group(key, [&](const ChangedObject& changed) {
-        if (!is_own_change(parameters, changed, planned))
+        if (!is_own_change(parameters, changed, planned) &&
+            !may_be_split_fragment(context.get_store(), parameters, changed))
           context.get_output(parameters.output_dataset).append_record(key, changed);
       });
     }
@@ -72,10 +86,12 @@ void register_attribution_task(engine::TaskRegistry& registry) { registry[kFunct
 
 std::optional<ChangedObject> find_outside_change(engine::StageRunner& runner, const job::RecoveryJob& job,
                                                  const std::string& dataset, const std::string& phase) {
-  const AttributionParameters parameters{dataset, kFunction + dataset.substr(dataset.find('.')),
-                                         job.get_parameters().settings.metadata_pool,
-                                         job.get_control_object().read_control().has_client_writes,
-                                         job::list_session_maps(job.get_parameters().settings)};
+  const job::Control control = job.get_control_object().read_control();
+  AttributionParameters parameters{dataset, kFunction + dataset.substr(dataset.find('.')),
+                                   job.get_parameters().settings.metadata_pool, control.has_client_writes,
+                                   job::list_session_maps(job.get_parameters().settings)};
+  if (control.has_client_writes && control.phase >= job::Phase::kReopening)
+    parameters.settled_control_object = job.get_control_object().get_object_id();
   runner.run_stage({.name = parameters.output_dataset,
                     .function = kFunction,
                     .phase = phase,

@@ -41,6 +41,12 @@ const BaselinePoint* find_current_point(const job::RecoveryJob& job) {
   return has_ended ? &kRepairEnd : &kScanStart;
 }
 
+std::optional<std::string> read_mount_finding(const job::RecoveryJob& job) {
+  job::Control control = job.get_control_object().read_control();
+  if (control.outside_write.empty() || control.phase > job::Phase::kRepaired) return std::nullopt;
+  return std::move(control.outside_write);
+}
+
 scan::PoolStates query_pool_states(const job::RecoveryJob& job, bool omits_data_pools = false) {
   const merge::Settings& settings = job.get_parameters().settings;
   scan::PoolStates states{{settings.metadata_pool, {}}};
@@ -138,6 +144,7 @@ void record_repaired_pools(engine::Coordinator& coordinator, const job::Recovery
 void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                               bool omits_data_pools) {
   if (const auto reason = coordinator.get_value(kOutsideWriteValue)) job::throw_stale_job(job, *reason);
+  if (const auto reason = read_mount_finding(job)) job::throw_stale_job(job, *reason);
   const BaselinePoint* point = find_current_point(job);
   if (point == nullptr) return;
   const std::optional<scan::ChangedObject> change = find_change(coordinator, job, *point, omits_data_pools);
@@ -150,7 +157,8 @@ void require_no_outside_write(engine::Coordinator& coordinator, const job::Recov
 }
 
 std::optional<std::string> read_outside_write(const job::RecoveryJob& job) {
-  return job.get_engine_job().get_value(kOutsideWriteValue);
+  if (auto reason = job.get_engine_job().get_value(kOutsideWriteValue)) return reason;
+  return read_mount_finding(job);
 }
 
 std::optional<std::string> find_outside_write(const job::RecoveryJob& job,

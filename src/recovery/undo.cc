@@ -130,6 +130,8 @@ void restore_planned_objects(engine::Coordinator& coordinator, const job::Recove
   job::ControlObject(coordinator.get_store(), job.get_location()).update_control([&](job::Control& control) {
     job::require_phase(control, required_phase, required_phase);
     control.has_complete_tree = false;
+    // It discards the commits, since the job may be retired with a committed directory half restored.
+    control.commit_bands.clear();
   });
   visit_dataset(coordinator, name, planner::kObjectChangesDataset, stage);
   publish::restore_session_maps(writer, coordinator);

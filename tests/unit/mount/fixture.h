@@ -78,7 +78,7 @@ class MountTest : public testing::Test {
                                        .chain_depth = 3,
                                        .fragment_size = 30};
   lab::MemoryStore store_{{.max_omap_entries = 16}};
-  lab::MemoryCluster cluster_;
+  lab::MemoryCluster cluster_{lab::make_failed_filesystem_state(), &store_};
   job::JobSelector selector_{"cephfs"};
 };
 

@@ -42,8 +42,7 @@ class ImpossibleTransactionTest : public SmallMountTest {
     fs_.write_object({.object = job.get_control_object().get_object_id(),
                       .set_omap = {{"log/1", serialize(uint32_t{2}) + serialize(record)}}});
     FailingPoolStore store(fs_.get_store(), error_number);
-    replay_write_log(
-        {job::RecoveryJob::open({store, fs_.get_cluster()}, {"cephfs"}), [](const job::Control&) {}});
+    replay_write_log({job::RecoveryJob::open({store, cluster_}, {"cephfs"}), [](const job::Control&) {}});
   }
   TransactionRecord make_creation(InodeNumber inode) {
     const store::ObjectId root = nsrebuild::testing::get_dirfrag(kRootInode);

@@ -35,7 +35,7 @@ class RepairedTreeTest : public SmallMountTest {
 TEST_F(RepairedTreeTest, OnlyRootHasAccessWhileThePermissionsAreUnknown) {
   EXPECT_EQ(look_up_as_user(*start_mount(), "/source", "kept"), 0);  // The last job has written every repair.
   move_inode(kDataPool, file_, target_, "file");
-  fs_.start_job();
+  recovery::start_job({fs_.get_store(), cluster_}, {"cephfs"}, {});
   const std::unique_ptr<Filesystem> filesystem = start_mount();
   EXPECT_EQ(look_up_as_user(*filesystem, "/source", "kept"), EACCES);
   run_request(RequestKind::kPlan);
@@ -76,7 +76,7 @@ TEST_F(RepairedTreeTest, NothingIsCreatedInARemovedDirectory) {
 }
 
 TEST_F(RepairedTreeTest, AnOldViewRefusesAFileThatWasTruncatedAfterItsDentryWasStored) {
-  fs_.start_job();
+  recovery::start_job({fs_.get_store(), cluster_}, {"cephfs"}, {});
   fs_.get_store().set_truncate_sequence(nsrebuild::testing::get_data_object(file_), 2);
   const std::unique_ptr<Filesystem> filesystem = start_mount();
   EXPECT_EQ(get_errno([&] { filesystem->open_file(resolve_path(*filesystem, "/source/file"), false); }),

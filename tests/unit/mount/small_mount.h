@@ -9,14 +9,14 @@ namespace nsrebuild::mount::test {
 class SmallMountTest : public ::testing::Test {
  protected:
   std::unique_ptr<Filesystem> start_mount(store::ObjectStore& store, bool is_writable) {
-    return std::make_unique<Filesystem>(job::Backend{store, fs_.get_cluster()}, job::JobSelector{"cephfs"},
-                                        fs_.get_cluster().get_filesystem("cephfs"), is_writable);
+    return std::make_unique<Filesystem>(job::Backend{store, cluster_}, job::JobSelector{"cephfs"},
+                                        cluster_.get_filesystem("cephfs"), is_writable);
   }
   std::unique_ptr<Filesystem> start_mount(bool is_writable = false) {
     return start_mount(fs_.get_store(), is_writable);
   }
   job::RecoveryJob run_request(recovery::RequestKind kind, std::string subtree_path = {}) {
-    job::RecoveryJob job = recovery::start_job({fs_.get_store(), fs_.get_cluster()}, {"cephfs"}, {});
+    job::RecoveryJob job = recovery::start_job({fs_.get_store(), cluster_}, {"cephfs"}, {});
     recovery::run_request(job, {kind, std::move(subtree_path)}, {});
     return job;
   }
@@ -26,6 +26,8 @@ class SmallMountTest : public ::testing::Test {
   }
 
   nsrebuild::testing::SmallFilesystem fs_;
+  // Unlike that of fs_, it reports the versions of the PGs.
+  lab::MemoryCluster cluster_{fs_.get_cluster().get_state(), &fs_.get_store()};
 };
 
 }  // namespace nsrebuild::mount::test

@@ -70,7 +70,7 @@ TEST_F(ViewSwitchTest, EachFileHasOneNameAfterAnyWriteOfThePublisher) {
     states.push_back(fs_.get_store());
   };
   for (const char* path : {"/b", "/"}) {
-    recovery::run_request(job::RecoveryJob::open({store, fs_.get_cluster()}, {"cephfs"}),
+    recovery::run_request(job::RecoveryJob::open({store, cluster_}, {"cephfs"}),
                           {RequestKind::kPublishSubtree, path}, {});
   }
   std::set<std::set<std::string>> views;

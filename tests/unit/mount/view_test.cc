@@ -58,6 +58,7 @@ TEST_F(ViewTest, NoListingIsMixedAfterAnyWriteOfThePublisher) {
   for (lab::MemoryStore& state : states) {
     ASSERT_THAT(find_mixed_listings(list_tree(*start_mount(state)), old, repaired), testing::IsEmpty());
     // A mount that cannot find the job sees the in-place writes, which shows that the check can fail.
+    job::StatePointer({state, cluster_}, parameters_.metadata_pool).remove_object();
     Filesystem unprotected({state, cluster_}, {"cephfs", "another-pool"}, cluster_.get_filesystem("cephfs"),
                            false);
     unprotected_mixed_count += find_mixed_listings(list_tree(unprotected), old, repaired).size();
