@@ -255,6 +255,27 @@ TEST_F(ReplacementTest, InterlockIsSetWheneverTheFilesystemIsPartlyWritten) {
   check_each_crash(repair_and_undo, check);
 }
 
+TEST_F(ReplacementTest, HalfPublishedJobIsReplacedWithoutLossWhicheverKeyIsCorrupt) {
+  interrupt_moves();
+  store::ObjectId job_object;
+  run_command([&](const job::Backend& backend) {
+    job_object = {kStatePool, job::RecoveryJob::open(backend, selector_).get_location().rados_namespace,
+                  "job"};
+  });
+  const State interrupted = save_state();
+  const auto keys = interrupted.store.dump_pool(kStatePool).at(job_object).omap;
+  EXPECT_TRUE(keys.contains("control") && keys.contains("value.plan") &&
+              keys.contains("log.0000000000000000"));
+  for (auto [key, value] : keys) {
+    if (key == "version" || key == "parameters") continue;
+    SCOPED_TRACE(key);
+    restore_state(interrupted);
+    value.back() ^= 1;
+    store_.write_object({.object = job_object, .set_omap = {{key, value}}});
+    restart_and_compare();
+  }
+}
+
 TEST_F(ReplacementTest, LaterChangesToMovedInodesStay) {
   make_plan();
   run_request(RequestKind::kPublishSubtree, "/");
