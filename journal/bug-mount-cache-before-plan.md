@@ -9,6 +9,7 @@
 **Other attempts.** With a fixed second, simulated mounts on a network with 300 ms of latency cached nothing, and some
 took over two hours. The poll of the job had the same defect: it counted from its start, so a slow one was repeated by
 every call.
+A fixed second from its end still failed one seed, so its result now lasts four times its duration, up to 30 s.
 
 **Cost.** A traversal before the plan rereads what is older than that.
 

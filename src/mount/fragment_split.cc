@@ -39,10 +39,10 @@ class FragmentWriter {
   }
 
   void flush_entries() {
-    const store::WriteRequest request{.clear_omap = std::exchange(is_first_write_, false),
-                                      .omap_header = cephfs::encode_fnode(fnode_),
-                                      .set_omap = std::exchange(entries_, {}),
-                                      .ignores_full_flag = true};
+    store::WriteRequest request{.clear_omap = std::exchange(is_first_write_, false),
+                                .omap_header = cephfs::encode_fnode(fnode_),
+                                .set_omap = std::exchange(entries_, {}),
+                                .ignores_full_flag = true};
     writer_.update_objects({{object_}}, [&](size_t /*index*/, const store::ReadResult&) { return request; });
     buffered_bytes_ = 0;
   }

@@ -8,8 +8,7 @@
 namespace nsrebuild::mount {
 namespace {
 
-// The result of a longer poll is outdated, for example because the process was paused.
-constexpr std::chrono::seconds kMaxPollDuration{3};
+constexpr std::chrono::seconds kMaxPollLifetime{30};
 
 }  // namespace
 
@@ -42,8 +41,7 @@ JobMonitor::JobMonitor(const job::Backend& backend, job::JobSelector selector,
 
 std::shared_ptr<Plan> JobMonitor::get_plan() {
   std::unique_lock lock(mutex_);
-  const bool is_expired =
-      close_reason_.empty() && backend_.runtime.get_monotonic_time() - polled_at_ > kCacheTimeout;
+  const bool is_expired = close_reason_.empty() && backend_.runtime.get_monotonic_time() > poll_expires_at_;
   lock.unlock();
   if (is_expired) poll_job();
   return get_cached_plan();
@@ -61,10 +59,12 @@ void JobMonitor::poll_job() {
   if (!filesystem.up_ranks.empty() || filesystem.last_failure_id != filesystem_.last_failure_id) {
     close_mount("an MDS has started");
   }
-  // A poll that takes longer than kCacheTimeout must not make every call repeat it.
+  // On a slow cluster, the calls must not spend most of their time on polls.
   const engine::Duration ended_at = backend_.runtime.get_monotonic_time();
+  const auto lifetime =
+      std::clamp<engine::Duration>(4 * (ended_at - started_at), kCacheTimeout, kMaxPollLifetime);
   const std::lock_guard lock(mutex_);
-  polled_at_ = std::max(polled_at_, std::min(ended_at, started_at + kMaxPollDuration));
+  poll_expires_at_ = ended_at + lifetime;
 }
 
 void JobMonitor::close_mount(const std::string& reason) {

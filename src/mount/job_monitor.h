@@ -18,8 +18,8 @@ class JobMonitor {
   // Does not use the plan of a job that has already ended, or on whose objects an MDS has run.
   JobMonitor(const job::Backend& backend, job::JobSelector selector, store::FilesystemInfo filesystem);
 
-  // Returns null if there was no plan at the latest poll, which it repeats after kCacheTimeout. Throws ESTALE
-  // once the mount is closed.
+  // Returns null if there was no plan at the latest poll, which it repeats once that has expired. Throws
+  // ESTALE once the mount is closed.
   std::shared_ptr<Plan> get_plan();
   // Like get_plan, but the result is at least as new as the call.
   std::shared_ptr<Plan> read_plan();
@@ -68,7 +68,7 @@ class JobMonitor {
   std::optional<job::RecoveryJob> job_;
   std::optional<job::RecoveryJob> undoable_job_;  // It had written every repair when the mount started.
   std::shared_ptr<Plan> plan_;
-  engine::Duration polled_at_{};
+  engine::Duration poll_expires_at_{};
   std::string close_reason_;
   std::atomic<bool> has_client_writes_ = false;
 };

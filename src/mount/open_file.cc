@@ -172,7 +172,7 @@ void OpenFile::flush_locked() {
 cephfs::Inode OpenFile::prepare_objects() {
   untruncated_snapshot_ = nullptr;
   set_entry(writer_.prepare_data_write(entry_.node), false);
-  const cephfs::Inode stored = entry_.store.inode;
+  cephfs::Inode stored = entry_.store.inode;
   const bool is_inline = stored.inline_version != cephfs::kNoInlineData;
   if (!is_inline && stored.truncate_from == 0) return stored;
   discard_hidden_data(writer_.get_filesystem_writer(), stored, stored.size);
