@@ -24,3 +24,9 @@ journal, an empty file in the default RADOS namespace still follows foreign data
 **Regression.** A tester, a model, changed the RADOS namespace of an empty file in a lost journal, and its data then had no
 path. Such a file now follows its data and belongs to root, which keeps the bytes reachable and exposes no later write: see
 `test_own_data_beyond_size.py`.
+
+**Open.** The same tester showed that the ctime is too late a bound. If a stock journal reset discards a file's growth, and a
+`chmod` follows in later service, the file keeps the size that the MDS serves, and its own appended bytes are
+`data-unreferenced`. 0.2.0 grew it. The rule stays, since without it an undamaged file gets another user's data. The untried
+fix is to add the mtime to the evidence, and use the ctime only if a client has set the times.
+`test_append_is_restored_after_service_on_a_reset_journal[chmod]` is expected to fail.
