@@ -58,8 +58,12 @@ class FragmentWriter {
 
 }  // namespace
 
+uint64_t query_max_entry_count(store::Cluster& cluster) {
+  return std::clamp<uint64_t>(cluster.query_fragment_size_limit() / 2, 1, merge::kMaxEntriesPerFragment);
+}
+
 cephfs::FragTree copy_oversized_fragments(const job::FilesystemWriter& writer,
-                                          const cephfs::InodeStore& directory) {
+                                          const cephfs::InodeStore& directory, uint64_t max_entry_count) {
   store::ObjectReader& store = writer.get_job().get_store();
   const cephfs::Inode& inode = directory.inode;
   const std::vector<cephfs::Frag> leaves = directory.frag_tree.get_leaves();
@@ -73,10 +77,9 @@ cephfs::FragTree copy_oversized_fragments(const job::FilesystemWriter& writer,
   for (size_t index = 0; index < leaves.size(); ++index) {
     const cephfs::Fnode fnode = cephfs::decode_fnode(results[index].omap_header);
     const int64_t entry_count = fnode.fragstat.file_count + fnode.fragstat.subdirectory_count;
-    if (entry_count <= static_cast<int64_t>(merge::kMaxEntriesPerFragment)) continue;
-    const auto split_bits =
-        std::min<uint32_t>(std::bit_width(2 * entry_count / merge::kMaxEntriesPerFragment),
-                           cephfs::kFragHashBits - leaves[index].get_bits());
+    if (entry_count <= static_cast<int64_t>(max_entry_count)) continue;
+    const auto split_bits = std::min<uint32_t>(std::bit_width(2 * entry_count / max_entry_count),
+                                               cephfs::kFragHashBits - leaves[index].get_bits());
     if (split_bits == 0) continue;
     frag_tree.splits[leaves[index]] = static_cast<int32_t>(split_bits);
     std::map<cephfs::Frag, FragmentWriter> children;

@@ -60,11 +60,11 @@ class Settlement {
   const std::set<InodeNumber>& get_stray_directories() const { return stray_directories_; }
 
   // An MDS does not split a base inode.
-  void split_fragments(InodeNumber inode) {
+  void split_fragments(InodeNumber inode, uint64_t max_entry_count) {
     if (cephfs::is_base_inode(inode) || cephfs::is_stray_directory(inode)) return;
     const NodePtr node = locate_directory(inode);
     cephfs::InodeStore directory = *node->directory;
-    directory.frag_tree = copy_oversized_fragments(writer_, directory);
+    directory.frag_tree = copy_oversized_fragments(writer_, directory, max_entry_count);
     if (directory.frag_tree != node->directory->frag_tree) {
       Transaction transaction = start_transaction();
       transaction
@@ -192,7 +192,8 @@ void settle_mount_writes(const job::FilesystemWriter& writer, const store::Files
   for (uint32_t index = 0; has_orphans && index < kOrphanDirectoryCount; ++index) {
     preparation.move_orphans(get_orphan_directory_object(location, kFirstOrphanDirectory + index));
   }
-  for (const InodeNumber directory : directories) preparation.split_fragments(directory);
+  const uint64_t max_entry_count = query_max_entry_count(writer.get_job().get_backend().cluster);
+  for (const InodeNumber directory : directories) preparation.split_fragments(directory, max_entry_count);
   Settlement settlement(writer, filesystem);
   for (const InodeNumber stray : preparation.get_stray_directories()) settlement.queue_directory(stray);
   for (const InodeNumber directory : directories) settlement.queue_directory(directory);

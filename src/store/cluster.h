@@ -153,6 +153,9 @@ class Cluster {
   virtual bool has_pool(const std::string& name) { return find_pool(name).has_value(); }
   // nullopt if the monitors have no statistics for the pool, as when no ceph-mgr has run.
   virtual std::optional<PoolUsage> get_pool_usage(PoolId pool) = 0;
+  // mds_bal_fragment_size_max: the lowest value in this process's configuration and in that which the
+  // monitors store for MDS daemons.
+  virtual uint64_t query_fragment_size_limit() { return UINT64_MAX; }
   // The removed snapshots come from the OSD maps that the monitors still keep.
   virtual PoolSnapshotInfo query_pool_snapshots(PoolId pool) = 0;
   // Creates a replicated pool with the size, min_size and CRUSH rule of `model`, tagged with

@@ -1,5 +1,6 @@
 #include "store/rados_cluster.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -195,6 +196,22 @@ class RadosCluster : public Cluster {
   // If its own OSD map lacks the pool, librados only asks a monitor for the number of the latest map.
   bool has_pool(const std::string& name) override {
     return clients_->get_first_client().get_rados().pool_lookup(name.c_str()) >= 0;
+  }
+
+  uint64_t query_fragment_size_limit() override {
+    constexpr char kOption[] = "mds_bal_fragment_size_max";
+    std::array<std::string, 2> values;
+    clients_->get_first_client().get_rados().conf_get(kOption, values[0]);
+    try {
+      values[1] = run_command({{"prefix", "config get"}, {"who", "mds"}, {"key", kOption}});
+    } catch (const StoreError& error) {
+      if (error.get_error_number() == ETIMEDOUT) throw;
+    }
+    uint64_t limit = UINT64_MAX;
+    for (const std::string& text : values) {
+      if (uint64_t value = 0; absl::SimpleAtoi(text, &value) && value > 0) limit = std::min(limit, value);
+    }
+    return limit;
   }
 
   std::optional<PoolUsage> get_pool_usage(PoolId pool) override {

@@ -170,14 +170,13 @@ def check_atomic_views(record):
                 yield f"neither view: {observation.event}"
 
 
-def find_early_directories(views, round_index):
-    """Maps each directory that may precede those below it to the start of the first such command."""
-    start_times = {}
-    for command in reversed(views.record.select_events("command_start", round=round_index)):
-        if "--subtree" in command["arguments"]:
-            directories = views.list_switched_directories(command["arguments"][-1])
-            start_times.update(dict.fromkeys(directories, command["end"]))
-    return start_times
+def list_subtree_requests(views, round_index):
+    """Returns the start, the path and the switched directories of each `publish --subtree`."""
+    return [
+        (command["end"], command["arguments"][-1], views.list_switched_directories(command["arguments"][-1]))
+        for command in views.record.select_events("command_start", round=round_index)
+        if "--subtree" in command["arguments"]
+    ]
 
 
 def check_publication_order(record):
@@ -198,17 +197,19 @@ def check_publication_order(record):
                 publications.setdefault((observation.directory, observation.view), observation.event)
                 if observation.event["end"] < publish_time:
                     yield f"repaired before `publish`: {observation.event}"
-        early_directories = find_early_directories(views, round_index)
+        requests = list_subtree_requests(views, round_index)
         for observation in observations:
             if observation.view != "old" or observation.event["end"] > undo_time:
                 continue
             ancestors = views.repaired.list_ancestors(observation.directory)
             successors = [observation.directory, *views.move_ends.get(observation.directory, ())]
-            successors += [
-                inode
-                for inode in ancestors
-                if early_directories.get(inode, math.inf) > observation.event["end"]
+            path = views.repaired.paths[observation.directory]
+            early_sets = [
+                switched
+                for start, subtree, switched in requests
+                if start <= observation.event["end"] and not is_within(path, subtree)
             ]
+            successors += [inode for inode in ancestors if not any(inode in early for early in early_sets)]
             for key in [
                 *itertools.product(successors, ["repaired"]),
                 *itertools.product(ancestors, ["subtree"]),

@@ -295,6 +295,18 @@ def keep_old_view_after_early_parent_and_full_publication(record):
 
 
 @detected_by(client_checks.check_publication_order)
+def switch_a_subtree_without_a_directory_in_it(record):
+    call = find_call(record, "old", excluded_directory=ROOT_INODE)
+    event = {"round": record.events[-1]["round"] + 1}
+    root_write = {"operation": "create_file", "is_accepted": True, "directory": ROOT_INODE}
+    record.events += [
+        {**event, "kind": "command_start", "end": 1, "arguments": ["publish", "--subtree", "/"]},
+        {**call, **event, **root_write, "start": 2, "end": 3},
+        {**call, **event, "start": 4, "end": 5},
+    ]
+
+
+@detected_by(client_checks.check_publication_order)
 def switch_one_end_of_a_move(record):
     views = client_checks.Views(record)
     ends = views.move_ends
