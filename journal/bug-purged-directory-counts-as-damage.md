@@ -15,4 +15,4 @@ really be lost. Revoking the name later: weaker claims and the cycle check would
 
 **Cost.** One more stage, if the journals are complete and such a name exists.
 
-**Tests.** `DeletedDirectoryTest`, `RemovedFileTest`, and `test_purged_directory.py`.
+**Tests.** `DeletedDirectoryTest`, `RemovedFileTest`, and `test_removed_names.py`.

@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "merge/attributes.h"
 #include "merge/location.h"
 
 namespace nsrebuild::merge {
@@ -75,6 +76,11 @@ void drop_rolled_back_claims(const InodeEvidence& evidence, std::vector<Claim>& 
 RenameChain follow_peer_renames(const InodeEvidence& evidence, const std::vector<Claim>& claims,
                                 const Claim& winner, const Settings& settings) {
   RenameChain chain{winner};
+  // A file whose backtrace the MDS had written, and that has no object, was purged after the rename.
+  const InodeSummary* summary = choose_attributes(evidence).summary;
+  if (summary != nullptr && !summary->directory && evidence.backtraces.empty() &&
+      evidence.data_objects.empty() && !evidence.has_pending_backtrace)
+    return chain;
   Claim& location = chain.destination;
   for (const PeerRename& rename : list_lost_renames(evidence, settings, false)) {
     const Claim destination{rename.parent, rename.name, winner.version + 1, Source::kJournal, rename.rank};

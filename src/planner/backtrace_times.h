@@ -9,7 +9,8 @@
 
 namespace nsrebuild::planner {
 
-// Sets Contender::is_outdated. A backtrace is at most as new as the mtime of its object.
+// A backtrace is at most as new as the mtime of its object. With complete journals, this sets
+// Contender::is_outdated. Against a peer's rename, it raises NameContest::stored_mtime to that mtime.
 void mark_outdated_backtraces(std::span<merge::NameContest* const> contests, const merge::Settings& settings,
                               store::ObjectReader& reader);
 

@@ -56,8 +56,7 @@ void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor
 
 bool starts_inaccessible_subtree(const merge::FindingGroup& findings, std::span<const Ancestor> chain) {
   if (!findings.record.path.empty()) {
-    return !has_finding(findings, Finding::kDeleted) && !has_finding(findings, Finding::kLeaked) &&
-           !has_finding(findings, Finding::kLostFoundCreated);
+    return !has_finding(findings, Finding::kDeleted) && !has_finding(findings, Finding::kLostFoundCreated);
   }
   if (!has_finding(findings, Finding::kAttributesLost) || has_finding(findings, Finding::kOwnerInferred))
     return false;

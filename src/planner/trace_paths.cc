@@ -49,6 +49,19 @@ struct MovedInode {
   std::vector<merge::AuditRecord> records;
 };
 
+// The buckets of a replaced job, and their parents, count entries that this job puts into its own buckets.
+// `chain` ends with the root.
+bool is_lost_found_structure(Chain chain) {
+  constexpr size_t kBucketDepth = 3;
+  const size_t depth = chain.size() - 1;
+  if (depth == 0 || depth > kBucketDepth ||
+      chain.front().row->ownership.value_or(merge::Ownership{}).uid != 0)
+    return false;
+  const std::string& top_name = chain[depth - 1].row->link.name;
+  return (top_name == "lost+found" || top_name.starts_with("lost+found.")) &&
+         (depth == 1 || audit::parse_finding_code(chain[depth - 2].row->link.name));
+}
+
 // The effect of a directory's entry changes.
 struct EntryTotals {
   Usage usage;
@@ -156,13 +169,7 @@ class PathTracer {
     if (missing.entry_count == 0 && !missing.is_count_lost) return;
     if (chain.back().inode != cephfs::kRootInode || chain.front().row->is_deleted) return;
     const std::string path = format_path(chain, "");
-    // The buckets of a replaced job, and their parents, count entries that this job puts into its own
-    // buckets.
-    constexpr size_t kBucketDepth = 3;
-    if (path.starts_with("/lost+found") && chain.size() - 1 <= kBucketDepth &&
-        chain.front().row->ownership.value_or(merge::Ownership{}).uid == 0) {
-      return;
-    }
+    if (is_lost_found_structure(chain)) return;
     if (missing.is_count_lost) losses_.add_loss(LossKind::kUncounted, path, {1});
     if (missing.entry_count == 0) return;
     losses_.add_loss(LossKind::kMissing, path, {missing.entry_count, missing.bytes});

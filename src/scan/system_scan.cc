@@ -5,6 +5,7 @@
 
 #include "cephfs/inode_table.h"
 #include "cephfs/purge_queue.h"
+#include "scan/abandoned_journal.h"
 #include "scan/encoding_refusal.h"
 #include "scan/log_reader.h"
 #include "scan/metablob_extractor.h"
@@ -41,6 +42,10 @@ class SystemScanner {
   void scan_journal(cephfs::Rank rank) {
     const LogReader journal = open_log(rank, false);
     MetablobExtractor extractor(rank, output_);
+    if (rank != 0 && absl::c_binary_search(settings_.inactive_ranks, rank) &&
+        is_journal_abandoned(journal, open_log(0, false))) {
+      return scan_abandoned_journal(journal, extractor);
+    }
     bool is_reset = false;
     SnapTableReplay snap_table(rank == kTableServerRank ? read_snap_table() : std::nullopt);
     const merge::JournalReport report =
@@ -105,6 +110,14 @@ class SystemScanner {
  private:
   LogReader open_log(cephfs::Rank rank, bool is_purge_queue) {
     return {reader_, context_, settings_.metadata_pool, rank, is_purge_queue};
+  }
+
+  void scan_abandoned_journal(const LogReader& journal, MetablobExtractor& extractor) {
+    const merge::JournalReport report = extract_abandoned_journal(journal, extractor);
+    extractor.flush_evidence();
+    if (journal.has_loss_from(report, 0))
+      context_.get_output(merge::kIncompleteJournalsDataset).append_payload(report.rank, {});
+    write_log_report(report);
   }
 
   void track_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position) {

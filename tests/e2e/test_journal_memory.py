@@ -5,6 +5,8 @@ import random
 
 import pytest
 
+from test_large_dentries import measure_peak_memory
+
 FILE_COUNT = 16_000
 DEFAULT_LIMIT_MIB = 1024
 # Keeps every event in the journal.
@@ -30,10 +32,10 @@ def check_peak_memory(start_cluster, xattr_size):
     cluster.fail_filesystem()
     journal_size = 4 * sum(name.startswith("200.") for name in cluster.list_objects(cluster.metadata_pool))
     command = cluster.start_nsrebuild("plan")
-    _, status, usage = os.wait4(command.pid, 0)
-    print(f"journal: {journal_size} MiB; peak resident memory: {usage.ru_maxrss >> 10} MiB")
-    assert status == 0, command.log_path.read_text()
-    assert usage.ru_maxrss >> 10 <= DEFAULT_LIMIT_MIB
+    peak_mib = measure_peak_memory(command) >> 20
+    print(f"journal: {journal_size} MiB; peak resident memory: {peak_mib} MiB")
+    assert command.returncode == 0, command.log_path.read_text()
+    assert 0 < peak_mib <= DEFAULT_LIMIT_MIB
 
 
 @pytest.mark.timeout(900)

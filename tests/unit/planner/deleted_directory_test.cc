@@ -42,6 +42,15 @@ TEST_F(DeletedDirectoryTest, PurgedDirectoryHidesNoRename) {
   EXPECT_EQ(find_inode(format_lost_path("leaked", leaked, "leaked")), leaked);
 }
 
+// It may have been renamed in a journal that was reset since.
+TEST_F(DeletedDirectoryTest, LeakedFileCountsAsInaccessible) {
+  leak_file();
+  write_complete_journal();
+  recover_and_verify();
+  ASSERT_EQ(outcome.summary.finding_counts[Finding::kLeaked], 1);
+  EXPECT_EQ(outcome.summary.losses[planner::LossKind::kInaccessible].total.count, 1);
+}
+
 TEST_F(DeletedDirectoryTest, PurgedDirectoryBelowADeletedOneHidesNoRename) {
   const InodeNumber leaked = leak_file();
   purge_directory_b();

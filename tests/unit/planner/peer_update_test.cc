@@ -177,6 +177,21 @@ TEST_F(PeerUpdateTest, RenameLosesToADentryThatWasStoredAfterIt) {
   EXPECT_EQ(find_inode(format_lost_path("name-collision", file, "target")), file);
 }
 
+TEST_F(PeerUpdateTest, RenameLosesToALaterBacktraceIfTheDirfragIsLost) {
+  const InodeNumber later = fs.add_file(directory_c, "target");
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  prepare_rename("file");
+  recover_without_leader_journal();
+  EXPECT_EQ(find_inode("/c/target"), later);
+}
+
+TEST_F(PeerUpdateTest, PurgedFileIsNotPlaced) {
+  prepare_rename("file");
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  recover_without_leader_journal();
+  EXPECT_EQ(find_inode("/c/target"), 0);
+}
+
 TEST_F(PeerUpdateTest, WitnessedRenameBeforeTheDentryIsOnlyReported) {
   prepare_witnessed_rename();
   fs.edit_dentry(directory_a, "b", [](cephfs::Dentry& dentry) {

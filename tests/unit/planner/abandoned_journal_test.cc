@@ -1,0 +1,59 @@
+// Rank 1 had /a, and is not in the MDS map, as after `ceph fs reset`. Its journal makes /a/file writable for
+// all.
+#include "journal_history_fixture.h"
+
+namespace nsrebuild::testing {
+namespace {
+
+class AbandonedJournalTest : public JournalHistoryTest {
+ protected:
+  void SetUp() override {
+    JournalHistoryTest::SetUp();
+    journals[1] = {{cephfs::SubtreeMapEvent{.stamp = {2000, 0}, .subtrees = {{{directory_a}, {}}}}}};
+    cephfs::FullBit bit = make_full_bit(directory_a, "file", "file", 500);
+    bit.store.inode.mode = S_IFREG | 0666;
+    journal_change(directory_a, 500, 1).full_bits = {bit};
+  }
+
+  static cephfs::JournalEvent make_subtree_map(std::vector<cephfs::DirfragId> bounds) {
+    return {cephfs::SubtreeMapEvent{.stamp = {3000, 0}, .subtrees = {{{kRoot}, std::move(bounds)}}}};
+  }
+
+  static cephfs::JournalEvent make_client_update() {
+    return {cephfs::UpdateEvent{.metablob = {.client_requests = {{{{cephfs::kClientEntity, 4100}, 1}, 1}}}}};
+  }
+
+  uint32_t recover_permissions() {
+    recover_ranks();
+    return get_inode("/a/file").mode & ACCESSPERMS;
+  }
+};
+
+TEST_F(AbandonedJournalTest, OverrulesNothingAfterClientsHaveUsedTheTree) {
+  const InodeNumber deleted = journal_creation(directory_a, "deleted", 502, 1);
+  const InodeNumber written = journal_creation(directory_a, "written", 504, 1);
+  fs.write_object({.object = get_data_object(written), .replace_data = "data"});
+  journals[0] = {{cephfs::ResetJournalEvent{}}, make_subtree_map({}), make_client_update()};
+  EXPECT_EQ(recover_permissions(), 0640);
+  EXPECT_EQ(outcome.list_codes(deleted), Codes{});
+  EXPECT_EQ(find_inode("/a/written"), written);
+  EXPECT_EQ(outcome.summary.finding_counts[Finding::kJournalDamaged], 1);
+}
+
+TEST_F(AbandonedJournalTest, OverrulesNothingAfterRankZeroHasTrimmedItsJournal) {
+  journals[0] = {make_subtree_map({})};
+  EXPECT_EQ(recover_permissions(), 0640);
+}
+
+TEST_F(AbandonedJournalTest, AppliesIfAnMdsWasOnlyStarted) {
+  journals[0] = {{cephfs::ResetJournalEvent{}}, make_subtree_map({})};
+  EXPECT_EQ(recover_permissions(), 0666);
+}
+
+TEST_F(AbandonedJournalTest, AppliesIfItsRankWasOnlyIdleBeforeTheCrash) {
+  journals[0] = {make_subtree_map({{directory_a}}), make_client_update()};
+  EXPECT_EQ(recover_permissions(), 0666);
+}
+
+}  // namespace
+}  // namespace nsrebuild::testing
