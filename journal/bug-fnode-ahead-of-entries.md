@@ -25,6 +25,10 @@ event that recreates it.
 tests passed, and the real MDS still lost entries: it sets that flag only on the highest dirlump of an event. The sign is
 now a dirty dentry with a current version.
 
+**Wrong guess.** The ranges were thought to cover the split as they were. The real MDS raises the version by one there, with no
+event. Another rank's change takes two versions, so a range includes that one. The simulation of command sequences then
+failed, since a repair or a mount's write also adds one; the fnode must therefore have the journaled mtime too.
+
 **Also.** A journaled hard link below a purged directory is dropped, since the dirfrag that would refute it is gone
 (`StaleLinkFinder`).
 
@@ -32,3 +36,4 @@ now a dirty dentry with a current version.
 
 **Tests.** `CommittedVersionTest` for both errors, `JournaledHardLinkBelowItIsNotRestored`, and
 `test_fnode_ahead_of_entries.py`.
+`test_removed_names.py` has the split, and `test_trimming_workload.py` a random load.

@@ -75,6 +75,7 @@ enum class Finding : uint8_t {
   kInodeReused,
   kMtimeUncertain,
   kBacktraceUntrusted,
+  kEntriesUncertain,
 };
 
 enum class Severity : uint8_t {

@@ -15,19 +15,31 @@ using planner::LossKind;
 
 constexpr size_t kMaxPrintedDirectoryCount = 5;
 
+constexpr std::string_view kLostJournalNote =
+    "\nMost changes that only lost journal entries had leave no trace, so they have no finding:\n"
+    "  More entries may be missing than any count shows, and some that it shows may have been deleted.\n"
+    "  A file that a rename replaced may be back in its older version. The newer version is then at its\n"
+    "  temporary name, or in lost+found/no-backtrace.\n";
+
 struct LossDescription {
   LossKind kind;
   const char* json_key;
   std::string_view singular;
   std::string_view plural;
+  std::string_view bound;  // Precedes the count, if that is a bound.
+  uint32_t first_format_version = 2;
 };
 
 constexpr auto kDescriptions = std::to_array<LossDescription>({
     {LossKind::kLostData, "lost_data", "file has lost data", "files have lost data"},
+    {LossKind::kUncertainData, "uncertain_data", "file may have lost data", "files may have lost data", "",
+     3},
     {LossKind::kInaccessible, "inaccessible", "file becomes inaccessible to its owner",
      "files become inaccessible to their owners"},
-    {LossKind::kMissing, "missing", "entry is missing without a trace",
-     "entries are missing without a trace"},
+    {LossKind::kMissing, "missing", "entry is missing without a trace", "entries are missing without a trace",
+     "At least "},
+    {LossKind::kUncertainEntries, "uncertain_entries", "counted entry was moved or deleted, or is missing",
+     "counted entries were moved or deleted, or are missing", "", 3},
     {LossKind::kUncounted, "uncounted_directories",
      "directory has lost its entry count too, so more may be missing",
      "directories have lost their entry counts too, so more may be missing"},
@@ -45,8 +57,8 @@ std::string format_losses(const planner::PlanSummary& summary) {
     if (!summary.losses.contains(description.kind)) continue;
     const auto& [total, directories] = summary.losses.at(description.kind);
     text +=
-        fmt::format("\n{} {}{}:\n", total.count, total.count == 1 ? description.singular : description.plural,
-                    format_byte_suffix(total));
+        fmt::format("\n{}{} {}{}:\n", description.bound, total.count,
+                    total.count == 1 ? description.singular : description.plural, format_byte_suffix(total));
     uint64_t remaining_count = total.count;
     for (const auto& [path, amount] :
          std::span(directories).first(std::min(directories.size(), kMaxPrintedDirectoryCount))) {
@@ -55,6 +67,7 @@ std::string format_losses(const planner::PlanSummary& summary) {
     }
     if (remaining_count > 0) text += fmt::format("  {:>10}  elsewhere\n", remaining_count);
   }
+  if (summary.finding_counts.contains(audit::Finding::kJournalDamaged)) text += kLostJournalNote;
   return text;
 }
 
@@ -62,6 +75,7 @@ Json make_losses_json(const planner::PlanSummary& summary) {
   Json document;
   if (summary.format_version == 1) return document;
   for (const LossDescription& description : kDescriptions) {
+    if (summary.format_version < description.first_format_version) continue;
     const auto found = summary.losses.find(description.kind);
     const planner::LossSummary loss = found != summary.losses.end() ? found->second : planner::LossSummary{};
     Json directories = Json::array();

@@ -15,6 +15,16 @@ bool is_continuation(const JournalVersions& earlier, const JournalVersions& late
          (earlier.epoch == later.epoch || later.first <= earlier.last + 1);
 }
 
+// Whether the rank of `range` has written the fnode of `stored` before the end of that range. Before a split
+// it raises the version by one, with no event and no other change. Another rank's change takes two versions.
+bool is_from_range(const FragmentSummary& stored, const JournalVersions& range,
+                   const DirectoryState& directory) {
+  if (stored.fnode->version <= range.last) return true;
+  const auto journaled = directory.journal_fnodes.find(stored.frag);
+  return stored.fnode->version == range.last + 1 && journaled != directory.journal_fnodes.end() &&
+         journaled->second.fragstat.mtime == stored.fnode->fragstat.mtime;
+}
+
 }  // namespace
 
 void find_committed_versions(std::vector<JournalVersions> ranges, DirectoryState& directory) {
@@ -29,7 +39,7 @@ void find_committed_versions(std::vector<JournalVersions> ranges, DirectoryState
       range.last = std::max(range.last, ranges[index - 1].last);
     }
     const FragmentSummary* stored = find_fragment(directory, range.frag);
-    if (stored == nullptr || !stored->fnode || stored->fnode->version > range.last) continue;
+    if (stored == nullptr || !stored->fnode || !is_from_range(*stored, range, directory)) continue;
     if (range.first <= get_committed_version(directory, *stored))
       directory.committed_versions[range.frag] = range.first - 1;
   }

@@ -1,19 +1,30 @@
 #include "merge/missing_entries.h"
 
+#include <absl/algorithm/container.h>
+
 #include "merge/fragments.h"
 
 namespace nsrebuild::merge {
 namespace {
 
+using Fnode = FragmentSummary::Fnode;
+
 // A corrupt count may be negative, or larger than any directory.
-void add_deficit(MissingEntries& missing, Usage expected, const Usage& found) {
+uint64_t clamp_count(int64_t count) { return count > 0 && count <= UINT32_MAX ? count : 0; }
+
+uint64_t count_excess_entries(Usage usage, const Usage& subtrahend) {
+  usage -= subtrahend;
+  return clamp_count(usage.entry_files) + clamp_count(usage.entry_directories);
+}
+
+void add_deficit(MissingEntries& missing, Usage expected, const Usage& found, bool is_count_newer) {
+  const uint64_t entry_count = count_excess_entries(expected, found);
+  if (entry_count == 0) return;
   expected -= found;
-  const auto clamp_count = [](int64_t count) { return count > 0 && count <= UINT32_MAX ? count : 0; };
+  missing.entry_count += entry_count;
   missing.file_count += clamp_count(expected.entry_files);
-  const bool is_size_known =
-      found.entry_directories == 0 && (expected.entry_files > 0 || expected.entry_directories > 0);
-  if (is_size_known && expected.bytes > 0) missing.bytes += expected.bytes;
-  missing.entry_count += clamp_count(expected.entry_files) + clamp_count(expected.entry_directories);
+  if (found.entry_directories == 0 && expected.bytes > 0) missing.bytes += expected.bytes;
+  missing.is_count_newer |= is_count_newer;
 }
 
 // An entry that the repairs move elsewhere is not missing.
@@ -23,6 +34,21 @@ Usage count_found_entries(const FragmentSummary* stored, Usage change) {
   return stored != nullptr ? change += stored->usage : change;
 }
 
+const Fnode* find_newest_fnode(const DirectoryState& directory, cephfs::Frag leaf, const Fnode* stored) {
+  const auto journaled = directory.journal_fnodes.find(leaf);
+  const bool is_newer = journaled != directory.journal_fnodes.end() &&
+                        (stored == nullptr || journaled->second.version > stored->version);
+  return is_newer ? &journaled->second : stored;
+}
+
+// The purge of a directory removes its objects. A complete journal that links it would have the removal too.
+bool may_be_purged(const Resolution& resolution, const Settings& settings) {
+  const std::optional<Claim>& location = resolution.location;
+  return resolution.directory.fragments.empty() && resolution.inode != cephfs::kRootInode &&
+         !(location && location->source == Source::kJournal &&
+           !absl::c_linear_search(settings.incomplete_journal_ranks, location->source_object));
+}
+
 }  // namespace
 
 // A leaf is counted by its newest fnode. The leaves without one share what the inode's dirstat counts beyond
@@ -30,47 +56,69 @@ Usage count_found_entries(const FragmentSummary* stored, Usage change) {
 // can be newer than every fnode.
 MissingEntries count_missing_entries(const Resolution& resolution,
                                      const std::map<cephfs::Frag, Usage>& entry_changes,
-                                     bool has_incomplete_journal) {
+                                     uint64_t departed_count, const Settings& settings) {
+  const bool has_incomplete_journal = !settings.incomplete_journal_ranks.empty();
   const DirectoryState& directory = resolution.directory;
+  const DirectorySummary* recorded = resolution.summary ? &*resolution.summary->directory : nullptr;
+  const Usage inode_expected = recorded != nullptr ? make_usage(recorded->dirstat, recorded->rstat) : Usage{};
   MissingEntries missing;
-  Usage shared_expected = resolution.summary ? make_usage(resolution.summary->directory->dirstat,
-                                                          resolution.summary->directory->rstat)
-                                             : Usage{};
-  const Usage inode_expected = shared_expected;
+  Usage shared_expected = inode_expected;
   Usage total_found;
   std::optional<Usage> shared_found;
+  uint64_t uncounted_count = 0;
+  bool has_all_fnodes = true;
   for (const cephfs::Frag leaf : directory.frag_tree.get_leaves()) {
     const FragmentSummary* stored = find_fragment(directory, leaf);
     const auto change = entry_changes.find(leaf);
-    const Usage found = count_found_entries(stored, change != entry_changes.end() ? change->second : Usage{});
+    const Usage net_change = change != entry_changes.end() ? change->second : Usage{};
+    const Usage found = count_found_entries(stored, net_change);
+    // `found` already includes a net removal.
+    departed_count -= std::min(departed_count, count_excess_entries({}, net_change));
     total_found += found;
-    const FragmentSummary::Fnode* fnode = stored != nullptr && stored->fnode ? &*stored->fnode : nullptr;
-    if (const auto journaled = directory.journal_fnodes.find(leaf);
-        journaled != directory.journal_fnodes.end() &&
-        (fnode == nullptr || journaled->second.version > fnode->version)) {
-      fnode = &journaled->second;
-    }
+    const Fnode* stored_fnode = stored != nullptr && stored->fnode ? &*stored->fnode : nullptr;
+    has_all_fnodes &= stored_fnode != nullptr;
+    const Fnode* fnode = find_newest_fnode(directory, leaf, stored_fnode);
     if (fnode == nullptr) {
       shared_found = shared_found.value_or(Usage{}) += found;
       continue;
     }
     // After an interrupted split, a new leaf may hold entries that its fnode does not account for.
-    const bool is_new_leaf = resolution.summary && !is_leaf(resolution.summary->directory->frag_tree, leaf);
+    const bool is_new_leaf = recorded != nullptr && !is_leaf(recorded->frag_tree, leaf);
     shared_expected -= is_new_leaf ? found : make_usage(fnode->accounted_fragstat, fnode->accounted_rstat);
-    const bool is_complete = stored != nullptr && stored->fnode &&
-                             stored->usage.entry_files >= stored->fnode->fragstat.file_count &&
-                             stored->usage.entry_directories >= stored->fnode->fragstat.subdirectory_count;
-    if (!is_complete) add_deficit(missing, make_usage(fnode->fragstat, fnode->rstat), found);
+    const bool is_complete = stored_fnode != nullptr &&
+                             stored->usage.entry_files >= stored_fnode->fragstat.file_count &&
+                             stored->usage.entry_directories >= stored_fnode->fragstat.subdirectory_count;
+    // An entry after a lost part of a journal counts what that part created.
+    const bool is_newer = has_incomplete_journal && stored_fnode != nullptr &&
+                          fnode->fragstat.mtime > stored_fnode->fragstat.mtime;
+    const Usage expected = make_usage(fnode->fragstat, fnode->rstat);
+    if (!is_complete || is_newer) add_deficit(missing, expected, found, is_newer);
+    uncounted_count += count_excess_entries(found, expected);
   }
-  if (shared_found && resolution.summary) add_deficit(missing, shared_expected, *shared_found);
-  if (has_incomplete_journal && resolution.summary &&
-      resolution.summary->directory->dirstat.mtime >= find_newest_fragment_mtime(directory)) {
+  if (shared_found && recorded != nullptr) {
+    add_deficit(missing, shared_expected, *shared_found, false);
+    uncounted_count += count_excess_entries(*shared_found, shared_expected);
+  }
+  if (const cephfs::Time fragment_mtime = find_newest_fragment_mtime(directory);
+      has_incomplete_journal && recorded != nullptr && recorded->dirstat.mtime >= fragment_mtime) {
     MissingEntries by_dirstat;
-    add_deficit(by_dirstat, inode_expected, total_found);
+    add_deficit(by_dirstat, inode_expected, total_found,
+                has_all_fnodes && recorded->dirstat.mtime > fragment_mtime);
     if (by_dirstat.entry_count > missing.entry_count) missing = by_dirstat;
+    uncounted_count = std::max(uncounted_count, count_excess_entries(total_found, inode_expected));
   }
-  missing.is_count_lost = shared_found && !resolution.summary;
+  missing.uncounted_entry_count = uncounted_count;
+  missing.departed_entry_count = departed_count;
+  missing.is_count_lost = shared_found && recorded == nullptr;
+  missing.may_be_deleted = has_incomplete_journal && may_be_purged(resolution, settings) &&
+                           total_found.entry_files + total_found.entry_directories == 0;
   return missing;
+}
+
+bool shows_missing_entries(const MissingEntries& missing, uint64_t total_uncounted_count) {
+  const uint64_t renamed_count =
+      missing.departed_entry_count + (missing.is_count_newer ? 0 : total_uncounted_count);
+  return !missing.may_be_deleted && missing.entry_count > renamed_count;
 }
 
 }  // namespace nsrebuild::merge

@@ -1,6 +1,9 @@
 #include "planner/losses.h"
 
 #include <absl/algorithm/container.h>
+#include <xxhash.h>
+
+#include "planner/records.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -34,6 +37,19 @@ void LossCounter::flush_losses(engine::TaskContext& context) {
     context.get_output(kLossesDataset)
         .append_record(static_cast<uint64_t>(key.first), DirectoryLoss{key.second, amount});
   }
+}
+
+std::string get_project_name(std::string_view path, bool is_directory) {
+  if (!path.starts_with('/')) return "/";
+  const size_t end = path.find('/', 1);
+  return (end == std::string_view::npos && !is_directory) || path.size() == 1
+             ? "/"
+             : std::string(path.substr(1, end - 1));
+}
+
+void append_project_summary(const ProjectSummary& project, engine::TaskContext& context) {
+  context.get_output(kProjectFindingsDataset)
+      .append_record(XXH3_64bits(project.name.data(), project.name.size()), project);
 }
 
 std::map<LossKind, LossSummary> summarize_losses(engine::DatasetReader& reader) {

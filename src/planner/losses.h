@@ -17,6 +17,11 @@ class LossCounter {
   std::map<std::pair<LossKind, std::string>, LossAmount> amounts_;
 };
 
+// Returns the first component of `path` if that is a directory, otherwise "/".
+std::string get_project_name(std::string_view path, bool is_directory);
+// Appends partial counts to kProjectFindingsDataset.
+void append_project_summary(const ProjectSummary& project, engine::TaskContext& context);
+
 // Combines the output of all counters, in bounded memory.
 std::map<LossKind, LossSummary> summarize_losses(engine::DatasetReader& reader);
 

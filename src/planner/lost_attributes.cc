@@ -54,6 +54,10 @@ void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor
   }
 }
 
+bool may_have_lost_data(const merge::FindingGroup& findings) {
+  return has_finding(findings, Finding::kDataUncertain) && !has_finding(findings, Finding::kDeleted);
+}
+
 bool starts_inaccessible_subtree(const merge::FindingGroup& findings, std::span<const Ancestor> chain) {
   if (!findings.record.path.empty()) {
     return !has_finding(findings, Finding::kDeleted) && !has_finding(findings, Finding::kLostFoundCreated);

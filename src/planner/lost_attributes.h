@@ -16,4 +16,7 @@ void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor
 // Whether the inode, unless deleted, becomes accessible to root only while its ancestors do not.
 bool starts_inaccessible_subtree(const merge::FindingGroup& findings, std::span<const Ancestor> chain);
 
+// Whether the inode is not deleted, and may have lost data.
+bool may_have_lost_data(const merge::FindingGroup& findings);
+
 }  // namespace nsrebuild::planner

@@ -87,10 +87,12 @@ struct ProjectSummary {
 };
 
 enum class LossKind : uint8_t {
-  kLostData,      // Files, and their lost bytes.
-  kInaccessible,  // Undeleted non-directories that only root can reach, and their sizes.
-  kMissing,       // Entries that a directory counted and that no evidence names.
-  kUncounted,     // Damaged directories of which no entry count survives.
+  kLostData,          // Files, and their lost bytes.
+  kInaccessible,      // Undeleted non-directories that only root can reach, and their sizes.
+  kMissing,           // Entries that a directory counted and that no evidence names.
+  kUncounted,         // Damaged directories of which no entry count survives.
+  kUncertainData,     // Undeleted files that may have lost data.
+  kUncertainEntries,  // Like kMissing, but lost journal entries may have moved or deleted them.
 };
 
 struct LossAmount {

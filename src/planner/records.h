@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "merge/absent_objects.h"
+#include "merge/missing_entries.h"
 #include "merge/placement.h"
 #include "merge/settings.h"
 #include "planner/ancestry.h"
@@ -47,6 +48,11 @@ struct VacatedDentry {
   InodeNumber inode = 0;  // 0 if it is corrupt.
   NSREBUILD_FIELDS(frag, is_corrupt, inode)
 };
+// A stored or journaled primary dentry whose inode is now elsewhere. Only if a journal is incomplete.
+struct FormerDentry {
+  uint64_t version = 0;
+  NSREBUILD_FIELDS(version)
+};
 struct InspectFragments {
   NSREBUILD_FIELDS()
 };
@@ -60,13 +66,16 @@ struct Renumbering {
 struct NameRecord {
   std::string name;
   std::variant<VacatedDentry, merge::Contender, merge::JournalNull, merge::JournalSnapshotDentry,
-               InspectFragments, Renumbering>
+               InspectFragments, Renumbering, FormerDentry>
       value;
   NSREBUILD_FIELDS(name, value)
 };
 
 // Key: the parent. A merge::NameContest whose result depends on whether any directory has lost entries.
 constexpr std::string_view kDeferredNamesDataset = "deferred_names";
+
+// Key: the directory. The name of each FormerDentry whose removal the directory does not record.
+constexpr std::string_view kDepartedEntriesDataset = "departed_entries";
 
 // Key: the directory. EntryChange.
 constexpr std::string_view kEntryChangesDataset = "entry_changes";
@@ -136,7 +145,13 @@ struct InaccessibleSubtree {
   bool is_in_lost_found = false;
   NSREBUILD_FIELDS(path, is_in_lost_found)
 };
-using TotalsRecord = std::variant<SubtreeDelta, RepairedEntries, InaccessibleSubtree>;
+// The directory has fewer entries than it counted.
+struct EntryDeficit {
+  std::string path;
+  merge::MissingEntries missing;
+  NSREBUILD_FIELDS(path, missing)
+};
+using TotalsRecord = std::variant<SubtreeDelta, RepairedEntries, InaccessibleSubtree, EntryDeficit>;
 
 // Key: a hash of the name. ProjectSummary with partial counts.
 constexpr std::string_view kProjectFindingsDataset = "project_findings";
@@ -199,8 +214,10 @@ struct StageParameters {
       damaged_pgs;                             // By data pool, the PGs that lost objects, ascending.
   bool may_have_lost_renames = true;           // See merge::NameContest.
   std::vector<InodeNumber> renumbering_masks;  // By merge::DisplacedInode::index.
+  uint64_t uncounted_entry_count = 0;          // The sum of merge::MissingEntries::uncounted_entry_count.
   NSREBUILD_FIELDS(settings, settles_statistics, has_custom_layouts, snapshot_history, new_directory_inodes,
-                   system_findings, pool_occupancies, damaged_pgs, may_have_lost_renames, renumbering_masks)
+                   system_findings, pool_occupancies, damaged_pgs, may_have_lost_renames, renumbering_masks,
+                   uncounted_entry_count)
 
   bool infers_attributes() const { return settings.infer_owners || has_custom_layouts; }
 };

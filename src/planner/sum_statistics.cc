@@ -5,6 +5,7 @@
 #include "merge/fragments.h"
 #include "planner/emitter.h"
 #include "planner/losses.h"
+#include "planner/missing_entry_report.h"
 #include "planner/stages.h"
 
 namespace nsrebuild::planner {
@@ -33,6 +34,8 @@ void sum_statistics(engine::TaskContext& context) {
           losses.add_loss(
               LossKind::kInaccessible, subtree->path,
               {static_cast<uint64_t>(update.usage.files), static_cast<uint64_t>(update.usage.bytes)});
+        } else if (const auto* deficit = std::get_if<EntryDeficit>(&record)) {
+          report_entry_deficit(resolution.inode, *deficit, context, emitter, losses);
         } else {
           entries = std::get<RepairedEntries>(std::move(record));
         }

@@ -1,7 +1,6 @@
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include "cephfs/backtrace.h"
 #include "engine/groups.h"
@@ -10,6 +9,7 @@
 #include "planner/emitter.h"
 #include "planner/losses.h"
 #include "planner/lost_attributes.h"
+#include "planner/missing_entry_report.h"
 #include "planner/plan_check.h"
 #include "planner/stages.h"
 
@@ -19,15 +19,6 @@ namespace {
 using Chain = std::span<const Ancestor>;
 
 using merge::Usage;
-
-// Returns the first component of `path` if that is a directory, otherwise "/".
-std::string get_project_name(std::string_view path, bool is_directory) {
-  if (!path.starts_with('/')) return "/";
-  const size_t end = path.find('/', 1);
-  return (end == std::string_view::npos && !is_directory) || path.size() == 1
-             ? "/"
-             : std::string(path.substr(1, end - 1));
-}
 
 // Returns the stored dentry that the inode leaves, if the plan moves it or removes a duplicate.
 const merge::Claim* find_former_location(const merge::FindingGroup& findings) {
@@ -48,19 +39,6 @@ struct MovedInode {
   merge::Claim former_location;
   std::vector<merge::AuditRecord> records;
 };
-
-// The buckets of a replaced job, and their parents, count entries that this job puts into its own buckets.
-// `chain` ends with the root.
-bool is_lost_found_structure(Chain chain) {
-  constexpr size_t kBucketDepth = 3;
-  const size_t depth = chain.size() - 1;
-  if (depth == 0 || depth > kBucketDepth ||
-      chain.front().row->ownership.value_or(merge::Ownership{}).uid != 0)
-    return false;
-  const std::string& top_name = chain[depth - 1].row->link.name;
-  return (top_name == "lost+found" || top_name.starts_with("lost+found.")) &&
-         (depth == 1 || audit::parse_finding_code(chain[depth - 2].row->link.name));
-}
 
 // The effect of a directory's entry changes.
 struct EntryTotals {
@@ -104,7 +82,8 @@ class PathTracer {
         former_ancestry_(context, context.get_memory_budget() / 2),
         changes_(context, kEntryChangesDataset),
         requests_(context, kPathRequestsDataset),
-        resolutions_(context, kResolutionsDataset) {}
+        resolutions_(context, kResolutionsDataset),
+        departures_(context, kDepartedEntriesDataset) {}
 
   void trace_range() {
     engine::for_each_key_batch(
@@ -118,8 +97,7 @@ class PathTracer {
           }
           for (auto& [name, project] : std::exchange(projects_, {})) {
             project.name = name;
-            context_.get_output(kProjectFindingsDataset)
-                .append_record(XXH3_64bits(name.data(), name.size()), project);
+            append_project_summary(project, context_);
           }
         });
   }
@@ -150,9 +128,11 @@ class PathTracer {
     });
     if (!resolution) return;
 
-    const bool has_incomplete_journal = !emitter_.get_settings().incomplete_journal_ranks.empty();
-    report_missing_entries(
-        merge::count_missing_entries(*resolution, totals.fragment_changes, has_incomplete_journal), chain);
+    uint64_t departed_count = 0;
+    departures_.read_group(key, [&](const std::string&) { ++departed_count; });
+    emit_entry_deficit(merge::count_missing_entries(*resolution, totals.fragment_changes, departed_count,
+                                                    emitter_.get_settings()),
+                       chain, context_, emitter_);
     Usage delta = totals.usage;
     if (resolution->summary) delta -= merge::get_summary_usage(*resolution->summary);
     for (const Ancestor& ancestor : chain) deltas_[ancestor.inode] += delta;
@@ -165,26 +145,6 @@ class PathTracer {
     emitter_.emit_entry_change(inode, std::move(planned));
   }
 
-  void report_missing_entries(const merge::MissingEntries& missing, Chain chain) {
-    if (missing.entry_count == 0 && !missing.is_count_lost) return;
-    if (chain.back().inode != cephfs::kRootInode || chain.front().row->is_deleted) return;
-    const std::string path = format_path(chain, "");
-    if (is_lost_found_structure(chain)) return;
-    if (missing.is_count_lost) losses_.add_loss(LossKind::kUncounted, path, {1});
-    if (missing.entry_count == 0) return;
-    losses_.add_loss(LossKind::kMissing, path, {missing.entry_count, missing.bytes});
-    emitter_.emit_audit_record(
-        {.finding = Finding::kEntriesMissing,
-         .inode = chain.front().inode,
-         .file_type = DT_DIR,
-         .path = path,
-         .detail = fmt::format("{} entries missing, {} of them directories", missing.entry_count,
-                               missing.entry_count - missing.file_count)});
-    ProjectSummary& project = projects_[get_project_name(path, true)];
-    ++project.finding_counts[Finding::kEntriesMissing];
-    project.missing_entry_count += missing.entry_count;
-  }
-
   // `chain` leads to the inode's parent, or to its previous one if it goes to lost+found.
   void count_losses(const merge::FindingGroup& findings, Chain chain) {
     const merge::AuditRecord& record = findings.record;
@@ -195,6 +155,8 @@ class PathTracer {
     uint64_t lost_bytes = 0;
     for (const merge::FindingNote& note : findings.notes) lost_bytes = std::max(lost_bytes, note.lost_bytes);
     if (lost_bytes > 0) losses_.add_loss(LossKind::kLostData, get_directory_path(), {1, lost_bytes});
+    if (lost_bytes == 0 && may_have_lost_data(findings))
+      losses_.add_loss(LossKind::kUncertainData, get_directory_path(), {1});
     if (!starts_inaccessible_subtree(findings, chain)) return;
     if (record.file_type == DT_DIR) {
       emitter_.emit_record(kTotalsDataset, record.inode,
@@ -286,6 +248,7 @@ class PathTracer {
   engine::GroupReader<EntryChange> changes_;
   engine::GroupReader<PathRequest> requests_;
   engine::GroupReader<merge::Resolution> resolutions_;
+  engine::GroupReader<std::string> departures_;
   absl::flat_hash_map<InodeNumber, Usage> deltas_;
   absl::flat_hash_map<std::string, ProjectSummary> projects_;
 };

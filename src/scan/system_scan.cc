@@ -94,9 +94,10 @@ class SystemScanner {
       require_plausible(is_linkable_inode(item.inode), "inode number");
       if (item.action == cephfs::PurgeAction::kPurgeFile) {
         const std::set<cephfs::SnapId> ids(item.snap_ids.begin(), item.snap_ids.end());
-        writer.write_record(item.inode, merge::Deletion{merge::SnapIds(ids.begin(), ids.end())});
+        writer.write_record(item.inode,
+                            merge::Deletion{merge::SnapIds(ids.begin(), ids.end()), item.stamp.seconds});
       } else if (item.action == cephfs::PurgeAction::kPurgeDirectory) {
-        writer.write_record(item.inode, merge::Deletion{});
+        writer.write_record(item.inode, merge::Deletion{.queued_seconds = item.stamp.seconds});
       }
     }));
   }

@@ -33,9 +33,8 @@ def run_operations(filesystem, client_index, seed):
     directories = [path for rank in range(RANK_COUNT) for path in list_directories(client_index, rank)]
     for directory in directories:
         filesystem.make_directories(directory)
-    target = f"{directories[0]}/target"
-    filesystem.write_file(target, b"target")
     inodes = {}
+    target_inodes = {}
     for index in range(OPERATION_COUNT):
         new_path = f"{generator.choice(directories)}/entry{index}"
         operation = generator.choice(["create", "symlink", "link", "unlink", "unlink", "rename", "replace"])
@@ -47,8 +46,14 @@ def run_operations(filesystem, client_index, seed):
             filesystem.rename(old_path, new_path)
             inodes[new_path] = inodes.pop(old_path)
         else:
-            if operation in ("symlink", "link"):
-                getattr(filesystem, operation)(target, new_path)
+            if operation == "symlink":
+                filesystem.symlink("target", new_path)
+            elif operation == "link":
+                # A target is used once: libcephfs 16 can lose its name from the cache when a link is removed.
+                target = f"{generator.choice(directories)}/target{index}"
+                filesystem.write_file(target)
+                target_inodes[target] = filesystem.get_inode(target)
+                filesystem.link(target, new_path)
             else:
                 filesystem.write_file(new_path)
             inodes[new_path] = filesystem.lstat(new_path).st_ino
@@ -56,7 +61,7 @@ def run_operations(filesystem, client_index, seed):
                 filesystem.rename(new_path, old_path)
                 inodes[old_path] = inodes.pop(new_path)
     filesystem.sync_fs()
-    return inodes | {target: filesystem.get_inode(target)}
+    return inodes | target_inodes
 
 
 def start_renames(cluster, clients, records):
@@ -71,7 +76,7 @@ def start_renames(cluster, clients, records):
     try:
         for index, (client, inodes) in enumerate(zip(clients, records)):
             destination = f"{list_directories(index, 0)[0]}/in-flight"
-            sources[destination] = max(inodes)
+            sources[destination] = max(path for path in inodes if "/entry" in path)
             client.start_function("rename", sources[destination], destination)
         try:
             wait_until(lambda: has_operation_event(cluster, 1, "submit entry"), "a prepare", timeout=5)
@@ -86,8 +91,8 @@ def start_renames(cluster, clients, records):
     return sources
 
 
-@pytest.mark.parametrize("workload_seed", [0, 1])
-def test_recovery_equals_the_record_of_the_clients(start_cluster, workload_seed):
+@pytest.mark.parametrize("random_seed", [0, 1])
+def test_recovery_equals_the_record_of_the_clients(start_cluster, random_seed):
     cluster = start_cluster(ranks=RANK_COUNT, conf=TRIMMING_CONF)
     clients = [cluster.mount_client() for _ in range(CLIENT_COUNT)]
     for rank in range(RANK_COUNT):
@@ -97,7 +102,7 @@ def test_recovery_equals_the_record_of_the_clients(start_cluster, workload_seed)
 
     def run_client(index):
         clients[index].timeout = 600
-        return clients[index].call_function(run_operations, index, workload_seed)
+        return clients[index].call_function(run_operations, index, random_seed)
 
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
         records = list(executor.map(run_client, range(CLIENT_COUNT)))

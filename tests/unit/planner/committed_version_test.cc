@@ -47,6 +47,13 @@ TEST_F(CommittedVersionTest, UnlinkThatOnlyTheFnodeIncludesApplies) {
   EXPECT_EQ(get_inode("/a/file").nlink, 1);
 }
 
+TEST_F(CommittedVersionTest, UnlinkBeforeAnInterruptedSplitApplies) {
+  store_link();
+  journal_unlink(500);
+  recover_with_fnode(502);
+  EXPECT_EQ(find_inode("/c/link"), 0);
+}
+
 TEST_F(CommittedVersionTest, RenameThatOnlyTheFnodeIncludesReplacesAHardLink) {
   store_link();
   const InodeNumber created = journal_creation(directory_c, "link", 500);

@@ -1,0 +1,73 @@
+#include "planner/missing_entry_report.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+namespace nsrebuild::planner {
+namespace {
+
+// The number of ancestors of a bucket of lost+found, the root included.
+constexpr size_t kBucketDepth = 3;
+
+// The buckets of a replaced job, and their parents, count entries that this job puts into its own buckets.
+// `chain` ends with the root.
+bool is_lost_found_structure(std::span<const Ancestor> chain) {
+  const size_t depth = chain.size() - 1;
+  if (depth == 0 || depth > kBucketDepth ||
+      chain.front().row->ownership.value_or(merge::Ownership{}).uid != 0)
+    return false;
+  const std::string& top_name = chain[depth - 1].row->link.name;
+  return (top_name == "lost+found" || top_name.starts_with("lost+found.")) &&
+         (depth == 1 || audit::parse_finding_code(chain[depth - 2].row->link.name));
+}
+
+// Returns the finding for which the first directory of `chain` or an ancestor is in lost+found.
+std::optional<Finding> find_lost_reason(std::span<const Ancestor> chain, std::string_view path) {
+  if (!path.starts_with("/lost+found") || chain.size() <= kBucketDepth) return std::nullopt;
+  return audit::parse_finding_code(chain[chain.size() - kBucketDepth].row->link.name);
+}
+
+}  // namespace
+
+void emit_entry_deficit(const merge::MissingEntries& missing, std::span<const Ancestor> chain,
+                        engine::TaskContext& context, Emitter& emitter) {
+  if (missing.entry_count + missing.uncounted_entry_count == 0 && !missing.is_count_lost) return;
+  if (chain.back().inode != cephfs::kRootInode) return;
+  EntryDeficit deficit{format_path(chain, ""), missing};
+  const std::optional<Finding> lost_reason = find_lost_reason(chain, deficit.path);
+  if (is_lost_found_structure(chain) || chain.front().row->is_deleted || lost_reason == Finding::kDeleted ||
+      lost_reason == Finding::kLeaked) {
+    return;
+  }
+  // Only a lost journal entry can hide a rename.
+  if (!emitter.get_settings().incomplete_journal_ranks.empty())
+    context.add_counter(kUncountedEntryCounter, missing.uncounted_entry_count);
+  deficit.missing.may_be_deleted |= lost_reason == Finding::kUnlinked;
+  if (missing.entry_count > 0 || missing.is_count_lost)
+    emitter.emit_record(kTotalsDataset, chain.front().inode, TotalsRecord{std::move(deficit)});
+}
+
+void report_entry_deficit(InodeNumber directory, const EntryDeficit& deficit, engine::TaskContext& context,
+                          Emitter& emitter, LossCounter& losses) {
+  const auto& [path, missing] = deficit;
+  if (missing.is_count_lost) losses.add_loss(LossKind::kUncounted, path, {1});
+  if (missing.entry_count == 0) return;
+  const bool is_shown = merge::shows_missing_entries(missing, emitter.get_parameters().uncounted_entry_count);
+  const Finding finding = is_shown ? Finding::kEntriesMissing : Finding::kEntriesUncertain;
+  losses.add_loss(is_shown ? LossKind::kMissing : LossKind::kUncertainEntries, path,
+                  {missing.entry_count, missing.bytes});
+  emitter.emit_audit_record(
+      {.finding = finding,
+       .inode = directory,
+       .file_type = DT_DIR,
+       .path = path,
+       .detail = fmt::format("{} entries {}, {} of them directories", missing.entry_count,
+                             is_shown ? "missing" : "moved, deleted or missing",
+                             missing.entry_count - missing.file_count)});
+  append_project_summary({.name = get_project_name(path, true),
+                          .finding_counts = {{finding, 1}},
+                          .missing_entry_count = is_shown ? missing.entry_count : 0},
+                         context);
+}
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,22 @@
+// Reports the entries that damaged directories counted and that no evidence names.
+#pragma once
+
+#include <span>
+
+#include "planner/emitter.h"
+#include "planner/losses.h"
+
+namespace nsrebuild::planner {
+
+// The sum of merge::MissingEntries::uncounted_entry_count.
+constexpr std::string_view kUncountedEntryCounter = "uncounted_entries";
+
+// For trace_paths: emits the EntryDeficit of the first directory of `chain`, unless that was deleted.
+void emit_entry_deficit(const merge::MissingEntries& missing, std::span<const Ancestor> chain,
+                        engine::TaskContext& context, Emitter& emitter);
+
+// For sum_statistics, when kUncountedEntryCounter is known: emits the findings and adds the losses.
+void report_entry_deficit(InodeNumber directory, const EntryDeficit& deficit, engine::TaskContext& context,
+                          Emitter& emitter, LossCounter& losses);
+
+}  // namespace nsrebuild::planner
