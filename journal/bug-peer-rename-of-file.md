@@ -7,6 +7,9 @@
 **Fix.** The destination comes from the rollback record. A hard link is restored there only if `nlink` counts a name that is
 missing, since its later rename or unlink leaves no record at that name.
 
+**Failed attempt.** The first version gave such a link the lowest `first`, so it appeared in earlier snapshots. The feature
+workload found that. It now starts where the source dentry ended (`PlacedHardLinkIsNotInEarlierSnapshots`).
+
 **Cost.** None.
 
 **Tests.** `SourceRankPlacesAFile`, `SourceRankPlacesAHardLink`, `HardLinkThatMovedOnIsNotPlacedTwice`, and

@@ -62,7 +62,7 @@ bool is_obsolete(const PeerRename& rename, const InodeEvidence& evidence, const 
 
 void drop_rolled_back_claims(const InodeEvidence& evidence, std::vector<Claim>& claims) {
   for (const PeerRename& rename : evidence.peer_renames) {
-    if (!rename.is_rolled_back) continue;
+    if (!rename.is_rolled_back || rename.remote_type != 0) continue;
     std::erase_if(claims, [&](const Claim& claim) {
       const bool is_from_peer = claim.source == Source::kDescendantBacktrace ||
                                 (claim.source == Source::kJournal && claim.source_object == rename.rank);
@@ -111,9 +111,10 @@ void add_renamed_links(const InodeEvidence& evidence, const Settings& settings, 
   for (auto rename = renames.rbegin(); rename != renames.rend() && std::ssize(names) < link_count; ++rename) {
     if (!names.emplace(rename->parent, rename->name).second) continue;
     links.push_back({.claim = {rename->parent, rename->name, 0, Source::kJournal, rename->rank},
-                     .source = {.encoded_dentry = cephfs::encode_dentry(
-                                    cephfs::make_remote_dentry(evidence.inode, rename->remote_type))},
+                     .source = {.encoded_dentry = cephfs::encode_dentry(cephfs::make_remote_dentry(
+                                    evidence.inode, rename->remote_type, rename->version))},
                      .file_type = rename->remote_type,
+                     .first = rename->version,
                      .rename_stamp = rename->stamp});
   }
 }

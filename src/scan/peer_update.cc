@@ -153,7 +153,7 @@ std::optional<std::pair<InodeNumber, merge::PeerRename>> extract_peer_rename(
                         .source_name = source.name,
                         .parent = rollback->destination.dirfrag.inode,
                         .name = rollback->destination.name,
-                        .version = is_remote ? 0 : bit->store.inode.version,
+                        .version = is_remote ? removal->first : bit->store.inode.version,
                         // The mtime is from the client's clock, as are those with which it is compared.
                         .stamp = removal != nullptr
                                      ? prepare.metablob.lumps.at(source.dirfrag).fnode.fragstat.mtime

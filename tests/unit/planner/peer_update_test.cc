@@ -150,6 +150,19 @@ TEST_F(PeerUpdateTest, SourceRankPlacesAHardLink) {
   EXPECT_EQ(find_inode("/a/link"), 0);
 }
 
+TEST_F(PeerUpdateTest, PlacedHardLinkIsNotInEarlierSnapshots) {
+  store_link();
+  fs.write_object({.object = {kMetadataPool, "", cephfs::kSnapTableObjectName},
+                   .replace_data = cephfs::encode_snap_table({.last_snap = 6})});
+  prepare_rename("link");
+  std::get<cephfs::PeerUpdateEvent>(journals[0].back().body)
+      .metablob.add_lump({directory_a})
+      .null_bits[0]
+      .first = 7;
+  recover_without_leader_journal();
+  EXPECT_EQ(tree.at("/c/target").first, 7);
+}
+
 TEST_F(PeerUpdateTest, HardLinkThatMovedOnIsNotPlacedTwice) {
   store_link();
   prepare_rename("link");
