@@ -44,8 +44,8 @@ std::string_view get_phase_name(Phase phase) {
 ControlObject::ControlObject(store::ObjectStore& store, const engine::JobLocation& location)
     : store_(&store), object_{location.pool, location.rados_namespace, "recovery_control"} {}
 
-void ControlObject::create_if_absent() const {
-  store_->write_object({.object = object_, .require_absent = true, .set_omap = encode_control({})});
+void ControlObject::create_if_absent(const Control& control) const {
+  store_->write_object({.object = object_, .require_absent = true, .set_omap = encode_control(control)});
 }
 
 Control ControlObject::read_control() const { return decode_control(read_control_bytes(*store_, object_)); }

@@ -89,7 +89,7 @@ class ControlObject {
  public:
   ControlObject(store::ObjectStore& store, const engine::JobLocation& location);
 
-  void create_if_absent() const;
+  void create_if_absent(const Control& control = {}) const;
   // The control object of a deleted job reads as Phase::kRetired.
   Control read_control() const;
   // Applies `modify` atomically and returns the result. `modify` must be idempotent: it runs again after a

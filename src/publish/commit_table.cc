@@ -90,6 +90,18 @@ std::vector<bool> CommitTable::are_published(std::span<const planner::PlannedDir
   return results;
 }
 
+bool CommitTable::is_committed(std::span<const job::CommitBand> bands, cephfs::InodeNumber directory) const {
+  if (bands.empty()) return false;
+  std::vector<store::ReadRequest> requests;
+  for (const job::CommitBand& band : bands) {
+    requests.push_back(
+        {.object = get_shard_object(band, get_commit_shard(band, get_commit_key(0, directory))),
+         .omap_keys = {format_commit_omap_key(directory)}});
+  }
+  return std::ranges::any_of(store_->read_batch(requests),
+                             [](const store::ReadResult& commit) { return !commit.omap.empty(); });
+}
+
 void CommitTable::commit_directories(const job::CommitBand& band, uint32_t shard,
                                      std::span<const cephfs::InodeNumber> inodes) const {
   store::WriteRequest request{.object = get_shard_object(band, shard)};

@@ -38,6 +38,9 @@ class CommitTable {
   bool is_published(const planner::PlannedDirectory& directory) const;
   std::vector<bool> are_published(std::span<const planner::PlannedDirectory> directories) const;
 
+  // Whether one of `bands` has a commit of `directory`. It needs no plan, and ignores the job's phase.
+  bool is_committed(std::span<const job::CommitBand> bands, cephfs::InodeNumber directory) const;
+
   // One atomic, idempotent write.
   void commit_directories(const job::CommitBand& band, uint32_t shard,
                           std::span<const cephfs::InodeNumber> inodes) const;

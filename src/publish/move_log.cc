@@ -21,6 +21,7 @@ using planner::ObjectChange;
 
 constexpr char kListStage[] = "list_dentry_changes";
 constexpr char kWriteStage[] = "write_move_log";
+constexpr char kRewriteFunction[] = "rewrite_move_log";
 // DentryChange, under a hash of its identity.
 constexpr std::string_view kDentryChangesDataset = "dentry_changes";
 constexpr uint64_t kObjectChangesPerShard = 8192;
@@ -186,6 +187,14 @@ void write_move_log_range(engine::TaskContext& context) {
   });
 }
 
+void rewrite_move_log_range(engine::TaskContext& context) {
+  try {
+    write_move_log_range(context);
+  } catch (const engine::CorruptRunError& error) {
+    spdlog::warn("part of the move log is used as it is stored: {}", error.what());
+  }
+}
+
 store::ObjectId get_position_object(store::PoolId metadata_pool, const DentryPosition& position) {
   return planner::get_dirfrag_object(metadata_pool, {position.directory, position.frag});
 }
@@ -218,6 +227,7 @@ bool is_lost_without_backtrace(const Move& move) {
 void register_move_log_tasks(engine::TaskRegistry& registry) {
   registry[kListStage] = list_dentry_changes;
   registry[kWriteStage] = write_move_log_range;
+  registry[kRewriteFunction] = rewrite_move_log_range;
 }
 
 void write_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
@@ -238,6 +248,16 @@ void write_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
                     .function = kWriteStage,
                     .phase = progress_phase,
                     .parameters = serialize(WriteStage{list_move_log_shards(job), is_plan_damaged}),
+                    .inputs = {std::string(kDentryChangesDataset)},
+                    .record_cost_us = 10});
+}
+
+void rewrite_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
+                      const std::string& progress_phase, uint64_t attempt) {
+  runner.run_stage({.name = fmt::format("{}.{}", kRewriteFunction, attempt),
+                    .function = kRewriteFunction,
+                    .phase = progress_phase,
+                    .parameters = serialize(WriteStage{list_move_log_shards(job)}),
                     .inputs = {std::string(kDentryChangesDataset)},
                     .record_cost_us = 10});
 }

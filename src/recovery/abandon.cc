@@ -63,6 +63,13 @@ uint64_t count_unfinished_moves(engine::StageRunner& runner, const job::Recovery
   return runner.run_stage(stage).counters[kMovesCounter];
 }
 
+// The `cleanup` of format 1 deleted a finished job without releasing the jobs that it had replaced. Clients
+// have changed their inodes since.
+bool is_outlived(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
+  return job.get_parameters().format_version == 1 && !job.is_newest() && job.has_mds_run(filesystem) &&
+         !job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), job.get_number() + 1);
+}
+
 // `filesystem` is the MDS map by which the caller has decided whether an MDS has run.
 void complete_partial_writes(const job::RecoveryJob& job, const job::Control& control,
                              const store::FilesystemInfo& filesystem) {
@@ -110,10 +117,14 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
   if (control.phase == Phase::kRetired) return;
   // The plan and the filesystem may change between attempts, so each attempt checks them in new stages.
   const uint64_t attempt = coordinator.increment_value(kAttemptCountValue);
-  const bool is_readable =
-      !coordinator.get_value(engine::kLostLogValue) && are_undo_images_readable(coordinator, attempt);
+  const bool has_lost_plan = coordinator.get_value(engine::kLostLogValue) ||
+                             (control.has_started_publication && !coordinator.get_value(job::kPlanValue));
+  const bool is_readable = !has_lost_plan && are_undo_images_readable(coordinator, attempt);
   // A job of format 1 has published without a move log.
-  if (control.has_started_publication) publish::write_move_log(coordinator, job, kPhase, !is_readable);
+  if (control.has_started_publication) {
+    publish::write_move_log(coordinator, job, kPhase, !is_readable);
+    publish::rewrite_move_log(coordinator, job, kPhase, attempt);
+  }
   if (is_readable) record_log_reset(coordinator, job, kPhase);
 
   const store::FilesystemInfo filesystem =
@@ -138,8 +149,9 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
       visit_planned_objects(coordinator, "invalidate", publish::WriteMode::kInvalidate, Phase::kAbandoned);
   }
 
-  const bool holds_evidence = control.has_client_writes || (may_write && keep_reason) ||
-                              count_unfinished_moves(coordinator, job, attempt) > 0;
+  const bool holds_evidence =
+      control.has_client_writes || (may_write && keep_reason) ||
+      (!is_outlived(job, filesystem) && count_unfinished_moves(coordinator, job, attempt) > 0);
   control_object.update_control([&](job::Control& current) {
     if (current.phase == Phase::kAbandoned) {
       current.holds_evidence = holds_evidence;

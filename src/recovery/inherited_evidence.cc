@@ -7,6 +7,7 @@
 #include "mount/node.h"
 #include "mount/write_log.h"
 #include "planner/dirfrag_reader.h"
+#include "publish/commit_table.h"
 #include "publish/move_log.h"
 #include "scan/evidence_writer.h"
 #include "scan/plausibility.h"
@@ -48,7 +49,10 @@ uint64_t read_next_fnode_version(store::ObjectReader& reader, store::PoolId pool
 struct MoveLogTask {
   uint64_t job_number = 0;
   store::ObjectId shard;
-  NSREBUILD_FIELDS(job_number, shard)
+  // Empty unless an MDS may have served clients since the job. Those have then seen each move to a committed
+  // directory, so its dentry is outdated, and its absence is a later deletion or loss.
+  std::vector<job::CommitBand> served_bands;
+  NSREBUILD_FIELDS(job_number, shard, served_bands)
 };
 
 void scan_unfinished_moves(engine::TaskContext& context) {
@@ -80,7 +84,10 @@ void scan_unfinished_moves(engine::TaskContext& context) {
            .job_number = task.job_number});
     }
   };
-  publish::for_each_unfinished_move(context.get_store(), pool, task.shard, inherit_move);
+  const publish::CommitTable commits(context.get_store(), {task.shard.pool, task.shard.rados_namespace});
+  publish::for_each_unfinished_move(context.get_store(), pool, task.shard, [&](const publish::Move& move) {
+    if (!commits.is_committed(task.served_bands, move.target.directory)) inherit_move(move);
+  });
 }
 
 // The task's parameters are orphan directories. Each orphan gets the location that reopening gives it.
@@ -218,8 +225,12 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec orphans{.name = kOrphansStage};
   std::set<uint64_t> directory_keys;
   for (const job::RecoveryJob& predecessor : list_required_predecessors(job)) {
+    std::vector<job::CommitBand> served_bands;
+    if (predecessor.has_mds_run(
+            job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name)))
+      served_bands = predecessor.get_control_object().read_control().commit_bands;
     for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor)) {
-      const MoveLogTask task{predecessor.get_number(), shard};
+      const MoveLogTask task{predecessor.get_number(), shard, served_bands};
       moves.tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", task.job_number)});
     }
     bool has_orphans = false;

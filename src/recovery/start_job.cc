@@ -11,6 +11,7 @@
 #include "recovery/inherited_evidence.h"
 #include "recovery/job_preconditions.h"
 #include "recovery/job_scope.h"
+#include "recovery/lost_job_objects.h"
 #include "recovery/outside_writes.h"
 #include "recovery/pool_snapshots.h"
 #include "recovery/preconditions.h"
@@ -77,6 +78,7 @@ bool has_outlived_activation(const job::RecoveryJob& job, const store::Filesyste
 std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobCounter& counter,
                                              const store::FilesystemInfo& filesystem,
                                              const JobOptions& options) {
+  restore_lost_job_objects(backend, counter, filesystem);
   if (options.restart) salvage_damaged_jobs(backend, counter, filesystem);
   const std::vector<job::RecoveryJob> jobs = job::RecoveryJob::list_jobs(backend, counter);
   if (jobs.empty()) return std::nullopt;
@@ -130,6 +132,20 @@ void require_same_options(const job::RecoveryJob& job, const JobOptions& options
       fmt::format("another command has just started job {} with other options; add --restart to replace it",
                   job.get_number()),
       ExitCode::kRefused);
+}
+
+// An operator may be repeating a command that agents have finished, and must not stop the filesystem for it.
+void require_stopped_after_job(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
+  if (filesystem.up_ranks.empty()) return;
+  try {
+    require_stopped(filesystem);
+  } catch (const Error& error) {
+    throw Error(
+        fmt::format("job {} has finished, and `nsrebuild status` shows its result. Only if there is new "
+                    "damage: {}",
+                    job.get_number(), error.what()),
+        error.get_exit_code());
+  }
 }
 
 void require_space(const Preflight& preflight, const std::string& state_pool_name) {
@@ -235,6 +251,7 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
     return previous->job;
   }
 
+  if (previous && previous->phase == Phase::kFinished) require_stopped_after_job(previous->job, filesystem);
   const Preflight preflight = run_preflight(backend, filesystem, state_pool_name);
   const job::StatePointer pointer(backend, filesystem.metadata_pool);
   // Another command may have created the state pool, and the job that the pointer names.

@@ -148,10 +148,8 @@ def check_move_log(cluster, corrupts_move_log):
             with objects.rados.WriteOpCtx() as operation:
                 pool.set_omap(operation, (key,), (value[:-1] + bytes([value[-1] ^ 1]),))
                 pool.operate_write_op(operation, "moves.0")
-    result = cluster.recover_filesystem(expected_code=None)
-    print(result.stderr[:1500])
-    if result.returncode == 0:
-        assert list_differences(cluster.snapshot_tree(), tree) == []
+    cluster.recover_filesystem()
+    assert list_differences(cluster.snapshot_tree(), tree) == []
 
 
 def test_corrupt_move_log_loses_no_attribute_that_the_plan_has(cluster):

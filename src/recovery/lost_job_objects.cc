@@ -1,0 +1,77 @@
+#include "recovery/lost_job_objects.h"
+
+#include <spdlog/spdlog.h>
+
+#include "engine/job_object.h"
+#include "job/interlock_keys.h"
+#include "recovery/job_scope.h"
+#include "recovery/preconditions.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+using job::Phase;
+
+// Deleted jobs leave gaps in the numbers. A listing would read every object of a shared pool.
+constexpr uint64_t kMaxDeletedJobCount = 64;
+
+// A job's control object is created before the counter covers it, so this may also complete a creation.
+void restore_counter(const job::JobCounter& counter) {
+  uint64_t newest_number = 0;
+  for (uint64_t probed_number = 0; probed_number < newest_number + kMaxDeletedJobCount;) {
+    std::vector<store::ReadRequest> reads;
+    for (uint64_t index = 1; index <= kMaxDeletedJobCount; ++index) {
+      reads.push_back(
+          {job::ControlObject(counter.get_store(), counter.get_job_location(probed_number + index))
+               .get_object_id()});
+    }
+    for (const store::ReadResult& result : counter.get_store().read_batch(reads)) {
+      ++probed_number;
+      if (result.exists) newest_number = probed_number;
+    }
+  }
+  if (newest_number > 0) counter.raise_number(newest_number);
+}
+
+}  // namespace
+
+void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter& counter,
+                              const store::FilesystemInfo& filesystem) {
+  if (counter.read_number() == 0) restore_counter(counter);
+  const uint64_t number = counter.read_number();
+  if (number == 0) return;
+  store::ObjectStore& store = counter.get_store();
+  const engine::JobLocation location = counter.get_job_location(number);
+  const job::ControlObject control_object(store, location);
+  // A deletion marks the job object, removes the control object, and then removes the job object.
+  const bool has_control = store.read_object({control_object.get_object_id()}).exists;
+  if (has_control &&
+      store.read_object({{location.pool, location.rados_namespace, engine::kJobObjectName}}).exists)
+    return;
+  if (has_control) {
+    const job::Control control = control_object.read_control();
+    if (!control.has_writes() || (job::is_final_phase(control.phase) && !control.may_hold_evidence())) return;
+  } else if (!job::RecoveryJob::find_by_number(backend, counter, number)) {
+    return;
+  }
+  const merge::Settings settings = query_job_scope(backend, filesystem);
+  if (job::count_interlocked_ranks(backend.store, settings) == 0) return;
+
+  require_stopped(filesystem);
+  spdlog::warn("job {} has lost an object in the state pool, and is replaced", number);
+  if (!has_control) {
+    // Whether a mount has written is unknown, so nothing may be rolled back.
+    control_object.create_if_absent(
+        {.phase = Phase::kAbandoned, .has_client_writes = true, .has_started_publication = true});
+    return;
+  }
+  control_object.update_control([](job::Control& control) {
+    if (!job::is_final_phase(control.phase)) control.interrupt_repair(Phase::kAbandoned);
+  });
+  const job::JobParameters parameters{
+      filesystem.name,        filesystem.id,   filesystem.last_failure_id, settings, {},
+      job::kJobFormatVersion, filesystem.epoch};
+  engine::Job::create_or_join(store, location, serialize(parameters), backend.runtime);
+}
+
+}  // namespace nsrebuild::recovery

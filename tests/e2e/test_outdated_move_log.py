@@ -1,0 +1,87 @@
+"""A replaced job's move log must not outrank what clients did through an MDS after that job."""
+
+import stat
+
+import pytest
+
+from cases import create_files, flush_changes, stop_unflushed
+from harness import damage
+from harness.cluster import Cluster
+from harness.interlock import remove_interlock
+from harness.interrupted_jobs import create_lost_renames
+from harness.tree import assert_trees_equal
+
+SECRET = b"written after chmod 600"
+
+
+def publish_and_start_mds(cluster, subtree="/"):
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", subtree)
+    remove_interlock(cluster)
+    cluster.start_replay()
+    cluster.wait_until_active()
+
+
+def list_findings(cluster, inode):
+    return [record["code"] for record in cluster.read_audit_log() if record["inode"] == hex(inode)]
+
+
+@pytest.mark.parametrize("directory", ["/target", "/source"], ids=["published-move", "unpublished-move"])
+def test_earlier_owner_and_mode_do_not_return_as_repaired(cluster, directory):
+    with cluster.mount_client() as client:
+        client.make_directories("/unrelated")
+        # A client does not look up names in a directory that counts no entries.
+        client.make_directories("/source/remaining")
+    tree = create_lost_renames(cluster, Cluster.fail_filesystem)
+    damage.delete_dirfrags(cluster, tree["/unrelated"].inode)
+    publish_and_start_mds(cluster, "/" if directory == "/target" else "/unrelated")
+    path = f"{directory}/file"
+    with cluster.mount_client() as client:
+        client.chown(path, 3003, 3003)
+        client.chmod(path, 0o600)
+        client.write_file(path, SECRET)
+        client.sync_fs()
+    cluster.fail_flushed_filesystem()
+    damage.delete_dentry(cluster, tree[directory].inode, "file")
+
+    cluster.recover_filesystem()
+    (entry,) = (entry for entry in cluster.snapshot_tree().values() if entry.content == SECRET)
+    assert (entry.uid, stat.S_IMODE(entry.mode)) in ((0, 0o600), (3003, 0o600)), list_findings(
+        cluster, entry.inode
+    )
+
+
+def test_file_that_a_client_deleted_does_not_return(cluster):
+    client = cluster.mount_client()
+    create_files(client, "/project", 2)
+    flush_changes(cluster, client)
+    client.rename("/project/f0", "/project/renamed")
+    tree = stop_unflushed(cluster, client)
+    damage.delete_backtrace(cluster, tree["/project/renamed"].inode)
+    publish_and_start_mds(cluster)
+    with cluster.mount_client() as client:
+        client.unlink("/project/renamed")
+        expected = client.snapshot_tree()
+    cluster.wait_until_purged()
+    cluster.fail_flushed_filesystem()
+
+    cluster.recover_filesystem()
+    assert_trees_equal(cluster.snapshot_tree(), expected)
+
+
+def test_purged_file_does_not_return_in_lost_and_found(cluster):
+    cluster.run_mds_command(0, "config set", var="mds_max_purge_files", val=["0"])
+    client = cluster.mount_client()
+    client.write_file("/deleted", b"content")
+    client.sync_fs()
+    client.unlink("/deleted")
+    stop_unflushed(cluster, client)
+    publish_and_start_mds(cluster)
+    with cluster.mount_client() as client:
+        if client.path_exists("/lost+found"):
+            client.remove_tree("/lost+found")
+    cluster.wait_until_purged()
+    cluster.fail_flushed_filesystem()
+
+    cluster.recover_filesystem()
+    assert list(cluster.snapshot_tree()) == ["/"]
