@@ -28,7 +28,7 @@ the backtrace write.
 
 **Tests.** `OpenFileTest`, and `test_lost_file_updates.py`, which compares 72 histories with replay.
 
-**Open.** A tester, a model, had a second client overwrite the file after its dentry was stored. That client is not in
-`client_ranges`, so the file keeps its mtime and is reported as `mtime-uncertain`, where 0.2.0 advanced it. Accepting any
-client would move the mtimes again after `cephfs-data-scan`, whose xattrs do not show that it has run once its `cleanup` has
-removed them. `test_mtime_of_second_writer.py` is expected to fail.
+**Regression.** A tester, a model, had a second client overwrite the file after its dentry was stored. That client is not in
+`client_ranges`, so the new contents kept the old mtime, where 0.2.0 advanced it. Any client now counts as a writer, and only
+the MDS does not. So after `cephfs-data-scan`, the mtime of an open file moves forward, as it did in 0.2.0. See
+`test_mtime_of_second_writer.py`.

@@ -212,7 +212,7 @@ class OpenFileTest : public ::testing::Test {
 
 TEST_F(OpenFileTest, OnlyAWriteOfDataRaisesTheMtimeAfterALostJournal) {
   EXPECT_EQ(resolve_mtime(1152, 0, 1000), Result(1000, true));
-  EXPECT_EQ(resolve_mtime(1152, kWriterId + 1, 1000), Result(1000, true));
+  EXPECT_EQ(resolve_mtime(1152, kWriterId + 1, 1000), Result(1152, false));
   EXPECT_EQ(resolve_mtime(1152, kWriterId, 1000), Result(1152, false));
   EXPECT_EQ(resolve_mtime(1152, 0, 1100), Result(1100, true));
   EXPECT_EQ(resolve_mtime(1152, 0, 1200), Result(1200, false));
