@@ -9,6 +9,10 @@ task to the same agent again. The command's own worker gets no tasks while an ag
 **Fix.** After a timeout, a worker gets no new attempt for 60 s or until it commits, if any other worker has had none. The
 exclusion outlasts the stage, because a job has dozens of stages and each would otherwise wait for a timeout again.
 
+Wrong guess: that the task times out. The test hung again, with attempts that never returned, and their copies went to the
+same agent. A worker that has no commit in the stage is now also avoided once its attempt is copied.
+
 **Cost.** After an OSD outage, an idle agent whose last attempt timed out is unused for up to 60 s.
 
-**Test.** `BrokenAgentTest.OtherHostsRunTheTasksOfAnAgentThatReachesNoMonitor`.
+**Tests.** `BrokenAgentTest.OtherHostsRunTheTasksOfAnAgentThatReachesNoMonitor` and
+`OtherHostsRunTheTasksOfAnAgentWhoseAttemptsNeverReturn`.

@@ -267,6 +267,8 @@ void Scheduler::copy_stalled_attempts(size_t idle_thread_count, Duration now) {
     if (queue_.get_host_count() > 1 && !copied_hosts.insert(get_data_host(attempt)).second) continue;
     ++copy_count;
     --copy_limit;
+    // librados can wait for the monitors without a timeout, so a copy on this worker might stall too.
+    if (!workers_[attempt.worker_id].has_commit) timeout_times_[attempt.worker_id] = now;
     stall_attempt(id);
   }
 }

@@ -22,7 +22,8 @@ struct StageLaunch {
   WorkerId preferred_worker = 0;  // Gets the work while it has an idle thread, even if it is not an agent.
 };
 
-// By worker: when an attempt last timed out, unless the worker has committed since. It outlives a stage.
+// By worker: when an attempt last timed out or stalled, unless the worker has committed since. It outlives a
+// stage.
 using TimeoutTimes = std::map<WorkerId, Duration>;
 
 // Not thread-safe.

@@ -105,6 +105,11 @@ void Term::run_renewal_thread() {
   for (renewal_wakeup_->wait_for(kLeaseRenewalInterval); !is_stopped_;
        renewal_wakeup_->wait_for(kLeaseRenewalInterval)) {
     write_or_stop([&] { lease_.write_values(encode_progress()); });
+    // A stage waits for reports that this host cannot read, and its driver gets no error.
+    if (channel_.has_poll_timed_out() && has_other_workers()) {
+      has_resigned_ = true;
+      request_stop();
+    }
   }
 }
 

@@ -174,6 +174,11 @@ bool WorkerChannel::has_polled() const {
   return first_poll_time_.has_value();
 }
 
+bool WorkerChannel::has_poll_timed_out() const {
+  const std::lock_guard lock(mutex_);
+  return has_poll_timed_out_;
+}
+
 bool WorkerChannel::is_discovery_complete() const {
   const std::lock_guard lock(mutex_);
   if (!first_poll_time_ && has_poll_timed_out_) throw store::StoreError(poll_error_, ETIMEDOUT);

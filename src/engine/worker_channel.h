@@ -29,6 +29,7 @@ class WorkerChannel {
   // Throws StoreError with ETIMEDOUT if no poll of the inboxes has succeeded, and the last one has timed out.
   bool is_discovery_complete() const;
   bool has_polled() const;
+  bool has_poll_timed_out() const;
   // Sets the fields that describe the workers.
   void describe_workers(Progress& progress) const;
 

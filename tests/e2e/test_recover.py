@@ -66,11 +66,9 @@ def make_unflushed_changes(client):
             (f"{root}/intact/f3", f"/r{next_rank}/intact/from-rank-{rank}", next_rank),
         ]:
             client.rename(source, destination)
-            if destination_rank not in LOST_JOURNAL_RANKS:
+            # The source rank's journal names the destination in its rollback record.
+            if destination_rank not in LOST_JOURNAL_RANKS or rank not in LOST_JOURNAL_RANKS:
                 expected[destination] = expected.pop(source)
-            elif rank not in LOST_JOURNAL_RANKS:
-                # The source's journal says only that the old name is gone.
-                lost_files.append(expected.pop(source))
     client.sync_fs()
     return expected, lost_files
 

@@ -66,7 +66,8 @@ def test_paused_replay_of_a_truncation_keeps_later_data(cluster, monkeypatch):
     with mount:
         truncation = subprocess.Popen(["truncate", "--size", "0", mount / "sparse"])
         pause_at_removal(cluster, mount.process, first_object)
-    assert truncation.wait(timeout=60) != 0
+    # The mount may have acknowledged the truncation before it removed any object.
+    truncation.wait(timeout=60)
     # The replay starts with the same object.
     assert first_object in cluster.list_objects(cluster.data_pool)
 

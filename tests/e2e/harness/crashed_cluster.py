@@ -179,7 +179,7 @@ class CrashedCluster:
             "stock": [result.has_own_problem for result in verdict.stock_results],
             "is_compared": any(result.is_complete for result in verdict.recovered_results),
         }
-        print("seen on a stock copy, or too rare to attribute:", *verdict.list_problems(is_own=False), sep="\n  ")
+        print("on a stock copy too, or too rare:", *verdict.list_problems(is_own=False), sep="\n  ")
         assert_no_problems(verdict.list_problems(is_own=True), "problems of later use that no stock copy has")
 
     def apply_damage(self, generator):

@@ -376,11 +376,14 @@ class BrokenAgentTest : public JobFaultTest, public testing::WithParamInterface<
  protected:
   static void fail_task(TaskContext& /*context*/) { throw store::StoreError("no capability", EPERM); }
 
-  void start_broken_agent(const TaskFunction& fail = fail_task) {
+  void start_broken_agent(const TaskFunction& fail = fail_task, uint32_t thread_count = 1) {
     Program program = program_;
     for (auto& [name, function] : program.functions) function = fail;
     start_process(
-        [program](const Job& job, const WorkerOptions& options) { job.run_agent(program, options); },
+        [program, thread_count](const Job& job, WorkerOptions options) {
+          options.thread_count = thread_count;
+          job.run_agent(program, options);
+        },
         "broken");
   }
 };
@@ -401,6 +404,15 @@ TEST_P(BrokenAgentTest, OtherHostsRunTheTasksOfAnAgentThatReachesNoMonitor) {
       simulator_.sleep_for(seconds(30));
       throw store::StoreError("the monitors do not answer", ETIMEDOUT);
     });
+    start_agents(GetParam());
+    start_command();
+    wait_for_success();
+  });
+}
+
+TEST_P(BrokenAgentTest, OtherHostsRunTheTasksOfAnAgentWhoseAttemptsNeverReturn) {
+  run_script([&] {
+    start_broken_agent([&](TaskContext& /*context*/) { simulator_.sleep_for(std::chrono::hours(2)); }, 32);
     start_agents(GetParam());
     start_command();
     wait_for_success();
