@@ -1,4 +1,4 @@
-# Moved entries could not be found by their former paths (OPS-9, F1, test-operator-4)
+# Moved entries could not be found by their former paths (OPS-9, F1)
 
 **Found by** testers, all models. `audit --path /source` listed nothing of what the plan moved away, nor the lost data
 below a moved directory. The report had no moved entry and no file with lost data.

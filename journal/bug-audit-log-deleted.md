@@ -1,4 +1,4 @@
-# Three ways to lose the audit log (OPS-7, OPS-10c, test-operator-4)
+# Three ways to lose the audit log (OPS-7, OPS-10c)
 
 **Found by** two testers, both models. The runbook exported each job to one file name, so the last export replaced the
 log of the published job. `cleanup` deleted a log after its export had failed on a full disk, if anyone had read the log

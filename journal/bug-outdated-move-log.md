@@ -1,4 +1,4 @@
-# A replaced job's move log outranked later changes by clients (test-operator-1, OPS-4)
+# A replaced job's move log outranked later changes by clients (OPS-4)
 
 **Found by** two testers, both models. An MDS served a half-published tree, or a job of 0.1.0 had outlived its cleaned-up
 successor. In the next recovery a private file got its former owner and mode as "repaired", and deleted files returned.

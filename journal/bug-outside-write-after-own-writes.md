@@ -24,7 +24,8 @@ with the plan, and keeps those that neither the plan nor the mark accounts for.
   truncation.
 - No manifest has the objects that the job created, so their removal in mid-publication is not seen. A resumed stage creates the absent ones again.
 - Wrong guess: the cost is paid only after a fault. A mount that is in use changes most data PGs between any two requests, so
-  `publish --subtree` and a resumed reopening compare only the metadata pool. The request that ends the publication compares all pools.
+  a resumed reopening compares only the metadata pool. So did `publish --subtree` at first, which took 81 s in the mount's history test at
+  20 operations per second and made it time out. It now leaves the comparison to the request that ends the publication.
 - Each coordinator would see other versions while a mount writes, and start again. The states of a running comparison are
   therefore stored, and the next coordinator finishes it first.
 

@@ -9,7 +9,7 @@ the CSV lacked its entries in lost+found. And moving an entry "back" after a nam
 the recorded path in the repaired tree, which excludes their unpublished parts. The page and the runbook say
 `mv --no-clobber`, and that a collision needs a new name.
 
-The first version failed if a replaced job's plan was damaged, which a second tester found (test-jobs-5). It now warns.
+The first version failed if a replaced job's plan was damaged, which a second tester found. It now warns.
 
 **Cost.** A path lookup for each record of a replaced job. The tables of counts remain those of one job.
 

@@ -1,4 +1,4 @@
-# `undo` deleted data that the operator had restored (test-operator-8)
+# `undo` deleted data that the operator had restored
 
 **Found by** a tester, a model. The job had created an empty object 0 for a file that lost it, and the operator wrote the
 bytes back with `rados put`. `undo` and `--restart` then removed the object, with exit code 0.

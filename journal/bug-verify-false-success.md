@@ -1,4 +1,4 @@
-# `verify` passed trees with an unreachable file or wrong links (test-operator-3, L32)
+# `verify` passed trees with an unreachable file or wrong links (L32)
 
 **Found by** a tester and a reviewer, both models. With a snapshot, a file that had lost its head dentry was "reachable".
 An absent snap table, a dangling hard link and a wrong `nlink` passed too.

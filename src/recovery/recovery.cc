@@ -87,9 +87,14 @@ std::string recover_filesystem(engine::Coordinator& coordinator, const job::Reco
                                const Request& request) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const Phase phase = control.require_phase(Phase::kPlanning, Phase::kFinished).phase;
-  // The request that ends the publication compares the data pools before any journal is reset.
-  const bool omits_data_pools = request.kind == RequestKind::kPublishSubtree || phase == Phase::kReopening;
-  if (phase < Phase::kFinished) require_preconditions(job, Action::kContinue, &coordinator, omits_data_pools);
+  // A subtree is urgent and provisional. The request that ends the publication compares all pools before any
+  // journal is reset.
+  const bool defers_comparison =
+      request.kind == RequestKind::kPublishSubtree && control.read_control().has_writes();
+  if (phase < Phase::kFinished) {
+    require_preconditions(job, Action::kContinue, defers_comparison ? nullptr : &coordinator,
+                          /*omits_data_pools=*/phase == Phase::kReopening);
+  }
   if (!coordinator.get_value(job::kPlanValue)) make_plan(coordinator, job);
   if (request.kind == RequestKind::kPlan) return "The plan is committed.";
 
