@@ -15,8 +15,8 @@ class AbandonedJournalTest : public JournalHistoryTest {
     journal_change(directory_a, 500, 1).full_bits = {bit};
   }
 
-  static cephfs::JournalEvent make_subtree_map(std::vector<cephfs::DirfragId> bounds) {
-    return {cephfs::SubtreeMapEvent{.stamp = {3000, 0}, .subtrees = {{{kRoot}, std::move(bounds)}}}};
+  static cephfs::JournalEvent make_subtree_map(const std::vector<cephfs::DirfragId>& bounds) {
+    return {cephfs::SubtreeMapEvent{.stamp = {3000, 0}, .subtrees = {{{kRoot}, bounds}}}};
   }
 
   static cephfs::JournalEvent make_client_update() {
