@@ -1,50 +1,10 @@
-"""One bit of a stored inode is flipped, and intact evidence contradicts the new value."""
-
-import random
-import struct
+"""A damaged version in a stored inode must not cancel an intact journal."""
 
 import pytest
 
-from harness import damage
-from harness.mds_map import attach_data_pool
-from harness.objects import format_object_name, read_omap
+from test_damaged_layout import flip_dentry_bits
 
-# Offsets in a primary dentry whose layout has no RADOS namespace and that has no client range.
-STRIPE_COUNT_OFFSET = 86
-OBJECT_SIZE_OFFSET = 90
-POOL_OFFSET = 94
 VERSION_OFFSET = 332
-CONTENT = random.Random(0).randbytes(18 << 20)
-
-
-def flip_dentry_bits(cluster, name, offset, mask):
-    """`name` is an entry of the root directory."""
-    object_name, key = format_object_name(1), f"{name}_head"
-    value = bytearray(read_omap(cluster.open_pool(cluster.metadata_pool), object_name)[key])
-    struct.pack_into("<I", value, offset, struct.unpack_from("<I", value, offset)[0] ^ mask)
-    damage.set_omap_value(cluster, object_name, key, bytes(value))
-
-
-@pytest.mark.parametrize(
-    ("offset", "mask"),
-    [(OBJECT_SIZE_OFFSET, 1 << 23), (STRIPE_COUNT_OFFSET, 2), (POOL_OFFSET, 1), (POOL_OFFSET, 0)],
-    ids=["object-size", "stripe-count", "pool", "control"],
-)
-def test_layout_xattr_and_objects_overrule_a_damaged_layout(cluster, offset, mask):
-    attach_data_pool(cluster, "second_data")
-    with cluster.mount_client() as client:
-        client.write_file("/file")
-        client.setxattr("/file", "ceph.file.layout.stripe_unit", b"1048576", 0)
-        client.write_file("/file", CONTENT)
-        object_name = format_object_name(client.get_inode("/file"))
-    cluster.fail_flushed_filesystem()
-    expected_xattr = cluster.open_pool(cluster.data_pool).get_xattr(object_name, "layout")
-    flip_dentry_bits(cluster, "file", offset, mask)
-    cluster.recover_filesystem()
-    assert cluster.open_pool(cluster.data_pool).get_xattr(object_name, "layout") == expected_xattr
-    with cluster.mount_client() as client:
-        is_content_intact = client.read_file("/file") == CONTENT
-    assert is_content_intact
 
 
 @pytest.mark.parametrize(

@@ -1,25 +1,14 @@
 """The scan waits for an unfound object. The files that `mark_unfound_lost` then damages need a finding."""
 
-import json
-
 import pytest
 
 from cases import stop_flushed
 from cases.data import create_directory
 from harness.objects import format_object_name, read_object
 from harness.process import wait_until
+from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD, query_pg, stop_osd
 
 OBJECT_SIZE = 65536
-OUTDATED_OSD, CURRENT_OSD = 0, 1
-
-
-def stop_osd(cluster, osd):
-    cluster.stop_daemons(f"osd.{osd}")
-    cluster.run_monitor_command("osd down", ids=[str(osd)])
-
-
-def query_pg(cluster, pg_id):
-    return json.loads(cluster.run_tool("ceph", "pg", pg_id, "query", timeout=60).stdout)
 
 
 def create_unfound_objects(start_cluster):
