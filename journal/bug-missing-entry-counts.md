@@ -16,3 +16,7 @@ bound, counts the files that may have lost data, and says what a lost journal hi
 **Cost.** One record per former dentry, if a journal is incomplete. The JSON has two more totals.
 
 **Tests.** `EntryDeficitTest` and `DepartedEntryTest`.
+
+**The promise check** then failed on both releases: it required the severity `lost` for every absent inode, and one now had
+`entries-uncertain`, because a lost journal may have deleted it. The check accepts that code only for an absent inode, with severity
+`review` and a damaged journal, and two falsified records show that it rejects the rest.

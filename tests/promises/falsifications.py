@@ -443,3 +443,15 @@ def report_loss_as_repaired(record):
 @detected_by(loss_checks.check_losses_reported)
 def report_lost_and_found_as_repaired(record):
     lower_severity(record, "lost-found")
+
+
+@detected_by(loss_checks.check_losses_reported)
+def report_uncertain_entries_as_repaired(record):
+    lower_severity(record, "review")
+
+
+@detected_by(loss_checks.check_losses_reported)
+def report_uncertain_entries_without_a_damaged_journal(record):
+    findings = record.blobs[record.select_events("findings")[0]["blob"]]
+    others = [entry for entry in findings if entry["code"] != "journal-damaged"]
+    set_fields(record, "findings", {}, blob=store_blob(record, others))

@@ -39,18 +39,25 @@ def check_cleanup(record):
 def check_losses_reported(record):
     """P8: a changed, absent or lost+found inode has a finding at its path whose severity is not `repaired`.
 
-    The finding of an absent inode is at its nearest ancestor that is present.
+    The finding of an absent inode is at its nearest ancestor that is present. If a journal is damaged,
+    it may be `entries-uncertain` with severity `review`, since the lost entries may have deleted that inode.
     """
     original, repaired = record.get_snapshot("original"), record.get_snapshot("repaired")
     findings = record.blobs[record.select_events("findings")[0]["blob"]]
     severities = {(finding.get("path"), finding["severity"]) for finding in findings}
+    uncertain_findings = [finding for finding in findings if finding["code"] == "entries-uncertain"]
+    uncertain_paths = {finding.get("path") for finding in uncertain_findings}
+    for finding in uncertain_findings:
+        if finding["severity"] != "review":
+            yield f"{finding} must have severity review"
+    if uncertain_findings and not any(finding["code"] == "journal-damaged" for finding in findings):
+        yield f"{uncertain_findings[0]} comes with no journal-damaged finding"
     for expected in original.dentries:
         inode = next(inode for inode in original.list_ancestors(expected.inode) if inode in repaired.paths)
         path, actual = repaired.paths[inode], repaired.find_dentry(expected.inode)
-        if (not actual or get_attributes(actual) != get_attributes(expected)) and (
-            path,
-            "lost",
-        ) not in severities:
+        is_changed = actual and get_attributes(actual) != get_attributes(expected)
+        is_lost = is_changed or (not actual and path not in uncertain_paths)
+        if is_lost and (path, "lost") not in severities:
             yield f"{path!r} has no finding of severity lost: {actual} was {expected}"
         is_relocated = actual and is_within(path, LOST_AND_FOUND) and actual.location[0] not in original.paths
         if is_relocated and (path, "lost-found") not in severities:
