@@ -19,4 +19,5 @@ bound, counts the files that may have lost data, and says what a lost journal hi
 
 **The promise check** then failed on both releases: it required the severity `lost` for every absent inode, and one now had
 `entries-uncertain`, because a lost journal may have deleted it. The check accepts that code only for an absent inode, with severity
-`review` and a damaged journal, and two falsified records show that it rejects the rest.
+`review` and a damaged journal. That first version also accepted a product that called every deficit uncertain. It now requires that no
+dirfrag of the directory survives, and three falsified records show that it rejects the rest.

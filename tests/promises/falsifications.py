@@ -455,3 +455,11 @@ def report_uncertain_entries_without_a_damaged_journal(record):
     findings = record.blobs[record.select_events("findings")[0]["blob"]]
     others = [entry for entry in findings if entry["code"] != "journal-damaged"]
     set_fields(record, "findings", {}, blob=store_blob(record, others))
+
+
+@detected_by(loss_checks.check_losses_reported)
+def report_missing_entries_as_uncertain(record):
+    findings = record.blobs[record.select_events("findings")[0]["blob"]]
+    uncertain = {"code": "entries-uncertain", "severity": "review"}
+    changed = [{**entry, **uncertain} if entry["code"] == "entries-missing" else entry for entry in findings]
+    set_fields(record, "findings", {}, blob=store_blob(record, changed))

@@ -39,10 +39,11 @@ def check_cleanup(record):
 def check_losses_reported(record):
     """P8: a changed, absent or lost+found inode has a finding at its path whose severity is not `repaired`.
 
-    The finding of an absent inode is at its nearest ancestor that is present. If a journal is damaged,
-    it may be `entries-uncertain` with severity `review`, since the lost entries may have deleted that inode.
+    The finding of an absent inode is at its nearest ancestor that is present. If a journal is damaged and
+    no dirfrag of that directory survives, it may be `entries-uncertain` with severity `review`: a directory
+    that the lost entries deleted leaves the same evidence.
     """
-    original, repaired = record.get_snapshot("original"), record.get_snapshot("repaired")
+    original, damaged, repaired = map(record.get_snapshot, ("original", "damaged", "repaired"))
     findings = record.blobs[record.select_events("findings")[0]["blob"]]
     severities = {(finding.get("path"), finding["severity"]) for finding in findings}
     uncertain_findings = [finding for finding in findings if finding["code"] == "entries-uncertain"]
@@ -56,7 +57,8 @@ def check_losses_reported(record):
         inode = next(inode for inode in original.list_ancestors(expected.inode) if inode in repaired.paths)
         path, actual = repaired.paths[inode], repaired.find_dentry(expected.inode)
         is_changed = actual and get_attributes(actual) != get_attributes(expected)
-        is_lost = is_changed or (not actual and path not in uncertain_paths)
+        may_be_purged = path in uncertain_paths and inode not in damaged.directories
+        is_lost = is_changed or (not actual and not may_be_purged)
         if is_lost and (path, "lost") not in severities:
             yield f"{path!r} has no finding of severity lost: {actual} was {expected}"
         is_relocated = actual and is_within(path, LOST_AND_FOUND) and actual.location[0] not in original.paths
