@@ -8,6 +8,7 @@ size that its kernel had cached.
 **Fix.** A mount that takes the lease after another has written appends at the stored size.
 
 **Cost.** On such a mount, `RWF_NOAPPEND` has no effect, since FUSE does not pass it on. Other mounts keep the kernel's
-offset for that reason. An `O_DIRECT` append keeps it too, because its parts arrive in any order.
+offset for that reason. The first fix left out `O_DIRECT`, whose parts arrived in any order, so such an append still overwrote
+data. The mount now turns `FUSE_CAP_ASYNC_DIO` off, and the parts of one direct read or write are served one after another.
 
 **Tests.** `test_mount_lease_takeover.py`.

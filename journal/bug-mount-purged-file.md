@@ -8,7 +8,7 @@ length.
 **Fix.** Opening an inode that does not come from the repaired tree gives ESTALE if its object 0 is absent, or has seen a
 later `truncate_seq`.
 
-**Cost.** One read per such open. A file whose purge has removed only later objects still reads as sparse before the plan:
-nothing stored tells the two apart.
+**Cost.** One read per such open. The guess that nothing stored tells a hole from a later object that was removed was
+[wrong](bug-mount-removed-later-object.md).
 
 **Tests.** `test_mount_purged_file.py`, `RepairedTreeTest.AnOldViewRefusesAFileThatWasTruncatedAfterItsDentryWasStored`.

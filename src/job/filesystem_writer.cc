@@ -85,10 +85,15 @@ void FilesystemWriter::update_objects(const std::vector<store::ReadRequest>& rea
                                       const ChangeFunction& make_change) const {
   std::vector<size_t> pending_indexes(reads.size());
   std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
+  const auto is_inspected = [&](const store::ObjectId& object) {
+    return inspect_data_object_ && object.pool != job_.get_location().pool &&
+           object.pool != job_.get_parameters().settings.metadata_pool;
+  };
   while (!pending_indexes.empty()) {
     std::vector<store::ReadRequest> pending_reads;
     pending_reads.reserve(pending_indexes.size());
-    for (const size_t index : pending_indexes) pending_reads.push_back(reads[index]);
+    for (const size_t index : pending_indexes)
+      pending_reads.emplace_back(reads[index]).truncate_sequence |= is_inspected(reads[index].object);
     const std::vector<store::ReadResult> objects = job_.get_store().read_batch(pending_reads);
 
     std::vector<GuardedWrite> writes;
@@ -99,6 +104,7 @@ void FilesystemWriter::update_objects(const std::vector<store::ReadRequest>& rea
       std::optional<store::WriteRequest> change = make_change(index, object);
       if (!change) continue;
       change->object = reads[index].object;
+      if (is_inspected(change->object)) inspect_data_object_(change->object, object);
       writes.emplace_back(object.exists ? std::optional(object.version) : std::nullopt, std::move(*change));
       written_indexes.push_back(index);
     }

@@ -27,6 +27,9 @@ class GuardedWrite {
 // Whether an object that was read with its xattrs and omap header is a placeholder.
 bool is_placeholder(const store::ReadResult& object);
 
+// Gets an object that was read, with its truncate_sequence, in order to be written.
+using InspectFunction = std::function<void(const store::ObjectId&, const store::ReadResult&)>;
+
 // Thread-safe if the precondition is.
 class FilesystemWriter {
  public:
@@ -51,6 +54,9 @@ class FilesystemWriter {
   // Reads distinct objects and writes their changes, and repeats that for those that changed in between.
   void update_objects(const std::vector<store::ReadRequest>& reads, const ChangeFunction& make_change) const;
 
+  // update_objects calls `inspect` before each write to a data pool. Set it before other threads write.
+  void set_data_inspector(InspectFunction inspect) { inspect_data_object_ = std::move(inspect); }
+
   // Whether a write was sent and has returned no result, so that it may still be applied.
   bool has_unconfirmed_writes() const { return unconfirmed_batch_count_ > 0; }
   const RecoveryJob& get_job() const { return job_; }
@@ -63,6 +69,7 @@ class FilesystemWriter {
   RecoveryJob job_;
   std::optional<uint64_t> lease_id_;
   Precondition precondition_;
+  InspectFunction inspect_data_object_;
   mutable std::atomic<uint64_t> unconfirmed_batch_count_ = 0;
 };
 

@@ -85,7 +85,7 @@ void update_file_objects(const job::FilesystemWriter& writer, const Truncation& 
 }  // namespace
 
 std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& inode, uint64_t offset,
-                            uint64_t length, bool* has_holes) {
+                            uint64_t length, std::vector<store::ObjectId>* short_objects) {
   if (inode.inline_version != cephfs::kNoInlineData) {
     std::string bytes =
         inode.inline_data.substr(std::min<uint64_t>(offset, inode.inline_data.size()), length);
@@ -115,7 +115,8 @@ std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& ino
           std::max(range.offset, get_readable_length(inode, object_index, results[index]));
       data.resize(std::min(range.length, end_offset - range.offset));
     }
-    if (has_holes != nullptr) *has_holes |= data.size() < range.length;
+    if (short_objects != nullptr && data.size() < range.length)
+      short_objects->push_back(requests[index].object);
     data.resize(range.length);
   }
   if (results.size() == 1) return std::move(results[0].data);
@@ -128,18 +129,6 @@ std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& ino
                      bytes.append(results[index].data, position.offset - requests[index].data->offset, size);
                    });
   return bytes;
-}
-
-bool is_data_superseded(store::ObjectReader& store, const cephfs::Inode& inode) {
-  if (inode.size == 0 || inode.inline_version != cephfs::kNoInlineData ||
-      !cephfs::is_valid_layout(inode.layout))
-    return false;
-  store::ObjectId object = get_data_object(inode.number, inode.layout, 0);
-  const store::ReadResult first = store.read_object({.object = object, .truncate_sequence = true});
-  if (first.exists) return first.truncate_sequence > inode.truncate_seq;
-  // A file that starts with a hole still has its backtrace, which is in the default namespace.
-  object.rados_namespace.clear();
-  return !store.read_object({object}).exists;
 }
 
 void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode& inode,

@@ -14,13 +14,10 @@ struct FileExtent {
   std::string bytes;
 };
 
-// Returns `length` bytes from `offset`, which must lie within inode.size. Holes read as zeros, and set
-// `has_holes` unless that is null. Throws EIO if the layout is invalid.
+// Returns `length` bytes from `offset`, which must lie within inode.size. Holes read as zeros, and
+// their objects are added to `short_objects` unless that is null. Throws EIO if the layout is invalid.
 std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& inode, uint64_t offset,
-                            uint64_t length, bool* has_holes = nullptr);
-
-// Whether the objects of a file show that it was purged or truncated after `inode` was stored.
-bool is_data_superseded(store::ObjectReader& store, const cephfs::Inode& inode);
+                            uint64_t length, std::vector<store::ObjectId>* short_objects = nullptr);
 
 // Later extents overwrite earlier ones. The layout must be valid.
 void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode& inode,

@@ -35,8 +35,9 @@ Filesystem::Filesystem(const job::Backend& backend, const job::JobSelector& sele
       monitor_(backend, selector, info),
       tree_(store_, monitor_, info),
       writer_(store_, monitor_, tree_, info),
+      removed_data_(store_, info),
       read_ahead_pool_(store_) {
-  read_ahead_pool_.confirm_holes = [this](const cephfs::Inode& inode) { confirm_holes(inode); };
+  read_ahead_pool_.confirm_holes = std::bind_front(&Filesystem::confirm_holes, this);
   monitor_.poll_job();
   if (monitor_.is_closed()) throw Error(monitor_.describe_state(), ExitCode::kRefused);
   if (is_writable && monitor_.get_plan()) writer_.acquire_lease();
@@ -141,7 +142,7 @@ std::unique_ptr<FileHandle> Filesystem::open_file(InodeNumber inode, bool is_for
   if (is_for_writing) {
     require_write_access();
     writer_.require_writable(entry.node);
-  } else if (!entry.is_current && is_data_superseded(store_, entry.store.inode)) {
+  } else if (!entry.is_current && removed_data_.is_first_object_superseded(entry.store.inode)) {
     throw ErrnoError(ESTALE);
   }
   std::unique_ptr<FileHandle> handle = make_file_handle(entry);
@@ -175,8 +176,13 @@ FileSlice Filesystem::read_file(FileHandle& handle, uint64_t offset, uint64_t le
   }
 }
 
-// A truncation is stored before the objects are cut.
-void Filesystem::confirm_holes(const cephfs::Inode& inode) {
+void Filesystem::confirm_holes(const cephfs::Inode& inode, std::span<const store::ObjectId> short_objects) {
+  const std::optional<Entry> current = tree_.reload_entry(nodes_.get_record(inode.number).node);
+  // A plan may have been committed since the file was opened.
+  if (current && current->store.inode.truncate_seq != inode.truncate_seq) throw OutdatedSizeError();
+  if (!(current && current->is_current) && removed_data_.is_data_removed(inode, short_objects))
+    throw ErrnoError(ESTALE);
+  // A mount's truncation is stored before the objects are cut.
   Tree& tree = tree_.get_repaired_tree();
   if (!writer_.holds_lease() && !tree_.get_repaired_views().has_client_writes()) return;
   std::optional<Entry> entry = tree.locate_inode(inode.number, false);

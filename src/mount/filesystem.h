@@ -7,6 +7,7 @@
 #include "mount/errno_error.h"
 #include "mount/node_table.h"
 #include "mount/open_file.h"
+#include "mount/removed_data.h"
 
 namespace nsrebuild::mount {
 
@@ -94,7 +95,7 @@ class Filesystem {
   // Throws EROFS if the entries of a directory, or any other inode, are fenced.
   Entry load_write_target(InodeNumber inode);
   std::shared_ptr<OpenFile> share_open_file(const Entry& entry);
-  void confirm_holes(const cephfs::Inode& inode);
+  void confirm_holes(const cephfs::Inode& inode, std::span<const store::ObjectId> short_objects);
   // Logs each reason once.
   void log_refusal(const FenceError& error);
   void require_write_access() const;
@@ -107,6 +108,7 @@ class Filesystem {
   MountedTree tree_;
   TreeWriter writer_;
   NodeTable nodes_;
+  RemovedDataDetector removed_data_;
   std::atomic<size_t> total_dirty_bytes_ = 0;
   std::mutex logged_reasons_mutex_;
   std::set<std::string_view> logged_reasons_;

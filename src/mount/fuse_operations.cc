@@ -115,6 +115,8 @@ void handle_init(void*, fuse_conn_info* connection) {
   // The kernel then sends truncation and the removal of set-id bits as setattr, and no getattr before each
   // read.
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
+  // The parts of a direct write then arrive in order, which an append relies on.
+  connection->want &= ~FUSE_CAP_ASYNC_DIO;
   connection->max_background = 256;
   connection->congestion_threshold = 192;
 }
@@ -225,8 +227,7 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* bytes, size_t leng
                   fuse_file_info* info) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
     auto& handle = get_handle<FileHandle>(info);
-    // The parts of a direct write may arrive in any order.
-    const bool is_append = (info->flags & (O_APPEND | O_DIRECT)) == O_APPEND && info->writepage == 0;
+    const bool is_append = (info->flags & O_APPEND) != 0 && info->writepage == 0;
     filesystem.write_file(handle, offset, {bytes, length}, is_append);
     // The kernel sends no fsync for a synchronous write that bypasses the page cache.
     if ((info->flags & (O_DSYNC | O_DIRECT)) != 0) handle.flush_writes();

@@ -19,9 +19,9 @@ constexpr uint64_t kMinSequentialBytes = 256 << 10;
 }  // namespace
 
 std::string ReadAheadPool::read_range(const cephfs::Inode& inode, uint64_t offset, uint64_t length) const {
-  bool has_holes = false;
-  std::string bytes = read_file_range(store, inode, offset, length, &has_holes);
-  if (has_holes && confirm_holes) confirm_holes(inode);
+  std::vector<store::ObjectId> short_objects;
+  std::string bytes = read_file_range(store, inode, offset, length, &short_objects);
+  if (!short_objects.empty() && confirm_holes) confirm_holes(inode, short_objects);
   return bytes;
 }
 

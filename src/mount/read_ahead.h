@@ -31,8 +31,8 @@ struct ReadAheadPool {
   std::string read_range(const cephfs::Inode& inode, uint64_t offset, uint64_t length) const;
 
   store::ObjectReader& store;
-  // If set, it is called after a read has found a hole. It throws if a truncation may have made that hole.
-  std::function<void(const cephfs::Inode&)> confirm_holes;
+  // If set, it is called after a read has found a hole. It throws if a removal may have made that hole.
+  std::function<void(const cephfs::Inode&, std::span<const store::ObjectId> short_objects)> confirm_holes;
   std::atomic<size_t> chunk_count = 0;
   std::once_flag threads_started;
   std::optional<boost::asio::thread_pool> threads;  // Started for the first chunk.

@@ -47,8 +47,8 @@ class Transaction {
  public:
   // Called before an existing object `<inode>.<index>` is read in order to be written.
   using PrepareFunction = std::function<void(InodeNumber inode, uint64_t index)>;
-  // Called after a dirfrag or base inode is read, with its truncate_sequence, in order to be written.
-  using InspectFunction = std::function<void(const store::ObjectId&, const store::ReadResult&)>;
+  // Called for each dirfrag and base inode.
+  using InspectFunction = job::InspectFunction;
 
   Transaction(store::ObjectReader& store, ViewResolver& views, const store::FilesystemInfo& filesystem,
               PrepareFunction prepare_object, InspectFunction inspect_object = nullptr);

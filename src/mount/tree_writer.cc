@@ -271,7 +271,7 @@ bool TreeWriter::run_transaction(const std::vector<InodeNumber>& directories,
   Transaction transaction(
       store_, mounted_tree_.get_repaired_views(), filesystem_,
       [&](InodeNumber inode, uint64_t index) { log.claim_objects(inode, index); },
-      std::bind_front(&WriteLog::detect_outside_write, &log));
+      std::cref(log.get_outside_write_detector()));
   if (!build(transaction)) return false;
   const TransactionRecord record = transaction.finish_record();
   const absl::Cleanup cleanup = [&] { invalidate_cache(record); };

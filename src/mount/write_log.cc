@@ -4,10 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "cephfs/backtrace.h"
-#include "job/own_writes.h"
 #include "mount/errno_error.h"
+#include "mount/outside_write.h"
 #include "publish/object_claim.h"
-#include "scan/pool_comparison.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::mount {
@@ -41,15 +40,6 @@ void for_each_logged_transaction(
         }
         consume(key, deserialize<TransactionRecord>(value));
       });
-}
-
-void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object) {
-  const std::string reason =
-      scan::describe_change(job.get_backend().cluster, {object}) + " since the scan began";
-  job.get_control_object().update_control([&](job::Control& control) {
-    if (control.outside_write.empty() && control.phase <= job::Phase::kReopening)
-      control.outside_write = reason;
-  });
 }
 
 // No other transaction has the directories of a logged one, so a conflict is the write of another program. It
@@ -122,11 +112,12 @@ std::vector<std::string> read_logged_backtraces(const job::RecoveryJob& job, Ino
 }
 
 WriteLog::WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease)
-    : store_(lease.get_job().get_store()), plan_(std::move(plan)), lease_(lease) {
+    : store_(lease.get_job().get_store()),
+      plan_(std::move(plan)),
+      lease_(lease),
+      detect_outside_write_(make_outside_write_detector(lease.get_job(), plan_)) {
+  lease_.set_data_inspector(detect_outside_write_);
   const store::ObjectId control_object = lease_.make_guarded_write().object;
-  const job::RecoveryJob& job = lease_.get_job();
-  if (const auto value = job.get_engine_job().get_value(job::kScanBaselineValue))
-    baseline_ = deserialize<scan::PoolBaseline>(*value);
   write_control_keys({}, replay_write_log(lease_.get_writer()));
   const store::ReadResult result =
       store_.read_object({.object = control_object, .omap_keys = {kReservedInodeCountKey}});
@@ -158,21 +149,6 @@ void WriteLog::claim_objects(InodeNumber inode, uint64_t index) {
     publish::claim_object(lease_, parts);
   }
   claimed_objects_.insert_value({inode, index}, true);
-}
-
-void WriteLog::detect_outside_write(const store::ObjectId& object, const store::ReadResult& result) {
-  if (!baseline_ || !result.exists || job::has_own_mtime(result.mtime_ns) ||
-      !scan::is_written_since(*baseline_, object, result)) {
-    return;
-  }
-  const std::optional<InodeNumber> base_inode = cephfs::parse_base_inode_object_name(object.name);
-  const cephfs::ObjectId id =
-      base_inode ? cephfs::ObjectId{*base_inode} : cephfs::parse_object_name(object.name).value();
-  bool is_published = false;
-  plan_->read_changes(id.inode, id.index, [&](const planner::ObjectChange& change) {
-    is_published |= change.object == object && job::has_published_mtime(change, result.mtime_ns, object.pool);
-  });
-  if (!is_published) record_outside_write(lease_.get_job(), object);
 }
 
 InodeNumber WriteLog::allocate_inode() {

@@ -9,7 +9,6 @@
 #include "mount/plan.h"
 #include "mount/transaction.h"
 #include "publish/mount_lease.h"
-#include "scan/pool_state.h"
 
 namespace nsrebuild::mount {
 
@@ -44,9 +43,8 @@ class WriteLog {
   bool has_pending_transactions();
   // Takes an object `<inode>.<index>` over from the publisher.
   void claim_objects(InodeNumber inode, uint64_t index);
-  // Call it before the dirfrag or base inode `object` is written. `result` has its truncate_sequence. That
-  // write would hide an earlier one of another program, so it makes the job stale in that case.
-  void detect_outside_write(const store::ObjectId& object, const store::ReadResult& result);
+  // Call it before a dirfrag or base inode is written. The lease's writer calls it for data objects.
+  const job::InspectFunction& get_outside_write_detector() const { return detect_outside_write_; }
   // Never returns a number twice, across mounts. Throws ENOSPC when the plan's range is exhausted.
   InodeNumber allocate_inode();
   // Requires the lock with the stripe `slot`. After an exception the transaction may still take effect.
@@ -73,7 +71,7 @@ class WriteLog {
   store::ObjectStore& store_;
   std::shared_ptr<Plan> plan_;
   publish::MountLease& lease_;
-  std::optional<scan::PoolBaseline> baseline_;
+  job::InspectFunction detect_outside_write_;
   std::atomic<bool> has_recorded_writes_ = false;
   BoundedCache<std::pair<InodeNumber, uint64_t>, bool> claimed_objects_{8 << 20};
 

@@ -34,6 +34,8 @@ class MountLease {
   const job::RecoveryJob& get_job() const { return job_; }
   // Its precondition is that the lease is held and the job is not stale.
   const job::FilesystemWriter& get_writer() const { return writer_; }
+  // The only method that is not thread-safe: call it before the first use of get_writer.
+  void set_data_inspector(job::InspectFunction inspect) { writer_.set_data_inspector(std::move(inspect)); }
   // Returns a write to the control object, with no changes yet, that applies only while the lease is held.
   store::WriteRequest make_guarded_write() const;
 

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import random
 import time
 
 import pytest
@@ -31,9 +32,10 @@ def start_two_mounts(cluster):
         yield first, second
 
 
-def append_bytes(path, data, directory_descriptor=None):
+def append_bytes(path, data, directory_descriptor=None, flags=0):
     """Makes the calls of a shell's `>>`, and an fsync."""
-    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND, 0o644, dir_fd=directory_descriptor)
+    flags |= os.O_CREAT | os.O_WRONLY | os.O_APPEND
+    descriptor = os.open(path, flags, 0o644, dir_fd=directory_descriptor)
     try:
         assert os.write(descriptor, data) == len(data)
         os.fsync(descriptor)
@@ -41,8 +43,14 @@ def append_bytes(path, data, directory_descriptor=None):
         os.close(descriptor)
 
 
-@pytest.mark.parametrize("delay", [0, VISIBILITY_DELAY], ids=["cached-size", "control-expired-size"])
-def test_append_after_a_takeover_keeps_the_previous_holders_append(cluster, delay):
+@pytest.mark.parametrize(
+    "delay, flags",
+    [(0, 0), (0, os.O_DIRECT), (VISIBILITY_DELAY, 0)],
+    ids=["cached-size", "direct", "control-expired-size"],
+)
+def test_append_after_a_takeover_keeps_the_previous_holders_append(cluster, delay, flags):
+    # The kernel splits a direct write of this size into several requests.
+    content = random.Random(0).randbytes(3 << 20) if flags else b"second mount\n"
     with start_two_mounts(cluster) as (first, second):
         append_bytes(first / "project/other", b"acquires the lease")
         descriptor = os.open(first / "project/log", os.O_WRONLY | os.O_APPEND)
@@ -52,11 +60,11 @@ def test_append_after_a_takeover_keeps_the_previous_holders_append(cluster, dela
         os.close(descriptor)
         first.kill_process()
         time.sleep(delay)
-        append_bytes(second / "project/log", b"second mount\n")
+        append_bytes(second / "project/log", content, flags=flags)
     cluster.recover_filesystem()
 
     with cluster.mount_client() as client:
-        assert client.read_file("/project/log") == b"initial\nfirst mount\nsecond mount\n"
+        assert client.read_file("/project/log") == b"initial\nfirst mount\n" + content
 
 
 @pytest.mark.parametrize("is_removed", [True, False], ids=["removed", "control-kept"])

@@ -1,4 +1,5 @@
 // Attributes, access and the write fence follow the repaired tree, whichever name reaches an inode.
+#include "cephfs/purge_queue.h"
 #include "publish/fenced_subtrees.h"
 #include "tests/unit/mount/small_mount.h"
 
@@ -82,6 +83,20 @@ TEST_F(RepairedTreeTest, AnOldViewRefusesAFileThatWasTruncatedAfterItsDentryWasS
   EXPECT_EQ(get_errno([&] { filesystem->open_file(resolve_path(*filesystem, "/source/file"), false); }),
             ESTALE);
   EXPECT_EQ(read_file(*filesystem, resolve_path(*filesystem, "/source/kept")), "content");
+}
+
+TEST_F(RepairedTreeTest, AnOldViewRefusesTheHolesOfAFileInThePurgeQueue) {
+  recovery::start_job({fs_.get_store(), cluster_}, {"cephfs"}, {});
+  for (const std::string name : {"file", "kept"})
+    fs_.edit_dentry(source_, name, [](cephfs::Dentry& dentry) { dentry.store.inode.size = 5 << 20; });
+  fs_.write_log(cephfs::get_purge_queue_inode(0), {cephfs::encode_purge_item({.inode = file_})});
+  const std::unique_ptr<Filesystem> filesystem = start_mount();
+  const auto read_second_object = [&](const std::string& path) {
+    const auto handle = filesystem->open_file(resolve_path(*filesystem, path), false);
+    return std::string(filesystem->read_file(*handle, 4 << 20, 10).bytes);
+  };
+  EXPECT_EQ(get_errno([&] { read_second_object("/source/file"); }), ESTALE);
+  EXPECT_EQ(read_second_object("/source/kept"), std::string(10, '\0'));
 }
 
 TEST_F(RepairedTreeTest, AStrayDirectoryIsNotListedAsADamagedSubtree) {

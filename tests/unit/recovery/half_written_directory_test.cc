@@ -226,6 +226,22 @@ TEST_F(HalfWrittenDirectoryTest, AMountsWriteHidesNoOutsideWriteToTheSameDirfrag
   EXPECT_TRUE(has_dentry(healthy_, "removed") && has_dentry(healthy_, "new"));
 }
 
+TEST_F(HalfWrittenDirectoryTest, AMountsWriteHidesNoOutsideWriteToTheSameDataObject) {
+  make_plan();
+  const InodeNumber file = filesystem_.read_dentry(healthy_, "removed").get_inode_number();
+  store_.write_object({.object = get_data_object(file), .write_data = {{7, "appended"}}});
+  {
+    mount::Filesystem mount = start_mount();
+    mount.lookup_entry(kRootInode, "healthy");
+    mount.lookup_entry(healthy_, "removed");
+    const auto handle = mount.open_file(file, true);
+    mount.write_file(*handle, 0, "C");
+    handle->file->flush_writes();
+  }
+  expect_error(ExitCode::kRefused, "another program has written",
+               [&] { run_request(RequestKind::kRecover); });
+}
+
 // Otherwise the inode is both linked and a stray, and the MDS purges its data.
 TEST_F(HalfWrittenDirectoryTest, AnOutsideChangeOfADentryThatAKilledMountWasUnlinkingMakesTheJobStale) {
   make_plan();

@@ -1,0 +1,15 @@
+// Finds the writes of other programs that a write of the mount would hide, since it replaces the mtime.
+#pragma once
+
+#include "job/filesystem_writer.h"
+#include "mount/plan.h"
+
+namespace nsrebuild::mount {
+
+// Makes `job` stale.
+void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object);
+
+// The result calls record_outside_write for an object that another program has written since the scan began.
+job::InspectFunction make_outside_write_detector(const job::RecoveryJob& job, std::shared_ptr<Plan> plan);
+
+}  // namespace nsrebuild::mount
