@@ -458,8 +458,6 @@ def report_uncertain_entries_without_a_damaged_journal(record):
 
 
 @detected_by(loss_checks.check_losses_reported)
-def report_missing_entries_as_uncertain(record):
-    findings = record.blobs[record.select_events("findings")[0]["blob"]]
-    uncertain = {"code": "entries-uncertain", "severity": "review"}
-    changed = [{**entry, **uncertain} if entry["code"] == "entries-missing" else entry for entry in findings]
-    set_fields(record, "findings", {}, blob=store_blob(record, changed))
+def report_uncertain_entries_of_a_stored_directory(record):
+    original = record.select_events("snapshot", label="original")[0]
+    record.select_events("snapshot", label="damaged")[0].update(blob=original["blob"])
