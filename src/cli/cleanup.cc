@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "recovery/lost_job_objects.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -20,6 +21,7 @@ void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
   std::optional<uint64_t> number = job::RecoveryJob::finish_deletion(backend, selector);
   if (!number) {
     const job::RecoveryJob job = job::RecoveryJob::open(backend, selector);
+    recovery::require_control_object(job);
     recovery::clean_up_job(job, discards_audit_log);
     number = job.get_number();
   }

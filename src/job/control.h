@@ -62,13 +62,16 @@ struct Control {
   bool has_reopened = false;  // Set with Phase::kActivating.
   // In Phase::kRetired: the writes of the publication or of a mount have stayed, and the plan is readable.
   bool has_partial_publication = false;
-  // Unless it is empty, why the job is stale: a mount has overwritten the trace of another program's write.
+  // Unless it is empty, why the job is stale: a mount has overwritten the trace of another program's write,
+  // or has lost an orphan directory.
   std::string outside_write;
+  // The object was lost and recreated, so it no longer lists the directories that a mount has modified.
+  bool is_recreated = false;
   // A later field must be an integer, a bool or text: see encode_control.
   static constexpr size_t kRequiredFieldCount = 6;
   NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes, has_started_publication, is_audit_exported,
                    has_complete_tree, holds_evidence, holds_interlock, blocked_failure_id, has_reopened,
-                   has_partial_publication, outside_write)
+                   has_partial_publication, outside_write, is_recreated)
 
   // `target` is Phase::kUndoing or later.
   void interrupt_repair(Phase target) {

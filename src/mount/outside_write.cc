@@ -19,13 +19,16 @@ bool is_published(Plan& plan, store::PoolId metadata_pool, const store::ObjectId
 
 }  // namespace
 
-void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object) {
-  const std::string reason =
-      scan::describe_change(job.get_backend().cluster, {object}) + " since the scan began";
+void record_stale_reason(const job::RecoveryJob& job, const std::string& reason) {
   job.get_control_object().update_control([&](job::Control& control) {
     if (control.outside_write.empty() && control.phase <= job::Phase::kReopening)
       control.outside_write = reason;
   });
+}
+
+void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object) {
+  record_stale_reason(job,
+                      scan::describe_change(job.get_backend().cluster, {object}) + " since the scan began");
 }
 
 job::InspectFunction make_outside_write_detector(const job::RecoveryJob& job, std::shared_ptr<Plan> plan) {

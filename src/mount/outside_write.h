@@ -6,7 +6,8 @@
 
 namespace nsrebuild::mount {
 
-// Makes `job` stale.
+// Both make `job` stale.
+void record_stale_reason(const job::RecoveryJob& job, const std::string& reason);
 void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object);
 
 // The result calls record_outside_write for an object that another program has written since the scan began.

@@ -181,6 +181,8 @@ void settle_mount_writes(const job::FilesystemWriter& writer, const store::Files
   const std::vector<InodeNumber> directories = read_modified_directories(store, control_object, has_orphans);
   if (directories.empty() && !has_orphans) return;
   std::vector<std::string> slot_keys = replay_write_log(writer);
+  for (uint32_t index = 0; has_orphans && index < kOrphanDirectoryCount; ++index)
+    detect_lost_orphans(writer.get_job(), kFirstOrphanDirectory + index);
   // A transaction that has stopped halfway may have left an inode both linked and orphaned.
   const std::string outside_write = writer.get_job().get_control_object().read_control().outside_write;
   if (!outside_write.empty()) job::throw_stale_job(writer.get_job(), outside_write);

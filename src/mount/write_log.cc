@@ -98,6 +98,14 @@ bool is_modified_directory(store::ObjectReader& store, const store::ObjectId& co
               .omap.empty();
 }
 
+void detect_lost_orphans(const job::RecoveryJob& job, InodeNumber directory) {
+  const store::ObjectId object = get_orphan_directory_object(job.get_location(), directory);
+  if (is_modified_directory(job.get_store(), job.get_control_object().get_object_id(), directory) &&
+      !job.get_store().read_object({object}).exists) {
+    record_stale_reason(job, fmt::format("object '{}' of the state pool is lost", object.name));
+  }
+}
+
 std::vector<std::string> read_logged_backtraces(const job::RecoveryJob& job, InodeNumber inode) {
   std::vector<std::string> backtraces;
   const std::string object_name = cephfs::format_object_name(inode, 0);
@@ -164,6 +172,11 @@ InodeNumber WriteLog::allocate_inode() {
 
 void WriteLog::commit_transaction(size_t slot, const TransactionRecord& record) {
   record_client_writes();
+  // Creating an orphan directory again would hide its loss.
+  for (const InodeNumber directory : record.modified_directories) {
+    if (is_orphan_directory(directory) && std::ranges::any_of(record.steps, &WriteStep::require_absent))
+      detect_lost_orphans(lease_.get_job(), directory);
+  }
   bool is_logged = false;
   try {
     log_transaction(slot, record);

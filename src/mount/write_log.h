@@ -29,6 +29,9 @@ std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
 bool is_modified_directory(store::ObjectReader& store, const store::ObjectId& control_object,
                            InodeNumber directory);
 
+// Makes `job` stale if the orphan directory `directory` was written and is absent: hard links may lead to it.
+void detect_lost_orphans(const job::RecoveryJob& job, InodeNumber directory);
+
 // Returns the encoded backtraces of `inode` that logged transactions write.
 std::vector<std::string> read_logged_backtraces(const job::RecoveryJob& job, InodeNumber inode);
 

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "job/own_writes.h"
 #include "mount/node.h"
 #include "mount/write_log.h"
 #include "planner/dirfrag_reader.h"
@@ -11,6 +12,7 @@
 #include "publish/move_log.h"
 #include "scan/evidence_writer.h"
 #include "scan/plausibility.h"
+#include "scan/pool_state.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::recovery {
@@ -23,6 +25,8 @@ using merge::InheritedDentry;
 constexpr char kMovesStage[] = "scan_unfinished_moves";
 constexpr char kOrphansStage[] = "scan_mount_orphans";
 constexpr char kNamesStage[] = "scan_mount_names";
+// Its parameters are ModificationSearch. It is followed by the job's number, and also names its output.
+constexpr char kSearchStage[] = "find_mount_directories";
 constexpr size_t kDirectoriesPerTask = 1024;
 constexpr size_t kNamesPerRead = 1024;
 
@@ -171,6 +175,58 @@ class MountNameScanner {
   std::map<std::string, uint64_t> null_versions_;  // By omap key.
 };
 
+struct ModificationSearch {
+  std::string output_dataset;
+  store::PoolId metadata_pool = -1;
+  scan::PoolBaseline baseline;
+  NSREBUILD_FIELDS(output_dataset, metadata_pool, baseline)
+};
+
+// Outputs the key of each directory with a journaled unlink whose dirfrag a mount has written since the
+// baseline.
+void find_mount_directories(engine::TaskContext& context) {
+  const auto search = deserialize<ModificationSearch>(context.get_stage_parameters());
+  for (auto cursor = context.open_cursor(merge::kEvidenceDataset, context.get_range()); cursor->is_valid();) {
+    const uint64_t key = cursor->get_key();
+    std::vector<cephfs::Frag> frags;
+    bool has_unlink = false;
+    for (; cursor->is_valid() && cursor->get_key() == key; cursor->advance()) {
+      const auto tag = static_cast<uint8_t>(cursor->get_payload().front());
+      has_unlink |= tag == merge::get_evidence_tag<merge::JournalNull>();
+      if (tag == merge::get_evidence_tag<merge::FragmentSummary>())
+        frags.push_back(deserialize<merge::FragmentSummary>(cursor->get_payload().substr(1)).frag);
+    }
+    const auto is_modified = [&](cephfs::Frag frag) {
+      const store::ObjectId object =
+          planner::get_dirfrag_object(search.metadata_pool, {merge::get_key_inode(key), frag});
+      const store::ReadResult result =
+          context.get_store().read_object({.object = object, .truncate_sequence = true});
+      return result.exists && job::has_own_mtime(result.mtime_ns) &&
+             scan::is_written_since(search.baseline, object, result);
+    };
+    if (has_unlink && std::ranges::any_of(frags, is_modified))
+      context.get_output(search.output_dataset).append_payload(key, "");
+  }
+}
+
+// Replaces the list that was lost with the control object of `job`. No mount writes before the baseline is
+// stored.
+void search_modified_directories(engine::StageRunner& runner, const job::RecoveryJob& job,
+                                 std::set<uint64_t>& directory_keys) {
+  const std::optional<std::string> baseline = job.get_engine_job().get_value(job::kScanBaselineValue);
+  if (!baseline) return;
+  const std::string name = fmt::format("{}.{}", kSearchStage, job.get_number());
+  runner.run_stage(
+      {.name = name,
+       .function = kSearchStage,
+       .phase = "scan",
+       .parameters = serialize(ModificationSearch{name, job.get_parameters().settings.metadata_pool,
+                                                  deserialize<scan::PoolBaseline>(*baseline)}),
+       .inputs = {std::string(merge::kEvidenceDataset)}});
+  for (auto cursor = runner.open_cursor(name, {}); cursor->is_valid(); cursor->advance())
+    directory_keys.insert(cursor->get_key());
+}
+
 void add_orphan_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks) {
   constexpr uint32_t kObjectsPerTask = 16;
   static_assert(mount::kOrphanDirectoryCount % kObjectsPerTask == 0);
@@ -216,6 +272,7 @@ bool ignores_predecessors(const job::RecoveryJob& job) {
 
 void register_inherited_evidence_tasks(engine::TaskRegistry& registry) {
   registry[kMovesStage] = scan_unfinished_moves;
+  registry[kSearchStage] = find_mount_directories;
   registry[kOrphansStage] = scan_mount_orphans;
   registry[kNamesStage] = [](engine::TaskContext& context) { MountNameScanner(context).scan_directories(); };
 }
@@ -238,7 +295,9 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
              job.get_backend().store, predecessor.get_control_object().get_object_id(), has_orphans)) {
       directory_keys.insert(merge::get_inode_key(directory));
     }
-    if (has_orphans) add_orphan_tasks(predecessor, orphans.tasks);
+    const bool is_list_lost = predecessor.get_control_object().read_control().is_recreated;
+    if (is_list_lost) search_modified_directories(runner, predecessor, directory_keys);
+    if (has_orphans || is_list_lost) add_orphan_tasks(predecessor, orphans.tasks);
   }
   engine::StageSpec names{.name = kNamesStage,
                           .side_inputs = {std::string(merge::kEvidenceDataset)},

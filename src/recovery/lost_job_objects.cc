@@ -4,6 +4,7 @@
 
 #include "engine/job_object.h"
 #include "job/interlock_keys.h"
+#include "job/state_pointer.h"
 #include "recovery/job_scope.h"
 #include "recovery/preconditions.h"
 
@@ -33,17 +34,20 @@ void restore_counter(const job::JobCounter& counter) {
   if (newest_number > 0) counter.raise_number(newest_number);
 }
 
-}  // namespace
+// An operator can remove the interlock, and the pointer can be lost with the metadata pool's objects.
+bool is_repair_unfinished(const job::Backend& backend, const job::JobCounter& counter,
+                          const merge::Settings& settings) {
+  const job::StatePointer pointer(backend, settings.metadata_pool);
+  return (pointer.get_series() == counter.get_series() && !pointer.is_finished()) ||
+         job::count_interlocked_ranks(backend.store, settings) > 0;
+}
 
-void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter& counter,
-                              const store::FilesystemInfo& filesystem) {
-  if (counter.read_number() == 0) restore_counter(counter);
-  const uint64_t number = counter.read_number();
-  if (number == 0) return;
+// A deletion marks the job object, removes the control object, and then removes the job object.
+void restore_job(const job::Backend& backend, const job::JobCounter& counter,
+                 const store::FilesystemInfo& filesystem, uint64_t number, bool is_replaced) {
   store::ObjectStore& store = counter.get_store();
   const engine::JobLocation location = counter.get_job_location(number);
   const job::ControlObject control_object(store, location);
-  // A deletion marks the job object, removes the control object, and then removes the job object.
   const bool has_control = store.read_object({control_object.get_object_id()}).exists;
   if (has_control &&
       store.read_object({{location.pool, location.rados_namespace, engine::kJobObjectName}}).exists)
@@ -51,27 +55,58 @@ void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter
   if (has_control) {
     const job::Control control = control_object.read_control();
     if (!control.has_writes() || (job::is_final_phase(control.phase) && !control.may_hold_evidence())) return;
-  } else if (!job::RecoveryJob::find_by_number(backend, counter, number)) {
-    return;
+  } else {
+    const std::optional<job::RecoveryJob> job = job::RecoveryJob::find_by_number(backend, counter, number);
+    if (!job || (is_replaced && job->get_engine_job().get_status().request != "abandon")) return;
   }
   const merge::Settings settings = query_job_scope(backend, filesystem);
-  if (job::count_interlocked_ranks(backend.store, settings) == 0) return;
+  if (!is_repair_unfinished(backend, counter, settings)) return;
 
   require_stopped(filesystem);
-  spdlog::warn("job {} has lost an object in the state pool, and is replaced", number);
+  spdlog::warn(
+      "job {} has lost an object in the state pool; its writes stay, and a new job must complete the repair",
+      number);
   if (!has_control) {
     // Whether a mount has written is unknown, so nothing may be rolled back.
-    control_object.create_if_absent(
-        {.phase = Phase::kAbandoned, .has_client_writes = true, .has_started_publication = true});
+    control_object.create_if_absent({.phase = is_replaced ? Phase::kRetired : Phase::kAbandoned,
+                                     .has_client_writes = true,
+                                     .has_started_publication = true,
+                                     .holds_evidence = is_replaced,
+                                     .is_recreated = true});
     return;
   }
   control_object.update_control([](job::Control& control) {
     if (!job::is_final_phase(control.phase)) control.interrupt_repair(Phase::kAbandoned);
   });
+  // Whether an MDS has run since a replaced job is unknown. Failure id 0 says that one has.
   const job::JobParameters parameters{
-      filesystem.name,        filesystem.id,   filesystem.last_failure_id, settings, {},
+      filesystem.name,        filesystem.id,   is_replaced ? 0 : filesystem.last_failure_id, settings, {},
       job::kJobFormatVersion, filesystem.epoch};
   engine::Job::create_or_join(store, location, serialize(parameters), backend.runtime);
+}
+
+}  // namespace
+
+void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter& counter,
+                              const store::FilesystemInfo& filesystem) {
+  if (counter.read_number() == 0) restore_counter(counter);
+  const uint64_t newest_number = counter.read_number();
+  for (uint64_t number = newest_number; number > 0; --number) {
+    const job::ControlObject control_object(counter.get_store(), counter.get_job_location(number));
+    if (control_object.read_control().phase == Phase::kFinished) break;
+    restore_job(backend, counter, filesystem, number, number < newest_number);
+  }
+}
+
+void require_control_object(const job::RecoveryJob& job) {
+  if (job.get_store().read_object({job.get_control_object().get_object_id()}).exists ||
+      !is_repair_unfinished(job.get_backend(), job.get_counter(), job.get_parameters().settings)) {
+    return;
+  }
+  throw Error(fmt::format("job {} has lost its control object, and the repair is unfinished; run `nsrebuild "
+                          "recover --restart{}`",
+                          job.get_number(), job.format_options()),
+              ExitCode::kRefused);
 }
 
 }  // namespace nsrebuild::recovery

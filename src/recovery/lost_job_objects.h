@@ -5,10 +5,12 @@
 
 namespace nsrebuild::recovery {
 
-// Raises an absent job counter to the newest job. If that job has lost its job object or its control object,
-// and the MDS interlock shows an unfinished repair, it becomes abandoned, and its writes and its move log
-// stay.
+// Raises an absent job counter to the newest job. A job of an unfinished repair that has lost its job object
+// or its control object cannot be resumed afterwards, and its writes and its move log stay.
 void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter& counter,
                               const store::FilesystemInfo& filesystem);
+
+// Throws Error(kRefused) if `job` only seems to have no writes, because it has lost its control object.
+void require_control_object(const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::recovery
