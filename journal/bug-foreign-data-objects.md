@@ -25,8 +25,8 @@ journal, an empty file in the default RADOS namespace still follows foreign data
 path. Such a file now follows its data and belongs to root, which keeps the bytes reachable and exposes no later write: see
 `test_own_data_beyond_size.py`.
 
-**Open.** The same tester showed that the ctime is too late a bound. If a stock journal reset discards a file's growth, and a
-`chmod` follows in later service, the file keeps the size that the MDS serves, and its own appended bytes are
-`data-unreferenced`. 0.2.0 grew it. The rule stays, since without it an undamaged file gets another user's data. The untried
-fix is to add the mtime to the evidence, and use the ctime only if a client has set the times.
-`test_append_is_restored_after_service_on_a_reset_journal[chmod]` is expected to fail.
+**Second regression.** The same tester showed that the ctime is too late a bound. If a stock journal reset discarded a file's growth,
+and a `chmod` followed, the file's own appended bytes were `data-unreferenced`. The bound is now the mtime, or the btime for an
+object that starts beyond the size. It stays the ctime if a client has set the times, since `cp -p` sets an mtime before its own
+writes: there an append and foreign bytes leave the same evidence, and the bytes are `data-unreferenced`. It costs one read for
+each such file. See `LostGrowthTest` and `test_append_is_restored_after_service_on_a_reset_journal`.

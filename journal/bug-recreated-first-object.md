@@ -13,6 +13,6 @@ the last condition, a new file that was truncated to 0 and written at a later of
 **Tests.** `RecreatedFirstObject*`, `FirstObjectThatATruncationEmptiedIsAHole`, and
 `test_first_object_that_the_stock_scan_recreated_is_reported_as_lost`.
 
-**Open.** A tester, a model, removed the backtrace of a file that starts with a hole, and got a false `data-missing`. The
-untried fix is to record that the MDS's empty object 0 still has its `layout` xattr, which a recreated one lacks.
-`test_sparse_file_without_backtrace.py` is expected to fail.
+**Regression.** A tester, a model, removed the backtrace of a file that starts with a hole, and got a false `data-missing`. The
+evidence now records that the MDS's empty object 0 still has its `layout` xattr, which a recreated one lacks. See
+`test_sparse_file_without_backtrace.py`.

@@ -59,9 +59,10 @@ bool is_backtrace_object(const DataObject& object, int64_t pool) {
   return can_hold_backtrace(object) && object.pool == pool;
 }
 
-// Neither a client nor an MDS leaves such an object: a write gives it data, and a truncation a truncate_seq.
+// Neither a client nor an MDS leaves such an object: a write gives it data, a truncation a truncate_seq, and
+// the MDS a backtrace and a `layout` xattr.
 bool is_recreated_object(const DataObject& object, const InodeEvidence& evidence) {
-  return !was_written(object) && object.stat->truncate_sequence == 0 &&
+  return !was_written(object) && object.stat->truncate_sequence == 0 && !object.has_layout_xattr &&
          absl::c_none_of(evidence.backtraces,
                          [&](const OwnBacktrace& backtrace) { return backtrace.object_pool == object.pool; });
 }

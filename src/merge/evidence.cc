@@ -74,9 +74,25 @@ OpenFileSummary summarize_open_file(const cephfs::Inode& inode) {
   const auto to_nanoseconds = [](cephfs::Time time) {
     return uint64_t{time.seconds} * std::nano::den + time.nanoseconds;
   };
-  OpenFileSummary file{to_nanoseconds(inode.mtime), to_nanoseconds(inode.ctime), inode.time_warp_seq != 0};
-  for (const auto& [id, range] : inode.client_ranges) file.writer_ids.push_back(id);
-  return file;
+  return {to_nanoseconds(inode.mtime), to_nanoseconds(inode.ctime), inode.time_warp_seq != 0};
+}
+
+// The MDS takes a directory's layout for a real one if any field is set, and creates no file with an invalid
+// one.
+bool is_partial_layout(const cephfs::FileLayout& layout) {
+  return layout != cephfs::FileLayout{} && (layout.pool < 0 || !cephfs::is_valid_layout(layout));
+}
+
+// Keeps what is usable of a partial layout. One without striping, pool and RADOS namespace was empty.
+CompactLayout repair_partial_layout(cephfs::FileLayout layout) {
+  if (layout.object_size == 0) layout.object_size = layout.stripe_unit;
+  // The planner replaces a pool that is not a data pool.
+  layout.pool &= INT64_MAX;
+  if (cephfs::is_valid_layout(layout)) return compact_layout(layout);
+  if (layout.pool_namespace.empty() && (layout.pool == 0 || layout.pool > INT32_MAX)) return {};
+  cephfs::FileLayout repaired = cephfs::make_default_layout(layout.pool);
+  repaired.pool_namespace = layout.pool_namespace;
+  return compact_layout(repaired);
 }
 
 uint64_t get_data_size(const cephfs::Inode& inode) {
@@ -198,6 +214,10 @@ InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
     summary.directory = {inode.dir_hash, dentry.store.frag_tree, inode.dirstat, inode.rstat,
                          Ownership{inode.uid, inode.gid, inode.mode & ALLPERMS}};
     summary.directory->xattr_version = inode.xattr_version;
+    if (is_partial_layout(inode.layout)) {
+      summary.flags |= InodeSummary::kPartialLayout;
+      summary.layout = repair_partial_layout(inode.layout);
+    }
   }
   summary.birth_seconds = inode.btime.seconds;
   summary.birth_nanoseconds = inode.btime.nanoseconds;

@@ -50,6 +50,10 @@ void require_parents(engine::TaskContext& context) {
       }
       for (InodeNumber inode = get_key_inode(key); visited.emplace(inode, is_journal_only).second;) {
         const DirectoryRow* row = ancestry.find_row(inode);
+        // A directory without a backtrace may be purged: see merge::apply_purge_verdict.
+        if (row != nullptr && row->state == DirectoryRow::kLive && row->depth == 0 &&
+            cephfs::is_regular_inode(inode))
+          emitter.emit_record(kVerdictsDataset, inode, merge::Verdict{merge::Verdict::kRequired});
         if (row == nullptr || !depends_on_descendants(*row)) break;
         require_directory(inode, *row, is_journal_only, emitter);
         inode = row->link.parent;

@@ -110,6 +110,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     record.address.frag = summary_.frag;
     record.address.name = name;
     record.summary = merge::summarize_inode(dentry);
+    if (summary_.fnode && inode.version > summary_.fnode->version)
+      record.summary.flags |= merge::InodeSummary::kVersionAboveFnode;
     if (const auto plain = owner_.plain_encoder_.encode_dentry(inode.number, record)) {
       owner_.writer_.write_payload(inode.number, *plain);
     } else {
@@ -149,6 +151,7 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
   if (attributes != nullptr)
     data_object_.stat = {attributes->size, attributes->mtime_ns, attributes->truncate_sequence};
   const bool is_first = attributes != nullptr && id.index == 0;
+  data_object_.has_layout_xattr = is_first && !attributes->backtrace && attributes->layout;
   if (!is_first || !attributes->backtrace) {
     writer_.write_record(id.inode, data_object_);
     return totals_.counts.count_object(is_first ? Category::kDataWithoutBacktrace
