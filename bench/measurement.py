@@ -84,7 +84,7 @@ def time_case(cluster: DamagedCluster, case: Case) -> Measurement:
     elif case.method == "commands":
         time_commands(cluster, measurement)
     else:
-        run_nsrebuild(cluster, "recover", "--yes", "--scan-path", case.method)
+        run_nsrebuild(cluster, "recover", "--yes", "--ambiguous-clients=ignore", "--scan-path", case.method)
     measurement.wall_seconds = time.monotonic() - start_time
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     measurement.osd_cpu_seconds = cluster.read_cpu_seconds("osd") - osd_cpu_seconds

@@ -25,12 +25,17 @@ counts, and an unrecorded session whose unreadable key names the filesystem is i
 That any other session with a holder's name is its successor. A hung predecessor keeps its session, and its old id hid every later
 client. The daemon must be a standby in the current map.
 
-**Still open.** A client that is suspended or cut off, and whose session only a lost journal recorded. No surviving record has its
-address, and the blocklist takes nothing else: a data object's last request has only the global id. The one remaining measure is to stop
-after every lost journal, which would make `recover --yes` fail on the very incident it is for, for an answer that the job cannot check.
-The runbook's client check covers the case.
+**A session that only a lost journal recorded.** If its client is suspended or cut off, no surviving record has its address, and the
+blocklist takes nothing else: a data object's last request has only the global id. The first fix left this open, because the one remaining
+measure makes `recover --yes` stop on the very incident it is for. Lost data outweighs that. The job now also stops if the live part of
+a journal is damaged or holds a reset. A tail that a crash tore does not count: the MDS never answered those requests.
 
-**Cost.** After the loss of a session map, `--yes` alone no longer reopens. With the runbook's keys, which cannot read other keys, more
-sessions are ambiguous.
+**No fix is possible** if the loss leaves no trace. In one history a client mounts, is suspended, and the journal's objects return to their
+earlier contents. In the other no client mounts. The pools and the monitors' sessions are equal, and only the first needs a fence.
+Stopping in both would ask the question after every undamaged crash.
+
+**Cost.** After the loss of a session map or journal, `--yes` alone no longer reopens. With the runbook's keys, which cannot read other
+keys, more sessions are ambiguous. The harness notes each write of a test to a journal or session map, and fails a stop that blames a
+journal without one.
 
 **Tests.** `test_suspended_client.py`, `test_fencing.py`, `test_client_in_lost_tail.py`, `test_earlier_mds_instance.py`, `fence_test.cc`, `capabilities_test.cc`.

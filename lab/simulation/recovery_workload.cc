@@ -8,6 +8,7 @@
 #include "lab/simulation/simulated_cluster.h"
 #include "merge/audit_record.h"
 #include "recovery/agent.h"
+#include "recovery/ambiguous_clients.h"
 #include "recovery/recovery.h"
 
 namespace nsrebuild::lab {
@@ -94,7 +95,9 @@ class RecoveryWorkload : public Workload {
 
   void run_command(SimulatedNode& node, const engine::WorkerOptions& options) override {
     run_process(node, [&](const job::Backend& backend) {
-      recovery::run_request(recovery::start_job(backend, kSelector, {.worker = options}), {}, options);
+      const job::RecoveryJob job = recovery::start_job(backend, kSelector, {.worker = options});
+      recovery::store_client_answer(job, recovery::ClientAnswer::kIgnore);  // A journal is destroyed.
+      recovery::run_request(job, {}, options);
     });
   }
 

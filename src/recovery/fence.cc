@@ -169,6 +169,10 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
                    is_former_client, fence);
   if (fence.has_lost_records && fence.unlisted_reason.empty())
     fence.unlisted_reason = describe_client_without_address(recorded, fence);
+  // The MDS saves its session map lazily, so the lost entries may have been a client's only record.
+  if (survey.lost_journal && fence.unlisted_reason.empty())
+    fence.unlisted_reason =
+        fmt::format("the journal of rank {} is damaged or was reset", *survey.lost_journal);
   fence.manager_id = cluster.query_active_manager();
   coordinator.set_value(kClientFenceValue, serialize(fence));
 }

@@ -7,6 +7,7 @@
 
 #include "cephfs/journal.h"
 #include "scan/pool_walker.h"
+#include "scan/torn_tail.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::scan {
@@ -33,6 +34,7 @@ std::array<cephfs::InodeNumber, 2> list_journal_inodes(cephfs::Rank rank) {
 
 std::string format_listing_counter(cephfs::Rank rank) { return fmt::format("needs_listing.{}", rank); }
 std::string format_lost_map_counter(cephfs::Rank rank) { return fmt::format("lost_session_map.{}", rank); }
+std::string format_lost_journal_counter(cephfs::Rank rank) { return fmt::format("lost_journal.{}", rank); }
 
 // The scan reports the bytes that are corrupt, and refuses those of a newer release.
 bool try_decoding(const std::function<void()>& decode) {
@@ -69,8 +71,9 @@ class RankSurvey {
                                  return record.second == std::set<std::string>{""};
                                });
     if (is_map_damaged_ || is_map_reset) context_.add_counter(format_lost_map_counter(rank_), 1);
-    if (is_map_damaged_ || is_session_corrupt_ || lacks_address || !has_header || is_journal_damaged_ ||
-        is_journal_reset_)
+    const bool is_journal_lost = !has_header || is_journal_damaged_ || is_journal_reset_;
+    if (is_journal_lost) context_.add_counter(format_lost_journal_counter(rank_), 1);
+    if (is_map_damaged_ || is_session_corrupt_ || lacks_address || is_journal_lost)
       context_.add_counter(kLossCounter, 1);
   }
 
@@ -172,8 +175,13 @@ class RankSurvey {
       const store::ReadRequest request{get_object(inode, index), store::ByteRange{0, object_size}};
       parser.add_chunk(index * object_size, context_.get_store().read_object(request).data);
     }
-    for (const cephfs::ByteRange& range : parser.finish(live_end))
-      is_journal_damaged_ |= range.end > live_begin;
+    for (const cephfs::ByteRange& range : parser.finish(live_end)) {
+      if (range.end <= live_begin) continue;
+      const uint64_t begin = std::max(range.begin, live_begin);
+      const bool is_tail = begin >= std::max(live_end, parser.get_end_position());
+      is_journal_damaged_ |=
+          !is_tail || !is_tail_torn(context_.get_store(), pool_, inode, object_size, begin);
+    }
   }
 
   // A closed session counts too: its client may have been evicted with dirty data.
@@ -281,6 +289,8 @@ ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster
   for (const cephfs::Rank rank : settings.ranks) {
     if (!survey.lost_session_map && located.counters.contains(format_lost_map_counter(rank)))
       survey.lost_session_map = rank;
+    if (!survey.lost_journal && located.counters.contains(format_lost_journal_counter(rank)))
+      survey.lost_journal = rank;
   }
   for (auto cursor = runner.open_cursor(kClientsDataset, {}); cursor->is_valid(); cursor->advance()) {
     std::set<std::string>& addresses = survey.clients[cursor->get_key()];

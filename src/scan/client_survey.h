@@ -20,6 +20,7 @@ struct ClientSurvey {
   RecordedClients clients;
   bool has_lost_records = false;  // A session map or the live part of a journal is damaged or was reset.
   std::optional<uint32_t> lost_session_map;  // The lowest rank whose session map is.
+  std::optional<uint32_t> lost_journal;      // The lowest rank whose journal may have lost a session.
 };
 
 void register_client_survey_tasks(engine::TaskRegistry& registry);

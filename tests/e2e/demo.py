@@ -82,12 +82,14 @@ def run_demo(cluster, object_count):
     damage_filesystem(cluster)
     before = describe_state(cluster)
 
-    print_step(f"ceph fs fail cephfs && nsrebuild recover --fs cephfs --yes, with {AGENT_COUNT} agents")
+    # A destroyed journal may have held sessions, but this filesystem has never had a client.
+    arguments = ["recover", "--fs", "cephfs", "--yes", "--ambiguous-clients", "ignore"]
+    print_step(f"ceph fs fail cephfs && nsrebuild {' '.join(arguments)}, with {AGENT_COUNT} agents")
     cluster.fail_filesystem()
     cluster.start_agents(AGENT_COUNT)
     cluster.skip_mds_logs()
     start_time = time.monotonic()
-    subprocess.run([NSREBUILD, "recover", "--fs", "cephfs", "--yes"], env=cluster.environment, check=True)
+    subprocess.run([NSREBUILD, *arguments], env=cluster.environment, check=True)
     recovery_seconds = time.monotonic() - start_time
     after = describe_state(cluster)
     assert after["All differences from the expected tree"] == 0, after

@@ -207,6 +207,7 @@ def test_agent_does_not_reopen_without_the_answer(cluster):
     cluster.mount_client()
     stop_filesystem(cluster)
     destroy_session_records(cluster)
+    cluster.ignores_ambiguous_clients = False
     faults.start_agent(cluster, "host0")
     faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["scan"], "recover", "--yes").kill()
     wait_until(lambda: cluster.query_nsrebuild("status")["state"] != "running", "the agent has stopped")

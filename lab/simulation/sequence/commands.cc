@@ -38,7 +38,7 @@ void run_command(const job::Backend& backend, const engine::WorkerOptions& optio
   const auto run_job = [&](const job::RecoveryJob& job) {
     if (command.infers_owners && !job.get_parameters().settings.infer_owners)
       throw Violation("job {} ignores --infer-owners", job.get_number());
-    // The simulated journals look reset, so an interrupted rollback may look like a reset session map.
+    // Every simulated journal starts with a reset, which may have destroyed a session's only record.
     if (request.kind == RequestKind::kRecover)
       recovery::store_client_answer(job, recovery::ClientAnswer::kIgnore);
     recovery::run_request(job, request, options);

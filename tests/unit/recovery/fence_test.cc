@@ -55,6 +55,32 @@ class AmbiguousClientTest : public JobFixture {
     return recovery::start_job({store_, monitors_}, selector_, options);
   }
 
+  // Gives no answer, unlike that of JobFixture.
+  static void run_request(const job::RecoveryJob& job, RequestKind kind) {
+    recovery::run_request(job, {kind}, {.thread_count = 2});
+  }
+
+  // Leaves a failed filesystem with complete records.
+  void repair_and_fail_filesystem() {
+    monitors_.sessions.clear();
+    run_answered_request(start_own_job(), {});
+    monitors_.fail_filesystem("cephfs");
+  }
+
+  // Appends the first bytes of an entry that spans two objects to the journal of rank 0.
+  void append_partial_entry(uint64_t object_size) {
+    const store::PoolId pool = parameters_.metadata_pool;
+    const uint64_t position = cephfs::decode_journal_header(
+                                  store_.read_object({{pool, "", "200.00000000"}, store::ByteRange{}}).data)
+                                  .write_position;
+    const store::ObjectId object{pool, "",
+                                 cephfs::format_object_name(0x200, position / cephfs::kJournalObjectSize)};
+    const std::string data =
+        store_.read_object({object, store::ByteRange{}}).data +
+        cephfs::encode_journal_entry(position, std::string(cephfs::kJournalObjectSize, 'x'));
+    store_.write_object({.object = object, .replace_data = data.substr(0, object_size)});
+  }
+
   void expect_pause(const job::RecoveryJob& job) {
     expect_error(ExitCode::kPaused, "--ambiguous-clients", [&] { run_request(job, RequestKind::kRecover); });
     EXPECT_FALSE(monitors_.get_filesystem("cephfs").joinable);
@@ -77,7 +103,8 @@ TEST_F(AmbiguousClientTest, WatermarkAppliesOnlyToTheIdsOfItsMonitor) {
 }
 
 TEST_F(AmbiguousClientTest, ClientThatIsCutOffStaysAmbiguousUntilItIsBlocklisted) {
-  monitors_.sessions = {{{7, "cut off"}}};
+  repair_and_fail_filesystem();
+  monitors_.sessions = {{.client = {7, "cut off"}, .may_be_confined = true}};
   const job::RecoveryJob job = start_own_job();
   run_request(job, RequestKind::kPlan);
   monitors_.sessions.clear();
@@ -88,10 +115,10 @@ TEST_F(AmbiguousClientTest, ClientThatIsCutOffStaysAmbiguousUntilItIsBlocklisted
 }
 
 TEST_F(AmbiguousClientTest, ClientThatReconnectsAfterThePlanNeedsAnAnswer) {
-  monitors_.sessions.clear();
+  repair_and_fail_filesystem();
   const job::RecoveryJob job = start_own_job();
   run_request(job, RequestKind::kRepair);
-  monitors_.sessions = {{{7, "reconnected"}}};
+  monitors_.sessions = {{.client = {7, "reconnected"}, .may_be_confined = true}};
   expect_pause(job);
 }
 
@@ -106,9 +133,7 @@ TEST_F(AmbiguousClientTest, LossOutlivesAJobThatHasResetTheJournals) {
 }
 
 TEST_F(AmbiguousClientTest, KeyOfTheFilesystemCountsAlthoughTheRecordsLookComplete) {
-  monitors_.sessions.clear();
-  run_request(start_own_job(), RequestKind::kRecover);
-  monitors_.fail_filesystem("cephfs");
+  repair_and_fail_filesystem();
   monitors_.sessions = {{.client = {7, "mount"}, .is_confined = true}, {.client = {8, "admin"}}};
   run_request(start_own_job(), RequestKind::kRecover);
   EXPECT_THAT(monitors_.get_state().blocklist, ::testing::ElementsAre("mount"));
@@ -119,8 +144,20 @@ TEST_F(AmbiguousClientTest, KeyOfTheFilesystemCountsAlthoughTheRecordsLookComple
   EXPECT_FALSE(monitors_.get_state().blocklist.contains("unreadable key"));
 }
 
-TEST_F(AmbiguousClientTest, LostJournalAloneNeedsNoAnswer) {
+TEST_F(AmbiguousClientTest, LostJournalNeedsAnAnswer) {
   monitors_.sessions.clear();
+  expect_pause(start_own_job());
+}
+
+TEST_F(AmbiguousClientTest, TruncatedEntryAfterTheWritePositionNeedsAnAnswer) {
+  repair_and_fail_filesystem();
+  append_partial_entry(cephfs::kJournalObjectSize / 2);
+  expect_pause(start_own_job());
+}
+
+TEST_F(AmbiguousClientTest, EntryThatACrashHasTornNeedsNoAnswer) {
+  repair_and_fail_filesystem();
+  append_partial_entry(cephfs::kJournalObjectSize);
   run_request(start_own_job(), RequestKind::kRecover);
   EXPECT_TRUE(monitors_.get_filesystem("cephfs").are_all_ranks_active());
 }

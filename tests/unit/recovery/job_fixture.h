@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "../publish/hooked_store.h"
+#include "client_answer.h"
 #include "lab/checker/checker.h"
 #include "lab/damage/injector.h"
 #include "lab/memory/memory_cluster.h"
@@ -43,7 +44,7 @@ class JobFixture : public ::testing::Test {
 
   static std::string run_request(const job::RecoveryJob& job, RequestKind kind,
                                  const std::string& path = "") {
-    return recovery::run_request(job, {kind, path}, {.thread_count = 2});
+    return run_answered_request(job, {kind, path}, {.thread_count = 2});
   }
 
   job::RecoveryJob make_plan() {

@@ -123,7 +123,7 @@ class ReplacementTest : public ::testing::Test {
   std::string run_request(RequestKind kind, const std::string& path = "") {
     std::string outcome;
     run_command([&](const job::Backend& backend) {
-      outcome = recovery::run_request(job::RecoveryJob::open(backend, selector_), {kind, path}, {});
+      outcome = run_answered_request(job::RecoveryJob::open(backend, selector_), {kind, path});
     });
     return outcome;
   }

@@ -1,0 +1,14 @@
+// Tells the incomplete last entry that a crash leaves in a journal from damage.
+#pragma once
+
+#include "cephfs/types.h"
+#include "store/object_store.h"
+
+namespace nsrebuild::scan {
+
+// Whether a crash explains the bytes of the log `inode` from `end_position`, the end of its last live entry,
+// on. The MDS never acted on such bytes.
+bool is_tail_torn(store::ObjectReader& reader, store::PoolId metadata_pool, cephfs::InodeNumber inode,
+                  uint64_t object_size, uint64_t end_position);
+
+}  // namespace nsrebuild::scan
