@@ -115,11 +115,12 @@ TEST_F(AmbiguousClientTest, ClientThatIsCutOffStaysAmbiguousUntilItIsBlocklisted
 }
 
 TEST_F(AmbiguousClientTest, ClientThatReconnectsAfterThePlanNeedsAnAnswer) {
-  repair_and_fail_filesystem();
+  monitors_.sessions.clear();
   const job::RecoveryJob job = start_own_job();
   run_request(job, RequestKind::kRepair);
-  monitors_.sessions = {{.client = {7, "reconnected"}, .may_be_confined = true}};
+  monitors_.sessions = {{{7, "reconnected"}}};
   expect_pause(job);
+  EXPECT_THAT(recovery::list_ambiguous_clients(job), ::testing::SizeIs(1));
 }
 
 TEST_F(AmbiguousClientTest, LossOutlivesAJobThatHasResetTheJournals) {
