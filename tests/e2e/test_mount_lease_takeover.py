@@ -67,6 +67,21 @@ def test_append_after_a_takeover_keeps_the_previous_holders_append(cluster, dela
         assert client.read_file("/project/log") == b"initial\nfirst mount\n" + content
 
 
+@pytest.mark.parametrize("delay", [0, VISIBILITY_DELAY], ids=["cached-size", "control-expired-size"])
+def test_rwf_append_after_a_takeover_keeps_the_previous_holders_append(cluster, delay):
+    with start_two_mounts(cluster) as (first, second):
+        descriptor = os.open(first / "project/log", os.O_WRONLY | os.O_APPEND)
+        os.write(descriptor, b"first mount\n")
+        (second / "project/log").stat()
+        os.close(descriptor)
+        first.kill_process()
+        time.sleep(delay)
+        descriptor = os.open(second / "project/log", os.O_WRONLY)
+        os.pwritev(descriptor, [b"second mount\n"], 0, os.RWF_APPEND)
+        os.close(descriptor)
+        assert (second / "project/log").read_bytes() == b"initial\nfirst mount\nsecond mount\n"
+
+
 @pytest.mark.parametrize("is_removed", [True, False], ids=["removed", "control-kept"])
 def test_file_created_in_a_working_directory_after_a_takeover_has_a_path(cluster, is_removed):
     content = b"acknowledged result"
