@@ -15,20 +15,41 @@ from harness.evidence import Evidence, list_placement_problems
 from harness.scenario import replay_without_dentry_check
 from harness.tree import assert_no_problems, assert_trees_equal, exclude_subtree
 from harness.views import HEAD, compute_content_digest, read_views
-from harness.workload import FRAGMENTING_CONF, create_pinned_roots, run_workload
+from harness.workload import FRAGMENTING_CONF, TRIMMING_CONF, create_pinned_roots, run_workload
 
 
-def run_until_crash(cluster, generator):
+def run_until_crash(cluster, generator, is_trimming=False):
     client = cluster.mount_client()
     create_pinned_roots(cluster, client)
     for _ in range(generator.randint(2, 5)):
         ranks = range(cluster.rank_count)
-        cluster.flush_journals([rank for rank in ranks if generator.random() < 0.7])
+        cluster.flush_journals([rank for rank in ranks if generator.random() < 0.7 and not is_trimming])
         client.call_function(run_workload, len(ranks), generator.random(), generator.randint(50, 250))
+    if is_trimming:
+        client.call_function(run_workload, len(ranks), generator.random(), 500)
+        assert any(cluster.run_mds_command(rank, "perf dump")["mds_log"]["segtrm"] for rank in ranks)
     client.start_function(run_workload, cluster.rank_count, generator.random(), 10**6)
     time.sleep(generator.uniform(0.05, 0.7))
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
+
+
+def assert_recovery_equals_replay(cluster, replayed_tree):
+    cluster.restore_checkpoint()
+    cluster.fail_filesystem()
+    cluster.recover_filesystem()
+    assert_trees_equal(exclude_subtree(cluster.snapshot_tree()), replayed_tree)
+    assert_usable(cluster)
+
+
+@pytest.mark.timeout(900)
+def test_recovery_after_crash_while_trimming(start_cluster, workload_seed):
+    generator = random.Random(workload_seed)
+    cluster = start_cluster(ranks=1 + workload_seed % 4, conf=FRAGMENTING_CONF | TRIMMING_CONF)
+    run_until_crash(cluster, generator, is_trimming=True)
+    cluster.save_checkpoint()
+    replay_without_dentry_check(cluster)
+    assert_recovery_equals_replay(cluster, cluster.snapshot_tree())
 
 
 @pytest.mark.timeout(900)
@@ -41,11 +62,7 @@ def test_recovery_after_random_crash(start_cluster, workload_seed):
     replayed_tree, replayed_views = cluster.snapshot_tree(), read_views(cluster)
 
     print("recovering without damage")
-    cluster.restore_checkpoint()
-    cluster.fail_filesystem()
-    cluster.recover_filesystem()
-    assert_trees_equal(exclude_subtree(cluster.snapshot_tree()), replayed_tree)
-    assert_usable(cluster)
+    assert_recovery_equals_replay(cluster, replayed_tree)
 
     print("recovering with damage")
     cluster.restore_checkpoint()

@@ -23,7 +23,7 @@ from harness.scenario import (
     wait_until_ranks_match_max_mds,
 )
 from harness.tree import LOST_AND_FOUND, assert_no_problems, is_within
-from harness.views import HEAD, list_view_differences, read_views
+from harness.views import HEAD, HEAD_SNAP_ID, list_view_differences, read_views
 
 # In the order in which they must run: without_damage corrects the reference that with_damage uses.
 CHECK_NAMES = ("without_damage", "snapshot_records", "later_use", "with_damage")
@@ -123,6 +123,15 @@ class CrashedCluster:
         for pool_name in set(re.findall(r"add_data_pool \w+ (\w+)", result.stderr)):
             attach_data_pool(self.cluster, pool_name)
 
+    def is_lost_in_replay(self, finding):
+        """Returns whether `finding` is about an inode in lost+found that no view of the reference has."""
+        inode = int(finding["inode"], 16)
+        if finding["code"] == "attributes-lost" and self.original.get_copy(inode, HEAD_SNAP_ID):
+            return False
+        return is_within(finding.get("path", ""), LOST_AND_FOUND) and not any(
+            entry.inode == inode for view in self.uncorrected_views.values() for entry in view.tree.values()
+        )
+
     def check_without_damage(self):
         self.restore_checkpoint()
         self.recover_filesystem()
@@ -141,8 +150,11 @@ class CrashedCluster:
         losses = [
             format_finding(finding)
             for finding in self.findings
-            if finding["severity"] == "lost" and not is_within(finding.get("path", ""), LOST_AND_FOUND)
+            if finding["severity"] == "lost" and not self.is_lost_in_replay(finding)
         ]
+        self.statistics["review_codes_without_damage"] = sorted(
+            {finding["code"] for finding in self.findings if finding["severity"] == "review"}
+        )
         differences = list_view_differences(views, self.replayed_views)
         assert_no_problems(differences + losses, "differences from replay and reported losses")
         self.assert_usable()

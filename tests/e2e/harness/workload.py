@@ -19,6 +19,8 @@ FRAGMENTING_CONF = {
     "mds_bal_split_bits": 1,
     "mds_bal_fragment_interval": 1,
 }
+# Makes the ranks trim their journals, and so store dirfrags, while this workload's requests are in flight.
+TRIMMING_CONF = {"mds_log_events_per_segment": 16, "mds_log_max_segments": 8, "mds_tick_interval": 0.1}
 # The results of choosing operands at random, such as creating a directory that exists.
 EXPECTED_ERRORS = {errno.ENOENT, errno.EEXIST}
 
