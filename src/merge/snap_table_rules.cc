@@ -177,13 +177,17 @@ SnapIds list_unfinished_removals(const SnapshotHistory& history, const InodeEvid
 std::vector<cephfs::SnapInfo> list_unnumbered_snapshots(const SnapshotHistory& history,
                                                         const Resolution& resolution) {
   std::vector<cephfs::SnapInfo> snapshots;
-  absl::c_copy_if(
-      history.unnumbered_snapshots, std::back_inserter(snapshots), [&](const cephfs::SnapInfo& snapshot) {
-        // A rename keeps the stamp.
-        return snapshot.inode == resolution.inode &&
-               absl::c_none_of(list_realm_snapshots(resolution),
-                               [&](const cephfs::SnapInfo& own) { return own.stamp == snapshot.stamp; });
-      });
+  absl::c_copy_if(history.unnumbered_snapshots, std::back_inserter(snapshots),
+                  [&](const cephfs::SnapInfo& snapshot) {
+                    // A rename keeps the stamp, but the table has that of the MDS and the realm that of the
+                    // client.
+                    const auto is_same_snapshot = [&](const cephfs::SnapInfo& own) {
+                      return own.stamp == snapshot.stamp ||
+                             (own.name == snapshot.name && own.id > history.table_last_snap_id);
+                    };
+                    return snapshot.inode == resolution.inode &&
+                           absl::c_none_of(list_realm_snapshots(resolution), is_same_snapshot);
+                  });
   return snapshots;
 }
 

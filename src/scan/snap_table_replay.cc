@@ -3,13 +3,27 @@
 #include "scan/plausibility.h"
 
 namespace nsrebuild::scan {
+namespace {
+
+// The highest id of a committed or pending transaction. It equals `last_snap`, unless the latest transaction
+// was rolled back or one of the values is damaged.
+cephfs::SnapId find_last_recorded_id(const cephfs::SnapTable& table) {
+  cephfs::SnapId id = std::max(table.last_created, table.last_destroyed);
+  if (!table.snapshots.empty()) id = std::max(id, table.snapshots.rbegin()->first);
+  for (const auto& [transaction_id, snapshot] : table.pending_update) id = std::max(id, snapshot.id);
+  for (const auto& [transaction_id, ids] : table.pending_destroy) id = std::max(id, ids.second);
+  return id;
+}
+
+}  // namespace
 
 SnapTableReplay::SnapTableReplay(std::optional<cephfs::SnapTable> stored)
     : is_readable_(stored.has_value()),
       is_contiguous_(is_readable_),
       table_(stored ? std::move(*stored)
                     : cephfs::SnapTable{.version = 0, .last_snap = 0, .last_destroyed = 0}),
-      stored_last_snap_id_(table_.last_snap) {
+      stored_last_snap_id_(table_.last_snap),
+      last_recorded_id_(find_last_recorded_id(table_)) {
   for (const auto& [pool, ids] : table_.need_to_purge)
     removed_ids_.insert(ids.begin(), ids.upper_bound(table_.last_snap));
 }
@@ -33,6 +47,11 @@ void SnapTableReplay::prepare_transaction(uint64_t transaction_id, const cephfs:
   if (mutation.kind == cephfs::SnapMutation::kNone) return;
   cephfs::SnapInfo snapshot = mutation.snapshot;
   require_plausible(is_tree_inode(snapshot.inode) && snapshot.id < merge::kSnapIdLimit, "snapshot");
+  if (is_contiguous_ && mutation.kind != cephfs::SnapMutation::kRename &&
+      last_recorded_id_ != stored_last_snap_id_) {
+    is_contiguous_ = false;
+    table_.last_snap = std::min(table_.last_snap, last_recorded_id_);
+  }
   const cephfs::SnapId new_id =
       is_contiguous_ && mutation.kind != cephfs::SnapMutation::kRename ? ++table_.last_snap : 0;
   if (mutation.kind == cephfs::SnapMutation::kCreate) snapshot.id = new_id;

@@ -21,10 +21,12 @@ class SnapTableReplay {
   void commit_transaction(uint64_t transaction_id);
 
   bool is_readable_;
-  // An event does not hold the id that it takes, so new ids are known only while no event is missing.
+  // An event does not hold the id that it takes, so new ids are known only while no event is missing, and
+  // only if last_recorded_id_ confirms stored_last_snap_id_.
   bool is_contiguous_;
   cephfs::SnapTable table_;
   cephfs::SnapId stored_last_snap_id_;
+  cephfs::SnapId last_recorded_id_;
   std::set<cephfs::SnapId> removed_ids_;
   std::set<cephfs::SnapId> released_ids_;
   std::vector<cephfs::SnapInfo> unnumbered_snapshots_;

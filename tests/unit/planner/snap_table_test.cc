@@ -69,6 +69,31 @@ TEST(SnapTableReplayTest, KeepsTheNameOfACommittedCreationAfterAMissingEvent) {
   EXPECT_EQ(report.replayed_version, 8);
 }
 
+TEST(SnapTableReplayTest, AssignsNoIdFromALastSnapThatNoTransactionConfirms) {
+  for (const cephfs::SnapId last_snap : {4, 7, 262}) {
+    scan::SnapTableReplay replay(cephfs::SnapTable{.version = 11, .last_snap = last_snap, .last_created = 6});
+    for (const auto& event : {prepare_creation(12), commit_previous_event(13)}) replay.apply_event(event);
+    EXPECT_THAT(replay.get_snapshots(), IsEmpty()) << last_snap;
+    EXPECT_FALSE(replay.make_report(true).is_complete) << last_snap;
+    EXPECT_EQ(replay.make_report(true).unnumbered_snapshots.size(), 1) << last_snap;
+  }
+}
+
+TEST(SnapTableReplayTest, PendingTransactionConfirmsLastSnap) {
+  for (const cephfs::SnapTable& table :
+       {cephfs::SnapTable{.version = 4, .last_snap = 3, .pending_update = {{4, {3, 1}}}},
+        cephfs::SnapTable{.version = 4, .last_snap = 3, .pending_destroy = {{4, {2, 3}}}}}) {
+    scan::SnapTableReplay replay(table);
+    for (const auto& event : {prepare_creation(5), commit_previous_event(6)}) replay.apply_event(event);
+    EXPECT_THAT(replay.get_snapshots(), ElementsAre(Key(4)));
+  }
+}
+
+TEST(SnapTableReplayTest, TableThatEndsWithARollbackIsComplete) {
+  const scan::SnapTableReplay replay(cephfs::SnapTable{.version = 3, .last_snap = 2});
+  EXPECT_TRUE(replay.make_report(true).is_complete);
+}
+
 // /a has snapshot 2.
 class SnapshotFindingTest : public SnapshotFixture {
  protected:
