@@ -1,4 +1,6 @@
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -15,9 +17,7 @@ using merge::AuditRecord;
 using report::format_inode;
 
 // A path names the inode that has it after the repair, and the one that had it before.
-std::vector<cephfs::InodeNumber> find_inodes(const CommittedPlan& plan, const std::string& target) {
-  if (const auto inode = report::parse_inode(target)) return {*inode};
-  const std::string path = normalize_path_argument(target);
+std::vector<cephfs::InodeNumber> find_head_inodes(const CommittedPlan& plan, const std::string& path) {
   std::vector<cephfs::InodeNumber> inodes;
   for (const report::TreeVersion version : {report::TreeVersion::kRepaired, report::TreeVersion::kDamaged}) {
     const auto inode =
@@ -25,6 +25,35 @@ std::vector<cephfs::InodeNumber> find_inodes(const CommittedPlan& plan, const st
                                 plan.job.get_parameters().settings.metadata_pool, path, version);
     if (inode && (inodes.empty() || inodes.front() != *inode)) inodes.push_back(*inode);
   }
+  return inodes;
+}
+
+// For DIR/.snap/NAME/ENTRY, returns the inodes that have a finding at the snapshot or at DIR/ENTRY, and those
+// that DIR/ENTRY names outside snapshots. Returns none for any other path.
+std::vector<cephfs::InodeNumber> find_snapshot_inodes(const CommittedPlan& plan, const std::string& path) {
+  constexpr std::string_view kSnapDirectory = "/.snap/";
+  const size_t begin = path.find(kSnapDirectory);
+  if (begin == std::string::npos) return {};
+  const std::string snapshot_path = path.substr(0, path.find('/', begin + kSnapDirectory.size()));
+  const std::string head_path =
+      normalize_path_argument(path.substr(0, begin) + path.substr(snapshot_path.size()));
+  std::vector<cephfs::InodeNumber> inodes = find_head_inodes(plan, head_path);
+  report::for_each_audit_record(*plan.datasets, {}, [&](const AuditRecord& record) {
+    if ((record.path == snapshot_path || record.path == head_path || record.previous_path == head_path) &&
+        !absl::c_linear_search(inodes, record.inode))
+      inodes.push_back(record.inode);
+  });
+  spdlog::info("findings in a snapshot are recorded at {} and at {}; the snapshot itself is not read",
+               escape_name(snapshot_path), escape_name(head_path));
+  if (inodes.empty()) throw Error("neither of these paths has a finding", ExitCode::kRefused);
+  return inodes;
+}
+
+std::vector<cephfs::InodeNumber> find_inodes(const CommittedPlan& plan, const std::string& target) {
+  if (const auto inode = report::parse_inode(target)) return {*inode};
+  const std::string path = normalize_path_argument(target);
+  std::vector<cephfs::InodeNumber> inodes = find_head_inodes(plan, path);
+  if (inodes.empty()) inodes = find_snapshot_inodes(plan, path);
   if (inodes.empty()) {
     throw Error(
         fmt::format(

@@ -15,6 +15,7 @@ from harness import damage, objects
 from harness.cluster import Cluster
 from harness.interrupted_jobs import create_lost_renames
 from harness.process import NSREBUILD, run_program
+from test_snapshots import BACKUP, write_files
 
 # Each name, and the text that stands for it.
 HOSTILE_NAMES = {
@@ -177,6 +178,51 @@ def test_report_finds_moved_entries_and_lost_data_and_is_private(cluster, browse
         "audit", "--format", "text", "--path", "/source/file", "--code", "moved"
     ).stdout
     assert text == f"moved {tree['/target/file'].inode:#x} /target/file (was /source/file)\n"
+
+
+def test_report_search_accepts_pasted_paths(cluster, browser, tmp_path):
+    paths = ("/data/file", "/data2/file", "/other/data/file")
+    write_files(cluster, dict.fromkeys(paths, b"data"))
+    tree = cluster.snapshot_tree()
+    cluster.flush_journals()
+    cluster.fail_filesystem()
+    for path in paths:
+        damage.delete_dirfrags(cluster, tree[os.path.dirname(path)].inode)
+    cluster.run_nsrebuild("plan")
+    files = cluster.query_nsrebuild("report", "--output", tmp_path / "report.html")
+
+    browser.get(Path(files["html"]).as_uri())
+    assert "applied none" in browser.find_element(By.ID, "inferred-owners").text
+    for text, expected_paths, expected_message in (
+        ("/data", ["/data/file"], "1 of 1 matches"),
+        ("'/data2/file'", ["/data2/file"], "1 of 1 matches"),
+        ('"/mnt/cephfs/other/data/file"', ["/other/data/file"], "mounted at /mnt/cephfs"),
+        ("/data/intact", [], "No entry of this list matches"),
+    ):
+        search = browser.find_element(By.ID, "lost-attributes-search")
+        search.clear()
+        search.send_keys(text)
+        assert read_column(browser, "lost-attributes", 1) == expected_paths
+        assert expected_message in browser.find_element(By.ID, "lost-attributes-count").text
+
+
+def test_explain_accepts_a_path_in_a_snapshot(cluster):
+    write_files(cluster, {"/project/file": b"data"})
+    with cluster.mount_client() as client:
+        client.mkdir(BACKUP, 0o755)
+        tree = client.snapshot_tree()
+    cluster.flush_journals()
+    cluster.fail_filesystem()
+    damage.delete_dirfrags(cluster, tree["/project"].inode)
+    cluster.run_nsrebuild("plan")
+
+    codes = {
+        int(explanation["inode"], 16): {record["code"] for record in explanation["records"]}
+        for explanation in cluster.query_nsrebuild("explain", f"{BACKUP}/file")
+    }
+    assert "attributes-lost" in codes[tree["/project/file"].inode]
+    assert "snapshot-incomplete" in codes[tree["/project"].inode]
+    assert "has a finding" in cluster.run_nsrebuild("explain", "/.snap/other/absent", expected_code=3).stderr
 
 
 def test_failed_export_does_not_permit_cleanup(cluster):
