@@ -1,0 +1,12 @@
+# A flipped bit in an fnode's version cancels the entries of an intact journal (open)
+
+**Found by** a tester, a model. After one bit of a stored fnode's version was flipped, the directory lost every entry that only the
+journal had. A new and a renamed file went to lost+found as `leaked`. An empty file, a symlink and a directory were dropped with
+no finding. Stock replay keeps them all.
+
+**Cause.** `find_committed_versions` takes a stored version beyond the journal's range for another rank's later write, also if
+there is only one rank, and although the fnode's mtime is older than the journal's.
+
+**Not fixed, and not yet tried.**
+
+**Test.** `test_damaged_fnode_version.py`, expected to fail.
