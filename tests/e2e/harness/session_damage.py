@@ -32,7 +32,8 @@ class ObservedPool:
         attribute = getattr(self._pool, name)
 
         def write_object(*arguments, **options):
-            if any(isinstance(word, str) and re.fullmatch(SESSION_OBJECT_PATTERN, word) for word in arguments):
+            words = (word for word in arguments if isinstance(word, str))
+            if any(re.fullmatch(SESSION_OBJECT_PATTERN, word) for word in words):
                 self._on_damage()
             return attribute(*arguments, **options)
 
