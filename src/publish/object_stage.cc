@@ -36,8 +36,9 @@ class ObjectTask {
     while (cursor->is_valid()) {
       std::vector<ObjectChange> batch;
       uint64_t last_key = 0;
-      for (uint64_t bytes = 0; cursor->is_valid() && batch.size() < kMaxBatchSize && bytes < max_batch_bytes;
-           cursor->advance()) {
+      for (uint64_t bytes = 0; cursor->is_valid(); cursor->advance()) {
+        const bool is_full = !batch.empty() && (batch.size() >= kMaxBatchSize || bytes >= max_batch_bytes);
+        if (is_full && !(cursor->get_key() == last_key && needs_all_parts(batch.back(), stage_.mode))) break;
         last_key = cursor->get_key();
         bytes += cursor->get_payload().size();
         batch.push_back(deserialize<ObjectChange>(cursor->get_payload()));

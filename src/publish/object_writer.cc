@@ -72,11 +72,19 @@ bool match_contents(const ObjectChange& change, const store::ReadResult& stored,
 
 bool has_unplanned_contents(const ObjectChange& change, const store::ReadResult& stored) {
   if (!creates_whole_object(change)) return false;
-  const auto has_unlisted_key = [](const auto& entries, const std::map<std::string, ValueChange>& changes) {
-    return std::ranges::any_of(entries, [&](const auto& entry) { return !changes.contains(entry.first); });
+  const auto has_unplanned_entry = [](const auto& entries,
+                                      const std::map<std::string, ValueChange>& changes) {
+    return std::ranges::any_of(entries, [&](const auto& entry) {
+      const auto found = changes.find(entry.first);
+      return found == changes.end() || found->second.planned != entry.second;
+    });
   };
-  return (stored.size != 0 && !change.data) || has_unlisted_key(stored.omap, change.omap) ||
-         has_unlisted_key(stored.xattrs, change.xattrs);
+  const auto is_planned = [](const std::optional<ValueChange>& value, const std::string& bytes) {
+    return value && value->planned == bytes;
+  };
+  return (stored.size != 0 && !is_planned(change.data, stored.data)) ||
+         (!stored.omap_header.empty() && !is_planned(change.omap_header, stored.omap_header)) ||
+         has_unplanned_entry(stored.omap, change.omap) || has_unplanned_entry(stored.xattrs, change.xattrs);
 }
 
 Observation observe_object(const ObjectChange& change, const store::ReadResult& stored) {
@@ -106,8 +114,8 @@ Action choose_revert_action(const ObjectChange& change, const Observation& objec
     if (!change.prior_version) return Action::kNone;
     return change.removes_object ? Action::kCreate : Action::kConflict;
   }
-  if (!object.matches_prior && !object.matches_planned) return Action::kConflict;
   if (!change.prior_version) return object.has_unplanned_contents ? Action::kConflict : Action::kRemove;
+  if (!object.matches_prior && !object.matches_planned) return Action::kConflict;
   if (!object.matches_prior) return Action::kWrite;
   return object.version == change.prior_version ? Action::kTouch : Action::kNone;
 }
@@ -232,14 +240,34 @@ class BatchWriter {
   std::vector<PendingChange> pending_;
 };
 
+ObjectChange merge_parts(std::span<const ObjectChange> parts) {
+  ObjectChange merged = parts.back();
+  merged.part_index = 0;
+  for (const ObjectChange& part : parts) merged.omap.insert(part.omap.begin(), part.omap.end());
+  return merged;
+}
+
 }  // namespace
+
+bool needs_all_parts(const ObjectChange& change, WriteMode mode) {
+  return !change.prior_version && mode != WriteMode::kApply && mode != WriteMode::kInvalidate;
+}
 
 void write_changes(const job::FilesystemWriter& writer, std::span<const ObjectChange> changes, WriteMode mode,
                    const ChangeFilter& filter) {
   BatchWriter batch(writer, mode, filter);
-  for (const ObjectChange& change : changes) {
+  for (size_t index = 0, end_index = 1; index < changes.size(); index = end_index++) {
+    const ObjectChange& change = changes[index];
+    while (needs_all_parts(change, mode) && end_index < changes.size() && changes[end_index].part_index > 0)
+      ++end_index;
     if (change.part_index > 0) batch.flush_changes();
-    batch.add_change(change);
+    if (end_index == index + 1) {
+      batch.add_change(change);
+      continue;
+    }
+    const ObjectChange merged = merge_parts(changes.subspan(index, end_index - index));
+    batch.add_change(merged);
+    batch.flush_changes();
   }
   batch.flush_changes();
 }

@@ -23,6 +23,10 @@ enum class WriteMode : uint8_t {
 // not skip an object that is still as the plan saw it.
 using ChangeFilter = std::function<std::vector<bool>(std::span<const planner::ObjectChange* const> changes)>;
 
+// Whether one call of write_changes must have all parts of the object of `change`. A created object is
+// removed only if it has no key that they lack.
+bool needs_all_parts(const planner::ObjectChange& change, WriteMode mode);
+
 // Writes `changes` concurrently, except that the parts of one object, which must be in order, are sequential.
 // Idempotent, and safe against concurrent callers. Objects keep their mtime. Throws Error if an object has
 // neither its prior nor its planned state.

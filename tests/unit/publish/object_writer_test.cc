@@ -180,12 +180,15 @@ TEST_P(ObjectWriterTest, RevertsAnyPartialWriteDespiteACrashAtEveryStep) {
 class CreatedObjectTest : public ObjectWriterTest {};
 
 INSTANTIATE_TEST_SUITE_P(OnePart, CreatedObjectTest, ::testing::Values(std::tuple(Operation::kCreate, 1U)));
+INSTANTIATE_TEST_SUITE_P(ThreeParts, CreatedObjectTest,
+                         ::testing::Values(std::tuple(Operation::kCreate, 3U)));
 
 TEST_P(CreatedObjectTest, RevertKeepsWhatAnotherProgramAddedToACreatedObject) {
   for (const store::WriteRequest& addition :
        {store::WriteRequest{.object = object_, .replace_data = "restored"},
         store::WriteRequest{.object = object_, .set_xattrs = {{"layout", "restored"}}},
-        store::WriteRequest{.object = object_, .set_omap = {{"other", "restored"}}}}) {
+        store::WriteRequest{.object = object_, .set_omap = {{"other", "restored"}}},
+        store::WriteRequest{.object = object_, .set_omap = {{"2added", "restored"}}}}) {
     reset_object();
     changes_.back().data.reset();
     run_to_end(WriteMode::kApply);
