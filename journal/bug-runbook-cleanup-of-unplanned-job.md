@@ -1,10 +1,9 @@
-# The runbook's last step does not delete a replaced job that has no plan (open)
+# The runbook's last step did not delete a replaced job that has no plan
 
 **Found by** a tester, a model.
 
-**Cause.** The step now runs `cleanup` only after a successful `audit`, which refuses a job without a plan. The earlier step
-overwrote the only audit log, which was worse.
+**Cause.** The step ran `cleanup` only after a successful `audit`, which refuses a job without a plan.
 
-**Not fixed, and not yet tried.**
+**Fix.** It runs `cleanup` in any case. That is safe, because `cleanup` itself refuses a job whose audit log has not been exported.
 
-**Test.** `test_runbook_cleanup_loop.py`, expected to fail.
+**Test.** `test_runbook_cleanup_loop.py`.

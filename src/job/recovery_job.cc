@@ -57,6 +57,15 @@ bool is_failure_only_trimmed(const JobParameters& parameters, const store::Files
          filesystem.last_failure_id <= store::kMdsEpochFailureIdBase + parameters.mds_map_epoch + 1;
 }
 
+// A job that has not written leaves the StatePointer at the series of an earlier incident.
+bool has_later_job(const Backend& backend, const JobCounter& counter, const JobCounter& other_counter) {
+  if (counter.get_series().filesystem_id != other_counter.get_series().filesystem_id) return false;
+  const auto job = RecoveryJob::find_by_number(backend, counter, counter.read_number());
+  if (!job) return false;
+  const auto other_job = RecoveryJob::find_by_number(backend, other_counter, other_counter.read_number());
+  return other_job && job->get_parameters().mds_map_epoch > other_job->get_parameters().mds_map_epoch;
+}
+
 }  // namespace
 
 std::string JobSelector::get_state_pool_name() const {
@@ -96,6 +105,7 @@ std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSele
   if (is_optional && is_for_new_job) return selected;
   JobCounter recorded(backend, *series, filesystem.name);
   try {
+    if (is_optional && selected && has_later_job(backend, *selected, recorded)) return selected;
     // A copy of the metadata pool in another cluster names an unrelated pool.
     return recorded.read_number() > 0 ? recorded : selected;
   } catch (const store::StoreError& error) {
