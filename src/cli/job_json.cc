@@ -101,7 +101,8 @@ Json make_job_json(const job::RecoveryJob& job) {
       {"writing_mount_host", control.mount ? Json(control.mount->host) : Json()},
       {"clients", make_clients_json(job)},
       {"scan", scan_totals ? make_scan_json(deserialize<scan::ScanTotals>(*scan_totals)) : Json()},
-      {"plan", summary ? make_summary_json(*summary) : Json()}};
+      {"plan", summary ? make_summary_json(*summary) : Json()},
+      {"replaced_plans", summary ? make_replaced_plans_json(job) : Json()}};
   document.update(make_progress_json(status.progress));
   return document;
 }

@@ -1,3 +1,4 @@
+#include <dirent.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -9,6 +10,8 @@
 #include "cli/commands.h"
 #include "cli/job_json.h"
 #include "cli/plan_access.h"
+#include "cli/summary.h"
+#include "planner/losses.h"
 #include "recovery/inherited_evidence.h"
 #include "report/html_report.h"
 #include "report/path_lookup.h"
@@ -32,7 +35,7 @@ std::ofstream open_private_file(const std::filesystem::path& path) {
   return file;
 }
 
-// Whether the inode of an earlier job's `record` is still at its path, and no later job repeats the finding.
+// Whether no later job repeats an earlier job's `record`, and its inode is still at its path, if it has one.
 bool is_in_effect(const merge::AuditRecord& record, const CommittedPlan& plan,
                   const std::vector<std::unique_ptr<engine::DatasetReader>>& later_plans) {
   bool is_repeated = false;
@@ -40,15 +43,15 @@ bool is_in_effect(const merge::AuditRecord& record, const CommittedPlan& plan,
     report::for_each_audit_record(*later_plan, {{record.finding}, record.inode},
                                   [&](const merge::AuditRecord&) { is_repeated = true; });
   }
-  return !is_repeated && report::find_path_inode(*plan.datasets, plan.job.get_backend().store,
-                                                 plan.job.get_parameters().settings.metadata_pool,
-                                                 record.path, report::TreeVersion::kRepaired) == record.inode;
+  if (is_repeated || record.path.empty()) return !is_repeated;
+  return report::find_path_inode(*plan.datasets, plan.job.get_backend().store,
+                                 plan.job.get_parameters().settings.metadata_pool, record.path,
+                                 report::TreeVersion::kRepaired) == record.inode;
 }
 
 // The published part of a replaced job stays in the tree, and only that job has its findings.
-void for_each_effective_record(const CommittedPlan& plan, const report::AuditFilter& filter,
+void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFilter& filter,
                                const report::RecordConsumer& consume) {
-  report::for_each_audit_record(*plan.datasets, filter, consume);
   std::vector<std::unique_ptr<engine::DatasetReader>> later_plans;
   later_plans.push_back(plan.job.get_engine_job().open_datasets());
   for (const job::RecoveryJob& predecessor : recovery::list_required_predecessors(plan.job)) {
@@ -68,14 +71,39 @@ void for_each_effective_record(const CommittedPlan& plan, const report::AuditFil
   }
 }
 
+void for_each_effective_record(const CommittedPlan& plan, const report::AuditFilter& filter,
+                               const report::RecordConsumer& consume) {
+  report::for_each_audit_record(*plan.datasets, filter, consume);
+  for_each_inherited_record(plan, filter, consume);
+}
+
+// The finding counts are those of for_each_effective_record.
+nlohmann::ordered_json make_effective_job_json(const CommittedPlan& plan) {
+  planner::PlanSummary summary = plan.job.read_plan_summary().value();
+  for_each_inherited_record(plan, {}, [&](const merge::AuditRecord& record) {
+    ++summary.finding_counts[record.finding];
+    const std::string& path = record.previous_path.empty() || record.finding == audit::Finding::kMoved
+                                  ? record.path
+                                  : record.previous_path;
+    if (path.empty()) return;
+    const std::string name = planner::get_project_name(path, record.file_type == DT_DIR);
+    auto project = std::ranges::find(summary.projects, name, &planner::ProjectSummary::name);
+    if (project == summary.projects.end()) project = summary.projects.insert(project, {name});
+    ++project->finding_counts[record.finding];
+  });
+  nlohmann::ordered_json document = make_job_json(plan.job);
+  document["plan"] = make_summary_json(summary);
+  return document;
+}
+
 void run_report(const CommonOptions& options, const std::filesystem::path& html_path) {
   const CommittedPlan plan(options);
   const std::filesystem::path csv_path =
       html_path.parent_path() / (html_path.stem().string() + "-lost-found.csv");
   std::ofstream html = open_private_file(html_path);
   std::ofstream csv = open_private_file(csv_path);
-  report::write_report(std::bind_front(for_each_effective_record, std::cref(plan)), make_job_json(plan.job),
-                       csv_path.filename(), html, csv);
+  report::write_report(std::bind_front(for_each_effective_record, std::cref(plan)),
+                       make_effective_job_json(plan), csv_path.filename(), html, csv);
   require_written(html, html_path);
   require_written(csv, csv_path);
   if (options.is_json()) return print_json({{"html", html_path}, {"csv", csv_path}});

@@ -1,12 +1,14 @@
 #include "cli/summary.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
 #include "cli/loss_summary.h"
 #include "cli/units.h"
+#include "recovery/inherited_evidence.h"
 
 namespace nsrebuild::cli {
 
@@ -120,6 +122,46 @@ nlohmann::ordered_json make_findings_json(const FindingCounts& counts) {
   return findings;
 }
 
+std::string format_unrepaired_findings(const planner::PlanSummary& summary) {
+  std::string text = format_findings(summary.finding_counts, Severity::kReview, "To review");
+  text +=
+      format_findings(summary.finding_counts, Severity::kLostFound,
+                      "Sent to lost+found (a directory counts once, and takes everything below it along)");
+  text += format_findings(summary.finding_counts, Severity::kLost, "Lost for good");
+  for (const merge::JournalReport& journal : summary.journals) text += format_lost_journal_ranges(journal);
+  return text;
+}
+
+// By job number. A later plan does not find the damage that these have repaired.
+std::map<uint64_t, planner::PlanSummary> read_replaced_summaries(const job::RecoveryJob& job) {
+  std::map<uint64_t, planner::PlanSummary> summaries;
+  try {
+    for (const job::RecoveryJob& predecessor : recovery::list_required_predecessors(job)) {
+      if (!predecessor.get_control_object().read_control().has_started_publication) continue;
+      if (auto summary = predecessor.read_plan_summary())
+        summaries[predecessor.get_number()] = std::move(*summary);
+    }
+  } catch (const store::StoreError&) {
+    throw;
+  } catch (const Error& error) {
+    spdlog::warn("the summary may lack findings of a replaced job: {}", error.what());
+  }
+  return summaries;
+}
+
+std::string format_replaced_summaries(const job::RecoveryJob& job) {
+  std::string text;
+  for (const auto& [number, summary] : read_replaced_summaries(job)) {
+    const std::string findings = format_unrepaired_findings(summary) + format_losses(summary);
+    if (findings.empty()) continue;
+    text += fmt::format(
+        "\nThe writes of the replaced job {0} stay, so the counts above lack the findings that it has "
+        "published.\nIts whole plan had these; `nsrebuild audit --job {0}` lists them:\n{1}",
+        number, findings);
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_summary(const job::RecoveryJob& job) {
@@ -131,16 +173,19 @@ std::string format_summary(const job::RecoveryJob& job) {
               : fmt::format("The plan repairs {} directories and changes {} objects.\n",
                             summary.planned_directory_count, summary.object_change_count);
   text += format_findings(summary.finding_counts, Severity::kRepaired, "Repaired");
-  text += format_findings(summary.finding_counts, Severity::kReview, "To review");
-  text +=
-      format_findings(summary.finding_counts, Severity::kLostFound,
-                      "Sent to lost+found (a directory counts once, and takes everything below it along)");
-  text += format_findings(summary.finding_counts, Severity::kLost, "Lost for good");
-  for (const merge::JournalReport& journal : summary.journals) text += format_lost_journal_ranges(journal);
+  text += format_unrepaired_findings(summary);
   text += format_projects(summary.projects);
   text += format_losses(summary);
   text += format_option_notes(summary.finding_counts, job.get_parameters().settings);
-  return summary.finding_counts.empty() ? text : text + "\n";
+  const std::string replaced_text = format_replaced_summaries(job);
+  return summary.finding_counts.empty() && replaced_text.empty() ? text : text + replaced_text + "\n";
+}
+
+nlohmann::ordered_json make_replaced_plans_json(const job::RecoveryJob& job) {
+  nlohmann::ordered_json plans = nlohmann::ordered_json::array();
+  for (const auto& [number, summary] : read_replaced_summaries(job))
+    plans.push_back({{"job", number}, {"plan", make_summary_json(summary)}});
+  return plans;
 }
 
 nlohmann::ordered_json make_summary_json(const planner::PlanSummary& summary) {

@@ -54,7 +54,9 @@ struct Control {
   bool is_audit_exported = false;  // Set after the whole audit log is written out. `cleanup` requires it.
   // From Phase::kUndoing on: every planned directory is still written, so the old journals add nothing.
   bool has_complete_tree = false;
-  bool holds_evidence = false;  // In Phase::kRetired: see recovery/inherited_evidence.h.
+  // In Phase::kRetired, or in Phase::kFinished if no MDS has served the repair: see
+  // recovery/inherited_evidence.h.
+  bool holds_evidence = false;
   // The job has stored the MDS interlock before any MDS ran: see publish/mds_interlock.h.
   bool holds_interlock = false;
   // The last_failure_id up to which the interlock had stopped every MDS when it was released, or 0.
@@ -78,7 +80,14 @@ struct Control {
     has_complete_tree |= phase >= Phase::kReopening && phase <= Phase::kFinished;
     phase = target;
   }
-  // Whether the job is abandoned, and may have the only copy of an inode or of a mount's operation.
+  // Whether an MDS has served the job's complete repair, so that later jobs concern another incident.
+  bool has_ended_incident() const { return phase == Phase::kFinished && !holds_evidence; }
+  // Keeps the complete repair of a stale job.
+  void finish_stale_repair(bool has_mds_started) {
+    phase = Phase::kFinished;
+    holds_evidence = !has_mds_started;
+  }
+  // Whether the job is replaced, and may have the only copy of an inode or of a mount's operation.
   bool may_hold_evidence() const { return holds_evidence || (phase == Phase::kAbandoned && has_writes()); }
   // Whether the job or a mount may have written to the filesystem.
   bool has_writes() const { return has_started_publication || has_client_writes; }

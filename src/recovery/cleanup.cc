@@ -15,7 +15,7 @@ using job::Phase;
 bool has_finished_successor(const job::RecoveryJob& job) {
   for (uint64_t number = job.get_counter().read_number(); number > job.get_number(); --number) {
     const auto successor = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
-    if (successor && successor->get_control_object().read_control().phase == Phase::kFinished) return true;
+    if (successor && successor->get_control_object().read_control().has_ended_incident()) return true;
   }
   return false;
 }
@@ -65,7 +65,10 @@ void require_no_running_request(const job::RecoveryJob& job, const engine::Worke
 // Afterwards the job writes nothing, and no other job reads it.
 void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
   const job::ControlObject control_object = job.get_control_object();
-  const bool is_stale = job.query_stale_reason().has_value();
+  const store::FilesystemInfo filesystem =
+      job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  const bool is_stale = job.find_stale_reason(filesystem).has_value();
+  const bool has_mds_started = !filesystem.up_ranks.empty() || job.has_mds_run(filesystem);
   const bool is_superseded = has_finished_successor(job);
   const job::Control checked = control_object.update_control([&](job::Control& control) {
     if (control.phase == Phase::kActivating &&
@@ -76,7 +79,7 @@ void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
                   ExitCode::kRefused);
     }
     if (is_stale && (control.phase == Phase::kRepaired || control.phase == Phase::kActivating))
-      control.phase = Phase::kFinished;
+      control.finish_stale_repair(has_mds_started);
     const bool is_unfinished = control.has_writes() && !job::is_final_phase(control.phase);
     if ((is_unfinished || control.may_hold_evidence()) && !is_superseded)
       refuse_required_job(job, control, is_stale);

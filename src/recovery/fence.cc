@@ -107,8 +107,19 @@ void inherit_lost_records(const job::RecoveryJob& job, ClientFence& fence) {
   for (const job::RecoveryJob& earlier : job::RecoveryJob::list_jobs(job.get_backend(), job.get_counter())) {
     if (earlier.get_number() >= job.get_number()) continue;
     if (has_served_clients(earlier, job)) return;
-    if (!earlier.get_control_object().read_control().has_writes()) continue;
     const ClientFence earlier_fence = read_client_fence(earlier);
+    // Such a client may have lost its monitor session since. classify_clients removes the duplicates.
+    if (earlier_fence.has_lost_records)
+      std::ranges::copy(earlier_fence.ambiguous, std::back_inserter(fence.ambiguous));
+    const job::Control control = earlier.get_control_object().read_control();
+    if (!control.has_writes()) continue;
+    // Earlier formats do not record whether the records were complete.
+    if (earlier.get_parameters().format_version < 3 &&
+        (control.has_complete_tree || control.phase == job::Phase::kFinished)) {
+      fence.has_lost_records = true;
+      fence.unlisted_reason =
+          fmt::format("job {} of an earlier release has reset the session records", earlier.get_number());
+    }
     fence.has_lost_records |= earlier_fence.has_lost_records;
     if (fence.unlisted_reason.empty()) fence.unlisted_reason = earlier_fence.unlisted_reason;
   }

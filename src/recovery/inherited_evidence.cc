@@ -260,7 +260,7 @@ std::vector<job::RecoveryJob> list_required_predecessors(const job::RecoveryJob&
         job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
     if (!predecessor) continue;
     const job::Control control = predecessor->get_control_object().read_control();
-    if (control.phase == job::Phase::kFinished) break;
+    if (control.has_ended_incident()) break;
     if (control.may_hold_evidence()) predecessors.push_back(*predecessor);
   }
   return predecessors;

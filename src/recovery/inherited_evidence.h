@@ -7,8 +7,8 @@
 
 namespace nsrebuild::recovery {
 
-// Returns the jobs before `job`, newest first, without which the filesystem is incomplete. A finished job has
-// put the evidence of its predecessors into the filesystem, so the list ends there.
+// Returns the jobs before `job`, newest first, without which the filesystem is incomplete. The list ends at a
+// complete repair that an MDS has served.
 std::vector<job::RecoveryJob> list_required_predecessors(const job::RecoveryJob& job);
 
 // Whether `job` has such predecessors, but was made by a release that did not read them.

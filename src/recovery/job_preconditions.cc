@@ -25,7 +25,7 @@ std::optional<job::RecoveryJob> find_unfinished_job(const job::Backend& backend,
                                                     const job::JobCounter& counter) {
   for (const job::RecoveryJob& job : job::RecoveryJob::list_jobs(backend, counter)) {
     const job::Control control = job.get_control_object().read_control();
-    if (control.phase == Phase::kFinished) break;
+    if (control.has_ended_incident()) break;
     const bool may_write =
         !job::is_final_phase(control.phase) && job.get_engine_job().get_value(job::kPlanValue);
     if (may_write || control.may_hold_evidence()) return job;

@@ -123,6 +123,18 @@ void require_resumable(const PreviousJob& previous, const JobOptions& options) {
   require_option(options.infer_owners, settings.infer_owners, "--infer-owners");
 }
 
+// The command would have resumed the job, had it not become stale. After an MDS has run, the incident is new.
+JobOptions inherit_options(const std::optional<PreviousJob>& previous,
+                           const store::FilesystemInfo& filesystem, JobOptions options) {
+  if (options.restart || !previous || !previous->stale_reason || previous->job.has_mds_run(filesystem) ||
+      previous->job.get_parameters().format_version < job::kJobFormatVersion)
+    return options;
+  const merge::Settings& settings = previous->job.get_parameters().settings;
+  options.prefer_dentries |= settings.prefer_dentries;
+  options.infer_owners |= settings.infer_owners;
+  return options;
+}
+
 // Two commands that create a job at once get the same one.
 void require_same_options(const job::RecoveryJob& job, const JobOptions& options) {
   const merge::Settings& settings = job.get_parameters().settings;
@@ -180,15 +192,23 @@ void retire_job(const job::RecoveryJob& job, const engine::WorkerOptions& worker
   }
 }
 
-void abandon_job(const PreviousJob& previous, const engine::WorkerOptions& worker) {
+void abandon_job(const PreviousJob& previous, const store::FilesystemInfo& filesystem,
+                 const engine::WorkerOptions& worker) {
   const job::RecoveryJob& job = previous.job;
   if (previous.phase == Phase::kFinished || previous.phase == Phase::kUndone) return;
+  // The keys that a later job stores must not hide that an MDS has run since this one.
+  if (!job.holds_interlock())
+    job.get_control_object().update_control([](job::Control& control) { control.holds_interlock = false; });
   if (previous.stale_reason) {
     spdlog::warn("job {} is stale and is replaced: {}", job.get_number(), *previous.stale_reason);
   }
   // A complete repair that something else has built on is kept.
   if (previous.stale_reason && (previous.phase == Phase::kRepaired || previous.phase == Phase::kActivating)) {
-    job.get_control_object().advance_phase(Phase::kRepaired, Phase::kFinished);
+    const bool has_mds_run = job.has_mds_run(filesystem);
+    job.get_control_object().update_control([&](job::Control& control) {
+      job::require_phase(control, Phase::kRepaired, Phase::kFinished);
+      if (control.phase != Phase::kFinished) control.finish_stale_repair(has_mds_run);
+    });
     return;
   }
   if (mark_abandoned(job, previous.phase).phase == Phase::kAbandoned) retire_job(job, worker);
@@ -263,23 +283,24 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   if (!options.ignores_space_estimate) require_space(preflight, state_pool_name);
   require_not_interrupted(options.worker);
   const store::PoolId state_pool = create_state_pool(backend, filesystem, state_pool_name);
+  const JobOptions new_options = inherit_options(previous, filesystem, options);
   if (previous) {
-    abandon_job(*previous, options.worker);
+    abandon_job(*previous, filesystem, options.worker);
     previous->job.release_state_pointer();
     // Without the pointer, later commands would not find the new job in this series.
     if (job::JobCounter::find(backend, selector, true) != counter)
-      return start_job(backend, selector, options);
+      return start_job(backend, selector, new_options);
   }
-  const job::JobParameters parameters = make_parameters(backend, filesystem, preflight, options);
+  const job::JobParameters parameters = make_parameters(backend, filesystem, preflight, new_options);
   job::RecoveryJob job = job::RecoveryJob::create_or_join(
       backend, counter.value_or(job::JobCounter(backend, {state_pool, filesystem.id}, filesystem.name)),
       parameters, previous ? previous->job.get_number() : 0);
   // A command that crashed while it created a job has left its own parameters. That job is now the latest.
   if (serialize(job.get_parameters()) != serialize(parameters) &&
       job.get_engine_job().get_status().state == engine::RequestState::kNone) {
-    return start_job(backend, selector, options);
+    return start_job(backend, selector, new_options);
   }
-  require_same_options(job, options);
+  require_same_options(job, new_options);
   return job;
 }
 

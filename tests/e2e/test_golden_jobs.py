@@ -10,7 +10,7 @@ import pytest
 
 from harness import golden
 from harness.checks import assert_usable
-from harness.faults import EXIT_REFUSED, hash_pool
+from harness.faults import EXIT_PAUSED, EXIT_REFUSED, hash_pool
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import E2E_DIRECTORY
 
@@ -73,6 +73,14 @@ def test_new_job_keeps_the_earlier_audit_log(cluster, states):
     assert cluster.query_nsrebuild("status")["job"] == 2
     assert cluster.snapshot_tree()["/fenced/file"].size == 4
     assert cluster.run_nsrebuild("audit", "--job", 1).stdout == audit_log
+
+
+def test_successor_of_a_kept_repair_stops_for_the_client_check(cluster, states):
+    """The repair has reset a damaged journal. A further data pool makes it stale, so it stays."""
+    golden.import_state(cluster, states / "repaired")
+    cluster.run_monitor_command("osd pool create", pool="further", pg_num=1)
+    cluster.run_monitor_command("fs add_data_pool", fs_name=cluster.filesystem_name, pool="further")
+    assert "may be unlisted" in cluster.recover_filesystem(expected_code=EXIT_PAUSED).stderr
 
 
 @pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
