@@ -52,16 +52,6 @@ void release_job(job::Control& control) {
   control.holds_evidence = false;
 }
 
-// The engine refuses a request while another one has a live coordinator. No agent has this build id.
-void require_no_running_request(const job::RecoveryJob& job, const engine::WorkerOptions& worker) {
-  const job::Control control = job.get_control_object().read_control();
-  if (control.has_writes() || control.phase != Phase::kPlanning) return;
-  if (job.get_engine_job().get_status().state != engine::RequestState::kRunning) return;
-  const engine::Program program{.driver = [](engine::Coordinator&, std::string_view) { return ""; },
-                                .build_id = "cleanup"};
-  job.get_engine_job().run_request(program, "cleanup", worker);
-}
-
 // Afterwards the job writes nothing, and no other job reads it.
 void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
   const job::ControlObject control_object = job.get_control_object();
@@ -94,11 +84,26 @@ void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
   }
 }
 
+bool may_be_scanning(const job::RecoveryJob& job) {
+  const job::Control control = job.get_control_object().read_control();
+  return !control.has_writes() && control.phase == Phase::kPlanning &&
+         job.get_engine_job().get_status().state == engine::RequestState::kRunning;
+}
+
 }  // namespace
 
 void clean_up_job(const job::RecoveryJob& job, bool discards_audit_log, const engine::WorkerOptions& worker) {
-  require_no_running_request(job, worker);
-  prepare_deletion(job, discards_audit_log);
+  if (may_be_scanning(job)) {
+    // The engine refuses a request while another one has a live coordinator, and starts no other request
+    // during this one. No agent has this build id.
+    const auto driver = [job, discards_audit_log](engine::Coordinator&, std::string_view) {
+      prepare_deletion(job, discards_audit_log);
+      return "";
+    };
+    job.get_engine_job().run_request({.driver = driver, .build_id = "cleanup"}, "cleanup", worker);
+  } else {
+    prepare_deletion(job, discards_audit_log);
+  }
   publish::revoke_mount_lease(job);
   job.delete_state();
 }

@@ -13,13 +13,14 @@ JobState read_job_state(const job::Backend& backend, const job::JobCounter& coun
   if (!job) return {key, number};
   const job::Control control = job->get_control_object().read_control();
   const engine::Job& engine_job = job->get_engine_job();
+  const engine::JobStatus status = engine_job.get_status();
   return {key,
           number,
           control.phase,
           engine_job.get_value(job::kScanTotalsValue).has_value(),
           engine_job.get_value(job::kPlanValue).has_value(),
           control.has_client_writes,
-          engine_job.get_status().state == engine::RequestState::kRunning,
+          status.state == engine::RequestState::kRunning && status.request != "cleanup",
           job->get_parameters().filesystem_id,
           job->get_parameters().last_failure_id};
 }
