@@ -1,0 +1,57 @@
+"""Commands around the stop for the client check, which follows a destroyed journal."""
+
+import pytest
+
+from harness import damage, faults
+from test_suspended_client import (
+    assert_client_overwrites_nothing,
+    run_named_steps,
+    suspend_client_with_dirty_data,
+)
+
+
+def destroy_journal(cluster):
+    with cluster.mount_client() as client:
+        client.write_file("/file", b"data")
+    cluster.fail_flushed_filesystem()
+    damage.overwrite_journal(cluster, 0)
+    cluster.ignores_ambiguous_clients = False
+
+
+@pytest.mark.parametrize("is_stopped", [True, False], ids=["stopped", "control"])
+def test_recover_with_yes_shows_the_summary(cluster, is_stopped):
+    destroy_journal(cluster)
+    results = [cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED)] if is_stopped else []
+    command = "publish" if is_stopped else "recover"
+    results.append(cluster.run_nsrebuild(command, "--yes", "--ambiguous-clients=ignore", expected_code=0))
+    assert any("Lost for good" in result.stdout + result.stderr for result in results)
+
+
+@pytest.mark.parametrize("is_job_kept", [True, False], ids=["undone-job", "control"])
+def test_later_incident_without_damage_needs_no_answer(cluster, is_job_kept):
+    destroy_journal(cluster)
+    cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED)
+    cluster.run_nsrebuild("undo")
+    if not is_job_kept:
+        cluster.run_nsrebuild("cleanup", "--discard-audit-log")
+    cluster.reset_journal()
+    cluster.replay_journals()
+    with cluster.mount_client() as client:
+        client.write_file("/later", b"data")
+    cluster.fail_flushed_filesystem()
+    cluster.ignores_ambiguous_clients = False
+    cluster.recover_filesystem(expected_code=0)
+
+
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
+def test_stop_outlives_the_loss_of_the_job_object(cluster, is_lost):
+    old_client, descriptor = suspend_client_with_dirty_data(cluster, is_session_saved=False)
+    damage.overwrite_journal(cluster, 0)
+    cluster.ignores_ambiguous_clients = False
+    cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED)
+    if is_lost:
+        namespace = cluster.query_nsrebuild("status")["rados_namespace"]
+        cluster.open_pool("nsrebuild.cephfs", namespace).remove_object("job")
+    if (result := cluster.recover_filesystem(expected_code=None)).returncode != 0:
+        run_named_steps(cluster, result)
+    assert_client_overwrites_nothing(cluster, old_client, descriptor)
