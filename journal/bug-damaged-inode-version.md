@@ -11,4 +11,9 @@ intact dentry can be newer than its fnode.
 
 **Cost.** One read for each such inode. A flip that leaves the version at or below the fnode's is not detected.
 
-**Tests.** `DamagedFieldTest`, and `test_damaged_inode_fields.py`.
+**Gap.** A second tester, a model, moved the file to another rank, which then trimmed its journal. The only journaled copy was the
+source's, with an equal `change_attr`, so the move, a `chmod` or the removal was reverted. The flagged dentry is now compared with
+the other stored dentries too. Against a copy with an equal count and ctime it takes that copy's version, so that the journal's null dentry
+applies. That excludes strays, which the MDS moves without counting.
+
+**Tests.** `DamagedFieldTest`, `test_damaged_inode_fields.py` and `test_damaged_version_of_moved_file.py`.

@@ -26,7 +26,7 @@ path. Such a file now follows its data and belongs to root, which keeps the byte
 `test_own_data_beyond_size.py`.
 
 **Second regression.** The same tester showed that the ctime is too late a bound. If a stock journal reset discarded a file's growth,
-and a `chmod` followed, the file's own appended bytes were `data-unreferenced`. The bound is now the mtime, or the btime for an
-object that starts beyond the size. It stays the ctime if a client has set the times, since `cp -p` sets an mtime before its own
+and a `chmod` followed, the file's own appended bytes were `data-unreferenced`. The bound is now the mtime, for
+[every object](bug-rewrite-after-journal-reset.md). It stays the ctime if a client has set the times, since `cp -p` sets an mtime before its own
 writes: there an append and foreign bytes leave the same evidence, and the bytes are `data-unreferenced`. It costs one read for
 each such file. See `LostGrowthTest` and `test_append_is_restored_after_service_on_a_reset_journal`.

@@ -1,12 +1,14 @@
-# A file that was rewritten after a journal reset gets the discarded bytes appended (open)
+# A file that was rewritten after a journal reset got the discarded bytes appended
 
-**Found by** a tester, a model. A stock journal reset discarded a file's growth from 0 to 9 MiB. In later service the file was
-written again with 10 bytes. A recovery of the undamaged filesystem made it 9 MiB, as `size-grown`.
+**Found by** a tester, a model. A stock journal reset discarded 9 MiB of growth, the user wrote 10 bytes to the empty file, and
+`recover` made it 9 MiB again, as `size-grown`.
 
-**Cause.** `is_written_after_record` compares an object that starts beyond the size with the btime, so a recorded write that is
-later than that object does not outdate it. `O_TRUNC` on an empty file does not raise `truncate_seq`. The btime bound came with
-the second fix in `bug-foreign-data-objects.md`.
+**Cause.** An [earlier fix](bug-foreign-data-objects.md) compared an object that starts beyond the size with the btime, so a later
+recorded write did not outdate it.
 
-**Not fixed, and not yet tried.**
+**Fix.** That exception is deleted: every object is compared with the mtime.
 
-**Test.** `test_rewrite_after_journal_reset.py`, expected to fail.
+**Cost.** A discarded append that an overwrite in place has followed leaves the same evidence. It keeps the size that the MDS has
+served, and its bytes are `data-unreferenced`.
+
+**Tests.** `LaterObjectBeforeARewriteIsUnreferenced`, and `test_rewrite_after_journal_reset.py`.

@@ -14,10 +14,11 @@ namespace nsrebuild::merge {
 // caller reads those objects, removes the ones that do not exist, and repeats until nothing is returned.
 std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& settings);
 
-// Whether the size depends on evidence.write_times, which is absent. list_needed_stats must have returned
+// Whether the size depends on evidence.write_ceiling, which is absent. list_needed_stats must have returned
 // nothing, and may return more once it is set.
-bool needs_write_times(const InodeEvidence& evidence, const Settings& settings);
-WriteTimes get_write_times(const cephfs::Inode& inode);
+bool needs_write_ceiling(const InodeEvidence& evidence, const Settings& settings);
+// Returns an upper bound, in seconds, for the time of the last write that `inode` records.
+uint32_t get_write_ceiling(const cephfs::Inode& inode);
 
 // Whether any data object is known to be nonempty.
 bool has_file_data(const InodeEvidence& evidence);

@@ -2,13 +2,13 @@
 
 import pytest
 
-from harness.tree import assert_trees_equal
+from harness.tree import assert_trees_equal, exclude_subtree
 from test_damaged_inode_fields import VERSION_OFFSET
 from test_damaged_values import flip_dentry_bits
 
 
-@pytest.mark.parametrize("mask", [1 << 20, 0], ids=["damaged", "control"])
-def test_damaged_version_does_not_revert_a_move_between_ranks(start_cluster, mask):
+@pytest.mark.parametrize("variant", ["chmod", "unlink", "control"])
+def test_damaged_version_does_not_revert_a_move_between_ranks(start_cluster, variant):
     cluster = start_cluster(ranks=2)
     with cluster.mount_client() as client:
         for rank, directory in enumerate(("/archive", "/incoming")):
@@ -19,10 +19,13 @@ def test_damaged_version_does_not_revert_a_move_between_ranks(start_cluster, mas
     with cluster.mount_client() as client:
         client.rename("/incoming/file", "/archive/file")
         client.chmod("/archive/file", 0o600)
+        if variant == "unlink":
+            client.unlink("/archive/file")
     expected = cluster.snapshot_tree()
     cluster.flush_journals([0])
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
-    flip_dentry_bits(cluster, expected["/incoming"].inode, "file", VERSION_OFFSET, mask)
+    if variant != "control":
+        flip_dentry_bits(cluster, expected["/incoming"].inode, "file", VERSION_OFFSET, 1 << 20)
     cluster.recover_filesystem()
-    assert_trees_equal(cluster.snapshot_tree(), expected)
+    assert_trees_equal(exclude_subtree(cluster.snapshot_tree()), expected)

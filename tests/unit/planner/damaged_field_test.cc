@@ -77,6 +77,28 @@ TEST_F(DamagedFieldTest, DamagedVersionOfADirectoryLosesToALaterJournaledChange)
   EXPECT_EQ(get_inode("/a/final").mode, S_IFDIR | 0600);
 }
 
+TEST_F(DamagedFieldTest, DamagedVersionLosesToALaterStoredDentry) {
+  cephfs::FullBit bit = make_full_bit(directory_a, "file", "final", 500);
+  bit.store.inode.change_attr = 1;
+  fs.write_dentry(directory_c, "final", cephfs::make_dentry(bit));
+  set_fnode_version(directory_c, 501);
+  store_version("file", kInitialVersion | kFlippedBit, 0);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/c/final"), file);
+}
+
+// Another rank has purged the file, and has trimmed its journal.
+TEST_F(DamagedFieldTest, DamagedVersionDoesNotCancelAJournaledRemoval) {
+  cephfs::Dirlump& lump = journal_change(directory_a, 500);
+  lump.full_bits = {make_full_bit(directory_a, "file", "file", 400)};
+  lump.null_bits = {{.name = "file", .version = 500}};
+  write_journals();
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  store_version("file", kInitialVersion | kFlippedBit, 0);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), 0);
+}
+
 // The MDS writes a large dirfrag in several operations, and the end of its journal may be lost.
 TEST_F(DamagedFieldTest, LaterDentryAboveItsFnodeBeatsTheJournal) {
   journal_update("file");

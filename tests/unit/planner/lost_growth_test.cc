@@ -27,8 +27,12 @@ class LostGrowthTest : public FindingTest {
 
 TEST_F(LostGrowthTest, AppendBeforeAChmodIsRestored) { EXPECT_EQ(recover_size(0, 2500), 16); }
 TEST_F(LostGrowthTest, ObjectOfTheRecordedWriteMayHaveForeignBytes) { EXPECT_EQ(recover_size(0, 2000), 7); }
-TEST_F(LostGrowthTest, LaterObjectBeforeAnOverwriteIsRestored) {
-  EXPECT_EQ(recover_size(1, 1500), kObjectSize + 16);
+TEST_F(LostGrowthTest, LaterObjectBeforeAChmodIsRestored) {
+  EXPECT_EQ(recover_size(1, 2500), kObjectSize + 16);
+}
+TEST_F(LostGrowthTest, LaterObjectBeforeARewriteIsUnreferenced) {
+  EXPECT_EQ(recover_size(1, 1500), 7);
+  EXPECT_EQ(outcome.list_codes(file), Codes{"data-unreferenced"});
 }
 TEST_F(LostGrowthTest, LaterObjectBeforeTheCreationIsForeign) { EXPECT_EQ(recover_size(1, 900), 7); }
 // `cp -p` sets an mtime before its own writes.

@@ -33,6 +33,15 @@ const merge::AuditRecord& RecoveryOutcome::get_record(InodeNumber inode, audit::
   return audit_log.at(found - audit_log.begin());
 }
 
+std::vector<store::ReadResult> MdsWriterStore::read_batch(std::span<const store::ReadRequest> requests) {
+  std::vector<store::ReadResult> results = MemoryStore::read_batch(requests);
+  for (size_t index = 0; index < results.size(); ++index) {
+    const auto found = mds_versions_.find(requests[index].object);
+    if (found != mds_versions_.end() && found->second == results[index].version) results[index].writer_id = 0;
+  }
+  return results;
+}
+
 SmallFilesystem::SmallFilesystem() {
   recover();
   // A recovery without a snap table skips snapshot ids.

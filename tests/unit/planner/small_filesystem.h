@@ -32,6 +32,19 @@ struct RecoveryOutcome {
   const merge::AuditRecord& get_record(InodeNumber inode, audit::Finding finding) const;
 };
 
+// Reports an MDS as the last writer of chosen objects, until they are written again.
+class MdsWriterStore : public lab::MemoryStore {
+ public:
+  using MemoryStore::operator=;
+  void mark_written_by_mds(const store::ObjectId& object) {
+    mds_versions_[object] = read_object({object}).version;
+  }
+  std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override;
+
+ private:
+  std::map<store::ObjectId, uint64_t> mds_versions_;
+};
+
 class SmallFilesystem {
  public:
   // Recovers empty pools, which gives an empty filesystem of one rank.
@@ -55,7 +68,7 @@ class SmallFilesystem {
   void write_log(InodeNumber log_inode, const std::vector<std::string>& payloads);
   void write_object(const store::WriteRequest& request) { store_.write_object(request); }
   store::ReadResult read_object(const store::ObjectId& object);
-  lab::MemoryStore& get_store() { return store_; }
+  MdsWriterStore& get_store() { return store_; }
   lab::MemoryCluster& get_cluster() { return cluster_; }
 
   job::RecoveryJob start_job(recovery::JobOptions options = {});
@@ -68,7 +81,7 @@ class SmallFilesystem {
  private:
   InodeNumber add_inode(InodeNumber parent, const std::string& name, uint32_t mode, uint64_t size);
 
-  lab::MemoryStore store_;
+  MdsWriterStore store_;
   lab::MemoryCluster cluster_{lab::make_failed_filesystem_state(1, 2)};
   InodeNumber next_inode_ = cephfs::kFirstRegularInode + (uint64_t{1} << 36);
   std::map<InodeNumber, std::vector<cephfs::Backpointer>> ancestors_;
