@@ -1,0 +1,72 @@
+"""A CephFS client whose clock is ahead of the other hosts' must not change the result."""
+
+import os
+import tempfile
+
+import pytest
+
+from harness import damage
+from harness.mount import Mount, is_fuse_accessible
+from harness.process import BUILD_DIRECTORY, run_program
+
+with_offsets = pytest.mark.parametrize("offset_seconds", [3600, 0], ids=["ahead", "control-synchronized"])
+EXPLICIT_MTIME = 1_000_000_000
+CLOCK_SHIM_SOURCE = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+extern "C" int clock_gettime(clockid_t clock_id, timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock_id, time);
+  if (clock_id == CLOCK_REALTIME || clock_id == CLOCK_REALTIME_COARSE) time->tv_sec += OFFSET_SECONDS;
+  return result;
+}
+"""
+
+
+def mount_client_with_offset(cluster, offset_seconds):
+    # The cluster's directory may be on a filesystem with `noexec`.
+    with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory, pytest.MonkeyPatch.context() as patch:
+        library_path = f"{directory}/libclock_shim.so"
+        options = ("-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}", "-o", library_path)
+        run_program("c++", *options, "-x", "c++", "-", stdin_text=CLOCK_SHIM_SOURCE)
+        patch.setenv("LD_PRELOAD", library_path)
+        return cluster.mount_client()
+
+
+@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+@with_offsets
+def test_directory_keeps_the_mtime_that_the_mount_has_set(cluster, offset_seconds):
+    with mount_client_with_offset(cluster, offset_seconds) as client:
+        client.make_directories("/project")
+        client.write_file("/project/file")
+    cluster.fail_flushed_filesystem()
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("publish", "--subtree", "/", "--yes")
+    with Mount(cluster, "--read-write") as mount:
+        (mount / "project/new").touch()
+        os.utime(mount / "project", (EXPLICIT_MTIME, EXPLICIT_MTIME))
+    cluster.recover_filesystem()
+    with cluster.mount_client() as client:
+        assert client.lstat("/project").st_mtime.timestamp() == EXPLICIT_MTIME
+
+
+@with_offsets
+def test_peer_rename_replaces_a_deleted_directory(start_cluster, offset_seconds):
+    cluster = start_cluster(ranks=2)
+    client = mount_client_with_offset(cluster, offset_seconds)
+    for path in ("/reference/current/old", "/build/staging/data/new"):
+        client.make_directories(os.path.dirname(path))
+        client.write_file(path, b"content")
+    cluster.pin_directory(client, "/build/staging/data", 1)
+    client.sync_fs()
+    cluster.flush_journals()
+    client.remove_tree("/reference/current")
+    client.rename("/build/staging", "/reference/current")
+    client.sync_fs()
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.delete_journal(cluster, 0)
+    cluster.recover_filesystem()
+    with cluster.mount_client() as reader:
+        assert reader.list_directory("/reference/current") == ["data"]
