@@ -1,4 +1,4 @@
-# An old view serves a deleted file that grew after a snapshot as zeros (open)
+# An old view serves a deleted file that grew after a snapshot as zeros
 
 **Found by** a tester, a model. A hard-linked file grew to 9 MiB after a snapshot, and only the journal had its deletion. If it
 was empty in the snapshot, all 9 MiB read as zeros, before and after the plan. Otherwise a read of its tail did.
@@ -8,6 +8,10 @@ is longer than its head, among the objects of that read. Objects that were writt
 the purge queue's item has expired. After the plan the repaired tree has the inode as a deleted stray, which the check does
 not use.
 
-**Not fixed, and not yet tried.**
+**Fix.** For the first hole of an old view, the mount reads the journals as well as the purge queues, and keeps the inodes that
+have no links there. If a journal is incomplete, it also asks object 0 for a clone.
 
-**Test.** `test_mount_emptied_file.py`, expected to fail.
+**Cost.** That read waits for one pass over the journals. With its journal lost and its purge item expired, a file that was empty
+in the snapshot leaves the same objects as a sparse file.
+
+**Test.** `test_mount_emptied_file.py`.

@@ -1,16 +1,32 @@
-# A reader on the writing mount got zeros during a rewrite
+# A reader on the writing mount got zeros during a rewrite (open in the kernel's part)
 
 **Found.** By a tester, a model. About 15% of the reads that overlapped an `O_TRUNC` returned zeros.
 
-**Cause.** The kernel requests pages for its old size, and pads a short reply with zeros until it has applied the
-truncation's reply.
+**Causes and fixes.**
 
-**Fix.** A truncation stores the size at once, and leaves the objects to the file's next write or its last close. Until
-then, requests for pages beyond the new size get the former bytes, which the kernel then drops.
+1. The kernel requests pages for its old size, and pads a short reply with zeros until it has applied the truncation's reply.
+   So a truncation stores the size at once, and leaves the objects to the file's next write, or for 2 s. Until then, requests for
+   pages beyond the new size get the former bytes, which the kernel then drops. The first fix cut a closed file's objects at once.
+2. A write changes the kernel's pages before it reaches the mount. An open by another process dropped them in between, and they
+   were read again with zeros beyond the former size. A plain append showed that too. So under the lease, an open now keeps the
+   cached pages, unless Ceph has returned an error since they were last dropped.
 
-**Other attempts.** Delaying the reply was rejected: nothing tells the mount when the kernel has applied the size.
+The second cause was found only because fixing the first did not change the rate. Reads with zeros, from two readers that open and
+read a file of 300,000 bytes in a loop, on Ceph 16 and Linux 7.3, on a heavily loaded host:
 
-**Cost.** The space is freed at that later point. A request that ends in the page of the new size still gets zeros beyond
-it, as does a file that is opened between a `truncate(2)` and the kernel's update.
+| The writer repeats | Before | With 1 | With 1 and 2 | ext4 |
+|---|---|---|---|---|
+| Truncate to 1,000, and rewrite | 109 of 1,915 | 100 of 2,347 | 0 of 1,974 | 2 of 320,367 |
+| Truncate by 100, and rewrite | 5 of 2,158 | 23 of 1,872 | 0 of 1,368 | 33,285 of 314,549 |
+| Append 10 bytes | 2 of 1,239 | Not run | 0 of 2,175 | Not run |
 
-**Tests.** `test_mount_read_during_rewrite.py`, `FileSizeTest.PagesThatWereRequestedBeforeATruncationGetTheFormerBytes`.
+**What remains.** The kernel zeroes the end of the last page while a reader that has seen the old size copies it, as on ext4. A
+request for only that page is also the same before and after the kernel has applied the size, and afterwards it must get zeros.
+
+**Rejected.** `direct_io` avoids the page cache, but then a shared `mmap` fails. Nothing tells the mount when the kernel has applied
+the size, so it cannot delay the reply until then.
+
+**Cost.** The space is freed up to 3 s later, and a read on another host gets the former bytes until it has the new size.
+
+**Tests.** `test_mount_read_during_rewrite.py`, of which two cases may fail, and in `FileSizeTest` the tests of the former bytes
+and of the kernel's pages.

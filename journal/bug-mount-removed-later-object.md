@@ -7,12 +7,13 @@
 has not reached it, and a purge that keeps it for a snapshot all leave it as it was.
 
 **Fix.** Outside the repaired tree, a read that meets a hole gives ESTALE if a short object has seen a later
-`truncate_seq`, if its newest clone is longer than its head, or if a purge queue lists the inode.
+`truncate_seq`, or if a purge queue or a journal shows the inode's deletion. The clones are
+[evidence too](bug-mount-sparse-file-with-clone.md) if a journal is incomplete.
 
-**Cost.** Two more reads for each short object before a plan, and one read of the purge queues per mount.
+**Cost.** One or two more reads for each short object before a plan, and one read of the purge queues and journals per mount.
 
-**Limit.** A truncation to an object boundary deletes whole objects and leaves no trace outside the journal. An old view
-reads no journal, so it takes those objects for holes.
+**Wrong guess.** That a truncation to an object boundary deletes whole objects, and so leaves no trace outside the journal. The MDS
+empties them, and they keep the new `truncate_seq`. The test has that case, without a journal, and it needed no fix.
 
 **Tests.** `test_old_view_does_not_take_removed_data_for_a_hole`, whose sparse file is the case in which the rule must not
 apply, and `RepairedTreeTest.AnOldViewRefusesTheHolesOfAFileInThePurgeQueue`.

@@ -20,8 +20,7 @@ restores mtimes is not noticed in a planned object.
 **Fix.** Every request that continues a job compares the pools. After the job's first write, a second stage joins the changed objects
 with the plan, and keeps those that neither the plan nor the mark accounts for.
 
-- Removals have no mtime. The plan lists its own. After a mount has written, the removal of a later data object is taken for a
-  truncation.
+- Removals have no mtime. The plan lists its own. A mount [records those of its truncations](bug-mount-hides-lost-object.md).
 - No manifest has the objects that the job created, so their removal in mid-publication is not seen. A resumed stage creates the absent ones again.
 - Wrong guess: the cost is paid only after a fault. A mount that is in use changes most data PGs between any two requests, so
   a resumed reopening compares only the metadata pool. So did `publish --subtree` at first, which took 81 s in the mount's history test at

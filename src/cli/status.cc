@@ -13,6 +13,7 @@
 #include "cli/progress.h"
 #include "cli/progress_text.h"
 #include "cli/request.h"
+#include "mount/renamed_paths.h"
 #include "publish/fenced_subtrees.h"
 #include "recovery/outside_writes.h"
 
@@ -35,7 +36,10 @@ FenceStatus read_fence_status(const job::RecoveryJob& job, job::Phase phase) {
   if (!status.stale_reason) status.stale_reason = job.query_stale_reason();
   if (phase >= job::Phase::kReopening) return status;
   status.fenced = job.read_plan_summary() ? publish::list_fenced_directories(job, kMaxFencedDirectoryCount)
-                                          : publish::FencedDirectories{{{"/", true}}};
+                                          : publish::FencedDirectories{{{"/", true, cephfs::kRootInode}}};
+  mount::RenamedPaths paths(job);
+  for (publish::FencedDirectory& directory : status.fenced.directories)
+    directory.path = paths.find_current_path(directory.inode).value_or(directory.path);
   return status;
 }
 

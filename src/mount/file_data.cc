@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "mount/change_marks.h"
 #include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
@@ -9,10 +10,6 @@ namespace {
 
 constexpr size_t kTruncationBatchSize = 1024;
 constexpr uint64_t kMaxRangeObjectCount = 1 << 20;
-
-store::ObjectId get_data_object(cephfs::InodeNumber inode, const cephfs::FileLayout& layout, uint64_t index) {
-  return {layout.pool, layout.pool_namespace, cephfs::format_object_name(inode, index)};
-}
 
 // Calls `consume(position, range_offset, length)` for the part of a file range in each stripe unit.
 template <class Consumer>
@@ -83,6 +80,10 @@ void update_file_objects(const job::FilesystemWriter& writer, const Truncation& 
 }
 
 }  // namespace
+
+store::ObjectId get_data_object(cephfs::InodeNumber inode, const cephfs::FileLayout& layout, uint64_t index) {
+  return {layout.pool, layout.pool_namespace, cephfs::format_object_name(inode, index)};
+}
 
 std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& inode, uint64_t offset,
                             uint64_t length, std::vector<store::ObjectId>* short_objects) {
@@ -194,6 +195,10 @@ bool is_bounded_range(const Truncation& range) {
 }
 
 void truncate_file_objects(const job::FilesystemWriter& writer, const Truncation& truncation) {
+  const uint64_t kept_count =
+      std::max<uint64_t>(1, cephfs::get_object_count(truncation.layout, truncation.new_size));
+  if (kept_count < cephfs::get_object_count(truncation.layout, truncation.old_size))
+    mark_removed_objects(writer.get_job(), {truncation.inode, kept_count});
   update_file_objects(
       writer, truncation, {},
       [&](uint64_t index, const store::ReadResult& object) -> std::optional<store::WriteRequest> {

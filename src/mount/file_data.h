@@ -14,6 +14,8 @@ struct FileExtent {
   std::string bytes;
 };
 
+store::ObjectId get_data_object(cephfs::InodeNumber inode, const cephfs::FileLayout& layout, uint64_t index);
+
 // Returns `length` bytes from `offset`, which must lie within inode.size. Holes read as zeros, and
 // their objects are added to `short_objects` unless that is null. Throws EIO if the layout is invalid.
 std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& inode, uint64_t offset,
@@ -27,6 +29,12 @@ void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode
 // Throws EFBIG unless is_bounded_range holds for them.
 void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
                          uint64_t end_offset);
+
+// Whether the file may have been truncated between two states of its inode. In an erasure-coded pool, a mount
+// raises time_warp_seq instead of truncate_seq.
+inline bool may_be_truncated(const cephfs::Inode& earlier, const cephfs::Inode& later) {
+  return earlier.truncate_seq != later.truncate_seq || earlier.time_warp_seq != later.time_warp_seq;
+}
 
 struct Truncation {
   cephfs::InodeNumber inode = 0;

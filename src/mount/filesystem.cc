@@ -56,6 +56,7 @@ int Filesystem::handle_exception(const std::exception& exception, bool is_write)
   } catch (const LeaseLostError& error) {
     monitor_.close_mount(error.what());
   } catch (const store::StoreError& error) {
+    ++cache_generation_;
     const int cause = error.get_error_number();
     if (cause == ESHUTDOWN) monitor_.close_mount("its write lease was revoked or taken over");
     if (cause == ENOSPC || cause == EDQUOT) error_number = cause;
@@ -76,6 +77,7 @@ NamedEntry Filesystem::lookup_entry(InodeNumber directory, std::string_view name
   require_valid_name(name);
   if (!is_privileged) require_current_permissions(directory);
   const NodePtr parent = get_directory(directory);
+  const bool holds_lease = writer_.holds_lease();
   const std::optional<NameTarget> target = tree_.resolve_name(parent, name);
   if (!target) throw ErrnoError(ENOENT);
   // The inode may have moved to a directory that this user cannot enter.
@@ -95,6 +97,7 @@ NamedEntry Filesystem::lookup_entry(InodeNumber directory, std::string_view name
     throw ErrnoError(ESTALE);
   if (!is_privileged && !entry.is_current) throw ErrnoError(EACCES);
   std::move(release_reference).Cancel();
+  if (holds_lease) nodes_.mark_seen_under_lease(inode);
   const bool is_obsolete = entry.is_current && !target->is_current;
   return {std::move(entry), target->is_final, is_obsolete};
 }
@@ -136,18 +139,29 @@ Listing Filesystem::list_directory(InodeNumber directory) {
   return tree_.list_directory(get_directory(directory));
 }
 
-std::unique_ptr<FileHandle> Filesystem::open_file(InodeNumber inode, bool is_for_writing) {
+std::unique_ptr<FileHandle> Filesystem::open_file(InodeNumber inode, bool is_for_writing,
+                                                  bool is_obsolete_name) {
   const Entry entry = get_entry(inode);
   if (!entry.store.inode.is_regular_file()) throw ErrnoError(EISDIR);
   if (is_for_writing) {
     require_write_access();
     writer_.require_writable(entry.node);
+    // The kernel's name and size may precede the previous holder's last writes. It repeats the lookup.
+    if (writer_.has_taken_over() && !nodes_.mark_seen_under_lease(inode)) throw ErrnoError(ESTALE);
   } else if (!entry.is_current && removed_data_.is_first_object_superseded(entry.store.inode)) {
     throw ErrnoError(ESTALE);
   }
-  std::unique_ptr<FileHandle> handle = make_file_handle(entry);
+  std::unique_ptr<FileHandle> handle = make_file_handle(entry, is_obsolete_name || !entry.is_current);
   handle->file->reload_entry();  // Another handle may have been flushed and released since get_entry.
   return handle;
+}
+
+// A write changes the kernel's pages before it reaches the mount. If another open dropped them in between,
+// they would be read again without that write, and with zeros beyond the former size.
+bool Filesystem::keep_cached_pages(InodeNumber inode) {
+  const uint64_t generation = cache_generation_;
+  return writer_.holds_lease() && !is_closed() &&
+         nodes_.exchange_cache_generation(inode, generation) == generation;
 }
 
 std::shared_ptr<OpenFile> Filesystem::share_open_file(const Entry& entry) {
@@ -156,8 +170,8 @@ std::shared_ptr<OpenFile> Filesystem::share_open_file(const Entry& entry) {
   });
 }
 
-std::unique_ptr<FileHandle> Filesystem::make_file_handle(const Entry& entry) {
-  return std::make_unique<FileHandle>(share_open_file(entry), read_ahead_pool_);
+std::unique_ptr<FileHandle> Filesystem::make_file_handle(const Entry& entry, bool is_old_name) {
+  return std::make_unique<FileHandle>(share_open_file(entry), read_ahead_pool_, is_old_name);
 }
 
 FileSlice Filesystem::read_file(FileHandle& handle, uint64_t offset, uint64_t length, bool fills_page_cache) {
@@ -171,16 +185,19 @@ FileSlice Filesystem::read_file(FileHandle& handle, uint64_t offset, uint64_t le
     try {
       return handle.read_ahead.read_range(inode, offset, length);
     } catch (const OutdatedSizeError&) {
-      if (handle.file->reload_entry().store.inode.truncate_seq == inode->truncate_seq) throw;
+      if (!may_be_truncated(*inode, handle.file->reload_entry().store.inode)) throw;
     }
   }
 }
 
-void Filesystem::confirm_holes(const cephfs::Inode& inode, std::span<const store::ObjectId> short_objects) {
+void Filesystem::confirm_holes(const cephfs::Inode& inode, std::span<const store::ObjectId> short_objects,
+                               bool is_old_name) {
   const std::optional<Entry> current = tree_.reload_entry(nodes_.get_record(inode.number).node);
   // A plan may have been committed since the file was opened.
-  if (current && current->store.inode.truncate_seq != inode.truncate_seq) throw OutdatedSizeError();
-  if (!(current && current->is_current) && removed_data_.is_data_removed(inode, short_objects))
+  if (current && may_be_truncated(inode, current->store.inode)) throw OutdatedSizeError();
+  // The repaired tree may have what is left of a deleted file in lost+found.
+  if ((is_old_name || !current || !current->is_current) &&
+      removed_data_.is_data_removed(inode, short_objects))
     throw ErrnoError(ESTALE);
   // A mount's truncation is stored before the objects are cut.
   Tree& tree = tree_.get_repaired_tree();
@@ -190,7 +207,7 @@ void Filesystem::confirm_holes(const cephfs::Inode& inode, std::span<const store
     tree.get_reader().invalidate_directory(entry->node->parent->inode);
     entry = tree.reload_entry(entry->node);
   }
-  if (entry && entry->store.inode.truncate_seq != inode.truncate_seq) throw OutdatedSizeError();
+  if (entry && may_be_truncated(inode, entry->store.inode)) throw OutdatedSizeError();
 }
 
 Entry Filesystem::create_inode(InodeNumber directory, const std::string& name, uint32_t mode,
@@ -199,6 +216,7 @@ Entry Filesystem::create_inode(InodeNumber directory, const std::string& name, u
   require_creatable_name(name);
   Entry entry = writer_.create_inode(get_directory(directory), name, mode, caller);
   nodes_.update_node(entry.node, 1);
+  nodes_.mark_seen_under_lease(entry.node->inode);
   return entry;
 }
 
@@ -224,7 +242,7 @@ Entry Filesystem::set_attributes(InodeNumber inode, const AttributeChange& chang
   if (entry.store.inode.is_regular_file()) {
     const std::shared_ptr<OpenFile> file = share_open_file(entry);
     entry = file->update_inode(change.size, update);
-    if (file.use_count() == 1) file->finish_truncation();
+    if (change.size) truncated_files_.add_file(entry.node, file);
     return entry;
   }
   if (change.size) throw ErrnoError(EINVAL);

@@ -8,6 +8,7 @@
 #include "mount/node_table.h"
 #include "mount/open_file.h"
 #include "mount/removed_data.h"
+#include "mount/truncated_files.h"
 
 namespace nsrebuild::mount {
 
@@ -29,15 +30,10 @@ struct AttributeChange {
 };
 
 struct FileHandle {
-  FileHandle(std::shared_ptr<OpenFile> open_file, ReadAheadPool& pool)
-      : file(std::move(open_file)), read_ahead(pool), refusal_count(file->get_refusal_count()) {}
+  FileHandle(std::shared_ptr<OpenFile> open_file, ReadAheadPool& pool, bool is_old_name)
+      : file(std::move(open_file)), read_ahead(pool, is_old_name), refusal_count(file->get_refusal_count()) {}
 
   void flush_writes() { file->flush_and_report(refusal_count); }
-  // Call it before the handle is destroyed.
-  void close_file() {
-    flush_writes();
-    if (file.use_count() == 1) file->finish_truncation();
-  }
 
   std::shared_ptr<OpenFile> file;
   ReadAhead read_ahead;
@@ -57,6 +53,7 @@ class Filesystem {
 
   // Call each of these about once per second.
   void poll_job() { monitor_.poll_job(); }
+  void finish_truncations() { truncated_files_.finish_expired_truncations(); }
   void renew_lease() { writer_.renew_lease(); }
   bool is_closed() const { return monitor_.is_closed(); }
   std::string describe_state() const { return monitor_.describe_state(); }
@@ -73,9 +70,13 @@ class Filesystem {
   // Returns whether `inode` accepts writes, or why it does not, as text for users.
   std::string describe_write_state(InodeNumber inode);
   Listing list_directory(InodeNumber directory);
-  std::unique_ptr<FileHandle> open_file(InodeNumber inode, bool is_for_writing);
+  std::unique_ptr<FileHandle> open_file(InodeNumber inode, bool is_for_writing,
+                                        bool is_obsolete_name = false);
+  // Call it for each open. Returns whether the pages that the kernel has cached for `inode` are current, and
+  // otherwise assumes that it drops them.
+  bool keep_cached_pages(InodeNumber inode);
   // Opens the file that create_inode returned. It cannot fail, so a failed creation leaves no file.
-  std::unique_ptr<FileHandle> make_file_handle(const Entry& entry);
+  std::unique_ptr<FileHandle> make_file_handle(const Entry& entry, bool is_old_name = false);
   FileSlice read_file(FileHandle& handle, uint64_t offset, uint64_t length, bool fills_page_cache = false);
 
   Entry create_inode(InodeNumber directory, const std::string& name, uint32_t mode, const Caller& caller);
@@ -95,7 +96,8 @@ class Filesystem {
   // Throws EROFS if the entries of a directory, or any other inode, are fenced.
   Entry load_write_target(InodeNumber inode);
   std::shared_ptr<OpenFile> share_open_file(const Entry& entry);
-  void confirm_holes(const cephfs::Inode& inode, std::span<const store::ObjectId> short_objects);
+  void confirm_holes(const cephfs::Inode& inode, std::span<const store::ObjectId> short_objects,
+                     bool is_old_name);
   // Logs each reason once.
   void log_refusal(const FenceError& error);
   void require_write_access() const;
@@ -110,6 +112,9 @@ class Filesystem {
   NodeTable nodes_;
   RemovedDataDetector removed_data_;
   std::atomic<size_t> total_dirty_bytes_ = 0;
+  TruncatedFiles truncated_files_{nodes_, monitor_.get_runtime()};
+  // Raised by each error of Ceph, after which the kernel's pages may differ from the stored data.
+  std::atomic<uint64_t> cache_generation_ = 1;
   std::mutex logged_reasons_mutex_;
   std::set<std::string_view> logged_reasons_;
   ReadAheadPool read_ahead_pool_;  // Last, because its threads use the other members.

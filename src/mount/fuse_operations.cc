@@ -197,7 +197,10 @@ void handle_open(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   run_operation(request, Access{is_for_writing}, [&](Filesystem& filesystem) {
     const InodeNumber inode = is_for_writing ? get_writable_inode(node_id) : get_inode(node_id);
     if (!is_privileged(request)) filesystem.require_current_permissions(inode);
-    info->fh = reinterpret_cast<uint64_t>(filesystem.open_file(inode, is_for_writing).release());
+    const bool is_obsolete_name = inode != node_id;
+    info->fh =
+        reinterpret_cast<uint64_t>(filesystem.open_file(inode, is_for_writing, is_obsolete_name).release());
+    info->keep_cache = !is_obsolete_name && filesystem.keep_cached_pages(inode);
     info->noflush = !is_for_writing;
     if (fuse_reply_open(request, info) != 0) delete &get_handle<FileHandle>(info);
   });
@@ -209,6 +212,7 @@ void handle_create(fuse_req_t request, fuse_ino_t directory, const char* name, m
     const Entry entry = filesystem.create_inode(directory, name, mode, get_caller(request));
     const fuse_entry_param reply = make_entry_reply(entry);
     info->fh = reinterpret_cast<uint64_t>(filesystem.make_file_handle(entry).release());
+    info->keep_cache = filesystem.keep_cached_pages(reply.ino);
     if (fuse_reply_create(request, &reply, info) == 0) return;
     delete &get_handle<FileHandle>(info);
     filesystem.release_references(reply.ino, 1);
@@ -246,7 +250,7 @@ void handle_flush(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
 void handle_release(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   const std::unique_ptr<FileHandle> handle(&get_handle<FileHandle>(info));
   run_operation(request, kWrite, [&](Filesystem&) {
-    handle->close_file();
+    handle->flush_writes();
     fuse_reply_err(request, 0);
   });
 }

@@ -47,4 +47,14 @@ std::shared_ptr<OpenFile> NodeTable::share_open_file(
   return open_file;
 }
 
+bool NodeTable::mark_seen_under_lease(InodeNumber inode) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(slots_.at(inode).is_seen_under_lease, true);
+}
+
+uint64_t NodeTable::exchange_cache_generation(InodeNumber inode, uint64_t generation) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(slots_.at(inode).cache_generation, generation);
+}
+
 }  // namespace nsrebuild::mount

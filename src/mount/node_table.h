@@ -28,12 +28,17 @@ class NodeTable {
   // Returns the inode's open file, which `create` makes if there is none.
   std::shared_ptr<OpenFile> share_open_file(InodeNumber inode,
                                             const std::function<std::shared_ptr<OpenFile>()>& create);
+  // These store a property of the kernel's copy of a referenced inode, and return its former value.
+  bool mark_seen_under_lease(InodeNumber inode);
+  uint64_t exchange_cache_generation(InodeNumber inode, uint64_t generation);
 
  private:
   struct Slot {
     NodePtr node;
     std::weak_ptr<OpenFile> open_file;
     uint64_t reference_count = 0;
+    uint64_t cache_generation = 0;
+    bool is_seen_under_lease = false;
   };
 
   mutable std::mutex mutex_;

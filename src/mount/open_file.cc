@@ -1,6 +1,5 @@
 #include "mount/open_file.h"
 
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "mount/errno_error.h"
@@ -63,15 +62,10 @@ InodeSnapshot OpenFile::find_untruncated_inode(uint64_t end_offset) {
   return end_offset >= entry_.store.inode.size + getpagesize() ? untruncated_snapshot_ : nullptr;
 }
 
-void OpenFile::finish_truncation() {
+void OpenFile::finish_truncation(engine::Duration latest_time) {
   const std::lock_guard lock(mutex_);
-  if (!std::exchange(untruncated_snapshot_, nullptr)) return;
-  try {
-    writer_.get_log().cut_file_objects(entry_.node->inode);
-  } catch (const Error& error) {
-    spdlog::warn("the truncation of inode {:#x} is stored, and its objects are cut later: {}",
-                 entry_.node->inode, error.what());
-  }
+  if (truncated_at_ > latest_time || !std::exchange(untruncated_snapshot_, nullptr)) return;
+  writer_.get_log().cut_file_objects(entry_.node->inode);
 }
 
 void OpenFile::write_range(uint64_t offset, std::string_view bytes, bool is_append, uint64_t& refusal_count) {
@@ -134,7 +128,11 @@ Entry OpenFile::update_inode(std::optional<uint64_t> size,
   const auto update_all = [&](cephfs::InodeStore& store, Transaction& transaction) {
     cephfs::Inode& inode = store.inode;
     if (truncation) {
-      hide_data_beyond(inode, *size, inode.size);
+      if (writer_.is_erasure_coded(inode)) {
+        ++inode.time_warp_seq;  // See may_be_truncated.
+      } else {
+        hide_data_beyond(inode, *size, inode.size);
+      }
       transaction.defer_truncation(*truncation);
     }
     if (size) {
@@ -147,6 +145,7 @@ Entry OpenFile::update_inode(std::optional<uint64_t> size,
   set_entry(writer_.update_inode(entry_.node, update_all), true);
   if (truncation) {
     untruncated_snapshot_ = prior_snapshot;
+    truncated_at_ = writer_.get_runtime().get_monotonic_time();
     hides_later_data_ = true;
   }
   return entry_;
@@ -204,7 +203,7 @@ void OpenFile::store_dirty_extents() {
   discard_hidden_data(filesystem_writer, inode, size);
   const std::optional<Truncation> rollback = make_rollback(inode, dirty_extents_);
   // The rollback cannot run once an MDS has started.
-  if (rollback && !hides_later_data_) {
+  if (rollback && !hides_later_data_ && !writer_.is_erasure_coded(inode)) {
     writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& /*transaction*/) {
       hide_data_beyond(store.inode, store.inode.size, size);
     });
@@ -242,7 +241,7 @@ void OpenFile::drop_dirty_extents() {
 void OpenFile::set_entry(Entry entry, bool has_data_changed) {
   const cephfs::Inode& inode = entry.store.inode;
   if (has_data_changed || inode.size != snapshot_->size || inode.mtime != snapshot_->mtime ||
-      inode.layout != snapshot_->layout || inode.truncate_seq != snapshot_->truncate_seq) {
+      inode.layout != snapshot_->layout || may_be_truncated(*snapshot_, inode)) {
     snapshot_ = std::make_shared<const cephfs::Inode>(inode);
   }
   entry_ = std::move(entry);

@@ -20,10 +20,10 @@ class OpenFile {
   InodeSnapshot prepare_read();
   // Returns the inode from before the latest truncation, if the kernel has requested the pages below
   // `end_offset` for that size. It fills a short reply with zeros until it has applied the new size, so the
-  // objects are cut only by the next write or truncation, or when the file is closed.
+  // objects are cut only by the next write or truncation, or by finish_truncation.
   InodeSnapshot find_untruncated_inode(uint64_t end_offset);
-  // Call it when no other handle is open.
-  void finish_truncation();
+  // Cuts the objects, unless the truncation was stored after `latest_time`.
+  void finish_truncation(engine::Duration latest_time);
   // `refusal_count` is as for flush_and_report. An append ignores an outdated `offset`.
   void write_range(uint64_t offset, std::string_view bytes, bool is_append, uint64_t& refusal_count);
   // The number of times that buffered writes were dropped.
@@ -54,6 +54,7 @@ class OpenFile {
   Entry entry_;
   InodeSnapshot snapshot_;
   InodeSnapshot untruncated_snapshot_;
+  engine::Duration truncated_at_{};
   std::vector<FileExtent> dirty_extents_;
   size_t dirty_bytes_ = 0;
   uint64_t dirty_end_offset_ = 0;

@@ -1,6 +1,8 @@
 #include "mount/outside_write.h"
 
 #include "job/own_writes.h"
+#include "mount/change_marks.h"
+#include "mount/errno_error.h"
 #include "scan/pool_comparison.h"
 
 namespace nsrebuild::mount {
@@ -17,6 +19,25 @@ bool is_published(Plan& plan, store::PoolId metadata_pool, const store::ObjectId
   return result;
 }
 
+bool is_lost(Plan& plan, const scan::PoolBaseline& baseline, const store::ObjectId& object) {
+  const job::RecoveryJob& job = plan.get_job();
+  const std::optional<cephfs::ObjectId> id = cephfs::parse_object_name(object.name);
+  if (!id || plan.is_mount_inode(id->inode)) return false;
+  // The scan only lists later data objects, which may be whiteouts.
+  if (id->index > 0 && job.get_parameters().settings.pool_snapshots.may_have_clones) return false;
+  if (!plan.is_in_manifests(baseline.manifest_dataset, object)) return false;
+  bool is_planned = false;
+  plan.read_changes(id->inode, id->index, [&](const planner::ObjectChange& change) {
+    is_planned |= change.object == object && change.removes_object;
+  });
+  return !is_planned && !is_marked_as_removed(job.get_store(), job.get_control_object().get_object_id(), *id);
+}
+
+void record_change(const job::RecoveryJob& job, const scan::ChangedObject& change) {
+  record_stale_reason(job,
+                      scan::describe_change(job.get_backend().cluster, change) + " since the scan began");
+}
+
 }  // namespace
 
 void record_stale_reason(const job::RecoveryJob& job, const std::string& reason) {
@@ -27,8 +48,7 @@ void record_stale_reason(const job::RecoveryJob& job, const std::string& reason)
 }
 
 void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object) {
-  record_stale_reason(job,
-                      scan::describe_change(job.get_backend().cluster, {object}) + " since the scan began");
+  record_change(job, {object});
 }
 
 job::InspectFunction make_outside_write_detector(const job::RecoveryJob& job, std::shared_ptr<Plan> plan) {
@@ -36,7 +56,12 @@ job::InspectFunction make_outside_write_detector(const job::RecoveryJob& job, st
   return [job, plan = std::move(plan),
           baseline = value ? deserialize<scan::PoolBaseline>(*value) : scan::PoolBaseline{}](
              const store::ObjectId& object, const store::ReadResult& result) {
-    if (baseline.states.contains(object.pool) && result.exists && !job::has_own_mtime(result.mtime_ns) &&
+    if (!baseline.states.contains(object.pool)) return;
+    if (!result.exists && is_lost(*plan, baseline, object)) {
+      record_change(job, {object, scan::ChangeKind::kRemoved});
+      throw ErrnoError(EIO);
+    }
+    if (result.exists && !job::has_own_mtime(result.mtime_ns) &&
         scan::is_written_since(baseline, object, result) &&
         !is_published(*plan, job.get_parameters().settings.metadata_pool, object, result.mtime_ns)) {
       record_outside_write(job, object);

@@ -11,6 +11,8 @@ void record_stale_reason(const job::RecoveryJob& job, const std::string& reason)
 void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object);
 
 // The result calls record_outside_write for an object that another program has written since the scan began.
+// For an object that the scan found and that is lost, it makes `job` stale and throws EIO: the next job could
+// not tell the loss from a hole if the object were created again.
 job::InspectFunction make_outside_write_detector(const job::RecoveryJob& job, std::shared_ptr<Plan> plan);
 
 }  // namespace nsrebuild::mount

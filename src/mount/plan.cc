@@ -2,6 +2,7 @@
 
 #include "merge/inode_key.h"
 #include "publish/view_switch.h"
+#include "scan/manifest.h"
 
 namespace nsrebuild::mount {
 
@@ -40,6 +41,11 @@ void Plan::read_changes(InodeNumber inode, uint64_t index,
     auto change = deserialize<planner::ObjectChange>(payload);
     if (change.inode == inode && change.index == index) consume(change);
   });
+}
+
+bool Plan::is_in_manifests(std::string_view dataset, const store::ObjectId& object) {
+  const std::lock_guard lock(manifests_mutex_);
+  return scan::is_in_manifests(*datasets_, dataset, object);
 }
 
 std::optional<publish::DentryPosition> Plan::find_move_source(InodeNumber inode) {

@@ -34,6 +34,7 @@ class Plan {
   // `<inode>.<index>.inode`.
   void read_changes(InodeNumber inode, uint64_t index,
                     const std::function<void(planner::ObjectChange&)>& consume);
+  bool is_in_manifests(std::string_view dataset, const store::ObjectId& object);
   // Returns where the primary dentry of `inode` was, if it moves. Requires a published directory.
   std::optional<publish::DentryPosition> find_move_source(InodeNumber inode);
 
@@ -55,6 +56,7 @@ class Plan {
   std::unique_ptr<engine::Table> directories_;
   std::mutex changes_mutex_;
   std::unique_ptr<engine::Table> changes_;
+  std::mutex manifests_mutex_;
   std::set<InodeNumber> snapshot_directories_;
   BoundedCache<InodeNumber, std::shared_ptr<const planner::PlannedDirectory>> cached_directories_{32 << 20};
   BoundedCache<InodeNumber, std::optional<publish::DentryPosition>> move_sources_{8 << 20};

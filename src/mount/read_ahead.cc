@@ -18,10 +18,11 @@ constexpr uint64_t kMinSequentialBytes = 256 << 10;
 
 }  // namespace
 
-std::string ReadAheadPool::read_range(const cephfs::Inode& inode, uint64_t offset, uint64_t length) const {
+std::string ReadAheadPool::read_range(const cephfs::Inode& inode, uint64_t offset, uint64_t length,
+                                      bool is_old_name) const {
   std::vector<store::ObjectId> short_objects;
   std::string bytes = read_file_range(store, inode, offset, length, &short_objects);
-  if (!short_objects.empty() && confirm_holes) confirm_holes(inode, short_objects);
+  if (!short_objects.empty() && confirm_holes) confirm_holes(inode, short_objects, is_old_name);
   return bytes;
 }
 
@@ -40,7 +41,7 @@ FileSlice ReadAhead::read_range(const InodeSnapshot& inode, uint64_t offset, uin
       buffer->append(*chunk.get(), (offset + buffer->size()) % kChunkBytes, length - buffer->size());
     }
   } else {
-    *buffer = pool_.read_range(*inode, offset, length);
+    *buffer = pool_.read_range(*inode, offset, length, is_old_name_);
   }
   return {buffer, *buffer};
 }
@@ -87,10 +88,11 @@ ReadAhead::Chunk ReadAhead::start_chunk(uint64_t index) {
   auto promise = std::make_shared<std::promise<std::shared_ptr<const std::string>>>();
   Chunk chunk = promise->get_future().share();
   std::call_once(pool_.threads_started, [this] { pool_.threads.emplace(kThreadCount); });
-  boost::asio::post(*pool_.threads, [pool = &pool_, inode = inode_, index, buffer, promise] {
+  boost::asio::post(*pool_.threads, [pool = &pool_, inode = inode_, is_old_name = is_old_name_, index, buffer,
+                                     promise] {
     const uint64_t offset = index * kChunkBytes;
     try {
-      *buffer = pool->read_range(*inode, offset, std::min(kChunkBytes, inode->size - offset));
+      *buffer = pool->read_range(*inode, offset, std::min(kChunkBytes, inode->size - offset), is_old_name);
       promise->set_value(buffer);
     } catch (const std::exception&) {
       promise->set_value(nullptr);

@@ -28,11 +28,13 @@ struct ReadAheadPool {
   explicit ReadAheadPool(store::ObjectReader& object_reader) : store(object_reader) {}
 
   // Like read_file_range, but calls confirm_holes.
-  std::string read_range(const cephfs::Inode& inode, uint64_t offset, uint64_t length) const;
+  std::string read_range(const cephfs::Inode& inode, uint64_t offset, uint64_t length,
+                         bool is_old_name) const;
 
   store::ObjectReader& store;
   // If set, it is called after a read has found a hole. It throws if a removal may have made that hole.
-  std::function<void(const cephfs::Inode&, std::span<const store::ObjectId> short_objects)> confirm_holes;
+  std::function<void(const cephfs::Inode&, std::span<const store::ObjectId> short_objects, bool is_old_name)>
+      confirm_holes;
   std::atomic<size_t> chunk_count = 0;
   std::once_flag threads_started;
   std::optional<boost::asio::thread_pool> threads;  // Started for the first chunk.
@@ -41,7 +43,9 @@ struct ReadAheadPool {
 // The read state of one file handle. Thread-safe.
 class ReadAhead {
  public:
-  explicit ReadAhead(ReadAheadPool& pool) : pool_(pool) {}
+  // `is_old_name`: the file was opened by a name that the repaired tree may lack.
+  explicit ReadAhead(ReadAheadPool& pool, bool is_old_name = false)
+      : pool_(pool), is_old_name_(is_old_name) {}
 
   // Returns fewer than `length` bytes only at the end of the file.
   FileSlice read_range(const InodeSnapshot& inode, uint64_t offset, uint64_t length);
@@ -54,6 +58,7 @@ class ReadAhead {
   Chunk start_chunk(uint64_t index);
 
   ReadAheadPool& pool_;
+  bool is_old_name_;
   std::mutex mutex_;
   InodeSnapshot inode_;
   std::map<uint64_t, Chunk> chunks_;

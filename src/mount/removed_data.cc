@@ -3,34 +3,51 @@
 #include <algorithm>
 
 #include "cephfs/journal.h"
+#include "cephfs/journal_event.h"
 #include "cephfs/purge_queue.h"
+#include "mount/file_data.h"
 
 namespace nsrebuild::mount {
 namespace {
 
-// Reads up to the first absent object. A queue without a readable header adds nothing.
-void append_queued_inodes(store::ObjectReader& store, store::PoolId metadata_pool, cephfs::Rank rank,
-                          std::vector<cephfs::InodeNumber>& inodes) {
-  const auto read_queue_object = [&](uint64_t index) {
-    const std::string name = cephfs::format_object_name(cephfs::get_purge_queue_inode(rank), index);
-    return store.read_object({{metadata_pool, "", name}, store::ByteRange{}});
-  };
+// A corrupt write_position must not make the search for later objects endless.
+constexpr uint64_t kMaxAbsentObjectCount = 256;
+
+std::string read_log_object(store::ObjectReader& store, store::PoolId pool, cephfs::InodeNumber inode,
+                            uint64_t index) {
+  return store.read_object({{pool, "", cephfs::format_object_name(inode, index)}, store::ByteRange{}}).data;
+}
+
+// Returns whether the log is complete. One without a readable header has no entries.
+bool read_log_entries(store::ObjectReader& store, store::PoolId pool, cephfs::InodeNumber inode,
+                      const cephfs::JournalParser::EntryHandler& handler) {
   cephfs::JournalHeader header;
   try {
-    header = cephfs::decode_journal_header(read_queue_object(0).data);
+    header = cephfs::decode_journal_header(read_log_object(store, pool, inode, 0));
   } catch (const cephfs::DecodeError&) {
-    return;
+    return false;
   }
-  cephfs::JournalParser parser(
-      header.expire_position,
-      [&](uint64_t, std::string_view payload) { inodes.push_back(cephfs::decode_purge_item(payload).inode); },
-      header.stream_format);
+  cephfs::JournalParser parser(header.expire_position, handler, header.stream_format);
+  uint64_t absent_count = 0;
   for (uint64_t index = header.expire_position / header.layout.object_size;; ++index) {
-    const store::ReadResult object = read_queue_object(index);
-    if (!object.exists) break;
-    parser.add_chunk(index * header.layout.object_size, object.data);
+    const uint64_t position = index * header.layout.object_size;
+    const std::string data = read_log_object(store, pool, inode, index);
+    if (!data.empty()) {
+      parser.add_chunk(position, data);
+    } else if (position >= header.write_position || ++absent_count > kMaxAbsentObjectCount) {
+      return parser.finish(header.write_position).empty();
+    }
   }
-  parser.finish(header.write_position);
+}
+
+cephfs::InodeNumber read_journal_inode(store::ObjectReader& store, store::PoolId pool, cephfs::Rank rank) {
+  try {
+    return cephfs::decode_journal_pointer(
+               read_log_object(store, pool, cephfs::get_journal_pointer_inode(rank), 0))
+        .front;
+  } catch (const cephfs::DecodeError&) {
+    return cephfs::get_journal_inode(rank);
+  }
 }
 
 }  // namespace
@@ -39,8 +56,7 @@ bool RemovedDataDetector::is_first_object_superseded(const cephfs::Inode& inode)
   if (inode.size == 0 || inode.inline_version != cephfs::kNoInlineData ||
       !cephfs::is_valid_layout(inode.layout))
     return false;
-  store::ObjectId object{inode.layout.pool, inode.layout.pool_namespace,
-                         cephfs::format_object_name(inode.number, 0)};
+  store::ObjectId object = get_data_object(inode.number, inode.layout, 0);
   const store::ReadResult first = store_.read_object({.object = object, .truncate_sequence = true});
   if (first.exists) return first.truncate_sequence > inode.truncate_seq;
   // A file that starts with a hole still has its backtrace, which is in the default namespace.
@@ -48,33 +64,55 @@ bool RemovedDataDetector::is_first_object_superseded(const cephfs::Inode& inode)
   return !store_.read_object({object}).exists;
 }
 
-// The MDS empties a deleted file that snapshots still have without a new truncate_seq, which leaves clones
-// that are longer than their heads.
 bool RemovedDataDetector::is_data_removed(const cephfs::Inode& inode,
                                           std::span<const store::ObjectId> short_objects) {
+  const LoggedRemovals& logged = load_logged_removals();
+  if (logged.deleted_inodes.contains(inode.number)) return true;
+  std::vector<store::ObjectId> objects(short_objects.begin(), short_objects.end());
   std::vector<store::ReadRequest> requests;
-  for (const store::ObjectId& object : short_objects) {
+  requests.reserve(2 * objects.size() + 1);
+  for (const store::ObjectId& object : objects)
     requests.push_back({.object = object, .truncate_sequence = true});
-    requests.push_back({.object = object, .snap_set = true});
+  // The MDS empties a deleted file that snapshots still have without a new truncate_seq. If the deletion is
+  // in no journal, only the clones show it.
+  if (logged.has_incomplete_journal) {
+    objects.push_back(get_data_object(inode.number, inode.layout, 0));
+    for (const store::ObjectId& object : objects) requests.push_back({.object = object, .snap_set = true});
   }
-  const auto shows_removal = [&](const store::ReadResult& object) {
+  return std::ranges::any_of(store_.read_batch(requests), [&](const store::ReadResult& object) {
     const std::vector<store::Clone>& clones = object.snap_set.clones;
     return object.truncate_sequence > inode.truncate_seq ||
-           (!clones.empty() && clones.back().size > object.size);
-  };
-  return std::ranges::any_of(store_.read_batch(requests), shows_removal) || is_queued_for_purge(inode.number);
+           (object.size == 0 && !clones.empty() && clones.back().size > 0);
+  });
 }
 
-bool RemovedDataDetector::is_queued_for_purge(cephfs::InodeNumber inode) {
-  const std::lock_guard lock(mutex_);
-  if (!queued_inodes_) {
-    std::vector<cephfs::InodeNumber> inodes;
-    for (store::Rank rank = 0; rank < filesystem_.count_registered_ranks(); ++rank)
-      append_queued_inodes(store_, filesystem_.metadata_pool, rank, inodes);
-    std::ranges::sort(inodes);
-    queued_inodes_ = std::move(inodes);
+void RemovedDataDetector::LoggedRemovals::add_journal_entry(std::string_view payload) {
+  const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+  const cephfs::MetaBlob* metablob = event.get_metablob();
+  if (metablob == nullptr) return;
+  for (const auto& [dirfrag, lump] : metablob->lumps) {
+    for (const cephfs::FullBit& bit : lump.full_bits) {
+      if (bit.last == cephfs::kHeadSnapId && bit.store.inode.nlink <= 0)
+        deleted_inodes.insert(bit.store.inode.number);
+    }
   }
-  return std::ranges::binary_search(*queued_inodes_, inode);
+}
+
+const RemovedDataDetector::LoggedRemovals& RemovedDataDetector::load_logged_removals() {
+  const std::lock_guard lock(mutex_);
+  if (logged_removals_) return *logged_removals_;
+  LoggedRemovals logged;
+  const store::PoolId pool = filesystem_.metadata_pool;
+  for (store::Rank rank = 0; rank < filesystem_.count_registered_ranks(); ++rank) {
+    read_log_entries(store_, pool, cephfs::get_purge_queue_inode(rank),
+                     [&](uint64_t, std::string_view payload) {
+                       logged.deleted_inodes.insert(cephfs::decode_purge_item(payload).inode);
+                     });
+    logged.has_incomplete_journal |=
+        !read_log_entries(store_, pool, read_journal_inode(store_, pool, rank),
+                          [&](uint64_t, std::string_view payload) { logged.add_journal_entry(payload); });
+  }
+  return logged_removals_.emplace(std::move(logged));
 }
 
 }  // namespace nsrebuild::mount

@@ -1,6 +1,8 @@
 // Tells a file's holes from data that the MDS removed after it last stored the file's dentry. Only a plan
-// applies the journals, so an inode that is not in the repaired tree may have been truncated or purged.
+// applies the journals, so a file of an old view may have been truncated or purged.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <mutex>
 #include <span>
@@ -23,12 +25,19 @@ class RemovedDataDetector {
   bool is_data_removed(const cephfs::Inode& inode, std::span<const store::ObjectId> short_objects);
 
  private:
-  bool is_queued_for_purge(cephfs::InodeNumber inode);
+  struct LoggedRemovals {
+    void add_journal_entry(std::string_view payload);
+
+    absl::flat_hash_set<cephfs::InodeNumber> deleted_inodes;  // In a purge queue, or journaled without links.
+    bool has_incomplete_journal = false;
+  };
+
+  const LoggedRemovals& load_logged_removals();
 
   store::ObjectReader& store_;
   store::FilesystemInfo filesystem_;
   std::mutex mutex_;
-  std::optional<std::vector<cephfs::InodeNumber>> queued_inodes_;  // Sorted. Read for the first hole.
+  std::optional<LoggedRemovals> logged_removals_;  // Read for the first hole.
 };
 
 }  // namespace nsrebuild::mount

@@ -81,6 +81,8 @@ void serve_mount(const job::Backend& backend, const job::JobSelector& selector, 
       start_periodic_thread(filesystem, std::chrono::milliseconds(kCacheTimeout) / 2, &Filesystem::poll_job);
   const std::jthread renewer =
       start_periodic_thread(filesystem, publish::kMountRenewalInterval, &Filesystem::renew_lease);
+  const std::jthread truncator =
+      start_periodic_thread(filesystem, kCacheTimeout, &Filesystem::finish_truncations);
   run_session(filesystem, options);
 }
 

@@ -6,6 +6,7 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "mount/acl.h"
+#include "mount/change_marks.h"
 #include "mount/errno_error.h"
 #include "mount/fence.h"
 
@@ -98,9 +99,13 @@ void TreeWriter::acquire_lease() {
     held_lease_ = lease_.get();
   }
   monitor_.read_plan();
+  for (const store::PoolInfo& pool : plan->get_job().get_backend().cluster.list_pools()) {
+    if (pool.erasure_coded) erasure_coded_pools_.insert(pool.id);
+  }
   has_taken_over_ = monitor_.has_client_writes();
   log_ = std::make_unique<WriteLog>(plan, *lease_);
   tree_.get_reader().invalidate_all_directories();
+  is_log_replayed_ = true;
   spdlog::info("This mount holds the write lease.");
 }
 
@@ -111,8 +116,12 @@ void TreeWriter::renew_lease() {
 }
 
 void TreeWriter::require_writable(const NodePtr& node) {
-  load_writable_inode(node);
+  const cephfs::Inode inode = load_writable_inode(node).store.inode;
   get_log();
+  // A client would not see data beyond truncate_size in the objects that the mount creates.
+  if (is_erasure_coded(inode) && inode.truncate_seq > 0 && inode.truncate_size != UINT64_MAX)
+    throw FenceError(
+        "it is in an erasure-coded pool and has been truncated; write a new file and rename that");
 }
 
 Entry TreeWriter::load_writable_directory(const NodePtr& directory) {
@@ -193,7 +202,8 @@ void TreeWriter::rename_entry(const NodePtr& parent, const std::string& name, co
       if (replaced && !(target && drop_link(transaction, *replaced, *target, now))) return false;
       dentry->first = std::max(dentry->first, monitor_.get_plan()->get_summary().last_snap_id + 1);
       if (dentry->is_primary()) {
-        apply_directory_mtime(*source->node, dentry->store.inode);
+        if (source->node->directory) mark_directory_rename(lease_->get_job());
+        account_directory_mtime(*source->node, dentry->store.inode);
         mark_changed(dentry->store.inode, now);
         transaction.relink_inode(*directory, new_name, *dentry, now);
       } else {
@@ -215,7 +225,7 @@ Entry TreeWriter::update_inode(const NodePtr& node, const InodeUpdate& update) {
                            [&](Transaction& transaction) {
                              std::optional<cephfs::InodeStore> updated =
                                  transaction.update_inode(current, [&](cephfs::InodeStore& store) {
-                                   apply_directory_mtime(current, store.inode);
+                                   account_directory_mtime(current, store.inode);
                                    mark_changed(store.inode, get_current_time(get_runtime()));
                                    update(store, transaction);
                                  });
@@ -252,6 +262,13 @@ void TreeWriter::apply_directory_mtime(const Node& directory, cephfs::Inode& ino
   std::optional<cephfs::Time> mtime = directory_mtimes_.find_value(inode.number);
   if (!mtime && monitor_.has_client_writes()) mtime = tree_.get_reader().read_unaccounted_mtime(directory);
   if (mtime && *mtime > inode.ctime) inode.mtime = inode.ctime = *mtime;
+}
+
+// A later job, like an MDS, replaces the inode's mtime with that of a dirfrag if it exceeds dirstat.mtime.
+void TreeWriter::account_directory_mtime(const Node& directory, cephfs::Inode& inode) {
+  if (!inode.is_directory() || !directory.directory) return;
+  apply_directory_mtime(directory, inode);
+  inode.dirstat.mtime = std::max(inode.dirstat.mtime, tree_.get_reader().read_unaccounted_mtime(directory));
 }
 
 void TreeWriter::invalidate_cache(const TransactionRecord& record) {

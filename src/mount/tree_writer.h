@@ -29,7 +29,7 @@ class TreeWriter {
   void acquire_lease();
   // Closes the mount if the lease was held and is lost.
   void renew_lease();
-  // Throws EROFS unless the inode may be written and the lease can be acquired.
+  // Throws EROFS unless the data of the file may be written and the lease can be acquired.
   void require_writable(const NodePtr& node);
   // Returns `directory` as the repaired tree has it. Throws EROFS if it is fenced.
   Entry load_writable_directory(const NodePtr& directory);
@@ -37,6 +37,13 @@ class TreeWriter {
   Entry load_writable_inode(const NodePtr& node);
   // Throws EFBIG if `size` grows the file beyond the filesystem's max_file_size.
   void require_permitted_size(const cephfs::Inode& inode, uint64_t size) const;
+  // Whether the file's truncate_seq and truncate_size must not change. Requires the lease.
+  //
+  // librados cannot give an object a truncate_seq. A client's next write then makes the OSD truncate and
+  // write in one transaction, which in an erasure-coded pool zeroes the rest of the last stripe.
+  bool is_erasure_coded(const cephfs::Inode& inode) const {
+    return erasure_coded_pools_.contains(inode.layout.pool);
+  }
   // For the data objects of files. Acquires the lease, and disables `undo`.
   const job::FilesystemWriter& get_filesystem_writer();
   // Completes or rolls back the interrupted operations on a regular file, and returns it. Call it before the
@@ -47,7 +54,7 @@ class TreeWriter {
   // Whether another mount had written when this one acquired the lease.
   bool has_taken_over() const { return has_taken_over_; }
   // Whether no other process changes the tree.
-  bool holds_lease() const { return held_lease_ != nullptr; }
+  bool holds_lease() const { return is_log_replayed_; }
 
   // `mode` is that of a regular file or a directory.
   Entry create_inode(const NodePtr& parent, const std::string& name, uint32_t mode, const Caller& caller);
@@ -68,6 +75,8 @@ class TreeWriter {
                        const std::function<bool(Transaction&)>& build);
   void complete_pending();
   void invalidate_cache(const TransactionRecord& record);
+  // Like apply_directory_mtime, for an inode that is about to be stored.
+  void account_directory_mtime(const Node& directory, cephfs::Inode& inode);
   void require_usable_layout(const cephfs::Inode& inode);
   // Returns the target of a name that is about to be unlinked, and appends the directories to lock for that.
   std::optional<Entry> prepare_unlink(const NodePtr& directory, const std::string& name,
@@ -87,6 +96,8 @@ class TreeWriter {
   std::unique_ptr<publish::MountLease> lease_;
   std::atomic<publish::MountLease*> held_lease_ = nullptr;
   std::atomic<bool> has_taken_over_ = false;
+  std::set<store::PoolId> erasure_coded_pools_;
+  std::atomic<bool> is_log_replayed_ = false;
   std::unique_ptr<WriteLog> log_;
   std::optional<engine::Duration> refused_at_;
 };

@@ -49,8 +49,7 @@ View ViewResolver::get_view(const Node& directory) {
     for (const std::shared_ptr<Plan>& plan : omitted_plans) {
       if (auto prior = find_prior_frag_tree(plan, directory)) view.frag_tree = std::move(*prior);
     }
-    const size_t index = omitted_plans.size() - (view.kind == ViewKind::kPrior ? 1 : 0);
-    if (index < monitor_->get_replaced_plans().size()) included_plan = monitor_->get_replaced_plans()[index];
+    included_plan = find_included_plan(view.kind, omitted_plans);
   }
   if (const auto planned = included_plan ? included_plan->find_directory(directory.inode) : nullptr)
     view.frag_tree = planned->frag_tree;
@@ -69,37 +68,52 @@ bool ViewResolver::confirm_view(ViewKind kind, InodeNumber directory) {
 std::shared_ptr<const PriorValues> ViewResolver::find_prior_values(ViewKind kind,
                                                                    const store::ObjectId& object,
                                                                    InodeNumber inode, uint64_t index) {
-  return read_values(list_overlaid_plans(kind, inode), kind, object, inode, index);
+  if (kind == ViewKind::kCurrent) return nullptr;
+  if (kind == ViewKind::kPlanned) return read_values({}, monitor_->get_plan(), object, inode, index);
+  const Plans omitted_plans = list_overlaid_plans(kind, inode);
+  std::shared_ptr<Plan> switched_plan = find_included_plan(kind, omitted_plans);
+  if (switched_plan && !switched_plan->may_be_unpublished(inode)) switched_plan = nullptr;
+  return read_values(omitted_plans, switched_plan, object, inode, index);
 }
 
 Plans ViewResolver::list_overlaid_plans(ViewKind kind, InodeNumber directory) {
   Plans plans;
-  if (kind == ViewKind::kCurrent) return plans;
-  if (kind != ViewKind::kBeforePlan) plans.push_back(monitor_->get_plan());
-  if (kind == ViewKind::kPlanned) return plans;
+  if (kind == ViewKind::kCurrent || kind == ViewKind::kPlanned) return plans;
+  if (kind == ViewKind::kPrior) plans.push_back(monitor_->get_plan());
   for (const std::shared_ptr<Plan>& plan : monitor_->get_replaced_plans()) {
-    if (!plan->is_unpublished(directory)) break;
+    // The other end of a move may have been published with the switch.
+    if (!plan->is_unpublished(directory) || !plan->is_unswitched(directory)) break;
     plans.push_back(plan);
   }
   return plans;
 }
 
-std::shared_ptr<const PriorValues> ViewResolver::read_values(const Plans& plans, ViewKind kind,
+std::shared_ptr<Plan> ViewResolver::find_included_plan(ViewKind kind, const Plans& omitted_plans) {
+  const size_t index = omitted_plans.size() - (kind == ViewKind::kPrior ? 1 : 0);
+  return index < monitor_->get_replaced_plans().size() ? monitor_->get_replaced_plans()[index] : nullptr;
+}
+
+std::shared_ptr<const PriorValues> ViewResolver::read_values(const Plans& omitted_plans,
+                                                             const std::shared_ptr<Plan>& planned,
                                                              const store::ObjectId& object, InodeNumber inode,
                                                              uint64_t index) {
-  if (plans.empty()) return nullptr;
-  const std::tuple cache_key{kind == ViewKind::kPlanned, object.name, plans.back()->get_job().get_number(),
-                             plans.front()->get_job().get_number()};
+  if (omitted_plans.empty() && !planned) return nullptr;
+  std::pair cache_key{object.name, std::vector<uint64_t>()};
+  for (const std::shared_ptr<Plan>& plan : omitted_plans)
+    cache_key.second.push_back(plan->get_job().get_number());
+  cache_key.second.push_back(planned ? planned->get_job().get_number() : 0);
   if (auto cached = prior_values_.find_value(cache_key)) return std::move(*cached);
   std::shared_ptr<PriorValues> values;
   size_t heap_bytes = 0;
-  for (const std::shared_ptr<Plan>& plan : plans) {
-    plan->read_changes(inode, index, [&](planner::ObjectChange& change) {
+  const auto add_plan = [&](Plan& plan, ViewKind kind) {
+    plan.read_changes(inode, index, [&](planner::ObjectChange& change) {
       if (change.object != object) return;
       if (!values) values = std::make_shared<PriorValues>();
       heap_bytes += kMapNodeBytes + add_prior_values(change, kind, *values);
     });
-  }
+  };
+  for (const std::shared_ptr<Plan>& plan : omitted_plans) add_plan(*plan, ViewKind::kPrior);
+  if (planned) add_plan(*planned, ViewKind::kPlanned);
   prior_values_.insert_value(cache_key, values, heap_bytes);
   return values;
 }
@@ -126,7 +140,7 @@ store::ObjectId ViewResolver::get_object(InodeNumber directory, cephfs::Frag fra
 
 std::optional<cephfs::FragTree> ViewResolver::find_overwritten_frag_tree(
     const std::shared_ptr<Plan>& plan, InodeNumber directory, const publish::DentryPosition& position) {
-  const auto values = read_values({plan}, ViewKind::kPrior, get_object(position.directory, position.frag),
+  const auto values = read_values({plan}, nullptr, get_object(position.directory, position.frag),
                                   position.directory, position.frag.value);
   if (!values) return std::nullopt;
   const auto found = values->omap.find(position.omap_key);
@@ -151,7 +165,6 @@ std::optional<cephfs::FragTree> ViewResolver::find_prior_frag_tree(const std::sh
       {parent->inode, parent_view.find_frag(directory.name), cephfs::format_dentry_key(directory.name)});
   if (prior || !plan->find_directory(parent->inode)) return prior;
   const bool is_parent_old =
-      parent_view.kind != ViewKind::kPlanned &&
       std::ranges::count(list_overlaid_plans(parent_view.kind, parent->inode), plan) > 0;
   const auto source = is_parent_old ? std::nullopt : plan->find_move_source(directory.inode);
   return source ? find_overwritten_frag_tree(plan, directory.inode, *source) : std::nullopt;

@@ -71,9 +71,13 @@ class ViewResolver {
   bool has_plan() { return monitor_ != nullptr && monitor_->get_plan() != nullptr; }
 
  private:
-  // The plans whose values a view of `kind` overlays on `directory`, newest first.
+  // The plans whose prior values an old view of `kind` overlays on `directory`, newest first.
   Plans list_overlaid_plans(ViewKind kind, InodeNumber directory);
-  std::shared_ptr<const PriorValues> read_values(const Plans& plans, ViewKind kind,
+  // The newest replaced plan that an old view includes, if it omits `omitted_plans`.
+  std::shared_ptr<Plan> find_included_plan(ViewKind kind, const Plans& omitted_plans);
+  // The prior values of `omitted_plans`, overlaid with the planned values of `planned` unless that is null.
+  std::shared_ptr<const PriorValues> read_values(const Plans& omitted_plans,
+                                                 const std::shared_ptr<Plan>& planned,
                                                  const store::ObjectId& object, InodeNumber inode,
                                                  uint64_t index);
   // Returns the fragtree in the dentry of `directory` at `position`, if `plan` changes or removes it.
@@ -86,8 +90,8 @@ class ViewResolver {
   JobMonitor* monitor_;
   store::PoolId metadata_pool_;
   ViewKind unpublished_kind_;
-  // By side, object name, and the numbers of the oldest and the newest job.
-  BoundedCache<std::tuple<bool, std::string, uint64_t, uint64_t>, std::shared_ptr<const PriorValues>>
+  // By object name, and the numbers of the jobs that read_values gets. That of `planned`, or 0, is last.
+  BoundedCache<std::pair<std::string, std::vector<uint64_t>>, std::shared_ptr<const PriorValues>>
       prior_values_{128 << 20};
 };
 

@@ -48,7 +48,8 @@ FencedDirectories list_fenced_directories(const job::RecoveryJob& job, size_t li
   for (PlannedDirectory& directory : unpublished) {
     if (std::none_of(directory.ancestors.begin(), directory.ancestors.end(),
                      [&](cephfs::InodeNumber ancestor) { return subtree_roots.contains(ancestor); })) {
-      result.directories.push_back({std::move(directory.path), directory.is_rebuilt_or_moved});
+      result.directories.push_back(
+          {std::move(directory.path), directory.is_rebuilt_or_moved, directory.inode});
     }
   }
   std::sort(result.directories.begin(), result.directories.end(),

@@ -11,6 +11,7 @@ namespace nsrebuild::publish {
 struct FencedDirectory {
   std::string path;
   bool includes_descendants = false;
+  cephfs::InodeNumber inode = 0;
 };
 
 struct FencedDirectories {

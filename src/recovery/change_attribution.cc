@@ -5,6 +5,7 @@
 #include "engine/groups.h"
 #include "job/interlock_keys.h"
 #include "job/own_writes.h"
+#include "mount/change_marks.h"
 #include "mount/write_log.h"
 #include "publish/object_stage.h"
 #include "scan/object_visitor.h"
@@ -25,8 +26,10 @@ struct AttributionParameters {
   std::vector<store::ObjectId> session_maps;
   std::optional<store::ObjectId>
       settled_control_object;  // Set once the mount's writes may have been settled.
+  store::ObjectId control_object;
+  static constexpr size_t kRequiredFieldCount = 6;
   NSREBUILD_FIELDS(input_dataset, output_dataset, metadata_pool, has_client_writes, session_maps,
-                   settled_control_object)
+                   settled_control_object, control_object)
 };
 
 // The settlement removes a dirfrag that it has split, unless that is the root frag.
@@ -39,8 +42,8 @@ bool may_be_split_fragment(store::ObjectReader& store, const AttributionParamete
 }
 
 // `planned` has the changes under the key of `changed`.
-bool is_own_change(const AttributionParameters& parameters, const ChangedObject& changed,
-                   std::span<const ObjectChange> planned) {
+bool is_own_change(store::ObjectReader& store, const AttributionParameters& parameters,
+                   const ChangedObject& changed, std::span<const ObjectChange> planned) {
   const store::ObjectId& object = changed.object;
   // They hold the MDS interlock, and the repair discards their other contents.
   if (std::ranges::count(parameters.session_maps, object) > 0) return true;
@@ -53,9 +56,10 @@ bool is_own_change(const AttributionParameters& parameters, const ChangedObject&
   if (std::ranges::any_of(planned, is_published)) return true;
   if (!is_removed) return job::has_own_mtime(changed.mtime_ns);
   // A truncation through the mount removes later data objects.
-  return parameters.has_client_writes &&
-         scan::classify_object(object.pool == parameters.metadata_pool, object.rados_namespace, object.name)
-                 .kind == scan::ObjectKind::kLaterDataObject;
+  const auto [kind, id] =
+      scan::classify_object(object.pool == parameters.metadata_pool, object.rados_namespace, object.name);
+  return parameters.has_client_writes && kind == scan::ObjectKind::kLaterDataObject &&
+         mount::is_marked_as_removed(store, parameters.control_object, id);
 }
 
 void attribute_changes(engine::TaskContext& context) {
@@ -72,7 +76,7 @@ void attribute_changes(engine::TaskContext& context) {
       object_changes.read_group(key, add_change);
       system_changes.read_group(key, add_change);
       changed_objects.read_group(key, [&](const ChangedObject& changed) {
-        if (!is_own_change(parameters, changed, planned) &&
+        if (!is_own_change(context.get_store(), parameters, changed, planned) &&
             !may_be_split_fragment(context.get_store(), parameters, changed))
           context.get_output(parameters.output_dataset).append_record(key, changed);
       });
@@ -90,8 +94,9 @@ std::optional<ChangedObject> find_outside_change(engine::StageRunner& runner, co
   AttributionParameters parameters{dataset, kFunction + dataset.substr(dataset.find('.')),
                                    job.get_parameters().settings.metadata_pool, control.has_client_writes,
                                    job::list_session_maps(job.get_parameters().settings)};
+  parameters.control_object = job.get_control_object().get_object_id();
   if (control.has_client_writes && control.phase >= job::Phase::kReopening)
-    parameters.settled_control_object = job.get_control_object().get_object_id();
+    parameters.settled_control_object = parameters.control_object;
   runner.run_stage({.name = parameters.output_dataset,
                     .function = kFunction,
                     .phase = phase,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
+#include "mount/renamed_paths.h"
 #include "recovery/job_preconditions.h"
 #include "report/path_lookup.h"
 
@@ -12,7 +13,8 @@ namespace {
 void require_repaired_path(const job::RecoveryJob& job, const std::string& path) {
   if (report::find_path_inode(*job.get_engine_job().open_datasets(), job.get_backend().store,
                               job.get_parameters().settings.metadata_pool, path,
-                              report::TreeVersion::kRepaired)) {
+                              report::TreeVersion::kRepaired) ||
+      mount::RenamedPaths(job).find_planned_path(path)) {
     return;
   }
   throw Error(

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "job/writer_registry.h"
+#include "mount/renamed_paths.h"
 #include "planner/planner.h"
 #include "publish/publish.h"
 #include "recovery/abandon.h"
@@ -68,8 +69,9 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
 
 std::string publish_subtree(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                             const std::string& path) {
-  const publish::Publication publication =
-      publish::publish_directories(coordinator, job, path, require_write_preconditions);
+  const publish::Publication publication = publish::publish_directories(
+      coordinator, job, mount::RenamedPaths(job).find_planned_path(path).value_or(path),
+      require_write_preconditions);
   if (publication.directory_count + publication.ancestor_count == 0) {
     return fmt::format("The plan changes no directory at or below {}.", escape_name(path));
   }

@@ -2,6 +2,10 @@
 // follows.
 #include "scan/manifest.h"
 
+#include <algorithm>
+
+#include "store/placement.h"
+
 namespace nsrebuild::scan {
 namespace {
 
@@ -39,6 +43,22 @@ std::vector<ManifestEntry> decode_manifest(store::PoolId pool, std::string_view 
     consume_serialized(manifest, version);
   }
   return entries;
+}
+
+// The key of its manifest is the next one. A cursor opens every run in its range, so the range starts small.
+bool is_in_manifests(engine::DatasetReader& datasets, std::string_view dataset,
+                     const store::ObjectId& object) {
+  const uint64_t first_key =
+      get_manifest_key(object.pool, store::compute_position(object.rados_namespace, object.name));
+  const uint64_t last_key = get_manifest_key(object.pool, UINT32_MAX);
+  for (uint64_t width = 1 << 16;; width *= 16) {
+    const auto cursor = datasets.open_cursor(dataset, {first_key, std::min(last_key, first_key + width)});
+    if (cursor->is_valid()) {
+      return std::ranges::count(decode_manifest(object.pool, cursor->get_payload()), object,
+                                &ManifestEntry::object) > 0;
+    }
+    if (first_key + width >= last_key) return false;
+  }
 }
 
 }  // namespace nsrebuild::scan

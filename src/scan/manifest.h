@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cephfs/types.h"
+#include "engine/task.h"
 #include "store/object_store.h"
 
 namespace nsrebuild::scan {
@@ -27,5 +28,8 @@ std::vector<ManifestEntry> decode_manifest(store::PoolId pool, std::string_view 
 inline uint64_t get_manifest_key(store::PoolId pool, uint32_t last_position) {
   return static_cast<uint64_t>(pool) << 32 | last_position;
 }
+
+bool is_in_manifests(engine::DatasetReader& datasets, std::string_view dataset,
+                     const store::ObjectId& object);
 
 }  // namespace nsrebuild::scan

@@ -30,3 +30,21 @@ def test_object_that_is_lost_before_an_append_is_reported(cluster, appended_name
         cluster.recover_filesystem()
     findings = [(record["code"], record.get("path")) for record in cluster.read_audit_log()]
     assert ("data-missing", "/project/log") in findings
+
+
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control-kept"])
+def test_later_object_that_is_lost_is_told_from_those_that_a_truncation_removed(cluster, is_lost):
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.write_file("/project/data", b"x" * (13 << 20))
+        inode = client.get_inode("/project/data")
+    cluster.fail_flushed_filesystem()
+    cluster.run_nsrebuild("plan")
+    with Mount(cluster, "--read-write") as mount, (mount / "project/data").open("r+b") as file:
+        file.truncate(8 << 20)
+        file.seek(8 << 20)
+        file.write(b"creates the third object again")
+    if is_lost:
+        damage.delete_objects(cluster, [format_object_name(inode, 1)], cluster.data_pool)
+    result = cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED if is_lost else 0)
+    assert (format_object_name(inode, 1) in result.stderr) == is_lost

@@ -91,6 +91,7 @@ TEST_F(FileSizeTest, AnOpenFileOnAnotherMountReadsNoZerosAfterATruncation) {
   const std::unique_ptr<Filesystem> reader = start_mount();
   const std::unique_ptr<FileHandle> handle = reader->open_file(resolve_path(*reader, "/link"), false);
   writer_->set_attributes(file_, {.size = 2});
+  writer_.reset();  // It cuts the objects.
   EXPECT_EQ(reader->read_file(*handle, 0, 100).bytes, "fi");
 }
 
@@ -102,8 +103,43 @@ TEST_F(FileSizeTest, PagesThatWereRequestedBeforeATruncationGetTheFormerBytes) {
   EXPECT_EQ(writer_->read_file(*handle, 0, 3 * page_size, true).bytes, std::string(3 * page_size, 'x'));
   EXPECT_EQ(writer_->read_file(*handle, 0, page_size, true).bytes, "xx");
   EXPECT_EQ(writer_->read_file(*handle, 0, 3 * page_size).bytes, "xx");
-  handle->close_file();
+  handle.reset();
+  writer_.reset();
   EXPECT_EQ(fs_.read_object(nsrebuild::testing::get_data_object(file_)).data, "xx");
+}
+
+TEST_F(FileSizeTest, AFileThatIsOpenedBeforeTheKernelAppliesATruncationGetsTheFormerBytes) {
+  const std::string content(size_t{3} * getpagesize(), 'x');
+  const InodeNumber inode = write_file(*writer_, directory_, "closed", content);
+  writer_->set_attributes(inode, {.size = 2});
+  EXPECT_EQ(writer_->read_file(*writer_->open_file(inode, false), 0, content.size(), true).bytes, content);
+  while (fs_.read_object(nsrebuild::testing::get_data_object(inode)).data == content) {
+    engine::get_system_runtime().sleep_for(std::chrono::milliseconds(50));
+    writer_->finish_truncations();
+  }
+  EXPECT_EQ(fs_.read_object(nsrebuild::testing::get_data_object(inode)).data, "xx");
+}
+
+TEST_F(FileSizeTest, ATruncatedFileThatTheKernelForgetsKeepsItsFormerBytes) {
+  writer_->set_attributes(file_, {.size = 2});
+  writer_->release_references(file_, 1);
+  const std::unique_ptr<FileHandle> handle = writer_->open_file(resolve_path(*writer_, "/link"), false);
+  EXPECT_EQ(writer_->read_file(*handle, 0, uint64_t{2} * getpagesize(), true).bytes, "first");
+}
+
+TEST_F(FileSizeTest, AnOpenDropsTheKernelsPagesOnlyIfTheyMayBeOutdated) {
+  EXPECT_FALSE(writer_->keep_cached_pages(file_));
+  EXPECT_TRUE(writer_->keep_cached_pages(file_));
+  try {
+    throw store::StoreError("injected", EDQUOT);
+  } catch (const store::StoreError& error) {
+    writer_->handle_exception(error, true);
+  }
+  EXPECT_FALSE(writer_->keep_cached_pages(file_));
+
+  const std::unique_ptr<Filesystem> reader = start_mount();
+  reader->keep_cached_pages(resolve_path(*reader, "/link"));
+  EXPECT_FALSE(reader->keep_cached_pages(file_));
 }
 
 TEST_F(FileSizeTest, ARefusedAppendLeavesNothingAndIsReportedToItsWriterOnly) {

@@ -1,0 +1,47 @@
+#include "mount/change_marks.h"
+
+#include <fmt/format.h>
+
+#include "store/omap_paging.h"
+
+namespace nsrebuild::mount {
+namespace {
+
+constexpr char kDirectoryRenameKey[] = "has_directory_rename";
+
+std::string format_removal_prefix(cephfs::InodeNumber inode) { return fmt::format("removed/{:x}/", inode); }
+
+void write_mark(const job::RecoveryJob& job, const std::string& key, const std::string& value) {
+  job.get_store().write_object({.object = job.get_control_object().get_object_id(),
+                                .require_exists = true,
+                                .set_omap = {{key, value}},
+                                .ignores_full_flag = true});
+}
+
+}  // namespace
+
+void mark_removed_objects(const job::RecoveryJob& job, cephfs::ObjectId first) {
+  write_mark(job, fmt::format("{}{:x}", format_removal_prefix(first.inode), first.index),
+             serialize(first.index));
+}
+
+bool is_marked_as_removed(store::ObjectReader& store, const store::ObjectId& control_object,
+                          cephfs::ObjectId id) {
+  bool is_removed = false;
+  store::for_each_omap_entry(store, control_object, format_removal_prefix(id.inode),
+                             [&](const std::string&, std::string_view value) {
+                               is_removed |= deserialize<uint64_t>(value) <= id.index;
+                             });
+  return is_removed;
+}
+
+void mark_directory_rename(const job::RecoveryJob& job) { write_mark(job, kDirectoryRenameKey, ""); }
+
+bool has_directory_rename(const job::RecoveryJob& job) {
+  return !job.get_store()
+              .read_object(
+                  {.object = job.get_control_object().get_object_id(), .omap_keys = {kDirectoryRenameKey}})
+              .omap.empty();
+}
+
+}  // namespace nsrebuild::mount
