@@ -8,6 +8,9 @@ reopening discards a directory's mtime that was set through the mount. Offsets b
 **Cause.** These rules order two events by times from different hosts. The settlement takes a `dirstat` mtime above the
 inode's ctime for a later change.
 
-**Not fixed, and not yet tried.**
+**Fixed for the mount.** A change to the entries replaces a directory's mtime only if it is also later than `dirstat.mtime`,
+which the mount [raises](bug-mount-explicit-directory-mtime.md) when it stores the inode.
 
-**Tests.** `test_clock_offset.py`, expected to fail.
+**The other rules are not fixed, and not yet tried.**
+
+**Tests.** `test_clock_offset.py`, whose rename is expected to fail.

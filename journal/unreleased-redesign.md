@@ -19,6 +19,6 @@ journal files are in 2156e4a.
 |---|---|
 | The promise check, in the first stage (U1) | SIGINT while a replaced job was retired. 0.2.0 has it too, and it is fixed |
 | The memory test, in the second stage (U2) | It measured `ru_maxrss`, which includes the peak of the test's own process. Whether the product exceeded the limit in that run cannot be told any more |
-| EIO in a paused mount on Ceph 18 (U3) | Seen only with the redesign's queue of store operations |
+| EIO in a paused mount on Ceph 18 (U3) | [Fixed](bug-mount-suspended-read.md); it did not need the redesign |
 | The other failure of that run (U4) | It was the memory test again |
 | The promise check of 0.2.0 (U5) | [A late process recreated objects](bug-objects-after-cleanup.md) |

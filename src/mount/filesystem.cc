@@ -44,6 +44,18 @@ Filesystem::Filesystem(const job::Backend& backend, const job::JobSelector& sele
   nodes_.update_node(tree_.read_root_node(), 1);
 }
 
+void Filesystem::run_read(absl::FunctionRef<void()> read) {
+  for (;;) {
+    const engine::Duration started_at = monitor_.get_runtime().get_monotonic_time();
+    try {
+      return read();
+    } catch (const store::StoreError& error) {
+      if (error.get_error_number() != ETIMEDOUT || is_closed() || suspensions_.record_tick() <= started_at)
+        throw;
+    }
+  }
+}
+
 int Filesystem::handle_exception(const std::exception& exception, bool is_write) {
   int error_number = EIO;
   try {

@@ -4,10 +4,13 @@
 // permissions, as the kernel does for a FUSE mount with default_permissions.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "mount/errno_error.h"
 #include "mount/node_table.h"
 #include "mount/open_file.h"
 #include "mount/removed_data.h"
+#include "mount/suspension_detector.h"
 #include "mount/truncated_files.h"
 
 namespace nsrebuild::mount {
@@ -55,6 +58,10 @@ class Filesystem {
   void poll_job() { monitor_.poll_job(); }
   void finish_truncations() { truncated_files_.finish_expired_truncations(); }
   void renew_lease() { writer_.renew_lease(); }
+  void record_tick() { suspensions_.record_tick(); }
+
+  // Repeats `read` if it times out after the process was suspended meanwhile.
+  void run_read(absl::FunctionRef<void()> read);
   bool is_closed() const { return monitor_.is_closed(); }
   std::string describe_state() const { return monitor_.describe_state(); }
   // Call it in the block that caught `exception`. Returns its errno value, and logs an unexpected one.
@@ -112,6 +119,7 @@ class Filesystem {
   NodeTable nodes_;
   RemovedDataDetector removed_data_;
   std::atomic<size_t> total_dirty_bytes_ = 0;
+  SuspensionDetector suspensions_{monitor_.get_runtime()};
   TruncatedFiles truncated_files_{nodes_, monitor_.get_runtime()};
   // Raised by each error of Ceph, after which the kernel's pages may differ from the stored data.
   std::atomic<uint64_t> cache_generation_ = 1;

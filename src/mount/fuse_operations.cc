@@ -40,7 +40,8 @@ template <class Operation>
 void run_operation(fuse_req_t request, Access access, Operation operation) {
   Filesystem& filesystem = get_filesystem(request);
   try {
-    operation(filesystem);
+    if (access == kWrite) return operation(filesystem);
+    filesystem.run_read([&] { operation(filesystem); });
   } catch (const std::exception& error) {
     fuse_reply_err(request, filesystem.handle_exception(error, access == kWrite));
   }

@@ -83,6 +83,8 @@ void serve_mount(const job::Backend& backend, const job::JobSelector& selector, 
       start_periodic_thread(filesystem, publish::kMountRenewalInterval, &Filesystem::renew_lease);
   const std::jthread truncator =
       start_periodic_thread(filesystem, kCacheTimeout, &Filesystem::finish_truncations);
+  const std::jthread ticker =
+      start_periodic_thread(filesystem, std::chrono::seconds(1), &Filesystem::record_tick);
   run_session(filesystem, options);
 }
 

@@ -22,6 +22,7 @@ size_t get_depth(const Node& node) {
 // Sets the statistics of a directory's inode to the sums over its dirfrags.
 void gather_statistics(const std::vector<cephfs::Fnode>& fnodes, cephfs::Inode& inode) {
   cephfs::FragStat& dirstat = inode.dirstat;
+  const cephfs::Time accounted_mtime = get_accounted_mtime(inode);
   dirstat.file_count = dirstat.subdirectory_count = 0;
   for (const cephfs::Fnode& fnode : fnodes) {
     dirstat.file_count += fnode.fragstat.file_count;
@@ -29,7 +30,7 @@ void gather_statistics(const std::vector<cephfs::Fnode>& fnodes, cephfs::Inode& 
     dirstat.mtime = std::max(dirstat.mtime, fnode.fragstat.mtime);
     dirstat.change_attr = std::max(dirstat.change_attr, fnode.fragstat.change_attr);
   }
-  if (dirstat.mtime > inode.ctime) inode.mtime = inode.ctime = dirstat.mtime;
+  if (dirstat.mtime > accounted_mtime) inode.mtime = inode.ctime = dirstat.mtime;
   inode.change_attr = std::max(inode.change_attr, dirstat.change_attr);
 
   const int64_t snapshot_count = inode.rstat.snapshot_count;  // The mount changes no snapshot.

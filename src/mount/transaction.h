@@ -100,6 +100,12 @@ class Transaction {
   TransactionRecord record_;
 };
 
+// Returns the time after which a change to the entries of `directory` replaces its mtime. The ctime alone may
+// come from a slower clock, and the mounts of earlier releases did not raise dirstat.mtime.
+inline cephfs::Time get_accounted_mtime(const cephfs::Inode& directory) {
+  return std::max(directory.ctime, directory.dirstat.mtime);
+}
+
 // Adds `sign` times a head dentry to the statistics of `fnode`.
 void count_dentry(cephfs::Fnode& fnode, const cephfs::Dentry& dentry, int64_t sign);
 

@@ -261,7 +261,7 @@ void TreeWriter::apply_directory_mtime(const Node& directory, cephfs::Inode& ino
   // This mount's changes are later than those of the mounts that held the lease before it.
   std::optional<cephfs::Time> mtime = directory_mtimes_.find_value(inode.number);
   if (!mtime && monitor_.has_client_writes()) mtime = tree_.get_reader().read_unaccounted_mtime(directory);
-  if (mtime && *mtime > inode.ctime) inode.mtime = inode.ctime = *mtime;
+  if (mtime && *mtime > get_accounted_mtime(inode)) inode.mtime = inode.ctime = *mtime;
 }
 
 // A later job, like an MDS, replaces the inode's mtime with that of a dirfrag if it exceeds dirstat.mtime.
