@@ -95,7 +95,7 @@ def test_mount_operations_survive_with_no_damage_left(cluster, tree, starts_mds)
 
 
 @pytest.mark.parametrize("state", ["publishing", "reopening", "rolling-back", "replaced"])
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("version", [1, 2, 3])
 def test_interrupted_job_of_an_earlier_format_is_replaced_without_loss(cluster, version, state):
     golden.fail_at_fixed_epoch(cluster)
     cluster.run_monitor_command("osd pool create", pool=STATE_POOL, pg_num=8)
