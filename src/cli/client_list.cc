@@ -64,6 +64,11 @@ void ClientAnswerOption::store_if_given(const job::RecoveryJob& job) const {
       job, value_ == "blocklist" ? recovery::ClientAnswer::kBlocklist : recovery::ClientAnswer::kIgnore);
 }
 
+std::string ClientAnswerOption::format_blocklisting(const job::RecoveryJob& job) const {
+  if (value_ != "blocklist") return "";
+  return format_clients("Ambiguous sessions to blocklist", recovery::list_ambiguous_clients(job));
+}
+
 std::string format_pending_clients(const job::RecoveryJob& job) {
   return format_clients("Former clients to blocklist", recovery::read_client_fence(job).pending);
 }

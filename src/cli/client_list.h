@@ -14,6 +14,9 @@ class ClientAnswerOption {
  public:
   void add_to_command(CLI::App& command);
   void store_if_given(const job::RecoveryJob& job) const;
+  // Returns the lines that name the ambiguous sessions if this answer will blocklist them, and otherwise
+  // nothing.
+  std::string format_blocklisting(const job::RecoveryJob& job) const;
 
  private:
   std::string value_;

@@ -12,15 +12,27 @@ struct RecoverOptions {
 };
 
 void recover_job(const job::RecoveryJob& job, const CommonOptions& options, const RecoverOptions& recover) {
-  recover.client_answer.store_if_given(job);
   // With --yes, one request covers all phases, so the agents finish the job if this process dies.
   if (!recover.publish.is_confirmed) {
-    confirm_blocklisting(job, options);
-    if (!job.read_plan_summary()) run_with_progress(job, {recovery::RequestKind::kPlan}, options);
-    confirm_publication(job, recover.publish.make_request());
+    if (!job.read_plan_summary()) {
+      confirm_blocklisting(job, options, recover.client_answer);
+      recover.client_answer.store_if_given(job);
+      run_with_progress(job, {recovery::RequestKind::kPlan}, options);
+    }
+    confirm_publication(job, recover.publish.make_request(), recover.client_answer);
   }
-  print_outcome(job, run_with_progress(job, recover.publish.make_request(), options), options,
-                recover.publish.is_confirmed);
+  recover.client_answer.store_if_given(job);
+  std::string outcome;
+  try {
+    outcome = run_with_progress(job, recover.publish.make_request(), options);
+  } catch (const Error& error) {
+    // No later command shows the losses of a repair that has stopped for the client check.
+    if (recover.publish.is_confirmed && error.get_exit_code() == ExitCode::kPaused &&
+        job.get_control_object().read_control().phase == job::Phase::kRepaired)
+      print_summary(job, options);
+    throw;
+  }
+  print_outcome(job, outcome, options, recover.publish.is_confirmed);
 }
 
 }  // namespace

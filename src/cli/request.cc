@@ -137,23 +137,29 @@ std::string run_with_progress(const job::RecoveryJob& job, const recovery::Reque
                                });
 }
 
-void confirm_blocklisting(const job::RecoveryJob& job, const CommonOptions& options) {
+void confirm_blocklisting(const job::RecoveryJob& job, const CommonOptions& options,
+                          const ClientAnswerOption& client_answer) {
   if (isatty(STDIN_FILENO) == 0 || job.read_plan_summary() || recovery::read_client_fence(job).is_enforced)
     return;
   run_with_progress(job, {recovery::RequestKind::kFindClients}, options);
-  const std::string clients = format_pending_clients(job);
+  const std::string clients = format_pending_clients(job) + client_answer.format_blocklisting(job);
   if (clients.empty()) return;
   fmt::print(stderr, "{}", clients);
   confirm_action("Blocklist them for 30 days? They lose what they have not flushed, and must mount again.");
 }
 
-void confirm_publication(const job::RecoveryJob& job, const recovery::Request& request) {
+void confirm_publication(const job::RecoveryJob& job, const recovery::Request& request,
+                         const ClientAnswerOption& client_answer) {
   const bool reopens = request.kind == recovery::RequestKind::kRecover;
+  const std::string blocklisting = client_answer.format_blocklisting(job);
   if (job.get_control_object().read_control().phase >= job::Phase::kRepaired) {
+    fmt::print(stderr, "{}", blocklisting);
     if (reopens) confirm_action("The repair is written. Let the MDS daemons start, which rules out `undo`?");
     return;
   }
-  fmt::print(stderr, "{}", format_summary_with_clients(job));
+  fmt::print(stderr, "{}",
+             blocklisting.empty() ? format_summary_with_clients(job)
+                                  : format_summary(job) + format_blocklisted_clients(job) + blocklisting);
   confirm_action(reopens ? "Publish this plan and let the MDS daemons start, which rules out `undo`?"
                  : request.subtree_path.empty() ? "Publish this plan?"
                                                 : fmt::format("Publish the part of this plan for {}?",
@@ -180,6 +186,12 @@ std::string describe_next_step(const job::RecoveryJob& job) {
     default:
       return "Next: `nsrebuild recover` starts a new job.\n";
   }
+}
+
+void print_summary(const job::RecoveryJob& job, const CommonOptions& options) {
+  if (options.is_json()) return print_json(make_job_json(job));
+  fmt::print("{}", format_summary_with_clients(job));
+  std::fflush(stdout);
 }
 
 void print_outcome(const job::RecoveryJob& job, const std::string& outcome, const CommonOptions& options,

@@ -1,6 +1,7 @@
 // The steps that `recover`, `plan`, `publish` and `undo` share.
 #pragma once
 
+#include "cli/client_list.h"
 #include "cli/command.h"
 #include "recovery/recovery.h"
 
@@ -34,10 +35,17 @@ std::string run_with_progress(const job::RecoveryJob& job, const recovery::Reque
                               const CommonOptions& options);
 
 // If stdin is a terminal and the job has yet to blocklist clients, names them on stderr and asks whether to.
-void confirm_blocklisting(const job::RecoveryJob& job, const CommonOptions& options);
+void confirm_blocklisting(const job::RecoveryJob& job, const CommonOptions& options,
+                          const ClientAnswerOption& client_answer);
 
-// Shows the committed plan on stderr and asks whether to run `request`.
-void confirm_publication(const job::RecoveryJob& job, const recovery::Request& request);
+// Shows the committed plan on stderr and asks whether to run `request`. The caller stores `client_answer`
+// only after such a question.
+void confirm_publication(const job::RecoveryJob& job, const recovery::Request& request,
+                         const ClientAnswerOption& client_answer);
+
+// For a command that stops with an error after its repair: prints the plan's summary, or the job's JSON
+// document.
+void print_summary(const job::RecoveryJob& job, const CommonOptions& options);
 
 // A line for an operator whose job is not running and not stale.
 std::string describe_next_step(const job::RecoveryJob& job);

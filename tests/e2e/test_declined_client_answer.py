@@ -16,3 +16,12 @@ def test_ignore_replaces_a_declined_blocklist(cluster, arguments):
         assert run_plan_on_terminal(cluster, b"n\n", *arguments).returncode == faults.EXIT_PAUSED
         cluster.recover_filesystem("--ambiguous-clients=ignore", expected_code=0)
         assert unrelated_address not in read_blocklist(cluster)
+
+
+def test_answer_of_a_declined_publication_does_not_cancel_the_stop(cluster):
+    cluster.fail_flushed_filesystem()
+    damage.overwrite_journal(cluster, 0)
+    cluster.run_nsrebuild("plan")
+    arguments = ("publish", "--ambiguous-clients=ignore")
+    cluster.run_nsrebuild(*arguments, stdin_text="n\n", expected_code=faults.EXIT_PAUSED)
+    cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_PAUSED)
