@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "job/fence_check.h"
+#include "job/interlock_keys.h"
 #include "recovery/ambiguous_clients.h"
 #include "scan/client_survey.h"
 
@@ -102,27 +103,45 @@ void blocklist_pending_clients(engine::Coordinator& coordinator, const job::Reco
   coordinator.set_value(kClientFenceValue, serialize(fence));
 }
 
+// Whether an MDS has failed between the creations of `earlier` and `job`, other than at the interlock.
+bool has_later_failure(const job::RecoveryJob& earlier, const job::Control& control,
+                       const job::RecoveryJob& job) {
+  const uint64_t failure_id = job.get_parameters().last_failure_id;
+  return failure_id != earlier.get_parameters().last_failure_id && failure_id != control.blocked_failure_id;
+}
+
 // A replaced job may have reset the journals and session maps, after which the records look complete.
 void inherit_lost_records(const job::RecoveryJob& job, ClientFence& fence) {
+  const auto note_loss = [&](const std::string& reason) {
+    fence.has_lost_records = true;
+    if (fence.unlisted_reason.empty()) fence.unlisted_reason = reason;
+  };
+  bool is_writer_known = false;
   for (const job::RecoveryJob& earlier : job::RecoveryJob::list_jobs(job.get_backend(), job.get_counter())) {
     if (earlier.get_number() >= job.get_number()) continue;
-    if (has_served_clients(earlier, job)) return;
+    if (has_served_clients(earlier, job)) break;
+    const job::Control control = earlier.get_control_object().read_control();
+    // It has left no reset records behind, and the filesystem has been in service since.
+    if (control.phase >= job::Phase::kUndone && !control.may_hold_evidence() &&
+        has_later_failure(earlier, control, job))
+      continue;
     const ClientFence earlier_fence = read_client_fence(earlier);
     // Such a client may have lost its monitor session since. classify_clients removes the duplicates.
     if (earlier_fence.has_lost_records)
       std::ranges::copy(earlier_fence.ambiguous, std::back_inserter(fence.ambiguous));
-    const job::Control control = earlier.get_control_object().read_control();
     if (!control.has_writes()) continue;
-    // Earlier formats do not record whether the records were complete.
-    if (earlier.get_parameters().format_version < 3 &&
-        (control.has_complete_tree || control.phase == job::Phase::kFinished)) {
-      fence.has_lost_records = true;
-      fence.unlisted_reason =
-          fmt::format("job {} of an earlier release has reset the session records", earlier.get_number());
-    }
-    fence.has_lost_records |= earlier_fence.has_lost_records;
-    if (fence.unlisted_reason.empty()) fence.unlisted_reason = earlier_fence.unlisted_reason;
+    is_writer_known = true;
+    if (earlier_fence.has_lost_records) note_loss(earlier_fence.unlisted_reason);
+    // Earlier formats do not record whether the records were complete, and a damaged job may have lost that.
+    const bool is_recorded = earlier.get_parameters().format_version >= 3 && earlier_fence.is_enforced;
+    if (!is_recorded &&
+        (control.has_complete_tree || control.phase == job::Phase::kFinished || control.is_recreated))
+      note_loss(fmt::format(
+          "job {} may have reset the session records, and does not show whether they were complete",
+          earlier.get_number()));
   }
+  if (!is_writer_known && job::count_interlocked_ranks(job.get_store(), job.get_parameters().settings) > 0)
+    note_loss("a job whose state is lost may have reset the session records");
 }
 
 // A record may name a client only by its global id, which cannot be blocklisted.
@@ -134,16 +153,31 @@ std::string describe_client_without_address(const scan::RecordedClients& recorde
   return "";
 }
 
+// The MDS clears a client's writable ranges when its session ends, so such a session's record is lost.
+void note_writer_without_address(engine::Coordinator& coordinator, ClientFence& fence) {
+  std::set<uint64_t> known_ids;
+  for (const auto* clients : {&fence.pending, &fence.blocklisted}) {
+    for (const store::ClientInstance& client : *clients) known_ids.insert(client.global_id);
+  }
+  for (auto cursor = coordinator.open_cursor(scan::kWritersDataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    if (known_ids.contains(cursor->get_key())) continue;
+    fence.has_lost_records = true;
+    if (fence.unlisted_reason.empty())
+      fence.unlisted_reason = fmt::format(
+          "no record has the address of client.{}, which has a file open for writing", cursor->get_key());
+    return;
+  }
+}
+
 }  // namespace
 
 // Earlier formats do not record has_reopened.
 bool has_served_clients(const job::RecoveryJob& earlier, const job::RecoveryJob& job) {
   const job::Control control = earlier.get_control_object().read_control();
-  const uint64_t failure_id = job.get_parameters().last_failure_id;
   const bool has_reopened = control.phase == job::Phase::kFinished &&
                             (control.has_reopened || earlier.get_parameters().format_version < 3);
-  return has_reopened && failure_id != earlier.get_parameters().last_failure_id &&
-         failure_id != control.blocked_failure_id;
+  return has_reopened && has_later_failure(earlier, control, job);
 }
 
 ClientFence read_client_fence(const job::RecoveryJob& job) {
@@ -212,6 +246,7 @@ void fence_scanned_writers(engine::Coordinator& coordinator, const job::Recovery
     return is_found;
   };
   classify_clients(job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence), is_writer, fence);
+  note_writer_without_address(coordinator, fence);
   blocklist_pending_clients(coordinator, job, fence);
 }
 

@@ -43,13 +43,16 @@ def test_later_incident_without_damage_needs_no_answer(cluster, is_job_kept):
     cluster.recover_filesystem(expected_code=0)
 
 
-@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
-def test_stop_outlives_the_loss_of_the_job_object(cluster, is_lost):
+@pytest.mark.parametrize("loss", ["job-object", "all-objects", "control"])
+def test_stop_outlives_the_loss_of_the_job_object(cluster, loss):
     old_client, descriptor = suspend_client_with_dirty_data(cluster, is_session_saved=False)
     damage.overwrite_journal(cluster, 0)
     cluster.ignores_ambiguous_clients = False
     cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED)
-    if is_lost:
+    if loss == "all-objects":
+        cluster.run_tool("rados", "purge", "nsrebuild.cephfs", "--yes-i-really-really-mean-it")
+        cluster.ignores_ambiguous_clients = False
+    elif loss == "job-object":
         namespace = cluster.query_nsrebuild("status")["rados_namespace"]
         cluster.open_pool("nsrebuild.cephfs", namespace).remove_object("job")
     if (result := cluster.recover_filesystem(expected_code=None)).returncode != 0:
