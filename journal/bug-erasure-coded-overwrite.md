@@ -1,4 +1,4 @@
-# In an erasure-coded pool, an overwrite after the recovery zeroes the end of the file (open)
+# In an erasure-coded pool, an overwrite after the recovery zeroed the end of the file
 
 **Found by** a tester, a model, with a random workload on an erasure-coded pool. A recovered file of 1,300 bytes read correctly.
 After a client had overwritten its first 90 bytes, the rest was zeros. An open file in an undamaged crash, a lost dirfrag and a
@@ -9,6 +9,17 @@ applies the next write together with a truncation. In an erasure-coded pool it t
 truncation as appended, and pads the write with zeros to the end of that stripe. An MDS sends each truncation to the last object
 by itself, so stock Ceph does not combine the two.
 
-**Not fixed, and not yet tried.**
+**Fix.** The inode gets the highest sequence that it or an object has, and "never truncated" if there is none. The step of 2^20 dated
+from when only some objects were read. It remains for a whiteout, for foreign data that must be hidden, and for a file without data.
 
-**Test.** `test_erasure_coded_overwrite.py`, expected to fail.
+**Rejected, by reading.** Rounding `truncate_size` up to a stripe makes the OSD extend the object, and the MDS's next file recovery
+would add those zeros to the file. A `truncate_start` event would have to list every rebuilt file. librados can give an object a
+sequence only by copying it.
+
+**Cost.** Three unit tests required a sequence above the objects', and now require theirs. A fourth had relied on the step.
+
+**What remains, by reading.** The overwrite can still zero the last stripe if foreign data is hidden, if object 0 is a whiteout,
+or if the last object is older than a truncation in a hole behind it. And a sequence that only a later object's whiteout has is no
+longer exceeded: that needs a hole punched under a snapshot over every object that saw the truncation, and the loss of the inode.
+
+**Tests.** `test_erasure_coded_overwrite.py`, and `ForeignDataBeyondTheGrownSizeIsHiddenByANewSequence`.

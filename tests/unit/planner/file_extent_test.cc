@@ -55,7 +55,7 @@ TEST_F(FileExtentTest, LostTruncationThatOnlyAMiddleObjectRecordsRaisesTheSequen
   edit_file([](cephfs::Inode& inode) { inode.size = 25 * kObjectSize; });
   fs.write_journal({});
   recover_and_verify();
-  EXPECT_GT(get_inode("/a/file").truncate_seq, 2);
+  EXPECT_EQ(get_inode("/a/file").truncate_seq, 2);
 }
 
 TEST_F(FileExtentTest, ClosedFileGrowsOnlyOverBytesThatAreNewerThanItsRecord) {

@@ -54,6 +54,10 @@ TEST_F(LostFileUpdateTest, RecreatedFirstObjectIsUncertainAfterALostJournal) {
 
 TEST_F(LostFileUpdateTest, FirstObjectThatATruncationEmptiedIsAHole) {
   recreate_first_object();
+  edit_inode(directory_a, "file", [](cephfs::Inode& inode) {
+    inode.truncate_seq = 2;
+    inode.truncate_size = inode.size;
+  });
   fs.get_store().set_truncate_sequence(get_data_object(file), 2);
   recover_and_verify();
   EXPECT_EQ(outcome.list_codes(file), Codes{"backtrace-missing"});
