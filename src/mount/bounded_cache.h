@@ -31,6 +31,12 @@ class BoundedCache {
     insert_locked(std::move(key), {std::move(value), heap_bytes + 2 * (sizeof(Key) + sizeof(Entry))});
   }
 
+  void erase_value(const Key& key) {
+    const std::lock_guard lock(mutex_);
+    current_.erase(key);
+    previous_.erase(key);
+  }
+
  private:
   struct Entry {
     Value value;

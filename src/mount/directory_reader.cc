@@ -62,6 +62,7 @@ struct DirectoryReader::FragmentScan {
 std::optional<cephfs::Dentry> DirectoryReader::find_dentry(const Node& directory, std::string_view name,
                                                            ViewKind* view_kind) {
   for (;;) {
+    const uint64_t interruption_count = dentry_barrier_(directory.inode, name);
     ViewKind kind = views_.get_view_kind(directory.inode);
     std::optional<std::string> value = cache_->find_dentry(kind, directory.inode, name);
     if (!value) {
@@ -71,7 +72,7 @@ std::optional<cephfs::Dentry> DirectoryReader::find_dentry(const Node& directory
     } else if (kind == ViewKind::kPrior && !views_.confirm_view(kind, directory.inode)) {
       value.reset();
     }
-    if (!value) continue;
+    if (!value || dentry_barrier_(directory.inode, name) != interruption_count) continue;
     if (view_kind != nullptr) *view_kind = kind;
     if (value->empty()) return std::nullopt;
     cephfs::Dentry dentry;

@@ -9,6 +9,9 @@ namespace nsrebuild::mount {
 
 class DirectoryReader {
  public:
+  // Completes the interrupted changes to a dentry. Its result differs after each interruption.
+  using DentryBarrier = std::function<uint64_t(InodeNumber directory, std::string_view name)>;
+
   // Readers that share a `cache` see each other's invalidations.
   DirectoryReader(store::ObjectReader& store, ViewResolver& views, store::PoolId metadata_pool,
                   std::shared_ptr<DentryCache> cache)
@@ -26,6 +29,9 @@ class DirectoryReader {
   cephfs::Time read_unaccounted_mtime(const Node& directory);
   // A base inode that is lost or undecodable is replaced by one that only root can access.
   cephfs::InodeStore read_base_inode(InodeNumber inode);
+
+  // find_dentry calls `barrier` before and after it reads. Set it before other threads read.
+  void set_dentry_barrier(DentryBarrier barrier) { dentry_barrier_ = std::move(barrier); }
 
   void invalidate_directory(InodeNumber directory) { cache_->invalidate_directory(directory); }
   void invalidate_all_directories() { cache_->invalidate_all_directories(); }
@@ -50,6 +56,7 @@ class DirectoryReader {
   ViewResolver& views_;
   store::PoolId metadata_pool_;
   std::shared_ptr<DentryCache> cache_;
+  DentryBarrier dentry_barrier_ = [](InodeNumber, std::string_view) { return 0; };
 
   // The key of each dirfrag that the latest uncached lookup found.
   BoundedCache<std::string, std::string> last_read_keys_{1 << 20};

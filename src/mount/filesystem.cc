@@ -79,9 +79,14 @@ int Filesystem::handle_exception(const std::exception& exception, bool is_write)
   } catch (const std::exception& error) {
     spdlog::error("{}", error.what());
   }
-  if (!is_closed()) return error_number;
+  const bool is_outcome_unknown = dynamic_cast<const UnknownOutcome*>(&exception) != nullptr;
+  if (!is_closed()) {
+    // The kernel takes an error for "no effect". The names and sizes that it has cached must expire first.
+    if (is_outcome_unknown) monitor_.get_runtime().sleep_for(2 * kCacheTimeout);
+    return error_number;
+  }
   // EROFS would tell the caller that nothing was written.
-  if (dynamic_cast<const UnknownOutcome*>(&exception) != nullptr) return EIO;
+  if (is_outcome_unknown) return EIO;
   return is_write ? EROFS : ESTALE;
 }
 

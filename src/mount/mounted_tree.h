@@ -31,6 +31,11 @@ class MountedTree {
   // Returns `directory` with the values from which its view is read. `entry` is the result of reload_entry.
   NodePtr refresh_directory_node(const NodePtr& directory, const Entry& entry);
 
+  void set_dentry_barrier(const DirectoryReader::DentryBarrier& barrier) {
+    visible_tree_.get_reader().set_dentry_barrier(barrier);
+    repaired_tree_.get_reader().set_dentry_barrier(barrier);
+  }
+
   // Where nothing is fenced, it equals the stored objects. Requires a plan.
   Tree& get_repaired_tree() { return repaired_tree_; }
   ViewResolver& get_repaired_views() { return repaired_views_; }

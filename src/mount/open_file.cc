@@ -41,7 +41,7 @@ OpenFile::OpenFile(MountedTree& tree, TreeWriter& writer, std::atomic<size_t>& t
 
 Entry OpenFile::reload_entry() {
   const std::lock_guard lock(mutex_);
-  if (std::optional<Entry> entry = tree_.reload_entry(entry_.node)) set_entry(std::move(*entry), false);
+  reload_locked();
   Entry entry = entry_;
   if (!dirty_extents_.empty()) {
     cephfs::Inode& inode = entry.store.inode;
@@ -49,6 +49,10 @@ Entry OpenFile::reload_entry() {
     inode.mtime = inode.ctime = written_at_;
   }
   return entry;
+}
+
+void OpenFile::reload_locked() {
+  if (std::optional<Entry> entry = tree_.reload_entry(entry_.node)) set_entry(std::move(*entry), false);
 }
 
 InodeSnapshot OpenFile::prepare_read() {
@@ -76,9 +80,10 @@ void OpenFile::write_range(uint64_t offset, std::string_view bytes, bool is_appe
   }
   report_refusal(refusal_count);
   untruncated_snapshot_ = nullptr;
+  if (is_append && has_failed_resize_) reload_locked();
   // The kernel's size may include writes that were dropped, or lack those of the lease's previous holder.
   const uint64_t size = std::max(entry_.store.inode.size, dirty_end_offset_);
-  if (is_append && (offset > size || writer_.has_taken_over())) offset = size;
+  if (is_append && (offset > size || has_failed_resize_ || writer_.has_taken_over())) offset = size;
   writer_.require_permitted_size(entry_.store.inode, offset + bytes.size());
   dirty_extents_.push_back({offset, std::string(bytes)});
   if (dirty_extents_.size() > 1) {
@@ -142,7 +147,12 @@ Entry OpenFile::update_inode(std::optional<uint64_t> size,
     update(store);
   };
   const InodeSnapshot prior_snapshot = snapshot_;
-  set_entry(writer_.update_inode(entry_.node, update_all), true);
+  try {
+    set_entry(writer_.update_inode(entry_.node, update_all), true);
+  } catch (const UnknownOutcome&) {
+    has_failed_resize_ |= size.has_value();
+    throw;
+  }
   if (truncation) {
     untruncated_snapshot_ = prior_snapshot;
     truncated_at_ = writer_.get_runtime().get_monotonic_time();

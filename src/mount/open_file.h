@@ -38,6 +38,7 @@ class OpenFile {
   Entry update_inode(std::optional<uint64_t> size, const std::function<void(cephfs::InodeStore&)>& update);
 
  private:
+  void reload_locked();
   void flush_locked();
   void report_refusal(uint64_t& refusal_count);
   // Returns the inode, with no inline data and no unfinished truncation.
@@ -59,7 +60,8 @@ class OpenFile {
   size_t dirty_bytes_ = 0;
   uint64_t dirty_end_offset_ = 0;
   cephfs::Time written_at_;
-  bool hides_later_data_ = false;  // No object has seen the truncate_seq of the inode.
+  bool hides_later_data_ = false;   // No object has seen the truncate_seq of the inode.
+  bool has_failed_resize_ = false;  // It may have taken effect, unknown to the kernel and to entry_.
   uint64_t refusal_count_ = 0;
   std::exception_ptr last_refusal_;
 };

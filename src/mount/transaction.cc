@@ -150,6 +150,14 @@ bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRec
   return true;
 }
 
+void require_reachable_objects(const job::FilesystemWriter& writer, const TransactionRecord& record) {
+  for (const WriteStep& step : record.steps) {
+    if (step.require_version) continue;
+    write_if_possible(writer, step.object.pool,
+                      [&] { writer.get_job().get_store().read_object({step.object}); });
+  }
+}
+
 Transaction::Transaction(store::ObjectReader& store, ViewResolver& views,
                          const store::FilesystemInfo& filesystem, PrepareFunction prepare_object,
                          InspectFunction inspect_object)

@@ -43,6 +43,10 @@ struct TransactionRecord {
 bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record,
                        const std::function<void(const store::ObjectId&)>& on_conflict = nullptr);
 
+// Reads the objects that `record` writes and that have not been read for it. Throws if one does not answer:
+// the logged transaction would block its directories, and the reopening, for as long.
+void require_reachable_objects(const job::FilesystemWriter& writer, const TransactionRecord& record);
+
 class Transaction {
  public:
   // Called before an existing object `<inode>.<index>` is read in order to be written.

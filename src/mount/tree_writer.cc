@@ -72,12 +72,15 @@ TreeWriter::TreeWriter(store::ObjectReader& store, JobMonitor& monitor, MountedT
       monitor_(monitor),
       mounted_tree_(mounted_tree),
       tree_(mounted_tree.get_repaired_tree()),
-      filesystem_(std::move(filesystem)) {}
+      filesystem_(std::move(filesystem)),
+      pending_(std::bind_front(&TreeWriter::complete_transaction, this)) {
+  mounted_tree.set_dentry_barrier(std::bind_front(&PendingTransactions::complete_for_dentry, &pending_));
+}
 
 TreeWriter::~TreeWriter() {
   try {
     // A write of an interrupted transaction may be in flight, so the next holder must blocklist this one.
-    if (log_ && !log_->has_pending_transactions()) lease_->release();
+    if (log_ && pending_.is_empty() && !log_->has_pending_transactions()) lease_->release();
   } catch (const Error& error) {
     spdlog::debug("cannot release the write lease: {}", error.what());
   }
@@ -238,7 +241,6 @@ Entry TreeWriter::update_inode(const NodePtr& node, const InodeUpdate& update) {
 
 Entry TreeWriter::prepare_data_write(const NodePtr& node) {
   require_writable(node);
-  complete_pending();
   get_log().cut_file_objects(node->inode);
   Entry entry = load_writable_inode(node);
   require_usable_layout(entry.store.inode);
@@ -276,23 +278,32 @@ void TreeWriter::invalidate_cache(const TransactionRecord& record) {
     tree_.get_reader().invalidate_directory(directory);
 }
 
-void TreeWriter::complete_pending() {
-  get_log().complete_pending([this](const TransactionRecord& record) { invalidate_cache(record); });
+void TreeWriter::complete_transaction(size_t slot, const TransactionRecord& record) {
+  log_->complete_transaction(slot, record);
+  invalidate_cache(record);
+  for (const InodeNumber directory : record.modified_directories) directory_mtimes_.erase_value(directory);
 }
 
 bool TreeWriter::run_transaction(const std::vector<InodeNumber>& directories,
                                  const std::function<bool(Transaction&)>& build) {
   WriteLog& log = get_log();
   const DirectoryLocks::Guard guard = tree_.get_locks().lock_directories(directories);
-  complete_pending();
+  pending_.complete_for_locks(directories);
   Transaction transaction(
       store_, mounted_tree_.get_repaired_views(), filesystem_,
       [&](InodeNumber inode, uint64_t index) { log.claim_objects(inode, index); },
       std::cref(log.get_outside_write_detector()));
   if (!build(transaction)) return false;
   const TransactionRecord record = transaction.finish_record();
+  require_reachable_objects(lease_->get_writer(), record);
   const absl::Cleanup cleanup = [&] { invalidate_cache(record); };
-  log.commit_transaction(DirectoryLocks::get_stripe(directories.front()), record);
+  const size_t slot = DirectoryLocks::get_stripe(directories.front());
+  try {
+    log.commit_transaction(slot, record);
+  } catch (const InterruptedWriteError<store::StoreError>&) {
+    pending_.add_transaction(slot, record, directories);
+    throw;
+  }
   return true;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "mount/mounted_tree.h"
+#include "mount/pending_transactions.h"
 #include "mount/write_log.h"
 
 namespace nsrebuild::mount {
@@ -73,7 +74,7 @@ class TreeWriter {
   // were taken. The first of `directories` selects the log slot.
   bool run_transaction(const std::vector<InodeNumber>& directories,
                        const std::function<bool(Transaction&)>& build);
-  void complete_pending();
+  void complete_transaction(size_t slot, const TransactionRecord& record);
   void invalidate_cache(const TransactionRecord& record);
   // Like apply_directory_mtime, for an inode that is about to be stored.
   void account_directory_mtime(const Node& directory, cephfs::Inode& inode);
@@ -100,6 +101,7 @@ class TreeWriter {
   std::atomic<bool> is_log_replayed_ = false;
   std::unique_ptr<WriteLog> log_;
   std::optional<engine::Duration> refused_at_;
+  PendingTransactions pending_;
 };
 
 }  // namespace nsrebuild::mount

@@ -40,8 +40,13 @@ class WriteLog {
   // Completes the transactions of the previous holder.
   WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease);
 
-  // Completes the transactions that an error interrupted. Call it after taking the directory locks and before
-  // reading. `on_applied` is called for each.
+  // Logs and applies again a transaction that an error has interrupted.
+  void complete_transaction(size_t slot, const TransactionRecord& record) {
+    log_transaction(slot, record);
+    finish_transaction(slot, record);
+    const std::lock_guard lock(pending_mutex_);
+    pending_.erase(slot);
+  }
   void complete_pending(const std::function<void(const TransactionRecord&)>& on_applied);
   bool has_pending_transactions();
   // Takes an object `<inode>.<index>` over from the publisher.
@@ -50,7 +55,8 @@ class WriteLog {
   const job::InspectFunction& get_outside_write_detector() const { return detect_outside_write_; }
   // Never returns a number twice, across mounts. Throws ENOSPC when the plan's range is exhausted.
   InodeNumber allocate_inode();
-  // Requires the lock with the stripe `slot`. After an exception the transaction may still take effect.
+  // Requires the lock with the stripe `slot`. After InterruptedWriteError<store::StoreError>, call
+  // complete_transaction before the next use of `slot`.
   void commit_transaction(size_t slot, const TransactionRecord& record);
 
   // Call it before data is written beyond a file's size. Until a transaction with that `extended_inode` is
