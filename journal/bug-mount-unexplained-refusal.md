@@ -10,4 +10,7 @@ reason. `status` lists only paths below the root.
 
 **Cost.** None.
 
+**Later.** A tester, a model, was told that no plan is committed after every repair had been written. That state now has its own
+reason: `RepairedTreeTest.ARefusalAfterTheRepairDoesNotAskForAPlan`.
+
 **Tests.** `RepairedTreeTest`.

@@ -55,7 +55,10 @@ std::optional<Entry> MountedTree::reload_entry(const NodePtr& node) {
 }
 
 Entry MountedTree::require_repaired_entry(const NodePtr& node) {
-  if (!monitor_.get_plan() && !monitor_.read_plan()) throw FenceError("no recovery plan is committed");
+  if (!monitor_.get_plan() && !monitor_.read_plan()) {
+    throw FenceError(monitor_.is_tree_repaired() ? "every repair is written, and only the reopening remains"
+                                                 : "no recovery plan is committed");
+  }
   std::optional<Entry> entry = find_repaired_entry(*node);
   if (!entry) throw FenceError("the repaired tree does not have it");
   return std::move(*entry);

@@ -99,6 +99,13 @@ TEST_F(RepairedTreeTest, AnOldViewRefusesTheHolesOfAFileInThePurgeQueue) {
   EXPECT_EQ(read_second_object("/source/kept"), std::string(10, '\0'));
 }
 
+TEST_F(RepairedTreeTest, ARefusalAfterTheRepairDoesNotAskForAPlan) {
+  run_request(RequestKind::kRepair);
+  const std::unique_ptr<Filesystem> filesystem = start_mount(true);
+  EXPECT_THAT(filesystem->describe_write_state(resolve_path(*filesystem, "/source")),
+              ::testing::HasSubstr("every repair is written"));
+}
+
 TEST_F(RepairedTreeTest, AStrayDirectoryIsNotListedAsADamagedSubtree) {
   for (const InodeNumber directory : {source_, cephfs::get_stray_inode(0, 1)})
     fs_.write_object({.object = nsrebuild::testing::get_dirfrag(directory), .remove = true});
