@@ -58,3 +58,11 @@ def test_stop_outlives_the_loss_of_the_job_object(cluster, loss):
     if (result := cluster.recover_filesystem(expected_code=None)).returncode != 0:
         run_named_steps(cluster, result)
     assert_client_overwrites_nothing(cluster, old_client, descriptor)
+
+
+def test_lost_dirfrags_alone_need_no_answer(cluster):
+    """The harness answers for any damage by the lab, so no other test would notice a needless stop there."""
+    cluster.run_lab("generate", "--objects", 5000)
+    cluster.run_lab("damage", "--destroyed-journals", 0)
+    cluster.ignores_ambiguous_clients = False
+    cluster.recover_filesystem(expected_code=0)

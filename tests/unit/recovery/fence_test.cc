@@ -123,14 +123,27 @@ TEST_F(AmbiguousClientTest, ClientThatReconnectsAfterThePlanNeedsAnAnswer) {
   EXPECT_THAT(recovery::list_ambiguous_clients(job), ::testing::SizeIs(1));
 }
 
+TEST_F(AmbiguousClientTest, ReconnectedClientAloneNeedsAnAnswer) {
+  repair_and_fail_filesystem();
+  monitors_.sessions = {{.client = {7, "unrecorded"}, .may_be_confined = true}};
+  const job::RecoveryJob job = start_own_job();
+  run_request(job, RequestKind::kRepair);
+  monitors_.update_state([](lab::MemoryClusterState& state) { state.blocklist.insert("unrecorded"); });
+  ASSERT_FALSE(recovery::needs_client_answer(job));
+  monitors_.sessions = {{{8, "reconnected"}}};
+  expect_pause(job);
+}
+
 TEST_F(AmbiguousClientTest, LossOutlivesAJobThatHasResetTheJournals) {
   expect_pause(start_own_job());
+  monitors_.sessions.clear();
   // After an outside write, the next job keeps the repair.
   store_.write_object(
       {.object = {parameters_.data_pool, "", "20000100000.00000001"}, .replace_data = "data"});
   const job::RecoveryJob job = start_own_job();
   EXPECT_EQ(job.get_number(), 2);
   expect_pause(job);
+  EXPECT_THAT(recovery::list_ambiguous_clients(job), ::testing::SizeIs(2));
 }
 
 TEST_F(AmbiguousClientTest, KeyOfTheFilesystemCountsAlthoughTheRecordsLookComplete) {
