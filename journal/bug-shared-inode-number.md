@@ -14,3 +14,14 @@ of another user has overwritten part of it.
 overwritten bytes are lost, and the smaller file still gets no data.
 
 **Tests.** `SharedNumberTest`, and `test_damaged_inode_number_does_not_take_another_users_file`.
+
+**Still open: only one dentry survives.** Its owner gets the other file's data. These histories leave the same evidence: a dentry in
+`/bob`, a backtrace that names `/alice/file`, a lost dirfrag of `/alice`, and no journal entry for the inode.
+
+1. Bob's dentry has the number of Alice's file.
+2. Bob has renamed his own file from `/alice`, and a journal reset or loss has discarded the pending backtrace write.
+
+Versions do not tell them apart. One inode seemed unable to have a backtrace for another name with a version between its
+`backtrace_version` and its `version`, but a discarded rename that a `chmod` follows gives that too. Making each such file root's
+was rejected: the second history is the usual incident, with millions of renames, and the first needs two independent faults.
+`test_shared_inode_number.py` is expected to fail.

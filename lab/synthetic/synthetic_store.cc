@@ -139,6 +139,8 @@ store::ReadResult SyntheticStore::read_synthetic(const store::ReadRequest& reque
     const uint64_t length = request.data->length;
     result.data = object.data.substr(request.data->offset, length == 0 ? std::string::npos : length);
   }
+  // As in a generated pool, a client has written each object and has chosen its mtime.
+  if (request.truncate_sequence) result.writer_id = 1;
   if (request.omap_header) result.omap_header = object.omap_header;
   select_omap(request, object, result);
   if (!result.has_more_omap) {

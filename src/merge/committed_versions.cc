@@ -15,14 +15,23 @@ bool is_continuation(const JournalVersions& earlier, const JournalVersions& late
          (earlier.epoch == later.epoch || later.first <= earlier.last + 1);
 }
 
+// Whether `stored` has the higher version, but is the earlier fnode. An rctime never decreases, except that a
+// split or merge restarts both times.
+bool has_damaged_version(const FragmentSummary::Fnode& stored, const FragmentSummary::Fnode& journaled) {
+  return stored.version > journaled.version && stored.rstat.ctime < journaled.rstat.ctime &&
+         stored.fragstat.mtime != cephfs::Time{} && stored.fragstat.mtime <= journaled.fragstat.mtime;
+}
+
 // Whether the rank of `range` has written the fnode of `stored` before the end of that range. Before a split
 // it raises the version by one, with no event and no other change. Another rank's change takes two versions.
 bool is_from_range(const FragmentSummary& stored, const JournalVersions& range,
                    const DirectoryState& directory) {
   if (stored.fnode->version <= range.last) return true;
   const auto journaled = directory.journal_fnodes.find(stored.frag);
-  return stored.fnode->version == range.last + 1 && journaled != directory.journal_fnodes.end() &&
-         journaled->second.fragstat.mtime == stored.fnode->fragstat.mtime;
+  if (journaled == directory.journal_fnodes.end()) return false;
+  return has_damaged_version(*stored.fnode, journaled->second) ||
+         (stored.fnode->version == range.last + 1 &&
+          journaled->second.fragstat.mtime == stored.fnode->fragstat.mtime);
 }
 
 }  // namespace

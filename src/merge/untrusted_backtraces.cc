@@ -100,7 +100,9 @@ void limit_versions(InodeEvidence& evidence, const Settings& settings) {
     std::erase_if(evidence.claims, [&](const Claim& claim) { return claim.version > max_version; });
   for (Claim& claim : evidence.claims) claim.version = std::min(claim.version, max_version);
   for (OwnBacktrace& backtrace : evidence.backtraces) {
-    if (backtrace.version > max_version) backtrace.version = recorded_version ? 0 : max_version;
+    if (backtrace.version <= max_version) continue;
+    backtrace.version = recorded_version ? 0 : max_version;
+    backtrace.is_corrupt = true;  // A scrub rejects it, so it is rewritten.
   }
 }
 

@@ -9,8 +9,8 @@
 
 namespace nsrebuild::planner {
 
-// A backtrace is at most as new as the mtime of its object. With complete journals, this sets
-// Contender::is_outdated. Against a peer's rename, it raises NameContest::stored_mtime to that mtime.
+// A backtrace is at most as new as the mtime of its object. This sets Contender::is_outdated.
+// Against a peer's rename, it raises NameContest::stored_mtime to that mtime.
 void mark_outdated_backtraces(std::span<merge::NameContest* const> contests, const merge::Settings& settings,
                               store::ObjectReader& reader);
 

@@ -22,6 +22,22 @@ class CommittedVersionTest : public JournalHistoryTest {
 
   void journal_import() { journals[0].push_back({cephfs::ImportStartEvent{}}); }
 
+  // Journals /c/created at time 2000, and stores /c with a far higher version. Returns whether the file
+  // exists.
+  bool recover_creation(uint32_t stored_mtime_seconds, uint32_t stored_rctime_seconds) {
+    const auto set_times = [&](uint32_t mtime_seconds, uint32_t rctime_seconds) {
+      edit_fnode(directory_c, [&](cephfs::Fnode& fnode) {
+        fnode.fragstat.mtime = {mtime_seconds, 0};
+        fnode.rstat.ctime = {rctime_seconds, 0};
+      });
+    };
+    set_times(2000, 2000);
+    journal_creation(directory_c, "created", 500);
+    set_times(stored_mtime_seconds, stored_rctime_seconds);
+    recover_with_fnode(1 << 20);
+    return find_inode("/c/created") != 0;
+  }
+
   void recover_with_fnode(uint64_t version) {
     set_fnode_version(directory_c, version);
     recover_ranks();
@@ -117,6 +133,14 @@ TEST_F(CommittedVersionTest, ReplicaOfTheNewerFnodeDoesNotKeepAJournaledLink) {
   recover_with_fnode(503);
   EXPECT_EQ(find_inode("/c/link"), 0);
 }
+
+TEST_F(CommittedVersionTest, EarlierFnodeWithADamagedVersionCancelsNothing) {
+  EXPECT_TRUE(recover_creation(1000, 1000));
+}
+TEST_F(CommittedVersionTest, LaterUnlinkByAClientWithASlowClockApplies) {
+  EXPECT_FALSE(recover_creation(1000, 2000));
+}
+TEST_F(CommittedVersionTest, LaterMergeOfAnotherRankApplies) { EXPECT_FALSE(recover_creation(0, 1000)); }
 
 }  // namespace
 }  // namespace nsrebuild::testing

@@ -97,5 +97,22 @@ TEST_F(DeletedDirectoryTest, EntryStaysInItIfNoJournalIsLost) {
   EXPECT_EQ(find_inode(format_lost_path("deleted", directory_a, "a") + "/file"), file);
 }
 
+// The MDS does not store the dirfrag of a removed directory again.
+TEST_F(DeletedDirectoryTest, PurgedEntriesDoNotReturn) {
+  purge_directory_b();
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  write_complete_journal(make_removal());
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(file), Codes{"dentry-removed"});
+  EXPECT_EQ(outcome.list_codes(directory_b), Codes{"dentry-removed"});
+}
+
+TEST_F(DeletedDirectoryTest, EntryWithoutObjectsStaysForAChildWithObjects) {
+  fs.write_object({.object = get_dirfrag(directory_b), .remove = true});
+  write_complete_journal(make_removal());
+  recover_and_verify();
+  EXPECT_EQ(find_inode(format_lost_path("deleted", directory_b, "b") + "/nested"), nested);
+}
+
 }  // namespace
 }  // namespace nsrebuild::testing

@@ -41,6 +41,30 @@ TEST_F(LocationOrderTest, LaterBacktraceBeatsADentryThatWasRolledBack) {
   EXPECT_EQ(find_inode("/a/file"), rival);
 }
 
+TEST_F(LocationOrderTest, DentryBeatsAnEarlierBacktraceOfAnMdsAfterALostJournal) {
+  fs.write_journal({});
+  const InodeNumber rival = write_rival_backtrace(1900);
+  fs.get_store().mark_written_by_mds(get_data_object(rival));
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_EQ(find_inode(format_lost_path("name-collision", rival, "file")), rival);
+}
+
+TEST_F(LocationOrderTest, BacktraceOfALostRenameBeatsAnEarlierDentry) {
+  fs.write_journal({});
+  const InodeNumber rival = write_rival_backtrace(2100);
+  fs.get_store().mark_written_by_mds(get_data_object(rival));
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), rival);
+}
+
+TEST_F(LocationOrderTest, MtimeThatAClientSetDoesNotDateABacktraceAfterALostJournal) {
+  fs.write_journal({});
+  const InodeNumber rival = write_rival_backtrace(1900);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), rival);
+}
+
 TEST_F(LocationOrderTest, LongCycleIsCutIntoPieces) {
   constexpr size_t kLength = 2100;
   const InodeNumber first = fs.allocate_inode() + 1000;
