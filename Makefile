@@ -15,7 +15,7 @@ PREFIX ?= /usr/local
 FUZZ_SECONDS ?= 600
 NINJA = ninja -C build -j$(JOBS)
 
-.PHONY: all demo test test-ceph-18 test-programs unit-test e2e-test package install bench lint fuzz clean
+.PHONY: all demo test test-ceph-18 test-programs unit-test scale-test e2e-test package install bench lint fuzz clean
 .NOTPARALLEL:
 
 all: configure-build
@@ -39,6 +39,9 @@ test-programs: configure-test
 
 unit-test: test-programs
 	tests/run-unit
+
+scale-test: test-programs
+	build/scale-tests
 
 e2e-test: test-programs
 	tests/run-e2e

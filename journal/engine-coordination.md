@@ -57,4 +57,4 @@ timeout, and needs no second code path.
 ## Open
 
 Every thread commits every 7 s, so a scan of an hour on 640 hosts with 4 threads would log over a million commits.
-Loading such a log has not been measured.
+[bug-long-scan.md](bug-long-scan.md) has the measurements and the fix.

@@ -15,7 +15,6 @@ constexpr uint64_t kLogicalClockOriginNs = 1'700'000'000'000'000'000;
 constexpr uint64_t kLogicalClockTickNs = 1'000;
 constexpr uint32_t kRangeMask = 0xff000000;
 constexpr uint64_t kMaxObjectSize = 128 << 20;  // osd_max_object_size
-constexpr uint64_t kMaxWriteSize = 90 << 20;    // osd_max_write_size
 
 bool check_guards(const store::WriteRequest& request, const MemoryObject* object) {
   if (object == nullptr) {
@@ -30,7 +29,7 @@ bool check_guards(const store::WriteRequest& request, const MemoryObject* object
       });
 }
 
-void check_size_limits(const store::WriteRequest& request) {
+void check_size_limits(const store::WriteRequest& request, uint64_t max_write_bytes) {
   uint64_t write_size = request.replace_data ? request.replace_data->size() : 0;
   uint64_t end_offset = request.truncate_size.value_or(0);
   for (const auto& [offset, bytes] : request.write_data) {
@@ -38,7 +37,7 @@ void check_size_limits(const store::WriteRequest& request) {
     end_offset = std::max(end_offset, offset + bytes.size());
   }
   for (const auto& [key, value] : request.set_omap) write_size += key.size() + value.size();
-  if (write_size > kMaxWriteSize) {
+  if (write_size > max_write_bytes) {
     throw store::StoreError(fmt::format("write of {} exceeds osd_max_write_size", request.object.name),
                             EMSGSIZE);
   }
@@ -204,7 +203,7 @@ std::vector<store::ReadResult> MemoryStore::read_batch(std::span<const store::Re
 }
 
 store::WriteResult MemoryStore::apply_write(const store::WriteRequest& request) {
-  check_size_limits(request);
+  check_size_limits(request, contents_.options.max_write_bytes);
   const Key key = make_key(request.object);
   const std::lock_guard lock(mutex_);
   const auto entry = contents_.objects.find(key);

@@ -23,8 +23,9 @@ struct MemoryObject {
 };
 
 struct MemoryStoreOptions {
-  size_t list_page_size = 1024;    // osd_max_pgls
-  size_t max_omap_entries = 1024;  // osd_max_omap_entries_per_request
+  size_t list_page_size = 1024;         // osd_max_pgls
+  size_t max_omap_entries = 1024;       // osd_max_omap_entries_per_request
+  uint64_t max_write_bytes = 90 << 20;  // osd_max_write_size
 };
 
 // Every pool id exists. The default mtime comes from a logical clock, so that runs are reproducible. Watch

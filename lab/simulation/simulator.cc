@@ -42,7 +42,7 @@ class FiberEvent : public engine::Event {
   void wait_for(Duration timeout) override {
     if (!is_set_) {
       waiter_ = simulator_.get_current_fiber();
-      simulator_.sleep_for(timeout * 100 / clock_rate_percent_);
+      simulator_.sleep_for(simulator_.align_timeout(timeout * 100 / clock_rate_percent_));
       waiter_ = nullptr;
     }
     is_set_ = false;
@@ -96,6 +96,16 @@ Simulator::~Simulator() = default;
 
 SimulatedProcess& Simulator::create_process() {
   return *processes_.emplace_back(std::make_unique<SimulatedProcess>(*this));
+}
+
+Duration Simulator::align_timeout(Duration timeout) const {
+  if (timeout <= Duration::zero() || timeout >= timer_period_) return timeout;
+  const Duration delay = timeout - time_ % timer_period_;
+  return delay > Duration::zero() ? delay : delay + timer_period_;
+}
+
+const SimulatedProcess* Simulator::get_current_process() const {
+  return current_ ? current_->process : nullptr;
 }
 
 void Simulator::run_until_idle(std::function<void()> body) {

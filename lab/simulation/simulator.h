@@ -32,6 +32,12 @@ class Simulator {
   // Its clock has a random offset, and runs at between 0.8 and 1.25 times the true rate.
   SimulatedProcess& create_process();
 
+  // Makes a long simulation cheaper: a wait with a timeout below `period` then ends when the time within the
+  // period next equals that timeout. So each polling loop runs once per period, those with short timeouts
+  // first.
+  void set_timer_period(Duration period) { timer_period_ = period; }
+  Duration align_timeout(Duration timeout) const;
+
   Duration get_time() const { return time_; }
   // Differs between two simulations unless their schedules were identical.
   uint64_t get_schedule_digest() const { return schedule_digest_; }
@@ -53,6 +59,7 @@ class Simulator {
   // `process` is null for a fiber that is never paused.
   FiberHandle start_fiber(SimulatedProcess* process, std::function<void()> body);
   FiberHandle get_current_fiber() const { return current_; }
+  const SimulatedProcess* get_current_process() const;
   // Replaces any earlier wake-up of `fiber`.
   void schedule_fiber(const FiberHandle& fiber, Duration delay);
   // Returns when the calling fiber is next scheduled.
@@ -75,6 +82,7 @@ class Simulator {
 
   std::mt19937_64 random_;
   Duration time_{};
+  Duration timer_period_{};
   uint64_t schedule_digest_ = 0;
   boost::context::pooled_fixedsize_stack stacks_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;

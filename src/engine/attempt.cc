@@ -218,6 +218,7 @@ void Attempt::add_commit(std::optional<Commit> commit, bool is_last) {
 
 void Attempt::apply_order(const AttemptOrder& order) {
   is_yield_requested_ = order.should_yield;
+  interval_factor_ = static_cast<int64_t>(order.interval_factor);
   const std::lock_guard lock(mutex_);
   for (; accepted_commit_count_ < order.accepted_commit_count; ++accepted_commit_count_) commits_.pop_front();
 }
@@ -240,7 +241,7 @@ bool Attempt::is_yield_worthwhile(Duration now) const {
     return (fraction - since.fraction) / static_cast<double>((now - since.time).count());
   };
   const double rate = std::max(compute_rate({*start_time_, 0}), compute_rate(*first_progress_));
-  return 1 - fraction > rate * static_cast<double>(kMinYieldedWork.count());
+  return 1 - fraction > rate * static_cast<double>(interval_factor_ * kMinYieldedWork.count());
 }
 
 void Attempt::update_requests(Duration now) {
@@ -250,7 +251,7 @@ void Attempt::update_requests(Duration now) {
   }
   if (is_yield_requested_ && is_yield_worthwhile(now)) {
     action_ = CheckpointAction::kYield;
-  } else if (now - checkpoint_time_ >= kCheckpointInterval) {
+  } else if (now - checkpoint_time_ >= interval_factor_ * kCheckpointInterval) {
     checkpoint_time_ = now;
     action_ = CheckpointAction::kCommit;
   }

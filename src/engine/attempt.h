@@ -70,6 +70,7 @@ class Attempt {
 
   // Used by the control thread only.
   bool is_yield_requested_ = false;
+  int64_t interval_factor_ = 1;
   std::optional<Duration> start_time_;
   Duration checkpoint_time_{};
   std::optional<ProgressSample> first_progress_;

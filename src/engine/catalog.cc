@@ -1,13 +1,12 @@
 #include "engine/catalog.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
-
-#include "store/omap_paging.h"
 
 namespace nsrebuild::engine {
 namespace {
+
+constexpr uint64_t kMaxCachedRunCount = 4096;  // Per stage.
+constexpr uint64_t kLogKeysPerRead = 32;
 
 void cover_piece(Stage& stage, const Piece& piece) {
   if (piece.task_index >= stage.uncovered.size() ||
@@ -21,9 +20,50 @@ void cover_piece(Stage& stage, const Piece& piece) {
   stage.covered_tasks += count_keys(piece.range) / count_keys(stage.definition.tasks[piece.task_index].range);
 }
 
-void append_runs(std::vector<RunInfo>& runs, const Stage& stage, std::string_view dataset) {
-  const auto found = stage.runs.find(dataset);
-  if (found != stage.runs.end()) runs.insert(runs.end(), found->second.begin(), found->second.end());
+uint64_t count_runs(const Stage& stage) {
+  uint64_t run_count = 0;
+  for (const auto& [dataset, count] : stage.run_counts) run_count += count;
+  return run_count;
+}
+
+// Passes the log's batches from `log_index` on to `consume`, until it returns false.
+void read_log_batches(const JobContext& context, uint64_t log_index,
+                      const std::function<bool(const std::vector<LogEntry>&)>& consume) {
+  while (true) {
+    const store::ReadResult page = context.store.read_object(
+        {.object = context.get_object_id(kJobObjectName),
+         .omap_range =
+             store::OmapRange{log_index == 0 ? "log." : get_log_key(log_index - 1), kLogKeysPerRead}});
+    if (page.omap.empty()) throw_corrupt_job_key(get_log_key(log_index));
+    for (const auto& [key, value] : page.omap) {
+      const std::string expected_key = get_log_key(log_index++);
+      const auto entries = key == expected_key ? decode_record<std::vector<LogEntry>>(value) : std::nullopt;
+      if (!entries) throw_corrupt_job_key(expected_key);
+      if (!consume(*entries)) return;
+    }
+  }
+}
+
+std::vector<RunId> join_groups(const StageStarted& merge) {
+  std::vector<RunId> ids;
+  for (const auto& group : merge.merged_groups) ids.insert(ids.end(), group.begin(), group.end());
+  return ids;
+}
+
+// Returns sorted ids.
+std::vector<RunId> list_merge_inputs(const JobContext& context, const Stage& merge) {
+  std::vector<RunId> ids = join_groups(merge.definition);
+  if (ids.empty()) {
+    read_log_batches(context, merge.first_log_index, [&](const std::vector<LogEntry>& entries) {
+      for (const LogEntry& entry : entries) {
+        const auto* start = std::get_if<StageStarted>(&entry);
+        if (start != nullptr && start->name == merge.definition.name) ids = join_groups(*start);
+      }
+      return ids.empty();
+    });
+  }
+  std::sort(ids.begin(), ids.end());
+  return ids;
 }
 
 }  // namespace
@@ -52,17 +92,12 @@ Catalog Catalog::load_log(const JobContext& context) {
       decode_job_key<std::set<RunId>>(values, kRevokedRunsKey).value_or(std::set<RunId>());
   if (log_length == 0) return catalog;
   uint64_t log_index = 0;
-  const auto apply_batch = [&](const std::string& key, const std::string& value) {
-    if (log_index == log_length) return;
-    const auto entries = decode_record<std::vector<LogEntry>>(value);
-    if (!entries || key != get_log_key(log_index)) throw_corrupt_job_key(get_log_key(log_index));
-    for (const LogEntry& entry : *entries) {
-      if (!catalog.is_revoked(entry)) catalog.apply_entry(entry);
+  read_log_batches(context, log_index, [&](const std::vector<LogEntry>& entries) {
+    for (const LogEntry& entry : entries) {
+      if (!catalog.is_revoked(entry)) catalog.apply_entry(entry, log_index);
     }
-    ++log_index;
-  };
-  store::for_each_omap_entry(context.store, context.get_object_id(kJobObjectName), "log.", apply_batch);
-  if (log_index != log_length) throw_corrupt_job_key(get_log_key(log_index));
+    return ++log_index < log_length;
+  });
   return catalog;
 }
 
@@ -77,8 +112,8 @@ bool Catalog::is_revoked(const LogEntry& entry) const {
   return false;
 }
 
-void Catalog::apply_entry(const LogEntry& entry) {
-  if (const auto* start = std::get_if<StageStarted>(&entry)) apply_start(*start);
+void Catalog::apply_entry(const LogEntry& entry, uint64_t log_index) {
+  if (const auto* start = std::get_if<StageStarted>(&entry)) apply_start(*start, log_index);
   if (const auto* accepted = std::get_if<CommitAccepted>(&entry)) apply_commit(*accepted);
   if (const auto* seal = std::get_if<DatasetsSealed>(&entry)) apply_seal(*seal);
 }
@@ -89,8 +124,11 @@ Stage& Catalog::get_logged_stage(uint64_t index) {
   return stages_[index];
 }
 
-void Catalog::apply_start(const StageStarted& start) {
-  Stage stage{.index = stages_.size(), .definition = start, .task_count = start.tasks.size()};
+void Catalog::apply_start(const StageStarted& start, uint64_t log_index) {
+  Stage stage{.index = stages_.size(),
+              .definition = start,
+              .task_count = start.tasks.size(),
+              .first_log_index = log_index};
   for (const TaskSpec& task : start.tasks) {
     if (task.range.first > task.range.last) {
       throw Error(fmt::format("stage {}: task '{}' has an empty key range", start.name, task.description));
@@ -109,10 +147,13 @@ void Catalog::apply_commit(const CommitAccepted& accepted) {
   for (const auto& [name, value] : commit.maxima) {
     stage.result.maxima[name] = std::max(stage.result.maxima[name], value);
   }
+  ++stage.commit_count;
   stage.spilled_bytes += commit.spilled_bytes;
   for (const auto& [dataset, runs] : commit.runs) {
+    stage.run_counts[dataset] += runs.size();
+    if (count_runs(stage) > kMaxCachedRunCount) stage.cached_runs.reset();
     for (const RunInfo& run : runs) {
-      stage.runs[dataset].push_back(run);
+      if (stage.cached_runs) (*stage.cached_runs)[dataset].push_back(run);
       stage.result.record_counts[dataset] += run.record_count;
       stage.written_bytes += get_object_bytes(run);
     }
@@ -121,6 +162,8 @@ void Catalog::apply_commit(const CommitAccepted& accepted) {
   stage.end_time_us = accepted.time_us;
   stage.definition.tasks = std::vector<TaskSpec>();
   stage.uncovered = std::vector<RangeSet>();
+  if (join_groups(stage.definition).size() > kMaxCachedRunCount)
+    stage.definition.merged_groups = std::vector<std::vector<RunId>>();
 }
 
 void Catalog::apply_seal(const DatasetsSealed& seal) {
@@ -134,21 +177,57 @@ const Stage* Catalog::find_stage(std::string_view name) const {
   return found == stages_.end() ? nullptr : &*found;
 }
 
-std::vector<RunInfo> Catalog::resolve_runs(std::string_view dataset,
+void Catalog::for_each_run(const JobContext& context, const Stage& stage,
+                           const std::function<void(const std::string&, const RunInfo&)>& consume) const {
+  const auto consume_runs = [&](const RunsByDataset& datasets) {
+    for (const auto& [dataset, runs] : datasets) {
+      for (const RunInfo& run : runs) consume(dataset, run);
+    }
+  };
+  if (stage.cached_runs) return consume_runs(*stage.cached_runs);
+  uint64_t commit_count = 0;
+  read_log_batches(context, stage.first_log_index, [&](const std::vector<LogEntry>& entries) {
+    for (const LogEntry& entry : entries) {
+      const auto* accepted = std::get_if<CommitAccepted>(&entry);
+      if (accepted == nullptr || accepted->stage_index != stage.index || is_revoked(entry)) continue;
+      consume_runs(accepted->commit.runs);
+      if (++commit_count == stage.commit_count) return false;
+    }
+    return true;
+  });
+}
+
+std::vector<RunInfo> Catalog::resolve_runs(const JobContext& context, std::string_view dataset,
                                            const std::set<uint64_t>& stage_indexes) const {
-  std::vector<RunInfo> runs;
-  for (const uint64_t index : stage_indexes) {
-    if (!stages_[index].is_merge()) append_runs(runs, stages_[index], dataset);
-  }
-  // A merge applies only if all its inputs are present. They are not after one of them was recomputed.
+  std::vector<const Stage*> sources;
+  std::vector<const Stage*> merges;
   for (const Stage& stage : stages_) {
-    if (!stage.is_merge() || !stage.is_complete() || stage.definition.merged_dataset != dataset) continue;
-    absl::flat_hash_set<RunId> inputs;
-    for (const auto& group : stage.definition.merged_groups) inputs.insert(group.begin(), group.end());
-    const auto is_input = [&](const RunInfo& run) { return inputs.contains(run.id); };
-    if (std::count_if(runs.begin(), runs.end(), is_input) != std::ssize(inputs)) continue;
-    std::erase_if(runs, is_input);
-    append_runs(runs, stage, dataset);
+    if (!stage.run_counts.contains(dataset)) continue;
+    if (stage.is_merge() && stage.is_complete()) merges.push_back(&stage);
+    if (!stage.is_merge() && stage_indexes.contains(stage.index)) sources.push_back(&stage);
+  }
+  // The merges are applied to the ids, which take a sixth of the runs' memory.
+  std::vector<RunId> ids;
+  const auto append_id = [&](const std::string& run_dataset, const RunInfo& run) {
+    if (run_dataset == dataset) ids.push_back(run.id);
+  };
+  for (const Stage* stage : sources) for_each_run(context, *stage, append_id);
+  // A merge applies only if all its inputs are present. They are not after one of them was recomputed.
+  for (const Stage* merge : merges) {
+    const std::vector<RunId> inputs = list_merge_inputs(context, *merge);
+    const auto is_input = [&](RunId id) { return std::binary_search(inputs.begin(), inputs.end(), id); };
+    if (std::count_if(ids.begin(), ids.end(), is_input) != std::ssize(inputs)) continue;
+    std::erase_if(ids, is_input);
+    for_each_run(context, *merge, append_id);
+    sources.push_back(merge);
+  }
+  std::sort(ids.begin(), ids.end());
+  std::vector<RunInfo> runs;
+  runs.reserve(ids.size());
+  for (const Stage* stage : sources) {
+    for_each_run(context, *stage, [&](const std::string& run_dataset, const RunInfo& run) {
+      if (run_dataset == dataset && std::binary_search(ids.begin(), ids.end(), run.id)) runs.push_back(run);
+    });
   }
   return runs;
 }

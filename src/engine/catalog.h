@@ -47,23 +47,27 @@ struct Stage {
   uint64_t written_bytes = 0;
   uint64_t spilled_bytes = 0;
   StageResult result;
-  RunsByDataset runs;
+  uint64_t commit_count = 0;
+  std::map<std::string, uint64_t, std::less<>> run_counts;  // By dataset.
+  // Unset if the stage has too many runs. They, and a complete merge's groups, are then read from the log.
+  std::optional<RunsByDataset> cached_runs = RunsByDataset();
+  uint64_t first_log_index = 0;  // No earlier key of the log has an entry of this stage.
   bool is_sealed = false;
 
   bool is_complete() const { return completed_task_count == task_count; }
-  bool is_merge() const { return !definition.merged_groups.empty(); }
+  bool is_merge() const { return !definition.merged_dataset.empty(); }
   StageStatus get_status() const;
 };
 
-// Not thread-safe.
+// Its const methods are thread-safe. Those with a `context` require that the log has the stages' entries.
 class Catalog {
  public:
   // Replays the stored log, without the commits that hold a revoked run.
   static Catalog load_log(const JobContext& context);
 
   // Throws Error if a commit covers a key outside its task, or one that is already covered. So the commits of
-  // a complete stage tile each task's range exactly.
-  void apply_entry(const LogEntry& entry);
+  // a complete stage tile each task's range exactly. The entry's key is not before `log_index`.
+  void apply_entry(const LogEntry& entry, uint64_t log_index = 0);
 
   const std::deque<Stage>& get_stages() const { return stages_; }
   const Stage* find_stage(std::string_view name) const;
@@ -71,11 +75,14 @@ class Catalog {
   const std::set<std::string>& get_sealed_datasets() const { return sealed_datasets_; }
 
   // The runs that the stages `stage_indexes` wrote to `dataset`, after every complete merge of them.
-  std::vector<RunInfo> resolve_runs(std::string_view dataset, const std::set<uint64_t>& stage_indexes) const;
+  std::vector<RunInfo> resolve_runs(const JobContext& context, std::string_view dataset,
+                                    const std::set<uint64_t>& stage_indexes) const;
+  void for_each_run(const JobContext& context, const Stage& stage,
+                    const std::function<void(const std::string& dataset, const RunInfo&)>& consume) const;
 
  private:
   Stage& get_logged_stage(uint64_t index);
-  void apply_start(const StageStarted& start);
+  void apply_start(const StageStarted& start, uint64_t log_index);
   void apply_commit(const CommitAccepted& accepted);
   void apply_seal(const DatasetsSealed& seal);
   bool is_revoked(const LogEntry& entry) const;

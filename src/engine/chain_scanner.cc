@@ -10,18 +10,23 @@ namespace {
 
 // Transferring this many unneeded bytes costs less than one more read operation.
 constexpr uint64_t kMaxGapBytes = 48 << 10;
+// Bounds a chain's memory. The index of a run with more selected blocks is read again.
+constexpr size_t kMaxAddedBlockCount = 256;
+
+using Segment = std::span<const RunInfo* const>;
 
 // Joins consecutive runs of one sequence that share their boundary key. Only the ids give their order.
-std::vector<Chain> join_continued_runs(std::vector<const RunInfo*> runs) {
+std::vector<Segment> join_continued_runs(std::vector<const RunInfo*>& runs) {
   std::sort(runs.begin(), runs.end(),
             [](const RunInfo* left, const RunInfo* right) { return left->id < right->id; });
-  std::vector<Chain> segments;
+  std::vector<Segment> segments;
+  segments.reserve(runs.size());
   const RunInfo* previous = nullptr;
-  for (const RunInfo* run : runs) {
+  for (const RunInfo* const& run : runs) {
     if (previous == nullptr || previous->id + 1 != run->id || previous->keys.last != run->keys.first) {
-      segments.emplace_back();
+      segments.emplace_back(&run, 0);
     }
-    segments.back().push_back(run);
+    segments.back() = {segments.back().data(), &run + 1};
     previous = run;
   }
   return segments;
@@ -30,14 +35,14 @@ std::vector<Chain> join_continued_runs(std::vector<const RunInfo*> runs) {
 }  // namespace
 
 std::vector<Chain> build_chains(std::vector<const RunInfo*> runs, size_t min_chain_count) {
-  std::vector<Chain> segments = join_continued_runs(std::move(runs));
-  std::stable_sort(segments.begin(), segments.end(), [](const Chain& left, const Chain& right) {
+  std::vector<Segment> segments = join_continued_runs(runs);
+  std::stable_sort(segments.begin(), segments.end(), [](Segment left, Segment right) {
     return left.front()->keys.first < right.front()->keys.first;
   });
   std::vector<Chain> chains;
   using ChainEnd = std::pair<uint64_t, size_t>;  // A chain's last key, and its index.
   std::priority_queue<ChainEnd, std::vector<ChainEnd>, std::greater<>> ends;
-  for (const Chain& segment : segments) {
+  for (const Segment segment : segments) {
     size_t chain_index = chains.size();
     if (chains.size() >= min_chain_count && ends.top().first < segment.front()->keys.first) {
       chain_index = ends.top().second;
@@ -145,10 +150,17 @@ void ChainScanner::plan_block_reads(std::vector<RunRead>& reads) {
 
 void ChainScanner::add_blocks(RunId run_id, const std::vector<BlockInfo>& index) {
   const KeySelection& selection = state_.selection;
+  const uint32_t first_offset = resume_position_.first == run_id ? resume_position_.second : 0;
   auto block = std::partition_point(index.begin(), index.end(), [&](const BlockInfo& info) {
-    return info.keys.last < selection.range.first;
+    return info.keys.last < selection.range.first || info.offset < first_offset;
   });
+  const size_t max_block_count = blocks_.size() + kMaxAddedBlockCount;
   for (; block != index.end() && block->keys.first <= selection.range.last; ++block) {
+    if (blocks_.size() == max_block_count) {
+      resume_position_ = {run_id, block->offset};
+      --next_run_index_;
+      return;
+    }
     if (selection.overlaps_range(block->keys)) blocks_.push_back({run_id, *block});
   }
 }

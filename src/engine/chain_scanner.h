@@ -91,6 +91,7 @@ class ChainScanner {
   const Chain chain_;
   ScanState& state_;
   size_t next_run_index_ = 0;
+  BlockCache::Key resume_position_;  // The first block that add_blocks has last left for a later call.
   std::deque<Block> blocks_;  // Selected blocks that are not decoded yet. The first fetched_count_ have data.
   size_t fetched_count_ = 0;
   uint64_t fetched_bytes_ = 0;

@@ -1,10 +1,10 @@
 #include "engine/driver_run.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "engine/data_writes.h"
 #include "engine/run_reader.h"
 #include "engine/stage_meter.h"
 
@@ -63,9 +63,11 @@ void DriverRun::recover_from_failure(const Failure& failure) {
     return;
   }
   for (const Stage& stage : catalog_.get_stages()) {
-    const std::vector<RunInfo> runs = list_runs(stage.runs);
-    if (std::none_of(runs.begin(), runs.end(), [&](const RunInfo& run) { return run.id == failure.run_id; }))
-      continue;
+    bool has_run = false;
+    catalog_.for_each_run(context_, stage, [&](const std::string& /*dataset*/, const RunInfo& run) {
+      has_run |= run.id == failure.run_id;
+    });
+    if (!has_run) continue;
     if (stage.is_sealed) {
       throw Error(
           fmt::format("{}. It was sealed with stage {}, and cannot be recomputed; --restart starts a new job",
@@ -80,17 +82,22 @@ void DriverRun::recover_from_failure(const Failure& failure) {
 void DriverRun::revoke_runs(const Stage& stage, RunId corrupt_run_id) {
   std::set<RunId> revoked = catalog_.get_revoked_runs();
   revoked.insert(corrupt_run_id);
-  const std::vector<RunInfo> runs = list_runs(stage.runs);
-  for (size_t begin = 0; begin < runs.size(); begin += kMaxBatchSize) {
-    std::vector<store::ReadRequest> requests(std::min(kMaxBatchSize, runs.size() - begin));
-    for (size_t index = 0; index < requests.size(); ++index) {
-      requests[index].object = get_run_object(context_, runs[begin + index].id);
-    }
+  std::vector<RunInfo> runs;
+  const auto check_runs = [&] {
+    std::vector<store::ReadRequest> requests;
+    requests.reserve(runs.size());
+    for (const RunInfo& run : runs) requests.push_back({.object = get_run_object(context_, run.id)});
     const std::vector<store::ReadResult> results = store_.read_batch(requests);
     for (size_t index = 0; index < results.size(); ++index) {
-      if (results[index].size < get_object_bytes(runs[begin + index])) revoked.insert(runs[begin + index].id);
+      if (results[index].size < get_object_bytes(runs[index])) revoked.insert(runs[index].id);
     }
-  }
+    runs.clear();
+  };
+  catalog_.for_each_run(context_, stage, [&](const std::string& /*dataset*/, const RunInfo& run) {
+    if (runs.size() == kMaxBatchSize) check_runs();
+    runs.push_back(run);
+  });
+  check_runs();
   write_values({{kRevokedRunsKey, encode_record(revoked)}});
 }
 
@@ -104,7 +111,7 @@ void DriverRun::write_values(OmapValues values, const std::optional<LogEntry>& l
 }
 
 void DriverRun::append_entry(const LogEntry& entry) {
-  catalog_.apply_entry(entry);
+  catalog_.apply_entry(entry, term_.lease.get_log_length());
   term_.lease.append_entry(entry);
 }
 
@@ -147,36 +154,47 @@ Capacity DriverRun::wait_for_workers() {
   return measure_capacity(term_.channel.list_live_workers());
 }
 
+std::vector<RunInfo> DriverRun::resolve_runs(std::string_view dataset) const {
+  return catalog_.resolve_runs(context_, dataset, visible_stages_);
+}
+
 std::vector<RunInfo> DriverRun::merge_dataset(std::string_view dataset) {
+  std::vector<RunInfo> runs = resolve_runs(dataset);
   // Most reads by the driver need no worker.
-  if (auto runs = catalog_.resolve_runs(dataset, visible_stages_); runs.size() <= 1) return runs;
-  return merge_dataset(dataset, wait_for_workers().max_fan_in);
+  if (runs.size() <= 1) return runs;
+  return merge_dataset(dataset, std::move(runs), wait_for_workers().max_fan_in);
 }
 
 std::vector<RunInfo> DriverRun::merge_bulk_dataset(std::string_view dataset) {
-  return merge_dataset(
-      dataset, choose_bulk_input_fan_in(catalog_.resolve_runs(dataset, visible_stages_), wait_for_workers()));
+  std::vector<RunInfo> runs = resolve_runs(dataset);
+  const uint64_t fan_in = choose_bulk_input_fan_in(runs, wait_for_workers());
+  return merge_dataset(dataset, std::move(runs), fan_in);
 }
 
-std::vector<RunInfo> DriverRun::merge_dataset(std::string_view dataset, uint64_t target_fan_in) {
-  while (true) {
-    std::vector<RunInfo> runs = catalog_.resolve_runs(dataset, visible_stages_);
-    if (measure_fan_in(runs) <= target_fan_in) return runs;
+std::vector<RunInfo> DriverRun::merge_dataset(std::string_view dataset, std::vector<RunInfo> runs,
+                                              uint64_t target_fan_in) {
+  while (measure_fan_in(runs) > target_fan_in) {
     const Stage* merge = catalog_.find_stage(get_merge_name(dataset, runs));
-    run_merge(
-        merge != nullptr ? *merge : start_stage(plan_merge(dataset, runs, target_fan_in, wait_for_workers())),
-        runs);
+    if (merge == nullptr) merge = &start_stage(plan_merge(dataset, runs, target_fan_in, wait_for_workers()));
+    run_merge(*merge, std::move(runs));
+    runs = resolve_runs(dataset);
   }
+  return runs;
 }
 
-void DriverRun::run_merge(const Stage& merge, const std::vector<RunInfo>& runs) {
-  absl::flat_hash_map<RunId, const RunInfo*> runs_by_id;
-  for (const RunInfo& run : runs) runs_by_id[run.id] = &run;
+void DriverRun::run_merge(const Stage& merge, std::vector<RunInfo> runs) {
+  std::ranges::sort(runs, {}, &RunInfo::id);
+  std::vector<std::vector<RunInfo>> groups;
+  for (const std::vector<RunId>& ids : merge.definition.merged_groups) {
+    groups.emplace_back().reserve(ids.size());
+    for (const RunId id : ids) groups.back().push_back(*std::ranges::lower_bound(runs, id, {}, &RunInfo::id));
+  }
+  runs = std::vector<RunInfo>();
   const auto select_runs = [&](const Piece& piece) {
     const auto group_index = deserialize<uint64_t>(merge.definition.tasks[piece.task_index].parameters);
     std::vector<RunInfo> selected;
-    for (const RunId id : merge.definition.merged_groups[group_index]) {
-      if (do_ranges_overlap(runs_by_id.at(id)->keys, piece.range)) selected.push_back(*runs_by_id.at(id));
+    for (const RunInfo& run : groups[group_index]) {
+      if (do_ranges_overlap(run.keys, piece.range)) selected.push_back(run);
     }
     return serialize(selected);
   };
@@ -218,9 +236,9 @@ const Stage& DriverRun::complete_stage(const StageSpec& spec, const Stage* stage
   const uint64_t reader_count = std::min<uint64_t>(tasks.size(), capacity.thread_count);
   for (const std::string& dataset : spec.side_inputs) {
     if (descriptor.datasets.contains(dataset)) continue;
-    const std::vector<RunInfo> runs = catalog_.resolve_runs(dataset, visible_stages_);
-    descriptor.datasets[dataset] =
-        merge_dataset(dataset, choose_side_input_fan_in(runs, reader_count, record_count, capacity));
+    std::vector<RunInfo> runs = resolve_runs(dataset);
+    const uint64_t fan_in = choose_side_input_fan_in(runs, reader_count, record_count, capacity);
+    descriptor.datasets[dataset] = merge_dataset(dataset, std::move(runs), fan_in);
   }
   if (stage == nullptr) stage = &start_stage({.name = spec.name, .tasks = std::move(tasks)});
   const bool is_tiny = spec.tasks.empty() && stage->task_count == 1 &&
@@ -243,8 +261,10 @@ void DriverRun::execute_stage(const Stage& stage, const StageDescriptor& descrip
   std::vector<store::WriteRequest> copies;
   for (uint64_t index = 0; index <= worker_count / kWorkersPerDescriptorCopy; ++index) {
     const uint64_t id = launch.descriptor_ids.emplace_back(context_.runtime.generate_random());
-    if (launch.inline_descriptor.empty())
-      copies.push_back({.object = get_descriptor_object(context_, id), .replace_data = encoded});
+    if (!launch.inline_descriptor.empty()) continue;
+    append_data_writes(copies, get_descriptor_object(context_, id), 0, encoded);
+    // Only one copy of a large descriptor is in memory at a time.
+    if (encoded.size() > kMaxWriteBytes) store_.write_batch(std::exchange(copies, {}));
   }
   if (!copies.empty()) store_.write_batch(copies);
 
@@ -303,13 +323,12 @@ void DriverRun::seal_datasets(const std::vector<std::string>& datasets, std::str
 void DriverRun::delete_unsealed_datasets() {
   std::vector<store::WriteRequest> removals;
   for (const Stage& stage : catalog_.get_stages()) {
-    for (const auto& [dataset, runs] : stage.runs) {
-      if (!stage.is_sealed || catalog_.get_sealed_datasets().contains(dataset)) continue;
-      for (const RunInfo& run : runs) {
-        removals.push_back({.object = get_run_object(context_, run.id), .remove = true});
-        if (removals.size() == kMaxBatchSize) store_.write_batch(std::exchange(removals, {}));
-      }
-    }
+    if (!stage.is_sealed) continue;
+    catalog_.for_each_run(context_, stage, [&](const std::string& dataset, const RunInfo& run) {
+      if (catalog_.get_sealed_datasets().contains(dataset)) return;
+      removals.push_back({.object = get_run_object(context_, run.id), .remove = true});
+      if (removals.size() == kMaxBatchSize) store_.write_batch(std::exchange(removals, {}));
+    });
   }
   store_.write_batch(removals);
 }

@@ -51,13 +51,15 @@ class DriverRun : public Coordinator {
   const Stage& start_stage(StageStarted definition);
   Progress describe_stages() const;
   Capacity wait_for_workers();
-  // Merges `dataset` until its fan-in is at most `target_fan_in`, and returns its runs.
-  std::vector<RunInfo> merge_dataset(std::string_view dataset, uint64_t target_fan_in);
+  std::vector<RunInfo> resolve_runs(std::string_view dataset) const;
+  // Merges the `runs` of `dataset` until their fan-in is at most `target_fan_in`, and returns the result.
+  std::vector<RunInfo> merge_dataset(std::string_view dataset, std::vector<RunInfo> runs,
+                                     uint64_t target_fan_in);
   std::vector<RunInfo> merge_dataset(std::string_view dataset);
   std::vector<RunInfo> merge_bulk_dataset(std::string_view dataset);
   // `stage` is null if it has not started.
   const Stage& complete_stage(const StageSpec& spec, const Stage* stage);
-  void run_merge(const Stage& merge, const std::vector<RunInfo>& runs);
+  void run_merge(const Stage& merge, std::vector<RunInfo> runs);
   void execute_stage(const Stage& stage, const StageDescriptor& descriptor, StageLaunch launch);
   void revoke_runs(const Stage& stage, RunId corrupt_run_id);
 

@@ -12,16 +12,12 @@ constexpr uint64_t kReaderMemoryBytes = 32 << 20;
 
 class CatalogReader : public DatasetReader {
  public:
-  explicit CatalogReader(JobContext context) : context_(std::move(context)) {
-    const Catalog catalog = Catalog::load_log(context_);
-    std::set<uint64_t> complete_stages;
-    for (const Stage& stage : catalog.get_stages()) {
-      if (!stage.is_complete()) continue;
-      complete_stages.insert(stage.index);
-      for (const auto& [dataset, runs] : stage.runs) datasets_[dataset];
-    }
-    for (auto& [dataset, runs] : datasets_) {
-      runs = std::make_shared<std::vector<RunInfo>>(catalog.resolve_runs(dataset, complete_stages));
+  explicit CatalogReader(JobContext context)
+      : context_(std::move(context)),
+        catalog_(Catalog::load_log(context_)),
+        mutex_(context_.runtime.create_mutex()) {
+    for (const Stage& stage : catalog_.get_stages()) {
+      if (stage.is_complete()) complete_stages_.insert(stage.index);
     }
   }
 
@@ -33,12 +29,19 @@ class CatalogReader : public DatasetReader {
   }
 
  private:
-  SharedRuns find_runs(std::string_view dataset) const {
-    const auto found = datasets_.find(dataset);
-    return found != datasets_.end() ? found->second : std::make_shared<std::vector<RunInfo>>();
+  SharedRuns find_runs(std::string_view dataset) {
+    const std::lock_guard lock(*mutex_);
+    SharedRuns& runs = datasets_[std::string(dataset)];
+    if (!runs)
+      runs =
+          std::make_shared<std::vector<RunInfo>>(catalog_.resolve_runs(context_, dataset, complete_stages_));
+    return runs;
   }
 
   const JobContext context_;
+  const Catalog catalog_;
+  std::set<uint64_t> complete_stages_;
+  const std::unique_ptr<Mutex> mutex_;
   std::map<std::string, SharedRuns, std::less<>> datasets_;
 };
 

@@ -9,7 +9,7 @@
 namespace nsrebuild::engine {
 namespace {
 
-constexpr uint64_t kMaxRunBytes = 8 << 20;
+constexpr uint64_t kMaxWriteBufferBytes = 2 << 20;
 constexpr size_t kMaxChunkBytes = 8 << 10;
 constexpr size_t kBytesPerPartition = 256 << 10;
 constexpr size_t kMaxPartitionCount = 256;
@@ -183,15 +183,16 @@ class OutputSet::Buffer : public Output {
 };
 
 OutputSet::OutputSet(const JobContext& context, uint64_t memory_bytes)
-    : max_run_bytes_(std::min(kMaxRunBytes, memory_bytes / 12)), writer_(context, max_run_bytes_) {
+    : write_buffer_bytes_(std::min(kMaxWriteBufferBytes, memory_bytes / 12)),
+      writer_(context, write_buffer_bytes_) {
   limit_memory(memory_bytes);
 }
 
 OutputSet::~OutputSet() = default;
 
-// A run that is being written exists twice, because the store copies it.
+// Data that is being written exists twice, because the store copies it.
 void OutputSet::limit_memory(uint64_t memory_bytes) {
-  buffer_limit_bytes_ = std::min(buffer_limit_bytes_, memory_bytes - 2 * max_run_bytes_);
+  buffer_limit_bytes_ = std::min(buffer_limit_bytes_, memory_bytes - 2 * write_buffer_bytes_);
 }
 
 Output& OutputSet::get_output(std::string_view dataset) {

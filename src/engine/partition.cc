@@ -19,6 +19,7 @@ constexpr uint64_t kMaxBulkFanIn = 2048;
 // A quarter of this is readahead. With less, the reads would cost more than a merge stage.
 constexpr uint64_t kThreadBytesPerBulkChain = 256 << 10;
 constexpr uint64_t kMinBulkSliceBytes = 256 << 10;  // What one task reads of one chain.
+constexpr size_t kMaxMergedRunCount = 250'000;      // Their ids take 2.3 MiB in the log.
 
 constexpr double kChainCostUs = 300;          // Reading one run's index and first blocks.
 constexpr double kTaskCostUs = 2000;          // Starting a task, and writing its runs.
@@ -34,6 +35,26 @@ std::vector<Chain> build_all_chains(const std::vector<RunInfo>& runs) {
   pointers.reserve(runs.size());
   for (const RunInfo& run : runs) pointers.push_back(&run);
   return build_chains(std::move(pointers));
+}
+
+std::vector<Chain> select_merged_chains(const std::vector<RunInfo>& runs) {
+  std::vector<Chain> chains = build_all_chains(runs);
+  if (runs.size() <= kMaxMergedRunCount) return chains;
+  std::vector<std::pair<uint64_t, size_t>> sizes;  // A chain's bytes, and its index.
+  sizes.reserve(chains.size());
+  for (const Chain& chain : chains) {
+    sizes.emplace_back(0, sizes.size());
+    for (const RunInfo* run : chain) sizes.back().first += run->data_bytes;
+  }
+  std::sort(sizes.begin(), sizes.end());
+  std::vector<Chain> selected;
+  size_t run_count = 0;
+  for (const auto& [bytes, index] : sizes) {
+    run_count += chains[index].size();
+    if (run_count > kMaxMergedRunCount && selected.size() >= kMinFanIn) break;
+    selected.push_back(std::move(chains[index]));
+  }
+  return selected;
 }
 
 double estimate_work_us(const RunInfo& run, double record_cost_us) {
@@ -147,20 +168,20 @@ std::string get_merge_name(std::string_view dataset, const std::vector<RunInfo>&
 
 StageStarted plan_merge(std::string_view dataset, const std::vector<RunInfo>& runs, uint64_t target_fan_in,
                         const Capacity& capacity) {
-  const std::vector<Chain> chains = build_all_chains(runs);
+  const std::vector<Chain> chains = select_merged_chains(runs);
   // With sqrt(n) groups, a merge task and a task of the next stage both read sqrt(n) chains.
   const auto balanced_count = static_cast<uint64_t>(std::sqrt(chains.size()));
   const uint64_t group_count = std::max(divide_rounding_up(chains.size(), capacity.max_fan_in),
                                         std::min(balanced_count, target_fan_in / 4));
-  std::vector<std::vector<RunInfo>> groups(group_count);
-  for (size_t index = 0; index < chains.size(); ++index) {
-    for (const RunInfo* run : chains[index]) groups[index % group_count].push_back(*run);
-  }
   StageStarted merge{.name = get_merge_name(dataset, runs), .merged_dataset = std::string(dataset)};
   for (uint64_t group_index = 0; group_index < group_count; ++group_index) {
+    std::vector<RunInfo> group;
+    for (size_t index = group_index; index < chains.size(); index += group_count) {
+      for (const RunInfo* run : chains[index]) group.push_back(*run);
+    }
     std::vector<RunId>& run_ids = merge.merged_groups.emplace_back();
-    for (const RunInfo& run : groups[group_index]) run_ids.push_back(run.id);
-    for (const KeyRange range : cut_key_space(groups[group_index], 1, capacity.thread_count / group_count)) {
+    for (const RunInfo& run : group) run_ids.push_back(run.id);
+    for (const KeyRange range : cut_key_space(group, 1, capacity.thread_count / group_count)) {
       merge.tasks.push_back({serialize(group_index), range, "", fmt::format("merge of {}", dataset)});
     }
   }

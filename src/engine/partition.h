@@ -39,6 +39,7 @@ uint64_t choose_side_input_fan_in(const std::vector<RunInfo>& runs, uint64_t tas
 // The name is a function of the runs' ids, so a resumed job finds the same merge stage.
 std::string get_merge_name(std::string_view dataset, const std::vector<RunInfo>& runs);
 // One pass toward `target_fan_in`: each group of chains is merged into one chain, by one or more tasks.
+// If there are too many runs for one log entry, the pass covers only the smallest chains.
 StageStarted plan_merge(std::string_view dataset, const std::vector<RunInfo>& runs, uint64_t target_fan_in,
                         const Capacity& capacity);
 

@@ -49,10 +49,11 @@ struct AttemptOrder {
   AttemptId id = 0;
   bool should_yield = false;  // Asks for a commit at the next checkpoint, and for the end of the attempt.
   uint64_t accepted_commit_count = 0;
+  uint64_t interval_factor = 1;  // Multiplies the time between commits, and the least work that is yielded.
   // Both are omitted once the worker has acknowledged them.
   std::vector<Piece> pieces;
   std::vector<std::string> task_parameters;  // By piece.
-  NSREBUILD_FIELDS(id, should_yield, accepted_commit_count, pieces, task_parameters)
+  NSREBUILD_FIELDS(id, should_yield, accepted_commit_count, interval_factor, pieces, task_parameters)
 };
 
 // A worker cancels and forgets every attempt that its latest assignment omits.
@@ -102,6 +103,10 @@ struct Report {
   NSREBUILD_FIELDS(job_id, worker, sequence, epoch, assignment_sequence, attempts, blocked_thread_count,
                    peak_memory_bytes, is_gone)
 };
+
+// A worker acknowledges an encoded assignment of this size at once, because the coordinator keeps it till
+// then.
+constexpr size_t kLargeAssignmentBytes = 32 << 10;
 
 // Spreads the reports over several OSDs.
 constexpr uint64_t kInboxCount = 8;

@@ -7,11 +7,16 @@
 #include <memory>
 #include <utility>
 
+#include "engine/data_writes.h"
+
 namespace nsrebuild::engine {
 namespace {
 
 constexpr size_t kBlockBytes = 16 << 10;
 constexpr size_t kSmallRunBytes = 128 << 10;
+constexpr size_t kMaxRunBytes = 8 << 20;
+constexpr size_t kMaxBuffersPerRun = 8;
+constexpr size_t kMaxBlocksPerRun = 1024;  // A cursor reads the indexes of all its chains at once.
 constexpr int kCompressionLevel = 1;
 constexpr size_t kMaxRecordHeaderBytes = 20;
 
@@ -77,33 +82,43 @@ void RunWriter::finish_block() {
   if (block_bytes_ == 0) return;
   const size_t offset = run_data_.size();
   // Growing by doubling would copy a large run, and fault in twice its pages.
-  if (offset >= kSmallRunBytes && run_data_.capacity() < max_run_bytes_)
-    run_data_.reserve(max_run_bytes_ / 16 * 17);
+  if (offset >= kSmallRunBytes && run_data_.capacity() < buffer_bytes_)
+    run_data_.reserve(buffer_bytes_ / 16 * 17);
   const size_t raw_bytes = std::exchange(block_bytes_, 0);
   const size_t stored_bytes = append_compressed({block_.data(), raw_bytes}, run_data_);
-  run_index_.push_back({block_keys_, static_cast<uint32_t>(offset), static_cast<uint32_t>(stored_bytes),
-                        static_cast<uint32_t>(raw_bytes),
+  run_index_.push_back({block_keys_, static_cast<uint32_t>(run_offset_ + offset),
+                        static_cast<uint32_t>(stored_bytes), static_cast<uint32_t>(raw_bytes),
                         compute_checksum(std::string_view(run_data_).substr(offset))});
-  if (write_bytes_ + run_data_.size() < max_run_bytes_) return;
-  if (run_data_.size() >= max_run_bytes_) finish_run();
+  if (run_offset_ + run_data_.size() >= std::min(kMaxRunBytes, kMaxBuffersPerRun * buffer_bytes_) ||
+      run_index_.size() == kMaxBlocksPerRun) {
+    finish_run();
+  }
+  if (write_bytes_ + run_data_.size() < buffer_bytes_) return;
+  if (run_data_.size() >= buffer_bytes_) queue_run_data();
   flush_writes();
 }
 
 void RunWriter::finish_run() {
   if (run_index_.empty()) return;
   const std::string index = serialize(run_index_);
-  const RunInfo run{.id = sequence_.empty() ? context_.runtime.generate_random() : sequence_.back().id + 1,
-                    .keys = {run_index_.front().keys.first, run_index_.back().keys.last},
-                    .record_count = std::exchange(run_record_count_, 0),
-                    .data_bytes = static_cast<uint32_t>(run_data_.size()),
-                    .index_bytes = static_cast<uint32_t>(index.size()),
-                    .index_checksum = compute_checksum(index)};
-  run_index_.clear();
   run_data_ += index;
+  queue_run_data();
+  sequence_.push_back({.id = run_id_,
+                       .keys = {run_index_.front().keys.first, run_index_.back().keys.last},
+                       .record_count = std::exchange(run_record_count_, 0),
+                       .data_bytes = static_cast<uint32_t>(std::exchange(run_offset_, 0) - index.size()),
+                       .index_bytes = static_cast<uint32_t>(index.size()),
+                       .index_checksum = compute_checksum(index)});
+  run_index_.clear();
+}
+
+void RunWriter::queue_run_data() {
+  if (run_offset_ == 0)
+    run_id_ = sequence_.empty() ? context_.runtime.generate_random() : sequence_.back().id + 1;
+  const size_t offset = run_offset_;
+  run_offset_ += run_data_.size();
   write_bytes_ += run_data_.size();
-  writes_.push_back(
-      {.object = get_run_object(context_, run.id), .replace_data = std::exchange(run_data_, {})});
-  sequence_.push_back(run);
+  append_data_writes(writes_, get_run_object(context_, run_id_), offset, std::exchange(run_data_, {}));
 }
 
 std::vector<RunInfo> RunWriter::finish_sequence() {

@@ -14,7 +14,7 @@ namespace nsrebuild::engine {
 
 using RunId = uint64_t;
 
-// With a run's other blocks, a record of this size fits into one write under the default osd_max_write_size.
+// With a run's other blocks, a record of this size fits into the default osd_max_object_size.
 constexpr size_t kMaxPayloadBytes = size_t{80} << 20;
 
 struct RunInfo {
@@ -58,12 +58,13 @@ std::vector<BlockInfo> decode_index(const RunInfo& run, std::string_view stored)
 // A decoded block is a sequence of (varint key delta, varint payload length, payload), from block.keys.first.
 std::string decode_block(RunId run_id, const BlockInfo& block, std::string_view stored);
 
-// Writes sequences of sorted records as runs of about `max_run_bytes` each. A sequence has consecutive run
-// ids.
+// Writes sequences of sorted records as runs, and buffers about `buffer_bytes` of them. A run may take
+// several writes, because the coordinator's memory grows with the number of runs. A sequence has consecutive
+// run ids.
 class RunWriter {
  public:
-  RunWriter(const JobContext& context, size_t max_run_bytes)
-      : context_(context), max_run_bytes_(max_run_bytes) {}
+  RunWriter(const JobContext& context, size_t buffer_bytes)
+      : context_(context), buffer_bytes_(buffer_bytes) {}
 
   void append_record(uint64_t key, std::string_view payload);
   // Returns the runs of the records since the last call. They are durable after flush_writes.
@@ -73,12 +74,15 @@ class RunWriter {
  private:
   void finish_block();
   void finish_run();
+  void queue_run_data();
 
   const JobContext& context_;
-  const size_t max_run_bytes_;
+  const size_t buffer_bytes_;
   std::string block_;  // Only the first block_bytes_ are in use.
   size_t block_bytes_ = 0;
   KeyRange block_keys_;
+  RunId run_id_ = 0;
+  size_t run_offset_ = 0;  // Of run_data_. The run's earlier bytes are queued or written.
   std::string run_data_;
   std::vector<BlockInfo> run_index_;
   uint64_t run_record_count_ = 0;

@@ -22,6 +22,10 @@ constexpr Duration kYieldTimeout = std::chrono::milliseconds(300);
 constexpr Duration kSuspectDuration = std::chrono::seconds(60);
 // A task that fails on this many workers that have completed other work is itself the cause.
 constexpr int kMaxExclusionsPerTask = 3;
+// Each commit adds runs to the log. The time between an attempt's commits grows by kCheckpointInterval after
+// this many commits of the stage, so their number grows with the square root of the stage's thread time.
+constexpr uint64_t kCommitsPerIntervalStep = 2000;
+constexpr uint64_t kMaxUnacknowledgedBytes = 32 << 20;
 
 bool do_pieces_overlap(const std::deque<Piece>& left, const std::deque<Piece>& right) {
   return std::find_first_of(left.begin(), left.end(), right.begin(), right.end(),
@@ -129,15 +133,10 @@ void Scheduler::handle_failure(const RunningAttempt& attempt, const Failure& fai
 
 void Scheduler::accept_commit(AttemptId id, Commit commit) {
   RunningAttempt& attempt = attempts_.at(id);
-  if (attempt.is_stalled) {
-    std::vector<AttemptId> all_ids;
-    for (const auto& [other_id, other] : attempts_) all_ids.push_back(other_id);
-    cancel_overlapping_attempts(id, all_ids);
+  cancel_overlapping_attempts(id);
+  if (std::exchange(attempt.is_stalled, false)) {
     for (const Piece& piece : attempt.pieces) queue_.remove_piece(piece);
-    attempt.is_stalled = false;
     stalled_attempts_.erase(id);
-  } else {
-    cancel_overlapping_attempts(id, {stalled_attempts_.begin(), stalled_attempts_.end()});
   }
   for (const Piece& piece : commit.pieces) {
     task_errors_.erase(piece.task_index);
@@ -154,11 +153,18 @@ void Scheduler::accept_commit(AttemptId id, Commit commit) {
   accept_commit_(std::move(commit));
 }
 
-void Scheduler::cancel_overlapping_attempts(AttemptId id, const std::vector<AttemptId>& candidates) {
-  for (const AttemptId other_id : candidates) {
-    if (other_id != id && do_pieces_overlap(attempts_.at(id).pieces, attempts_.at(other_id).pieces)) {
-      remove_attempt(other_id);
+void Scheduler::cancel_overlapping_attempts(AttemptId id) {
+  if (stalled_attempts_.empty()) return;  // Of two attempts that overlap, one has stalled.
+  const std::deque<Piece>& pieces = attempts_.at(id).pieces;
+  std::set<AttemptId> other_ids;
+  for (const Piece& piece : pieces) {
+    for (auto entry = task_attempts_.lower_bound({piece.task_index, 0});
+         entry != task_attempts_.end() && entry->first == piece.task_index; ++entry) {
+      if (entry->second != id) other_ids.insert(entry->second);
     }
+  }
+  for (const AttemptId other_id : other_ids) {
+    if (do_pieces_overlap(pieces, attempts_.at(other_id).pieces)) remove_attempt(other_id);
   }
 }
 
@@ -175,6 +181,7 @@ void Scheduler::remove_attempt(AttemptId id) {
   workers_[worker_id].attempt_ids.erase(id);
   changed_workers_.insert(worker_id);
   stalled_attempts_.erase(id);
+  for (const Piece& piece : attempts_.at(id).ordered_pieces) task_attempts_.erase({piece.task_index, id});
   attempts_.erase(id);
 }
 
@@ -235,8 +242,10 @@ void Scheduler::start_attempts(std::vector<WorkerState*>& idle_threads, Duration
     attempts_[id] = {.worker_id = worker.info.id,
                      .pieces = {pieces.begin(), pieces.end()},
                      .ordered_pieces = pieces,
+                     .commits_early = !worker.has_commit || queue_.has_failed(pieces.front().task_index),
                      .start_time = now,
                      .progress_time = now};
+    for (const Piece& piece : pieces) task_attempts_.emplace(piece.task_index, id);
     worker.attempt_ids.insert(id);
     changed_workers_.insert(worker.info.id);
   }
@@ -269,6 +278,7 @@ void Scheduler::copy_stalled_attempts(size_t idle_thread_count, Duration now) {
     --copy_limit;
     // librados can wait for the monitors without a timeout, so a copy on this worker might stall too.
     if (!workers_[attempt.worker_id].has_commit) timeout_times_[attempt.worker_id] = now;
+    if (choose_interval_factor(attempt) > 1) changed_workers_.insert(attempt.worker_id);
     stall_attempt(id);
   }
 }
@@ -298,14 +308,28 @@ void Scheduler::request_yields(size_t idle_thread_count, Duration now) {
   }
 }
 
+uint64_t Scheduler::choose_interval_factor(const RunningAttempt& attempt) const {
+  // If it resumes, it should commit before a copy's commit discards its work.
+  if (attempt.is_stalled) return 1;
+  const uint64_t factor = 1 + stage_.commit_count / kCommitsPerIntervalStep;
+  if (!attempt.commits_early) return factor;
+  // The interval starts short and quadruples, so a stage advances under faults that recur within the full
+  // one.
+  return std::min(factor, uint64_t{1} << std::min<uint64_t>(2 * attempt.accepted_commit_count, 62));
+}
+
 void Scheduler::send_assignments() {
-  for (const WorkerId worker_id : std::exchange(changed_workers_, {})) {
+  while (!changed_workers_.empty()) {
+    // The parameters of a merge's tasks list their runs.
+    if (stage_.is_merge() && channel_.count_unacknowledged_bytes() > kMaxUnacknowledgedBytes) return;
+    const WorkerId worker_id = changed_workers_.extract(changed_workers_.begin()).value();
     const WorkerState& worker = workers_[worker_id];
     Assignment assignment{.descriptor_id = launch_.descriptor_ids[worker_id % launch_.descriptor_ids.size()]};
     for (const AttemptId id : worker.attempt_ids) {
       const RunningAttempt& attempt = attempts_[id];
       AttemptOrder& order = assignment.attempts.emplace_back();
-      order = {id, attempt.yield_request_time.has_value(), attempt.accepted_commit_count};
+      order = {id, attempt.yield_request_time.has_value(), attempt.accepted_commit_count,
+               choose_interval_factor(attempt)};
       if (worker.acknowledged_sequence >= attempt.first_assignment_sequence) continue;
       order.pieces = attempt.ordered_pieces;
       for (const Piece& piece : order.pieces)

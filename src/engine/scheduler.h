@@ -5,6 +5,8 @@
 // the scheduler knows never hold a committed key, and the catalog verifies that.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 #include <functional>
 #include <map>
@@ -48,6 +50,7 @@ class Scheduler {
     uint64_t first_assignment_sequence = UINT64_MAX;
     uint64_t accepted_commit_count = 0;
     bool is_stalled = false;
+    bool commits_early = false;  // Its task has failed, or its worker had no commit under this scheduler.
     Duration start_time{};
     Duration progress_time{};
     std::optional<Duration> yield_request_time;
@@ -74,7 +77,7 @@ class Scheduler {
   void handle_attempt_report(AttemptReport& report, Duration now);
   void handle_failure(const RunningAttempt& attempt, const Failure& failure, Duration now);
   void accept_commit(AttemptId id, Commit commit);
-  void cancel_overlapping_attempts(AttemptId id, const std::vector<AttemptId>& candidates);
+  void cancel_overlapping_attempts(AttemptId id);
   void stall_attempt(AttemptId id);
   void remove_attempt(AttemptId id);
 
@@ -85,6 +88,7 @@ class Scheduler {
   void start_attempts(std::vector<WorkerState*>& idle_threads, Duration now);
   void copy_stalled_attempts(size_t idle_thread_count, Duration now);
   void request_yields(size_t idle_thread_count, Duration now);
+  uint64_t choose_interval_factor(const RunningAttempt& attempt) const;
   void send_assignments();
 
   Runtime& runtime_;
@@ -99,7 +103,8 @@ class Scheduler {
   std::set<WorkerId> changed_workers_;  // Those whose assignment must be sent.
   std::map<AttemptId, RunningAttempt> attempts_;
   std::set<AttemptId> stalled_attempts_;
-  std::map<uint32_t, int> copy_counts_;          // By task.
+  absl::btree_set<std::pair<uint32_t, AttemptId>> task_attempts_;  // With each task of ordered_pieces.
+  std::map<uint32_t, int> copy_counts_;                            // By task.
   std::map<uint32_t, std::string> task_errors_;  // By task: a transient error with no commit since.
   std::map<uint32_t, int> exclusion_counts_;     // By task: the excluded workers that had committed before.
   std::optional<Error> exclusion_error_;         // The cause of the latest exclusion.

@@ -22,6 +22,7 @@ class TaskQueue {
   void mark_splittable(uint32_t task_index) { tasks_[task_index].is_splittable = true; }
   // The task then runs alone and on any host, so that it cannot hold up other tasks.
   void mark_failed(uint32_t task_index) { tasks_[task_index].has_failed = true; }
+  bool has_failed(uint32_t task_index) const { return tasks_[task_index].has_failed; }
 
   // Removes pieces and returns them as one list per idle thread. `thread_hosts` has each idle thread's host.
   // A thread gets other hosts' tasks only if its own host has none, and while `load` allows it.

@@ -184,7 +184,8 @@ void Worker::receive_assignment(std::string_view encoded) {
     return;
   }
   is_request_running_ = true;
-  is_report_due_ |= assignment->epoch > epoch_ || assignment_sequence_ == 0;
+  is_report_due_ |=
+      assignment->epoch > epoch_ || assignment_sequence_ == 0 || encoded.size() >= kLargeAssignmentBytes;
   apply_assignment(*assignment);
 }
 

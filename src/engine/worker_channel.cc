@@ -125,7 +125,7 @@ std::optional<WorkerId> WorkerChannel::receive_report(std::string_view encoded, 
   }
   peer.report = std::move(*report);
   if (may_be_stale) return id;
-  if (peer.report.assignment_sequence == peer.assignment_sequence) peer.assignment.clear();
+  if (peer.report.assignment_sequence == peer.assignment_sequence) std::string().swap(peer.assignment);
   peer.is_live = !peer.report.is_gone;
   peer.last_seen_time = context_.runtime.get_monotonic_time();
   changed_peers_.insert(id);
@@ -198,6 +198,15 @@ void WorkerChannel::describe_workers(Progress& progress) const {
     progress.thread_count += peer.report.worker.thread_count;
   }
   if (!poll_error_.empty()) progress.wait_reasons.push_back(poll_error_);
+}
+
+uint64_t WorkerChannel::count_unacknowledged_bytes() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t bytes = 0;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.is_live && peer.assignment.size() >= kLargeAssignmentBytes) bytes += peer.assignment.size();
+  }
+  return bytes;
 }
 
 uint64_t WorkerChannel::send_assignment(WorkerId worker_id, Assignment assignment) {

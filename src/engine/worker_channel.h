@@ -33,6 +33,8 @@ class WorkerChannel {
   // Sets the fields that describe the workers.
   void describe_workers(Progress& progress) const;
 
+  // The size of the large assignments that live workers have not acknowledged.
+  uint64_t count_unacknowledged_bytes() const;
   // Sets the assignment's epoch and sequence number, and returns the latter.
   uint64_t send_assignment(WorkerId worker_id, Assignment assignment);
 

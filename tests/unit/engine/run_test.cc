@@ -92,7 +92,7 @@ TEST_F(RunTest, TableReturnsEveryRecordOfTheKeys) {
 TEST_F(RunTest, OneKeyAcrossManyRunsIsOneChain) {
   OutputSet outputs(context_, 64 << 10);
   Records records;
-  for (int index = 0; index < 300'000; ++index) records.emplace_back(7, fmt::format("{:08}", index));
+  for (int index = 0; index < 1'000'000; ++index) records.emplace_back(7, fmt::format("{:08}", index));
   for (const auto& [key, payload] : records) outputs.get_sorted_output("data").append_record(key, payload);
   const auto runs = std::make_shared<std::vector<RunInfo>>(outputs.flush_outputs()["data"]);
   ASSERT_GT(runs->size(), 10);

@@ -1,0 +1,34 @@
+# A long scan on many large hosts could not finish (S2 to S5)
+
+**Found by** a reviewer, a model, by reading.
+
+**Symptom.** In virtual time, with 640 hosts of 32 threads, the coordinator's heap passed its 256 MiB in minute 26 of an
+8-hour scan, and a process that only read the job took 264 MiB. By reading, the merge's log entry and the stage descriptor
+later exceed `osd_max_write_size`, on every resume.
+
+**Cause.** Every thread committed every 7 s, each commit added runs, and every process that opened the job kept all of them.
+A merge listed all its inputs in one value. A run was as small as one thread's write buffer.
+
+**Fix.** No stored format changes.
+
+| Row | Change |
+|---|---|
+| S2 | The commit interval grows by 7 s for each 2,000 commits of the stage, so their number grows with the square root of the thread time |
+| S2, S4 | The catalog keeps at most 4,096 runs of a stage, and reads longer lists from the log, for one dataset at a time |
+| S3 | A merge takes the smallest 250,000 runs, and the log is written in batches of 512 KiB |
+| S5 | A run has up to 8 write buffers. Runs and descriptors are written in pieces of 3 MiB |
+
+**Measured** in virtual time, with an agent's crash every 10 minutes and the coordinator's after 6 hours: the job ends after
+517 minutes with the expected sum. The largest write has under 3 MiB, the log 57 MiB, the largest heap 176 MiB and a reader's
+77 MiB. Its records are tiny, so the runs that full buffers add on a real cluster are not in these figures. Each costs 48 bytes
+in the coordinator while its dataset is merged.
+
+**Wrong guesses.** The first version of the test did not end within 13 minutes of CPU time. Its timers fire once per minute, so an agent that
+started in mid-period saw the lease expire and took over, every 10 minutes. That also showed a real cost: each commit compared
+its attempt with every stalled one, which was 70% of a profile. Attempts are now indexed by task.
+
+**Cost.** By the formula, late in such a scan a crash loses up to about half an hour of an agent's work, and a takeover that of every
+agent. The measured run took 37 minutes more than its 8 hours of work. A stage with fewer than 2,000 commits is as before. A takeover
+still reads the whole log.
+
+**Tests.** `tests/scale/long_scan_test.cc` and `ManyRunsTest`.
