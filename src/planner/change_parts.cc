@@ -1,9 +1,11 @@
 #include "planner/change_parts.h"
 
+#include <algorithm>
+
 namespace nsrebuild::planner {
 
-// Of prior and planned bytes. The MDS writes up to 10 MiB to a dirfrag at a time.
-constexpr size_t kMaxPartBytes = 16 << 20;
+// Of a part's write, or of its undo. The MDS writes up to 10 MiB to a dirfrag at a time.
+constexpr size_t kMaxPartBytes = 8 << 20;
 
 std::vector<ObjectChange> split_into_parts(ObjectChange change) {
   std::vector<ObjectChange> parts;
@@ -11,7 +13,7 @@ std::vector<ObjectChange> split_into_parts(ObjectChange change) {
   for (auto entry = change.omap.begin(); entry != change.omap.end(); ++entry) {
     const auto& [prior, planned] = entry->second;
     const size_t entry_bytes =
-        entry->first.size() + (prior ? prior->size() : 0) + (planned ? planned->size() : 0);
+        entry->first.size() + std::max(prior ? prior->size() : 0, planned ? planned->size() : 0);
     if (part_bytes > 0 && part_bytes + entry_bytes > kMaxPartBytes) {
       ObjectChange& part = parts.emplace_back(ObjectChange{.inode = change.inode,
                                                            .index = change.index,

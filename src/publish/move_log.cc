@@ -28,7 +28,7 @@ constexpr uint64_t kObjectChangesPerShard = 8192;
 constexpr uint64_t kMaxShardCount = 4096;
 constexpr uint64_t kSalvageSliceCount = 256;
 constexpr char kDamagedSlicesCounter[] = "damaged_slices";
-constexpr size_t kMaxBatchBytes = 4 << 20;
+constexpr size_t kMaxBatchBytes = 2 << 20;
 // Every inode with a claim gets a higher version.
 constexpr uint64_t kNewDirectoryVersion = 1;
 

@@ -267,6 +267,12 @@ void RadosClient::throw_osd_error(int error_number, std::string_view action, std
     case EDQUOT:
       cause = "the pool is full: its quota is reached";
       break;
+    case EMSGSIZE:
+      cause =
+          "the write exceeds osd_max_write_size; raise that, for example to its default with `ceph tell "
+          "'osd.*' "
+          "config set osd_max_write_size 90`, and repeat the command";
+      break;
     case ESHUTDOWN:
       cause = fmt::format("this client ({}) is blocklisted", rados_.get_addrs());
       break;
