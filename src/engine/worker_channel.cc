@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 
 #include "store/omap_paging.h"
 
@@ -18,9 +19,9 @@ WorkerChannel::WorkerChannel(JobContext context, const Control& control, Event& 
     : context_(std::move(context)),
       epoch_(control.epoch),
       build_id_(control.build_id),
-      initial_worker_count_(control.worker_count),
       on_report_(on_report),
       wakeup_(context_.runtime.create_event()),
+      peak_worker_count_(control.worker_count),
       thread_(context_.runtime.start_thread([this] { run_poll_thread(); })) {}
 
 WorkerChannel::~WorkerChannel() {
@@ -126,7 +127,12 @@ std::optional<WorkerId> WorkerChannel::receive_report(std::string_view encoded, 
   peer.report = std::move(*report);
   if (may_be_stale) return id;
   if (peer.report.assignment_sequence == peer.assignment_sequence) std::string().swap(peer.assignment);
-  peer.is_live = !peer.report.is_gone;
+  const bool was_live = std::exchange(peer.is_live, !peer.report.is_gone);
+  if (peer.is_live && !was_live) {
+    const auto live_count =
+        std::ranges::count_if(peers_, [](const auto& entry) { return entry.second.is_live; });
+    peak_worker_count_ = std::max<uint64_t>(peak_worker_count_, live_count);
+  }
   peer.last_seen_time = context_.runtime.get_monotonic_time();
   changed_peers_.insert(id);
   on_report_.notify();
@@ -166,7 +172,7 @@ std::vector<WorkerInfo> WorkerChannel::list_live_workers() const {
 
 Duration WorkerChannel::get_heartbeat_interval() const {
   const std::lock_guard lock(mutex_);
-  return engine::get_heartbeat_interval(std::max<uint64_t>(initial_worker_count_, peers_.size()));
+  return engine::get_heartbeat_interval(peak_worker_count_);
 }
 
 bool WorkerChannel::has_polled() const {

@@ -59,7 +59,6 @@ class WorkerChannel {
   const JobContext context_;
   const uint64_t epoch_;
   const std::string build_id_;
-  const uint64_t initial_worker_count_;
   Event& on_report_;
   const std::unique_ptr<Event> wakeup_;
   std::atomic<bool> is_stopping_ = false;
@@ -67,6 +66,7 @@ class WorkerChannel {
 
   mutable std::mutex mutex_;
   std::map<WorkerId, Peer> peers_;
+  uint64_t peak_worker_count_;  // Of live workers. peers_ also has every worker that has ever crashed.
   std::set<WorkerId> changed_peers_;
   std::optional<Duration> first_poll_time_;
   bool has_poll_timed_out_ = false;

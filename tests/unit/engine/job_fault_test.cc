@@ -352,6 +352,21 @@ TEST_F(JobFaultTest, PausedAgentCostsAtMost15Seconds) {
   });
 }
 
+TEST_F(JobFaultTest, AgentsThatCrashedEarlierDoNotLengthenTheTimeouts) {
+  run_script([&] {
+    for (int round = 0; round < 50; ++round) {
+      for (lab::SimulatedNode* agent : start_agents(100)) agent->crash_node();
+    }
+    const auto agents = start_agents(4);
+    start_command();
+    simulator_.sleep_for(seconds(20));
+    agents.front()->crash_node();
+    simulator_.sleep_for(seconds(15));
+    EXPECT_EQ(job_.get_status().progress.agent_count, 3);
+    wait_for_success();
+  });
+}
+
 TEST_F(JobFaultTest, ProcessesThatResumeAfterTheDeletionLeaveNoObject) {
   parameters_.item_count = 2'400;
   run_script([&] {
