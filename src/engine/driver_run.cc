@@ -62,20 +62,32 @@ void DriverRun::recover_from_failure(const Failure& failure) {
     retry_reason_ = failure.message;
     return;
   }
+  const Stage* stage = find_run_stage(failure.run_id);
+  if (stage == nullptr) return;
+  if (stage->is_sealed) {
+    throw Error(
+        fmt::format("{}. It was sealed with stage {}, and cannot be recomputed; --restart starts a new job",
+                    failure.message, stage->definition.name));
+  }
+  spdlog::warn("{}; recomputing that part of stage {}", failure.message, stage->definition.name);
+  revoke_runs(*stage, failure.run_id);
+}
+
+const Stage* DriverRun::find_run_stage(RunId run_id) const {
   for (const Stage& stage : catalog_.get_stages()) {
     bool has_run = false;
     catalog_.for_each_run(context_, stage, [&](const std::string& /*dataset*/, const RunInfo& run) {
-      has_run |= run.id == failure.run_id;
+      has_run |= run.id == run_id;
     });
-    if (!has_run) continue;
-    if (stage.is_sealed) {
-      throw Error(
-          fmt::format("{}. It was sealed with stage {}, and cannot be recomputed; --restart starts a new job",
-                      failure.message, stage.definition.name));
-    }
-    spdlog::warn("{}; recomputing that part of stage {}", failure.message, stage.definition.name);
-    revoke_runs(stage, failure.run_id);
+    if (has_run) return &stage;
   }
+  return nullptr;
+}
+
+bool DriverRun::is_run_sealed(RunId run_id) {
+  confirm_lease();
+  const Stage* stage = find_run_stage(run_id);
+  return stage != nullptr && stage->is_sealed;
 }
 
 // Objects are usually lost together, so this also revokes the stage's other missing or truncated runs.

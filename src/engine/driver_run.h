@@ -40,6 +40,7 @@ class DriverRun : public Coordinator {
   void set_value(std::string_view name, std::string_view value) override;
   void seal_datasets(const std::vector<std::string>& datasets, std::string_view name,
                      std::string_view value) override;
+  bool is_run_sealed(RunId run_id) override;
   void delete_unsealed_datasets() override;
   void confirm_lease() override { write_values({}); }
   void wait_with_reason(std::string_view reason, Duration duration) override;
@@ -61,6 +62,8 @@ class DriverRun : public Coordinator {
   const Stage& complete_stage(const StageSpec& spec, const Stage* stage);
   void run_merge(const Stage& merge, std::vector<RunInfo> runs);
   void execute_stage(const Stage& stage, const StageDescriptor& descriptor, StageLaunch launch);
+  // Returns null if no commit has the run. Requires that the log has every appended entry.
+  const Stage* find_run_stage(RunId run_id) const;
   void revoke_runs(const Stage& stage, RunId corrupt_run_id);
 
   const TermResources& term_;

@@ -44,6 +44,8 @@ class Coordinator : public StageRunner {
   // afterwards: a missing or corrupt run of theirs fails the request. Does nothing if `name` is already set.
   virtual void seal_datasets(const std::vector<std::string>& datasets, std::string_view name,
                              std::string_view value) = 0;
+  // Whether the run belongs to a stage before a seal.
+  virtual bool is_run_sealed(uint64_t run_id) = 0;
   // Deletes the runs of the stages before the last seal, except those of sealed datasets. Idempotent.
   virtual void delete_unsealed_datasets() = 0;
 

@@ -22,28 +22,29 @@ constexpr char kPhase[] = "undo";
 constexpr char kCheckFunction[] = "check_undo_images";
 constexpr char kCountFunction[] = "count_unfinished_moves";
 constexpr std::string_view kAttemptCountValue = "retirement_attempt_count";
-constexpr char kDamagedRangesCounter[] = "damaged_ranges";
 constexpr char kMovesCounter[] = "moves";
 
 void check_undo_images(engine::TaskContext& context) {
-  try {
-    for (const std::string_view dataset : {publish::kSystemChangesDataset, planner::kObjectChangesDataset}) {
-      const auto cursor = context.open_cursor(dataset, context.get_range());
-      while (cursor->is_valid()) cursor->advance();
-    }
-  } catch (const engine::CorruptRunError&) {
-    context.add_counter(kDamagedRangesCounter, 1);
+  for (const std::string_view dataset : {publish::kSystemChangesDataset, planner::kObjectChangesDataset}) {
+    const auto cursor = context.open_cursor(dataset, context.get_range());
+    while (cursor->is_valid()) cursor->advance();
   }
 }
 
-bool are_undo_images_readable(engine::StageRunner& runner, uint64_t attempt) {
-  engine::StageResult result = runner.run_stage(
-      {.name = fmt::format("{}.{}", kCheckFunction, attempt),
-       .function = kCheckFunction,
-       .phase = kPhase,
-       .inputs = {std::string(publish::kSystemChangesDataset), std::string(planner::kObjectChangesDataset)},
-       .record_cost_us = 2});
-  return result.counters[kDamagedRangesCounter] == 0;
+// The engine may merge the undo images first. It recomputes a damaged run of that merge.
+bool are_undo_images_readable(engine::Coordinator& coordinator, uint64_t attempt) {
+  try {
+    coordinator.run_stage(
+        {.name = fmt::format("{}.{}", kCheckFunction, attempt),
+         .function = kCheckFunction,
+         .phase = kPhase,
+         .inputs = {std::string(publish::kSystemChangesDataset), std::string(planner::kObjectChangesDataset)},
+         .record_cost_us = 2});
+    return true;
+  } catch (const engine::CorruptRunError& error) {
+    if (!coordinator.is_run_sealed(error.get_run_id())) throw;
+    return false;
+  }
 }
 
 void count_shard_moves(engine::TaskContext& context) {
