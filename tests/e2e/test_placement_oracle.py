@@ -32,7 +32,7 @@ def make_evidence(locations, dirfrags=(), existing_inodes=(), named_inodes=()):
         evidence._add_claim(inode, location, 10)
     evidence.dirfrags[DIRECTORY] = set(dirfrags)
     evidence.existing_inodes, evidence.named_inodes = set(existing_inodes), set(named_inodes)
-    evidence.linked_inodes, evidence.corrupt_directories = set(), set()
+    evidence.linked_inodes, evidence.corrupt_locations, evidence.queued_inodes = set(), set(), set()
     return evidence
 
 
@@ -78,3 +78,30 @@ def test_live_directory_in_lost_and_found(file_parent, has_backtrace, has_snapsh
     replayed_views = make_views({"/": ROOT_INODE, "/d": DIRECTORY})
     problems = list_placement_problems(evidence, views, replayed_views, has_snapshots)
     assert any(problem.startswith(f"{DIRECTORY:x}") for problem in problems) != is_accepted
+
+
+@pytest.mark.parametrize("corrupt_name, is_required", [("file", True), ("other", False)])
+def test_corrupt_dentry_hides_only_its_own_name(monkeypatch, corrupt_name, is_required):
+    monkeypatch.setattr(objects, "read_fnode_version", lambda cluster, name: 20)
+    evidence = make_evidence({FILE: (DIRECTORY, "file")}, {ROOT_FRAG}, named_inodes={FILE})
+    evidence.corrupt_locations.add((DIRECTORY, corrupt_name))
+    evidence.exclude_superseded_inodes(None, make_evidence({FILE: (ROOT_INODE, "renamed")}, {ROOT_FRAG}))
+    assert (FILE in evidence.named_inodes) == is_required
+
+
+@pytest.mark.parametrize(
+    "queued_inode, actual_inodes, is_accepted",
+    [
+        (DIRECTORY, {"/lost+found/f": FILE}, True),
+        (SUBDIRECTORY, {"/lost+found/f": FILE}, False),
+        (DIRECTORY, {"/elsewhere": FILE}, False),
+        (DIRECTORY, {}, False),
+    ],
+    ids=["parent queued", "other directory queued", "outside lost+found", "unreachable"],
+)
+def test_live_file_of_a_directory_in_the_purge_queue(queued_inode, actual_inodes, is_accepted):
+    evidence = make_evidence({FILE: (DIRECTORY, "f")}, existing_inodes={FILE})
+    evidence.queued_inodes.add(queued_inode)
+    views = make_views({"/": ROOT_INODE, "/lost+found": BUCKET, **actual_inodes})
+    problems = list_placement_problems(evidence, views, make_views({"/": ROOT_INODE, "/f": FILE}), False)
+    assert (problems == []) == is_accepted

@@ -8,9 +8,11 @@ import time
 import pytest
 
 from harness import stock_defects
+from harness.crashed_cluster import CrashedCluster
 from harness.decoding import Dentry, InodeCopy
 from harness.evidence import Evidence, select_uncommitted_copies
 from harness.later_use import LaterResult, judge_later_use
+from harness.losses import UNEXPECTED_NAME, Difference, LossChecker
 from harness.views import HEAD, HEAD_SNAP_ID, ROOT_INODE, View, ViewEntry, mask_new_values
 
 LINKED_INODE, STRAY_DIRECTORY = 0x10000000000, 0x600
@@ -126,6 +128,58 @@ def test_snapshot_name_needs_its_directory_inode():
     names = ["_snap-1_1", "_snap-1_2", "_snap-2_1"]
     stock_defects.correct_snapshot_names(views, make_views(0, snapshot_names=names))
     assert views[HEAD].tree["/"].snapshot_names == ["_snap-1_1"]
+
+
+@pytest.mark.parametrize(
+    "code, is_queued, view_name, copy_last, is_accepted",
+    [
+        ("attributes-lost", True, "snap-1", 2, True),
+        ("attributes-lost", False, "snap-1", 2, False),
+        ("attributes-lost", True, HEAD, 2, False),
+        ("attributes-lost", True, "snap-1", HEAD_SNAP_ID, False),
+        ("data-missing", True, "snap-1", 2, False),
+    ],
+    ids=["queued", "not queued", "in the head", "attributes survive", "other code"],
+)
+def test_loss_of_a_deleted_file_without_damage(code, is_queued, view_name, copy_last, is_accepted):
+    """The reference has the file in the view `view_name`."""
+    crashed = CrashedCluster.__new__(CrashedCluster)
+    crashed.uncorrected_views = make_views(0) | {view_name: make_views(0, inode=LINKED_INODE)[HEAD]}
+    crashed.original = make_evidence(ROOT_INODE)
+    crashed.original.copies[LINKED_INODE] = {InodeCopy(LINKED_INODE, copy_last, *[0] * 13)}
+    crashed.original.queued_inodes = {LINKED_INODE} if is_queued else set()
+    finding = {"code": code, "inode": hex(LINKED_INODE), "path": "/lost+found/deleted/0/file"}
+    assert crashed.is_lost_in_replay(finding) == is_accepted
+
+
+@pytest.mark.parametrize(
+    "renamed_link, surviving_versions, expected_kind",
+    [
+        (((ROOT_INODE, "link"), LINKED_INODE), [], "lost removal"),
+        (((ROOT_INODE, "other"), LINKED_INODE), [], None),
+        (((ROOT_INODE, "link"), LINKED_INODE + 1), [], None),
+        (((ROOT_INODE, "link"), LINKED_INODE), [2], None),
+    ],
+    ids=["only the rename", "other name", "other inode", "the removal survives"],
+)
+def test_removed_hard_link_that_a_peer_has_renamed(renamed_link, surviving_versions, expected_kind):
+    """The original evidence has the link at version 1, and its null dentry at version 2."""
+    location, view = (ROOT_INODE, "link"), make_views(0)[HEAD]
+    view.tree["/link"] = dataclasses.replace(view.tree["/"], inode=LINKED_INODE)
+    inodes_by_version = {1: LINKED_INODE, 2: None}
+    original, surviving = make_evidence(ROOT_INODE), make_evidence(ROOT_INODE)
+    for evidence, versions in (original, inodes_by_version), (surviving, surviving_versions):
+        evidence.named_inodes = evidence.existing_inodes = {LINKED_INODE}
+        evidence.dentries = {
+            location: {
+                Dentry("journal 0", location, 2, HEAD_SNAP_ID, version, inodes_by_version[version])
+                for version in versions
+            }
+        }
+    surviving.renamed_links, surviving.journal_entry_counts = {renamed_link}, {}
+    original.journal_entry_counts = {}
+    checker = LossChecker({}, {}, original, surviving, set(), START_TIME)
+    assert checker.find_traceless_kind(Difference(UNEXPECTED_NAME, view, "/link")) == expected_kind
 
 
 RESULTS = {

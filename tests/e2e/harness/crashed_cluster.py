@@ -124,12 +124,18 @@ class CrashedCluster:
             attach_data_pool(self.cluster, pool_name)
 
     def is_lost_in_replay(self, finding):
-        """Returns whether `finding` is about an inode in lost+found that no view of the reference has."""
-        inode = int(finding["inode"], 16)
-        if finding["code"] == "attributes-lost" and self.original.get_copy(inode, HEAD_SNAP_ID):
-            return False
+        """Returns whether `finding` is about an inode in lost+found that no view of the reference has.
+
+        The MDS discards the head's attributes when it queues a file for purging, even if a snapshot has it.
+        """
+        inode, views = int(finding["inode"], 16), self.uncorrected_views.values()
+        if finding["code"] == "attributes-lost":
+            if self.original.get_copy(inode, HEAD_SNAP_ID):
+                return False
+            if inode in self.original.queued_inodes:
+                views = [self.uncorrected_views[HEAD]]
         return is_within(finding.get("path", ""), LOST_AND_FOUND) and not any(
-            entry.inode == inode for view in self.uncorrected_views.values() for entry in view.tree.values()
+            entry.inode == inode for view in views for entry in view.tree.values()
         )
 
     def check_without_damage(self):
