@@ -114,6 +114,7 @@ std::optional<std::string> DirectoryReader::read_dentry(const View& view, std::s
 }
 
 Listing DirectoryReader::list_directory(const Node& directory) {
+  dentry_barrier_(directory.inode, "");
   for (;;) {
     const View view = views_.get_view(directory);
     Listing listing;

@@ -9,7 +9,8 @@ namespace nsrebuild::mount {
 
 class DirectoryReader {
  public:
-  // Completes the interrupted changes to a dentry. Its result differs after each interruption.
+  // Completes the interrupted changes to a dentry, or with an empty name to any. Its result differs after
+  // each interruption.
   using DentryBarrier = std::function<uint64_t(InodeNumber directory, std::string_view name)>;
 
   // Readers that share a `cache` see each other's invalidations.
@@ -30,7 +31,8 @@ class DirectoryReader {
   // A base inode that is lost or undecodable is replaced by one that only root can access.
   cephfs::InodeStore read_base_inode(InodeNumber inode);
 
-  // find_dentry calls `barrier` before and after it reads. Set it before other threads read.
+  // find_dentry calls `barrier` before and after it reads, and list_directory before. Set it before other
+  // threads read.
   void set_dentry_barrier(DentryBarrier barrier) { dentry_barrier_ = std::move(barrier); }
 
   void invalidate_directory(InodeNumber directory) { cache_->invalidate_directory(directory); }

@@ -25,9 +25,9 @@ void PendingTransactions::complete_for_locks(const std::vector<InodeNumber>& dir
 
 uint64_t PendingTransactions::complete_for_dentry(InodeNumber directory, std::string_view name) {
   return complete_matching([&](const Pending& pending) {
+    if (!pending.record.modified_directories.contains(directory)) return false;
     const std::string key = cephfs::format_dentry_key(name);
-    return pending.record.modified_directories.contains(directory) &&
-           std::ranges::any_of(pending.record.steps, [&](const WriteStep& step) {
+    return name.empty() || std::ranges::any_of(pending.record.steps, [&](const WriteStep& step) {
              return step.set_omap.contains(key) || std::ranges::count(step.remove_omap_keys, key) > 0;
            });
   });

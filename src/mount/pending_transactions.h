@@ -20,7 +20,8 @@ class PendingTransactions {
 
   // Completes those that held a lock of `directories`. Call it after taking these locks.
   void complete_for_locks(const std::vector<InodeNumber>& directories);
-  // Completes those that change the dentry. Returns the number of transactions that were ever added.
+  // Completes those that change the dentry, or any in `directory` if `name` is empty. Returns the number of
+  // transactions that were ever added.
   uint64_t complete_for_dentry(InodeNumber directory, std::string_view name);
 
  private:

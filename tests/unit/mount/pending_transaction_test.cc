@@ -63,6 +63,11 @@ TEST_F(PendingTransactionTest, ALookupCompletesARename) {
   EXPECT_EQ(resolve_path(*writer_, "/directory/renamed"), file_);
 }
 
+TEST_F(PendingTransactionTest, AListingCompletesACreation) {
+  interrupt_operation([&] { writer_->create_inode(directory_, "new", S_IFREG, {}); });
+  EXPECT_TRUE(list_names(*writer_, directory_).value().contains("new"));
+}
+
 TEST_F(PendingTransactionTest, AnAppendToAnOpenFileFollowsATruncation) {
   const std::unique_ptr<FileHandle> handle = writer_->open_file(file_, true);
   interrupt_operation([&] { writer_->set_attributes(file_, {.size = 2}); });
