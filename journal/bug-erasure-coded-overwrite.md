@@ -18,8 +18,7 @@ sequence only by copying it.
 
 **Cost.** Three unit tests required a sequence above the objects', and now require theirs. A fourth had relied on the step.
 
-**What remains, by reading.** The overwrite can still zero the last stripe if foreign data is hidden, if object 0 is a whiteout,
-or if the last object is older than a truncation in a hole behind it. And a sequence that only a later object's whiteout has is no
-longer exceeded: that needs a hole punched under a snapshot over every object that saw the truncation, and the loss of the inode.
+**What remains, by reading.** The overwrite can still zero the last stripe if foreign data is hidden, or an object is a whiteout.
+The first version also [lost writes to sparse files](bug-writes-after-rebuilt-size.md).
 
 **Tests.** `test_erasure_coded_overwrite.py`, and `ForeignDataBeyondTheGrownSizeIsHiddenByANewSequence`.

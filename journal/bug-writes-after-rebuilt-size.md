@@ -1,4 +1,4 @@
-# A truncated sparse file with a rebuilt size can lose later writes (open)
+# A truncated sparse file with a rebuilt size could lose later writes
 
 **Found by** a tester, a model, reading the fix in `bug-erasure-coded-overwrite.md`.
 
@@ -6,6 +6,12 @@
 of a later object can hide a higher one, so the OSD discards writes to it: that is a regression. And if the highest one is that of
 an emptied object, the last object with data is still behind, so an erasure-coded pool still zeroes its last stripe.
 
-**Not fixed, and not yet tried.**
+The author had thought of both, and judged them too remote. The tester produced both within minutes.
 
-**Test.** `test_writes_after_rebuilt_size.py`, expected to fail.
+**Fix.** Any whiteout raises the sequence when the size is set, since every object is read then. And a last object that has not seen the
+truncation shows that it was beyond that object, so `truncate_size` is the end of its object set, as it at least was before.
+
+**Cost.** The next write extends that object with zeros, as it would have without the damage. An object that the mount created
+has no sequence either, so it is extended too if its inode is lost later.
+
+**Tests.** `test_writes_after_rebuilt_size.py`. `TruncationKnownOnlyToTheObjectSetsTheSize` has the case that keeps the size.
