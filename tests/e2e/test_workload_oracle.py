@@ -182,6 +182,26 @@ def test_removed_hard_link_that_a_peer_has_renamed(renamed_link, surviving_versi
     assert checker.find_traceless_kind(Difference(UNEXPECTED_NAME, view, "/link")) == expected_kind
 
 
+@pytest.mark.parametrize(
+    "surviving_names, lost_name, dentry_source, is_damaged",
+    [
+        ({"1.01000000", "1.01800000"}, "1.00000000", "1.01000000", False),
+        ({"1.01000000", "1.01800000"}, "1.00000000", "1.00000000", True),
+        ({"1.00000000", "1.01000000"}, "1.01800000", "1.01000000", True),
+        (set(), "1.00000000", "journal 0", True),
+    ],
+    ids=["only the backtrace", "first object with a dentry", "empty leaf", "not fragmented"],
+)
+def test_lost_dirfrag_object_is_visible_damage(surviving_names, lost_name, dentry_source, is_damaged):
+    original, surviving = make_evidence(ROOT_INODE), make_evidence(ROOT_INODE)
+    location = (ROOT_INODE, "link")
+    original.dentries = {location: {Dentry(dentry_source, location, 2, HEAD_SNAP_ID, 0, LINKED_INODE)}}
+    original.dirfrags = {ROOT_INODE: {*surviving_names, lost_name}}
+    surviving.dirfrags, surviving.corrupt_directories = {ROOT_INODE: surviving_names}, set()
+    checker = LossChecker({}, {}, original, surviving, set(), START_TIME)
+    assert checker.is_visibly_damaged(ROOT_INODE) == is_damaged
+
+
 RESULTS = {
     ".": LaterResult([], False),
     "a": LaterResult(["size of '/file' (10000000001): 1, expected 0"], True),
