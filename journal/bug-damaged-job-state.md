@@ -12,7 +12,7 @@ corrupt control record is rebuilt from the log. A corrupt log is dropped whole, 
 undo images would read as complete and a rollback would restore only a part. The move log is in other objects, and is the next job's
 evidence as usual. The comparison is skipped, or its failure ignored, under `--restart`.
 
-**Limit.** Nothing can replace a corrupt `parameters` or `version` key.
+[bug-corrupt-job-parameters.md](bug-corrupt-job-parameters.md) covers the keys `parameters` and `version`.
 
 **Cost.** `--restart` reads the unfinished job's log once more.
 

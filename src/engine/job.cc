@@ -1,13 +1,10 @@
 #include "engine/job.h"
 
-#include "base/text.h"
 #include "engine/participant.h"
 
 namespace nsrebuild::engine {
 namespace {
 
-// The version of the engine's formats in docs/job-state.md. The release that wrote a job does not matter.
-constexpr std::string_view kEngineFormat = "engine format 1";
 constexpr uint64_t kReaderMemoryBytes = 32 << 20;
 
 class CatalogReader : public DatasetReader {
@@ -61,11 +58,8 @@ std::optional<Job> Job::open_existing(store::ObjectStore& store, const JobLocati
                                       Runtime& runtime) {
   OmapValues values = read_job_keys({store, runtime, location}, {kVersionKey, kParametersKey, kControlKey});
   if (values.empty()) return std::nullopt;
-  if (values[kVersionKey] != kEngineFormat) {
-    throw Error(fmt::format("the job has '{}', but this nsrebuild reads '{}'; install a newer release",
-                            escape_name(values[kVersionKey]), kEngineFormat),
-                ExitCode::kRefused);
-  }
+  refuse_newer_format(values[kVersionKey]);
+  if (values[kVersionKey] != kEngineFormat) throw_corrupt_job_key(kVersionKey);
   const auto control = decode_job_key<Control>(values, kControlKey);
   const auto parameters = decode_job_key<std::string>(values, kParametersKey);
   if (!control || !parameters) throw_corrupt_job_key(control ? kParametersKey : kControlKey);

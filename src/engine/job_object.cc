@@ -1,5 +1,7 @@
 #include "engine/job_object.h"
 
+#include <absl/strings/numbers.h>
+
 #include <utility>
 
 namespace nsrebuild::engine {
@@ -10,10 +12,23 @@ OmapValues read_job_keys(const JobContext& context, std::vector<std::string> key
   return {result.omap.begin(), result.omap.end()};
 }
 
+void refuse_newer_format(std::string_view version) {
+  const std::string_view prefix = kEngineFormat.substr(0, kEngineFormat.rfind(' ') + 1);
+  uint32_t number = 0;
+  if (version == kEngineFormat || !version.starts_with(prefix) ||
+      !absl::SimpleAtoi(std::string(version.substr(prefix.size())), &number) || number == 0) {
+    return;
+  }
+  throw Error(fmt::format("the job has '{}{}', but this nsrebuild reads '{}'; install a newer release",
+                          prefix, number, kEngineFormat),
+              ExitCode::kRefused);
+}
+
 void throw_corrupt_job_key(std::string_view key) {
-  throw Error(fmt::format("key '{}' of the object '{}' in the state pool is missing or corrupt{}", key,
-                          kJobObjectName,
-                          key == kParametersKey ? "" : "; `nsrebuild recover --restart` replaces the job"));
+  throw Error(
+      fmt::format("key '{}' of the object '{}' in the state pool is missing or corrupt; `nsrebuild "
+                  "recover --restart` replaces the job",
+                  key, kJobObjectName));
 }
 
 Control decode_control(const JobContext& context, const OmapValues& values) {

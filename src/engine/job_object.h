@@ -38,6 +38,9 @@ struct Outcome {
 
 using OmapValues = std::map<std::string, std::string>;
 
+// The version of the engine's formats in docs/job-state.md. The release that wrote a job does not matter.
+constexpr std::string_view kEngineFormat = "engine format 1";
+
 inline const std::string kJobObjectName = "job";
 inline const std::string kVersionKey = "version";
 inline const std::string kParametersKey = "parameters";
@@ -52,6 +55,9 @@ inline std::string get_value_key(std::string_view name) { return fmt::format("va
 
 // Reads `keys` of the job object atomically. Absent keys are omitted.
 OmapValues read_job_keys(const JobContext& context, std::vector<std::string> keys);
+
+// Throws Error(kRefused) if `version`, the value of kVersionKey, is well-formed and above kEngineFormat.
+void refuse_newer_format(std::string_view version);
 
 [[noreturn]] void throw_corrupt_job_key(std::string_view key);
 

@@ -36,13 +36,18 @@ bool is_log_readable(const JobContext& context) {
 }
 
 // Returns whether the job has changed. The log can be checked only under an intact control record.
-bool salvage_keys(JobContext context, bool checks_log, const std::function<void()>& before_change) {
-  OmapValues values = read_job_keys(context, {kVersionKey, kControlKey});
+bool salvage_keys(JobContext context, bool checks_log, const std::function<std::string()>& rebuild_parameters,
+                  const std::function<void()>& before_change) {
+  OmapValues values = read_job_keys(context, {kVersionKey, kParametersKey, kControlKey});
   if (values.empty()) return false;
+  refuse_newer_format(values[kVersionKey]);
   std::optional<Control> control = decode_record<Control>(values[kControlKey]);
   store::WriteRequest request{.object = context.get_object_id(kJobObjectName),
                               .require_exists = true,
                               .require_omap = {{kControlKey, values[kControlKey]}}};
+  if (values[kVersionKey] != kEngineFormat) request.set_omap[kVersionKey] = kEngineFormat;
+  if (!decode_record<std::string>(values[kParametersKey]))
+    request.set_omap[kParametersKey] = encode_record(rebuild_parameters());
   if (!control) {
     control = {.job_id = context.runtime.generate_random(), .log_length = list_keys(context, "log.").size()};
     request.remove_omap_keys = list_keys(context, "outcome.");
@@ -56,7 +61,7 @@ bool salvage_keys(JobContext context, bool checks_log, const std::function<void(
       request.remove_omap_keys.push_back(kRevokedRunsKey);
       request.set_omap[get_value_key(kLostLogValue)] = encode_record(std::string("1"));
     }
-    if (request.remove_omap_keys.empty()) return false;
+    if (request.remove_omap_keys.empty() && request.set_omap.empty()) return false;
     ++control->epoch;
     if (control->state == RequestState::kRunning) control->state = RequestState::kPaused;
   }
@@ -71,8 +76,9 @@ bool salvage_keys(JobContext context, bool checks_log, const std::function<void(
 }  // namespace
 
 void salvage_job(store::ObjectStore& store, const JobLocation& location, Runtime& runtime, bool checks_log,
+                 const std::function<std::string()>& rebuild_parameters,
                  const std::function<void()>& before_change) {
-  while (salvage_keys({store, runtime, location}, checks_log, before_change)) continue;
+  while (salvage_keys({store, runtime, location}, checks_log, rebuild_parameters, before_change)) continue;
 }
 
 }  // namespace nsrebuild::engine

@@ -23,6 +23,10 @@ struct StoredSummary : planner::PlanSummary {
 
 JobParameters decode_parameters(std::string_view bytes) { return deserialize<StoredParameters>(bytes); }
 
+std::string encode_parameters(const JobParameters& parameters) {
+  return serialize(StoredParameters{parameters});
+}
+
 planner::PlanSummary decode_plan_summary(std::string_view bytes) {
   const auto stored = deserialize<StoredSummary>(bytes);
   planner::PlanSummary summary = stored;

@@ -8,6 +8,7 @@
 namespace nsrebuild::job::format_1 {
 
 JobParameters decode_parameters(std::string_view bytes);
+std::string encode_parameters(const JobParameters& parameters);
 planner::PlanSummary decode_plan_summary(std::string_view bytes);
 
 }  // namespace nsrebuild::job::format_1

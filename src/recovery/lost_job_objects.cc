@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "engine/job_object.h"
+#include "job/format_1.h"
+#include "job/format_2.h"
 #include "job/interlock_keys.h"
 #include "job/state_pointer.h"
 #include "recovery/job_scope.h"
@@ -42,6 +44,13 @@ bool is_repair_unfinished(const job::Backend& backend, const job::JobCounter& co
          job::count_interlocked_ranks(backend.store, settings) > 0;
 }
 
+// Whether an MDS has run since the job is unknown. Failure id 0 says that one has, unless the job still holds
+// the interlock.
+job::JobParameters make_substitute_parameters(const store::FilesystemInfo& filesystem,
+                                              const merge::Settings& settings) {
+  return {filesystem.name, filesystem.id, 0, settings, {}, job::kJobFormatVersion, filesystem.epoch};
+}
+
 // A deletion marks the job object, removes the control object, and then removes the job object.
 void restore_job(const job::Backend& backend, const job::JobCounter& counter,
                  const store::FilesystemInfo& filesystem, uint64_t number, bool is_replaced) {
@@ -78,10 +87,8 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
   control_object.update_control([](job::Control& control) {
     if (!job::is_final_phase(control.phase)) control.interrupt_repair(Phase::kAbandoned);
   });
-  // Whether an MDS has run since a replaced job is unknown. Failure id 0 says that one has.
-  const job::JobParameters parameters{
-      filesystem.name,        filesystem.id,   is_replaced ? 0 : filesystem.last_failure_id, settings, {},
-      job::kJobFormatVersion, filesystem.epoch};
+  job::JobParameters parameters = make_substitute_parameters(filesystem, settings);
+  if (!is_replaced) parameters.last_failure_id = filesystem.last_failure_id;
   engine::Job::create_or_join(store, location, serialize(parameters), backend.runtime);
 }
 
@@ -96,6 +103,23 @@ void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter
     if (control_object.read_control().phase == Phase::kFinished) break;
     restore_job(backend, counter, filesystem, number, number < newest_number);
   }
+}
+
+std::string rebuild_job_parameters(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                                   const engine::JobLocation& location) {
+  job::JobParameters parameters =
+      make_substitute_parameters(filesystem, query_job_scope(backend, filesystem));
+  // Each release has written its plan and its parameters with the same format version.
+  const std::string key = engine::get_value_key(job::kPlanValue);
+  engine::OmapValues values =
+      engine::read_job_keys({backend.open_state_store(location.pool), backend.runtime, location}, {key});
+  if (const auto summary = engine::decode_record<std::string>(values[key])) {
+    std::string_view bytes = *summary;
+    parameters.format_version = static_cast<uint32_t>(consume_varint(bytes));
+  }
+  if (parameters.format_version == 1) return job::format_1::encode_parameters(parameters);
+  if (parameters.format_version == 2) return job::format_2::encode_parameters(parameters);
+  return serialize(parameters);
 }
 
 void require_control_object(const job::RecoveryJob& job) {

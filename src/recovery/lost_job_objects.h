@@ -10,6 +10,10 @@ namespace nsrebuild::recovery {
 void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter& counter,
                               const store::FilesystemInfo& filesystem);
 
+// Returns encoded JobParameters, without options, with which the job at `location` can be retired.
+std::string rebuild_job_parameters(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                                   const engine::JobLocation& location);
+
 // Throws Error(kRefused) if `job` only seems to have no writes, because it has lost its control object.
 void require_control_object(const job::RecoveryJob& job);
 

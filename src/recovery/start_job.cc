@@ -58,7 +58,8 @@ void salvage_damaged_jobs(const job::Backend& backend, const job::JobCounter& co
     const job::ControlObject control_object(counter.get_store(), location);
     const Phase phase = control_object.read_control().phase;
     const bool checks_log = !job::is_final_phase(phase) || phase == Phase::kAbandoned;
-    engine::salvage_job(counter.get_store(), location, backend.runtime, checks_log, [&] {
+    const auto rebuild_parameters = [&] { return rebuild_job_parameters(backend, filesystem, location); };
+    engine::salvage_job(counter.get_store(), location, backend.runtime, checks_log, rebuild_parameters, [&] {
       require_stopped(filesystem);
       control_object.update_control([](job::Control& control) {
         if (!job::is_final_phase(control.phase))

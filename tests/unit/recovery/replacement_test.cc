@@ -267,7 +267,6 @@ TEST_F(ReplacementTest, HalfPublishedJobIsReplacedWithoutLossWhicheverKeyIsCorru
   EXPECT_TRUE(keys.contains("control") && keys.contains("value.plan") &&
               keys.contains("log.0000000000000000"));
   for (auto [key, value] : keys) {
-    if (key == "version" || key == "parameters") continue;
     SCOPED_TRACE(key);
     restore_state(interrupted);
     value.back() ^= 1;
