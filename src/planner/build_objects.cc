@@ -1,9 +1,43 @@
+#include <malloc.h>
+
+#include <condition_variable>
+#include <mutex>
+
 #include "planner/emitter.h"
 #include "planner/object_builder.h"
 #include "planner/plan_check.h"
 #include "planner/stages.h"
 
 namespace nsrebuild::planner {
+namespace {
+
+// An object is built whole, and a full dirfrag needs more memory than a thread's budget. So only a few
+// threads of a process may hold a large object at a time.
+class LargeObjectPermit {
+ public:
+  static constexpr size_t kMinEditCount = 1024;
+
+  LargeObjectPermit() {
+    std::unique_lock lock(mutex_);
+    released_.wait(lock, [] { return available_count_ > 0; });
+    --available_count_;
+  }
+  LargeObjectPermit(const LargeObjectPermit&) = delete;
+  LargeObjectPermit& operator=(const LargeObjectPermit&) = delete;
+  ~LargeObjectPermit() {
+    malloc_trim(0);  // Otherwise the arena of each thread keeps the freed pages.
+    const std::lock_guard lock(mutex_);
+    ++available_count_;
+    released_.notify_one();
+  }
+
+ private:
+  static inline std::mutex mutex_;
+  static inline std::condition_variable released_;
+  static inline int available_count_ = 4;
+};
+
+}  // namespace
 
 void build_objects(engine::TaskContext& context) {
   constexpr size_t kBytesPerEdit = 4096;
@@ -15,6 +49,7 @@ void build_objects(engine::TaskContext& context) {
   const cephfs::SnapId last_snap_id = history.has_snapshots ? history.last_snap_id : 0;
   const auto cursor = context.open_cursor(kObjectEditsDataset, context.get_range());
   while (cursor->is_valid()) {
+    std::optional<LargeObjectPermit> permit;
     std::vector<ObjectWork> batch;
     uint64_t last_key = cursor->get_key();
     for (size_t edit_count = 0;
@@ -23,6 +58,7 @@ void build_objects(engine::TaskContext& context) {
       auto record = deserialize<ObjectEdit>(cursor->get_payload());
       if (batch.empty() || !(batch.back().target == record.target)) batch.push_back({record.target});
       batch.back().edits.push_back(std::move(record.edit));
+      if (!permit && batch.back().edits.size() > LargeObjectPermit::kMinEditCount) permit.emplace();
       last_key = cursor->get_key();
     }
 

@@ -215,10 +215,12 @@ struct StageParameters {
   bool may_have_lost_renames = true;           // See merge::NameContest.
   std::vector<InodeNumber> renumbering_masks;  // By merge::DisplacedInode::index.
   uint64_t uncounted_entry_count = 0;          // The sum of merge::MissingEntries::uncounted_entry_count.
+  merge::PoolGaps pool_gaps;
   NSREBUILD_FIELDS(settings, settles_statistics, has_custom_layouts, snapshot_history, new_directory_inodes,
                    system_findings, pool_occupancies, damaged_pgs, may_have_lost_renames, renumbering_masks,
-                   uncounted_entry_count)
+                   uncounted_entry_count, pool_gaps)
 
+  bool has_damaged_pgs() const { return !damaged_pgs.empty() || !pool_gaps.empty(); }
   bool infers_attributes() const { return settings.infer_owners || has_custom_layouts; }
 };
 

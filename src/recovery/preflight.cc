@@ -17,6 +17,7 @@ constexpr double kPositionCount = 0x1p32;
 constexpr uint64_t kSampleObjectCount = 1000;
 constexpr int kMaxSampledPgCount = 8;
 constexpr uint64_t kStateBytesPerInode = 300;
+constexpr uint64_t kStateBytesPerLaterObject = 36;
 
 // What one OSD reads per second.
 struct OsdSpeed {
@@ -148,8 +149,10 @@ Preflight run_preflight(const job::Backend& backend, const store::FilesystemInfo
     preflight.available_bytes = query_available_bytes(backend.cluster, filesystem, state_pool_name);
   });
   run_concurrently(backend.runtime, checks);
-  for (const PoolSurvey& survey : preflight.pools)
-    preflight.state_bytes += kStateBytesPerInode * survey.inode_count;
+  for (const PoolSurvey& survey : preflight.pools) {
+    preflight.state_bytes += kStateBytesPerInode * survey.inode_count +
+                             kStateBytesPerLaterObject * (survey.object_count - survey.inode_count);
+  }
   return preflight;
 }
 

@@ -28,12 +28,14 @@ std::vector<store::ObjectId> list_call_targets(store::ObjectReader& reader, stor
   return targets.empty() ? list_first_page(reader, pool, range) : targets;
 }
 
+uint64_t count_read_objects(const Batch& batch) { return batch.listed_count - batch.deferred_objects.size(); }
+
 // Returns nothing if the OSD cannot provide the batch, or replies with another. Drops absent `targets`.
 std::optional<Batch> fetch_batch(store::ObjectReader& reader, const BatchRequest& request,
-                                 uint64_t previous_object_count, std::vector<store::ObjectId>& targets) {
-  // The size of a batch is unknown beforehand, so each call pays the rate limit for the previous one.
-  store::ClassCall call{kClassName, kScanMethodName, std::string(get_evidence_fingerprint()),
-                        previous_object_count};
+                                 std::vector<store::ObjectId>& targets) {
+  store::ClassCall call{
+      kClassName, kScanMethodName, std::string(get_evidence_fingerprint()),
+      [](std::string_view output) { return count_read_objects(deserialize<Batch>(output)); }};
   append_serialized(call.input, request);
   const store::HashRange range = request.range;
   for (; !targets.empty(); targets.pop_back()) {
@@ -66,12 +68,10 @@ void walk_pool_task(engine::TaskContext& context, PoolWalker& walker, ScanPath p
   store::ObjectReader& reader = context.get_store();
   std::vector<store::ObjectId> targets;
   if (path == ScanPath::kOsd) targets = list_call_targets(reader, task.pool, range);
-  uint64_t object_count = 0;
   while (std::optional<Batch> batch =
-             fetch_batch(reader, {task.pool, task.is_metadata_pool, format, range}, object_count, targets)) {
+             fetch_batch(reader, {task.pool, task.is_metadata_pool, format, range}, targets)) {
     consume(*batch);
-    object_count = batch->listed_count - batch->deferred_objects.size();
-    context.add_counter(kOsdReadCounter, object_count);
+    context.add_counter(kOsdReadCounter, count_read_objects(*batch));
     walker.visit_objects(batch->deferred_objects);
     if (!walker.checkpoint_position(batch->next_position, batch->listed_count)) return;
     if (batch->next_position > range.last) return;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "engine/range_set.h"
+#include "scan/manifest.h"
 #include "store/placement.h"
 
 namespace nsrebuild::scan {
@@ -15,6 +17,19 @@ std::string format_pg_count_maximum(store::PoolId pool) { return fmt::format("po
 std::string format_empty_range_counter(store::PoolId pool, uint64_t position) {
   return fmt::format("empty_range/{}/{:08x}", pool, position);
 }
+
+constexpr uint64_t kPositionCount = uint64_t{1} << 32;
+// Gaps consist of whole slices. A lost PG shows as one after pg_num has fallen by up to this factor.
+constexpr uint64_t kSlicesPerPg = 32;
+
+uint64_t compute_slice_length(uint64_t pg_count) {
+  return std::max<uint64_t>(kPositionCount / std::bit_ceil(pg_count) / kSlicesPerPg, 1);
+}
+
+std::string format_file_object_counter(store::PoolId pool) { return fmt::format("file_objects/{}", pool); }
+
+// With a position in hexadecimal after it: the length of the range without file objects that starts there.
+std::string format_gap_counter_prefix(store::PoolId pool) { return fmt::format("gap/{}/", pool); }
 
 }  // namespace
 
@@ -46,6 +61,60 @@ merge::PoolOccupancies summarize_occupancy(const std::vector<store::PoolId>& dat
     }
   }
   return occupancies;
+}
+
+void count_file_objects(engine::TaskContext& context, const ObjectCounts& counts) {
+  uint64_t count = 0;
+  for (const Category category : {Category::kDataWithBacktrace, Category::kDataWithCorruptBacktrace,
+                                  Category::kDataWithoutBacktrace, Category::kDataBeyondFirstObject}) {
+    count += counts.by_category[static_cast<size_t>(category)];
+  }
+  if (count == 0) return;
+  context.add_counter(format_file_object_counter(deserialize<PoolTask>(context.get_task_parameters()).pool),
+                      count);
+}
+
+void count_gaps(engine::TaskContext& context, const PoolTask& task, engine::KeyRange range,
+                std::string_view manifest) {
+  const uint64_t slice_mask = compute_slice_length(task.pg_count) - 1;
+  // Nearly every batch of a large PG lies within one slice, and needs no hashing.
+  if (!manifest.empty() && (range.first | slice_mask) >= range.last) return;
+  engine::RangeSet gaps;
+  gaps.add_range(range);
+  for (const ManifestEntry& entry : decode_manifest(task.pool, manifest)) {
+    const uint64_t position = store::compute_position(entry.object.rados_namespace, entry.object.name);
+    gaps.remove_range({position & ~slice_mask, position | slice_mask});
+  }
+  for (const engine::KeyRange gap : gaps.get_ranges())
+    context.add_counter(fmt::format("{}{:08x}", format_gap_counter_prefix(task.pool), gap.first),
+                        gap.last + 1 - gap.first);
+}
+
+merge::PoolGaps find_pool_gaps(const std::vector<store::PoolId>& data_pools,
+                               const engine::StageResult& result) {
+  merge::PoolGaps gaps;
+  for (const store::PoolId pool : data_pools) {
+    const auto object_count = result.counters.find(format_file_object_counter(pool));
+    if (object_count == result.counters.end()) continue;
+    engine::RangeSet ranges;
+    const std::string prefix = format_gap_counter_prefix(pool);
+    for (auto counter = result.counters.lower_bound(prefix);
+         counter != result.counters.end() && counter->first.starts_with(prefix); ++counter) {
+      const uint64_t first = std::stoull(counter->first.substr(prefix.size()), nullptr, 16);
+      ranges.add_range({first, first + counter->second - 1});
+    }
+    const uint64_t slice_length = compute_slice_length(result.maxima.at(format_pg_count_maximum(pool)));
+    for (const engine::KeyRange range : ranges.get_ranges()) {
+      // At any pg_num, the length of a PG is a power of two, and divides its first position.
+      for (uint64_t first = range.first, length = 0; first <= range.last; first += length) {
+        length = uint64_t{1} << std::countr_zero(first | std::bit_floor(range.last + 1 - first));
+        if (length >= slice_length &&
+            merge::expects_no_empty_pg(object_count->second, kPositionCount / length))
+          gaps[pool][first] = first + length - 1;
+      }
+    }
+  }
+  return gaps;
 }
 
 }  // namespace nsrebuild::scan

@@ -1,8 +1,10 @@
-// Counts the objects of each data pool and finds its empty PGs, through the counters of the scan stage.
+// Counts the objects of each data pool and finds its empty PGs and gaps, through the counters of the scan
+// stage.
 #pragma once
 
 #include "engine/stage.h"
 #include "merge/absent_objects.h"
+#include "scan/object_counts.h"
 #include "scan/pool_walker.h"
 
 namespace nsrebuild::scan {
@@ -14,5 +16,13 @@ void count_occupancy(engine::TaskContext& context, const PoolTask& task, engine:
 // `result` is that of the scan stage. The PGs are those that the stage began with.
 merge::PoolOccupancies summarize_occupancy(const std::vector<store::PoolId>& data_pools,
                                            const engine::StageResult& result);
+
+// Together they record what find_pool_gaps needs. `manifest` has the objects at the positions in `range`.
+void count_file_objects(engine::TaskContext& context, const ObjectCounts& counts);
+void count_gaps(engine::TaskContext& context, const PoolTask& task, engine::KeyRange range,
+                std::string_view manifest);
+
+merge::PoolGaps find_pool_gaps(const std::vector<store::PoolId>& data_pools,
+                               const engine::StageResult& result);
 
 }  // namespace nsrebuild::scan

@@ -1,5 +1,9 @@
 #include "scan/pool_state.h"
 
+#include <fmt/format.h>
+
+#include <cerrno>
+
 #include "store/placement.h"
 
 namespace nsrebuild::scan {
@@ -11,9 +15,19 @@ const PgState& PoolState::get_pg_at(uint32_t position) const {
 PoolState query_pool_state(store::Cluster& cluster, store::PoolId pool) {
   PoolState state{.osd_map_epoch = cluster.wait_for_latest_osd_map()};
   for (const uint64_t version : cluster.query_pg_versions(pool)) state.pgs.push_back({version});
+  const store::MissingObjects missing = cluster.query_missing_objects(pool);
+  // `mark_unfound_lost` changes neither a PG's version nor the OSD map.
+  if (!missing.unfound_pgs.empty()) {
+    throw store::StoreError(
+        fmt::format(
+            "PG {0} has unfound objects; start the OSDs that have them, or see `ceph pg {0} list_unfound`",
+            store::format_pg_id(pool, *missing.unfound_pgs.begin())),
+        ETIMEDOUT);
+  }
   for (const store::PgPlacement& placement : cluster.list_pg_placements(pool)) {
-    PgState& pg = state.pgs[store::compute_pg_index(placement.range.first, state.pgs.size())];
-    pg = {pg.version, placement.primary_osd, placement.primary_start_epoch};
+    const uint32_t index = store::compute_pg_index(placement.range.first, state.pgs.size());
+    if (missing.recovering_pgs.contains(index)) continue;
+    state.pgs[index] = {state.pgs[index].version, placement.primary_osd, placement.primary_start_epoch};
   }
   return state;
 }

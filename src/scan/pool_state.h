@@ -11,8 +11,8 @@
 namespace nsrebuild::scan {
 
 struct PgState {
-  uint64_t version = 0;  // See Cluster::query_pg_versions.
-  int32_t primary_osd = -1;
+  uint64_t version = 0;      // See Cluster::query_pg_versions.
+  int32_t primary_osd = -1;  // -1 if it is unknown, or lacks objects that may yet become unfound.
   uint32_t primary_start_epoch = 0;
   NSREBUILD_FIELDS(version, primary_osd, primary_start_epoch)
   bool operator==(const PgState&) const = default;
@@ -36,6 +36,7 @@ struct PoolBaseline {
   NSREBUILD_FIELDS(states, manifest_dataset)
 };
 
+// Throws StoreError with ETIMEDOUT while a PG does not answer, or has unfound objects.
 PoolState query_pool_state(store::Cluster& cluster, store::PoolId pool);
 
 // Returns the ids of the PGs of `current` in which any application, or RADOS itself, may have changed an

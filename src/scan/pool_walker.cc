@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <set>
 
 #include "merge/evidence.h"
 #include "scan/encoding_refusal.h"
@@ -14,9 +16,16 @@ namespace {
 constexpr uint64_t kPositionCount = uint64_t{1} << 32;
 // A dirfrag holds up to 10,000 entries, so the metadata pool is read and checkpointed in smaller batches.
 constexpr size_t kMetadataBatchSize = 128;
-constexpr uint64_t kEstimatedDentryBytes = 1024;
-constexpr uint64_t kMinOmapPageSize = 16;
+constexpr uint64_t kMinDentryBytes = 1024;
+constexpr uint64_t kMaxDentryBytes = 64 << 10;  // The default mds_max_xattr_pairs_size.
 constexpr uint64_t kMaxOmapPageSize = 1024;
+// An OSD limits a page only by its entry count, so a dirfrag's earlier entries must predict the next page's
+// bytes.
+constexpr uint64_t kMaxPageGrowthFactor = 32;
+
+uint64_t compute_page_size(uint64_t byte_limit, uint64_t entry_bytes) {
+  return std::clamp<uint64_t>(byte_limit / std::max(entry_bytes, kMinDentryBytes), 1, kMaxOmapPageSize);
+}
 
 void append_pool_tasks(store::Cluster& cluster, PoolTask pool, std::vector<engine::TaskSpec>& tasks) {
   uint64_t next_position = 0;
@@ -74,7 +83,7 @@ PoolWalker::PoolWalker(engine::TaskContext& context, ObjectVisitor& visitor,
       visitor_(visitor),
       flush_(std::move(flush)),
       clone_reader_(clone_reader),
-      omap_entry_limit_(context.get_memory_budget() / 2 / kEstimatedDentryBytes) {}
+      omap_byte_limit_(context.get_memory_budget() / 2) {}
 
 bool PoolWalker::walk_range(store::HashRange range) {
   uint64_t position = range.first;
@@ -114,8 +123,7 @@ bool PoolWalker::checkpoint_position(uint64_t next_position, uint64_t listed_cou
 
 void PoolWalker::visit_objects(std::span<store::ObjectId> objects) {
   if (objects.empty()) return;
-  const uint64_t page_size =
-      std::clamp(omap_entry_limit_ / objects.size(), kMinOmapPageSize, kMaxOmapPageSize);
+  const uint64_t page_size = compute_page_size(omap_byte_limit_ / objects.size(), kMaxDentryBytes);
   requests_.clear();
   requested_objects_.clear();
   for (store::ObjectId& id : objects) {
@@ -140,11 +148,35 @@ void PoolWalker::visit_objects(std::span<store::ObjectId> objects) {
     requested_objects_.push_back(object);
   }
   const std::vector<store::ReadResult> results = reader_.read_batch(requests_);
+  require_current_listing(results);
   for (size_t index = 0; index < results.size(); ++index) {
     visit_result(requested_objects_[index], requests_[index], results[index]);
   }
   if (clone_reader_ != nullptr && !task_.is_metadata_pool) clone_reader_->read_clones(requests_, results);
   drain_open_dirfrags();
+}
+
+// A whiteout stays listed. An unfound object that was deleted while its read waited does not, and the objects
+// that are only listed may have been deleted with it.
+void PoolWalker::require_current_listing(std::span<const store::ReadResult> results) {
+  std::set<store::ObjectId> absent_objects;
+  store::HashRange range{UINT32_MAX, 0};
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (results[index].exists) continue;
+    const store::ObjectId& object = requests_[index].object;
+    const uint32_t position = store::compute_position(object.rados_namespace, object.name);
+    range = {std::min(range.first, position), std::max(range.last, position)};
+    absent_objects.insert(object);
+  }
+  if (absent_objects.empty() || task_.is_metadata_pool) return;
+  reader_.list_objects(task_.pool, range, [&](const store::ListPage& page) {
+    for (const store::ObjectId& object : page.objects) absent_objects.erase(object);
+    return true;
+  });
+  if (absent_objects.empty()) return;
+  throw store::StoreError(fmt::format("object {} in pool {} was removed after it was listed",
+                                      absent_objects.begin()->name, task_.pool),
+                          EAGAIN);
 }
 
 void PoolWalker::visit_result(const ClassifiedObject& object, const store::ReadRequest& request,
@@ -173,6 +205,9 @@ void PoolWalker::visit_omap_page(OpenDirfrag dirfrag, const store::ReadResult& r
     refuse_encoding(dirfrag.object, error);
   }
   if (!result.has_more_omap || result.omap.empty()) return dirfrag.visitor->finish_dirfrag();
+  dirfrag.entry_count += result.omap.size();
+  for (const auto& [key, value] : result.omap)
+    dirfrag.max_entry_bytes = std::max(dirfrag.max_entry_bytes, key.size() + value.size());
   dirfrag.last_key = result.omap.back().first;
   open_dirfrags_.push_back(std::move(dirfrag));
 }
@@ -180,10 +215,11 @@ void PoolWalker::visit_omap_page(OpenDirfrag dirfrag, const store::ReadResult& r
 void PoolWalker::drain_open_dirfrags() {
   while (!open_dirfrags_.empty()) {
     std::vector<OpenDirfrag> dirfrags = std::exchange(open_dirfrags_, {});
-    const uint64_t page_size =
-        std::clamp(omap_entry_limit_ / dirfrags.size(), kMinOmapPageSize, kMaxOmapPageSize);
     requests_.clear();
     for (const OpenDirfrag& dirfrag : dirfrags) {
+      const uint64_t page_size =
+          std::min(compute_page_size(omap_byte_limit_ / dirfrags.size(), dirfrag.max_entry_bytes),
+                   dirfrag.entry_count * kMaxPageGrowthFactor);
       requests_.push_back({.object = dirfrag.object, .omap_range = {{dirfrag.last_key, page_size}}});
     }
     const std::vector<store::ReadResult> results = reader_.read_batch(requests_);

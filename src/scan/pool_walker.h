@@ -48,9 +48,12 @@ class PoolWalker {
     store::ObjectId object;
     std::unique_ptr<DirfragVisitor> visitor;
     std::string last_key;
+    uint64_t entry_count = 0;  // Of the pages so far.
+    uint64_t max_entry_bytes = 0;
   };
 
   bool visit_page(store::ListPage& page, uint64_t first_position);
+  void require_current_listing(std::span<const store::ReadResult> results);
   void visit_result(const ClassifiedObject& object, const store::ReadRequest& request,
                     const store::ReadResult& result);
   void visit_omap_page(OpenDirfrag dirfrag, const store::ReadResult& result);
@@ -62,7 +65,7 @@ class PoolWalker {
   ObjectVisitor& visitor_;
   std::function<void(uint64_t)> flush_;
   CloneReader* clone_reader_;  // If set, it gets the first objects of a data pool.
-  uint64_t omap_entry_limit_;  // Over all reads of one batch.
+  uint64_t omap_byte_limit_;   // Over all reads of one batch.
   uint32_t last_position_ = 0;
   std::vector<store::ReadRequest> requests_;
   std::vector<ClassifiedObject> requested_objects_;

@@ -33,6 +33,7 @@ void write_totals(engine::TaskContext& context, const EvidenceExtractor::Totals&
     const uint64_t count = totals.counts.by_category[index];
     if (count > 0) context.add_counter(kCategoryNames[index], count);
   }
+  count_file_objects(context, totals.counts);
   context.add_counter(kDentriesCounter, totals.counts.dentry_count);
   for (const int64_t id : totals.writer_ids) context.get_output(kWritersDataset).append_payload(id, "");
   for (const std::string& name : totals.system_object_names) {
@@ -68,9 +69,10 @@ void run_pool_task(engine::TaskContext& context) {
       [&](uint64_t listed_count) {
         context.add_counter(kListedObjectsCounter, listed_count);
         const uint64_t last_position = walker.get_last_position();
-        count_occupancy(context, task, {std::exchange(next_position, last_position + 1), last_position},
-                        listed_count);
+        const engine::KeyRange range{std::exchange(next_position, last_position + 1), last_position};
+        count_occupancy(context, task, range, listed_count);
         const EvidenceExtractor::Totals totals = extractor.take_totals();
+        if (!task.is_metadata_pool) count_gaps(context, task, range, totals.manifest);
         write_totals(context, totals);
         if (totals.manifest.empty()) return;
         context.get_output(kManifestDataset)
@@ -143,13 +145,14 @@ ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const 
                     .phase = kPhase,
                     .inputs = {kAncestorChainsDataset},
                     .has_bulk_input = true});
-  engine::StageResult system = runner.run_stage(
-      {.name = kSystemStageName,
-       .function = kSystemStageName,
-       .phase = kPhase,
-       .parameters = serialize(settings),
-       .side_inputs = {kSystemObjectsDataset},
-       .tasks = make_system_tasks(settings, summarize_occupancy(settings.data_pools, pools))});
+  engine::StageResult system =
+      runner.run_stage({.name = kSystemStageName,
+                        .function = kSystemStageName,
+                        .phase = kPhase,
+                        .parameters = serialize(settings),
+                        .side_inputs = {kSystemObjectsDataset},
+                        .tasks = make_system_tasks(settings, summarize_occupancy(settings.data_pools, pools),
+                                                   find_pool_gaps(settings.data_pools, pools))});
   totals.journal_entry_count = system.counters[kJournalEntriesCounter];
   return totals;
 }

@@ -23,7 +23,9 @@ struct SystemTask {
   SystemTaskKind kind = SystemTaskKind::kTables;
   cephfs::Rank rank = 0;
   merge::PoolOccupancies occupancies;  // kTables passes these on to the planner.
-  NSREBUILD_FIELDS(kind, rank, occupancies)
+  merge::PoolGaps gaps;                // These too.
+  static constexpr size_t kRequiredFieldCount = 3;
+  NSREBUILD_FIELDS(kind, rank, occupancies, gaps)
 };
 
 // The stream offsets of prepared peer updates whose outcome is not known yet, by leader and request.
@@ -220,7 +222,8 @@ class SystemScanner {
 }  // namespace
 
 std::vector<engine::TaskSpec> make_system_tasks(const merge::Settings& settings,
-                                                const merge::PoolOccupancies& occupancies) {
+                                                const merge::PoolOccupancies& occupancies,
+                                                const merge::PoolGaps& gaps) {
   std::vector<engine::TaskSpec> tasks;
   const auto add_task = [&](const SystemTask& task, std::string description) {
     tasks.push_back({serialize(task), {0, 0}, "", std::move(description)});
@@ -229,7 +232,7 @@ std::vector<engine::TaskSpec> make_system_tasks(const merge::Settings& settings,
     add_task({SystemTaskKind::kJournal, rank}, fmt::format("journal of rank {}", rank));
     add_task({SystemTaskKind::kPurgeQueue, rank}, fmt::format("purge queue of rank {}", rank));
   }
-  add_task({SystemTaskKind::kTables, 0, occupancies}, "inode tables and snap table");
+  add_task({SystemTaskKind::kTables, 0, occupancies, gaps}, "inode tables and snap table");
   return tasks;
 }
 
@@ -243,6 +246,7 @@ void run_system_task(engine::TaskContext& context) {
       return scanner.scan_purge_queue(task.rank);
     case SystemTaskKind::kTables:
       context.get_output(merge::kPoolOccupanciesDataset).append_record(0, task.occupancies);
+      if (!task.gaps.empty()) context.get_output(merge::kPoolGapsDataset).append_record(0, task.gaps);
       return scanner.scan_tables();
   }
 }

@@ -11,7 +11,8 @@ constexpr char kJournalEntriesCounter[] = "journal_entries";
 
 // Returns one task for each journal and each purge queue, and one for the tables.
 std::vector<engine::TaskSpec> make_system_tasks(const merge::Settings& settings,
-                                                const merge::PoolOccupancies& occupancies);
+                                                const merge::PoolOccupancies& occupancies,
+                                                const merge::PoolGaps& gaps);
 
 // The stage's parameters are the serialized merge::Settings. It reads kSystemObjectsDataset.
 void run_system_task(engine::TaskContext& context);

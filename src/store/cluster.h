@@ -103,6 +103,12 @@ struct PgPlacement {
   uint32_t primary_start_epoch = 0;  // The OSD map epoch in which the primary last came up.
 };
 
+// The indexes of a pool's PGs whose primary lacks objects. A listing includes those objects.
+struct MissingObjects {
+  std::set<uint32_t> recovering_pgs;
+  std::set<uint32_t> unfound_pgs;  // No OSD that is up has one of the objects.
+};
+
 struct ClientInstance {
   uint64_t global_id = 0;
   std::string address;  // "ip:port/nonce"
@@ -171,6 +177,7 @@ class Cluster {
   virtual std::vector<uint64_t> query_pg_versions(PoolId pool) = 0;
   // The ids of the PGs in which a scrub has found errors, as far as their primaries or the monitors know.
   virtual std::set<std::string> list_inconsistent_pgs(PoolId /*pool*/) { return {}; }
+  virtual MissingObjects query_missing_objects(PoolId /*pool*/) { return {}; }
   virtual uint32_t count_up_osds() = 0;
   // The summary of each failing check of `ceph health`, by its code. Those about PGs need ceph-mgr.
   virtual std::map<std::string, std::string> query_health_checks() = 0;

@@ -68,7 +68,8 @@ struct ClassCall {
   std::string class_name;
   std::string method;
   std::string input;
-  uint64_t extra_operation_count = 0;  // Added to the one operation that the call is for the rate limit.
+  // Returns how many more operations a call with `output` counts as for the rate limit.
+  uint64_t (*count_extra_operations)(std::string_view output) = nullptr;
 };
 
 // A frozen copy of an object, which the OSD makes on the first write after a snapshot.

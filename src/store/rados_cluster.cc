@@ -11,6 +11,7 @@
 
 #include "store/ceph_json.h"
 #include "store/inconsistent_pgs.h"
+#include "store/missing_objects.h"
 #include "store/monitor_sessions.h"
 #include "store/pg_mapping.h"
 #include "store/pg_versions.h"
@@ -237,13 +238,16 @@ class RadosCluster : public Cluster {
     // The application tag is set last, so a pool without one is completed after an interrupted call.
     if (is_own && pool.at("application_metadata").empty()) {
       const bool may_change_size = pool.value("flags_names", "").find("nosizechange") == std::string::npos;
-      if (may_change_size && info.min_size != model.min_size && info.size == model.size) {
-        info.min_size = model.min_size;
-        run_command({{"prefix", "osd pool set"},
-                     {"pool", name},
-                     {"var", "min_size"},
-                     {"val", std::to_string(info.min_size)}});
-      }
+      const auto set_variable = [&](const char* variable, int32_t value) {
+        run_command(
+            {{"prefix", "osd pool set"}, {"pool", name}, {"var", variable}, {"val", std::to_string(value)}});
+        info = get_pool(info.id);
+      };
+      // In degraded stretch mode, the monitors halve the size of a new pool.
+      if (may_change_size && info.size < model.size && pool.value("peering_crush_bucket_count", 0) > 0)
+        set_variable("size", model.size);
+      if (may_change_size && info.min_size != model.min_size && info.size == model.size)
+        set_variable("min_size", model.min_size);
       run_command({{"prefix", "osd pool application enable"}, {"pool", name}, {"app", kPoolApplication}});
     }
     return info;
@@ -270,6 +274,10 @@ class RadosCluster : public Cluster {
 
   std::set<std::string> list_inconsistent_pgs(PoolId pool) override {
     return store::list_inconsistent_pgs(clients_->get_first_client(), get_pool(pool));
+  }
+
+  MissingObjects query_missing_objects(PoolId pool) override {
+    return store::query_missing_objects(clients_->get_first_client(), pool);
   }
 
   uint32_t count_up_osds() override { return run_query({{"prefix", "osd stat"}}).at("num_up_osds"); }
@@ -301,7 +309,14 @@ class RadosCluster : public Cluster {
   uint64_t query_active_manager() override { return run_query({{"prefix", "mgr dump"}}).at("active_gid"); }
 
   void fail_manager(uint64_t global_id) override {
-    run_command({{"prefix", "mgr fail"}, {"who", std::to_string(global_id)}});
+    std::string who = std::to_string(global_id);
+    // The monitors take a number that exceeds 31 bits for a name.
+    if (global_id > INT32_MAX) {
+      const Json map = run_query({{"prefix", "mgr dump"}});
+      if (map.at("active_gid") != global_id) return;
+      who = map.at("active_name");
+    }
+    run_command({{"prefix", "mgr fail"}, {"who", who}});
   }
 
   // A manager is available before its modules have started. Without a manager capability, the command times

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "store/flow_control.h"
+#include "store/library_version.h"
 #include "store/placement.h"
 #include "store/rados.h"
 #include "store/rados_cluster.h"
@@ -141,14 +142,14 @@ class RadosStore : public ObjectStore {
   std::vector<ReadResult> read_batch(std::span<const ReadRequest> requests) override {
     const ClassCall* call =
         requests.size() == 1 && requests[0].class_call ? &*requests[0].class_call : nullptr;
-    for (uint64_t index = 0; call && rate_limiter_.is_enabled() && index < call->extra_operation_count;
-         ++index) {
-      std::this_thread::sleep_until(rate_limiter_.reserve_slot(Clock::now()));
-    }
     const Clock::time_point start_time = Clock::now();
     std::vector<ReadResult> results =
         BatchRunner<ReadOperation>(*clients_, read_window_, rate_limiter_, requests).run_requests();
     if (call) std::this_thread::sleep_for(compute_call_pause(Clock::now() - start_time, target_latency_));
+    if (call && call->count_extra_operations && rate_limiter_.is_enabled() && results[0].class_error == 0) {
+      for (uint64_t count = call->count_extra_operations(results[0].class_output); count > 0; --count)
+        std::this_thread::sleep_until(rate_limiter_.reserve_slot(Clock::now()));
+    }
     return results;
   }
 
@@ -176,6 +177,7 @@ class RadosStore : public ObjectStore {
 }  // namespace
 
 RadosConnection connect_to_rados(const ConnectionOptions& options) {
+  require_supported_library(get_library_version());
   const auto clients = std::make_shared<RadosClientPool>(options);
   return {std::make_unique<RadosStore>(clients, options), make_rados_cluster(clients)};
 }
