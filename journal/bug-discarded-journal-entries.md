@@ -15,9 +15,12 @@ sentinel to resynchronize on.
 **Rejected.** Dating by the `expire_pos` of subtree maps: a discarded journal that was never trimmed has the same value as
 the new one.
 
-**Still open.** An entry above 256 MiB is reported as lost bytes.
+**Large entries.** A length above 256 MiB counted as corrupt, because the parser would buffer the stream up to the claimed end. It now
+reads those last 8 bytes first, and buffers the entry if they hold its offset. No MDS was made to write such an entry; the test
+builds one. Decoding it can exceed the memory limit.
 
 **Cost.** A journal of format 0 is read two more times.
 
-**Tests.** `EntriesBehindAGapAreLiveIfOneIsLaterThanTheHeader`, `LegacyStreamIsReadUpToItsFirstGap`, and
+**Tests.** `EntriesBehindAGapAreLiveIfOneIsLaterThanTheHeader`, `LegacyStreamIsReadUpToItsFirstGap`,
+`EntryAboveTheBufferLimitIsRead`, `CorruptLengthAboveTheBufferLimitDelaysNoEntry` and
 `test_journal_salvage.py`.

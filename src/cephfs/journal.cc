@@ -89,9 +89,11 @@ std::map<std::string, std::string> make_journal_objects(InodeNumber inode, int64
   return objects;
 }
 
-JournalParser::JournalParser(uint64_t start_position, EntryHandler handler, uint8_t stream_format)
+JournalParser::JournalParser(uint64_t start_position, EntryHandler handler, uint8_t stream_format,
+                             StreamReader read_stream)
     : handler_(std::move(handler)),
       stream_format_(stream_format),
+      read_stream_(std::move(read_stream)),
       buffer_position_(start_position),
       valid_end_(start_position) {}
 
@@ -135,7 +137,7 @@ void JournalParser::parse_legacy_entries(bool is_final) {
   const std::string_view bytes = buffer_;
   while (!is_legacy_framing_lost_ && bytes.size() - cursor_ >= kLengthSize) {
     const size_t length = load_integer<uint32_t>(bytes, cursor_);
-    is_legacy_framing_lost_ = length == 0 || length > kMaxJournalPayloadLength;
+    is_legacy_framing_lost_ = length == 0 || !is_valid_length(length);
     if (is_legacy_framing_lost_ || kLengthSize + length > bytes.size() - cursor_) break;
     deliver_entry(buffer_position_ + cursor_, bytes.substr(cursor_ + kLengthSize, length));
     cursor_ += kLengthSize + length;
@@ -151,7 +153,7 @@ void JournalParser::parse_resilient_entries(bool is_final) {
     if (bytes.size() - cursor_ < kJournalEntryOverhead) break;
     const size_t length = load_integer<uint32_t>(bytes, cursor_ + kSentinel.size());
     const bool is_complete = kJournalEntryOverhead + length <= bytes.size() - cursor_;
-    const bool has_valid_length = length <= kMaxJournalPayloadLength;
+    const bool has_valid_length = is_valid_length(length);
     if (has_valid_length && !is_complete && !is_final) break;
     const uint64_t position = buffer_position_ + cursor_;
     if (has_valid_length && is_complete &&
@@ -162,6 +164,16 @@ void JournalParser::parse_resilient_entries(bool is_final) {
       ++cursor_;
     }
   }
+}
+
+bool JournalParser::is_valid_length(size_t length) const {
+  if (length <= kMaxJournalPayloadLength) return true;
+  if (!read_stream_) return false;
+  const uint64_t position = buffer_position_ + cursor_;
+  const std::string last_bytes = read_stream_(
+      position + get_entry_overhead(stream_format_) + length - sizeof(position), sizeof(position));
+  return last_bytes.size() == sizeof(position) &&
+         (stream_format_ == kLegacyStreamFormat || load_integer<uint64_t>(last_bytes, 0) == position);
 }
 
 void JournalParser::deliver_entry(uint64_t position, std::string_view payload) {

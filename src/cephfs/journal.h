@@ -56,7 +56,8 @@ constexpr size_t kJournalEntryOverhead = 20;
 constexpr size_t get_entry_overhead(uint8_t stream_format) {
   return stream_format == kLegacyStreamFormat ? sizeof(uint32_t) : kJournalEntryOverhead;
 }
-// A larger length is treated as corrupt, which bounds the memory of JournalParser.
+// JournalParser buffers a longer entry only after it has seen the entry's end, so a corrupt length costs no
+// more memory than this.
 constexpr size_t kMaxJournalPayloadLength = 256 << 20;
 
 // Returns `payload` framed as the entry that starts at stream offset `position`.
@@ -88,10 +89,13 @@ class JournalParser {
   // Receives each entry in stream order. If it throws DecodeError the entry is counted as lost; any other
   // exception propagates.
   using EntryHandler = std::function<void(uint64_t position, std::string_view payload)>;
+  // Returns `length` bytes of the stream from `position` on, or fewer if some are missing.
+  using StreamReader = std::function<std::string(uint64_t position, size_t length)>;
 
   // `start_position` is the header's expire_position or, without a header, the start of the first object.
-  JournalParser(uint64_t start_position, EntryHandler handler,
-                uint8_t stream_format = kResilientStreamFormat);
+  // Without `read_stream`, an entry above kMaxJournalPayloadLength counts as lost.
+  JournalParser(uint64_t start_position, EntryHandler handler, uint8_t stream_format = kResilientStreamFormat,
+                StreamReader read_stream = nullptr);
 
   // Adds the stream's bytes at `position`. Chunks are in ascending order, and the offsets between two chunks
   // are a gap: a missing or short object. Bytes before start_position are ignored.
@@ -110,10 +114,12 @@ class JournalParser {
   void parse_buffer(bool is_final);
   void parse_resilient_entries(bool is_final);
   void parse_legacy_entries(bool is_final);
+  bool is_valid_length(size_t length) const;  // Of the entry at cursor_.
   void deliver_entry(uint64_t position, std::string_view payload);
 
   EntryHandler handler_;
   uint8_t stream_format_;
+  StreamReader read_stream_;
   bool is_legacy_framing_lost_ = false;
   std::string buffer_;
   uint64_t buffer_position_;  // The stream offset of buffer_[0].

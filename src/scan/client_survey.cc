@@ -7,6 +7,7 @@
 
 #include "cephfs/journal.h"
 #include "scan/pool_walker.h"
+#include "scan/stream_reader.h"
 #include "scan/torn_tail.h"
 #include "store/omap_paging.h"
 
@@ -159,7 +160,8 @@ class RankSurvey {
     if (live_begin < live_end && !indexes.contains(live_begin / object_size)) is_journal_damaged_ = true;
     if (indexes.empty()) return;
     cephfs::JournalParser parser(
-        *indexes.begin() * object_size, [&](uint64_t position, std::string_view payload) {
+        *indexes.begin() * object_size,
+        [&](uint64_t position, std::string_view payload) {
           const bool is_decoded = try_decoding([&] {
             const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
             const bool is_reset = std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
@@ -170,7 +172,8 @@ class RankSurvey {
             add_event(event);
           });
           is_journal_damaged_ |= !is_decoded && position >= live_begin;
-        });
+        },
+        cephfs::kResilientStreamFormat, make_stream_reader(context_.get_store(), pool_, inode, object_size));
     for (const uint64_t index : indexes) {
       const store::ReadRequest request{get_object(inode, index), store::ByteRange{0, object_size}};
       parser.add_chunk(index * object_size, context_.get_store().read_object(request).data);

@@ -83,6 +83,15 @@ TEST_F(JournalParserTest, CorruptFramingLosesOnlyThatEntry) {
   }
 }
 
+TEST_F(JournalParserTest, CorruptLengthAboveTheBufferLimitDelaysNoEntry) {
+  stream_[starts_[1] - kStart + 11] = 0x7f;
+  JournalParser parser(
+      kStart, [](uint64_t /*position*/, std::string_view /*payload*/) {}, kResilientStreamFormat,
+      [](uint64_t /*position*/, size_t length) { return std::string(length, 'x'); });
+  parser.add_chunk(kStart, stream_);
+  EXPECT_EQ(parser.get_entry_count(), 3);
+}
+
 TEST_F(JournalParserTest, GapLosesTheEntriesThatItTouches) {
   const ParseResult result = parse(starts_[4], 7, {starts_[2] - 1, starts_[2] + 1});
   EXPECT_THAT(result.payloads, ElementsAre("a", "dddd"));
