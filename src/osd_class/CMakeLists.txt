@@ -23,7 +23,8 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${fingerprinted_f
 set_source_files_properties(${source_root}/scan/osd_protocol.cc DIRECTORY . ${PROJECT_SOURCE_DIR}
   PROPERTIES COMPILE_DEFINITIONS NSREBUILD_EVIDENCE_FINGERPRINT="${fingerprint}")
 
-add_library(cls_nsrebuild MODULE bluestore_format.cc osd_class.cc osd_internals.cc rocksdb_cursor.cc ${evidence_sources})
+add_library(cls_nsrebuild MODULE bluestore_format.cc library_copy.cc osd_class.cc osd_internals.cc rocksdb_cursor.cc
+            ${evidence_sources})
 set(class_directory ${CMAKE_BINARY_DIR}/rados-classes)
 set_target_properties(cls_nsrebuild PROPERTIES CXX_VISIBILITY_PRESET hidden LIBRARY_OUTPUT_DIRECTORY ${class_directory})
 target_include_directories(cls_nsrebuild PRIVATE ${source_root})

@@ -3,6 +3,7 @@
 
 #include <cerrno>
 
+#include "osd_class/library_copy.h"
 #include "osd_class/osd_internals.h"
 
 namespace nsrebuild::osd_class {
@@ -26,6 +27,8 @@ int call_scan_batch(cls_method_context_t context, ceph::bufferlist* input, ceph:
 
 CLS_INIT(nsrebuild) {
   using namespace nsrebuild;
+  if (!osd_class::detach_library_from_file())
+    CLS_ERR("class nsrebuild cannot copy itself into memory (errno %d); do not overwrite its file", errno);
   const std::string build_id = osd_class::read_build_id();
   if (!osd_class::bind_osd_internals(build_id)) {
     CLS_ERR("class nsrebuild is disabled: it was not tested with ceph-osd build %s", build_id.c_str());

@@ -179,3 +179,15 @@ def test_objects_that_a_primary_has_not_recovered_are_not_missed(start_class_clu
     expected = cluster.query_nsrebuild("verify", "--scan-path", "agent")
     cluster.start_daemons("osd.0")
     assert cluster.query_nsrebuild("verify", "--scan-path", "osd") == expected
+
+
+def test_osd_survives_the_overwriting_of_the_class_file(start_class_cluster, tmp_path):
+    library_path = CLASS_CONF["osd_class_dir"] / "libcls_nsrebuild.so"
+    directory = shutil.copytree(library_path.parent, tmp_path / "classes", symlinks=True)
+    cluster = start_class_cluster(conf={"osd_class_dir": directory})
+    cluster.run_lab("generate", "--objects", 2000)
+    expected = run_plan(cluster, "osd")
+    assert expected[0] > 0.8 or not IS_CLASS_SUPPORTED
+    shutil.copyfile(library_path, directory / library_path.name)  # It truncates the file, as `cp` does.
+    cluster.run_nsrebuild("verify", "--scan-path", "osd", timeout=60)
+    assert run_plan(cluster, "osd") == expected
