@@ -8,6 +8,10 @@ An absent snap table, a dangling hard link and a wrong `nlink` passed too.
 **Fix.** Only a directory is excused. `dangling_link` and `link_count` are new violations, and `missing_table` covers the
 snap table.
 
-**Open.** Statistics are still not checked. An MDS propagates them lazily, so a healthy tree can have outdated ones.
+`entry_count` compares each leaf's fragstat with its head dentries. An MDS writes both in one operation. It is the only trace of a lost
+dentry whose inode has no object.
+
+**Not checked.** An inode's `dirstat` and the recursive statistics. An MDS propagates them lazily, so an outdated sum in a healthy tree
+and a corrupt one are the same bytes.
 
 **Tests.** `VerifyTest`, `test_verify_unreachable.py`.

@@ -52,10 +52,11 @@ class FactCollector : public scan::ObjectVisitor {
   class DirfragCollector : public scan::DirfragVisitor {
    public:
     DirfragCollector(FactCollector& owner, cephfs::DirfragId id, std::string_view header)
-        : owner_(owner),
-          id_(id),
-          fragment_{id.frag, scan::try_decode_fnode(header).has_value()},
-          is_empty_(header.empty()) {
+        : owner_(owner), id_(id), fragment_{id.frag}, is_empty_(header.empty()) {
+      if (const std::optional<cephfs::Fnode> fnode = scan::try_decode_fnode(header)) {
+        fragment_.has_valid_fnode = true;
+        fragment_.counted_entries = {fnode->fragstat.file_count, fnode->fragstat.subdirectory_count};
+      }
       if (!header.empty()) owner_.add_to_digest(DigestItem::kHeader, id, header);
     }
 
@@ -66,6 +67,7 @@ class FactCollector : public scan::ObjectVisitor {
       cephfs::Dentry& dentry = owner_.dentry_;
       if (!key || !cephfs::is_valid_dentry_name(key->name) ||
           !scan::try_decode_dentry(value, key->last, dentry)) {
+        fragment_.counted_entries.reset();
         return report_violation(owner_.context_, "corrupt_dentry", id_.inode,
                                 "omap key " + format_link(id_.inode, omap_key));
       }
@@ -75,6 +77,7 @@ class FactCollector : public scan::ObjectVisitor {
         return;
       }
       ++fragment_.head_dentry_count;
+      fragment_.subdirectory_count += dentry.is_primary() && dentry.store.inode.is_directory();
       if (dentry.is_primary()) {
         owner_.add_link(id_.inode, key->name, dentry.store);
       } else if (dentry.get_inode_number() != 0) {

@@ -112,6 +112,18 @@ class InodeChecker {
                            fmt::format("nlink is {}, but it has {} names", link.link_count, name_count));
   }
 
+  // An MDS stores these counts together with the dentries, and decides by them whether a directory is empty.
+  void check_entry_counts(const Fragment& fragment, std::string_view name) {
+    if (!fragment.counted_entries || cephfs::is_private_directory(state_.inode)) return;
+    const std::pair<int64_t, int64_t> stored(fragment.head_dentry_count - fragment.subdirectory_count,
+                                             fragment.subdirectory_count);
+    if (stored == fragment.counted_entries) return;
+    report_inode_violation(
+        "entry_count", fmt::format("{} has {} files and {} subdirectories, but its fnode counts {} and {}",
+                                   name, stored.first, stored.second, fragment.counted_entries->first,
+                                   fragment.counted_entries->second));
+  }
+
   void add_fact(const SnapshotLink&) { state_.is_in_snapshot = true; }
 
   void add_fact(const Fragment& fragment) {
@@ -131,6 +143,7 @@ class InodeChecker {
     state_.is_leaf_present[leaf - state_.leaves.begin()] = true;
     if (!fragment.has_valid_fnode)
       report_inode_violation("corrupt_fnode", fmt::format("{} has no valid fnode", name));
+    check_entry_counts(fragment, name);
     if ((fragment.misplaced_hashes >> state_.link->dir_hash & 1) != 0) {
       report_inode_violation("misplaced_dentry",
                              fmt::format("{} has a name that hashes to another fragment", name));

@@ -48,8 +48,12 @@ struct Fragment {
   cephfs::Frag frag;
   bool has_valid_fnode = false;
   uint64_t head_dentry_count = 0;
-  uint8_t misplaced_hashes = 0;  // Bit n: under dir_hash n, some head dentry belongs in another fragment.
-  NSREBUILD_FIELDS(frag, has_valid_fnode, head_dentry_count, misplaced_hashes)
+  uint8_t misplaced_hashes = 0;     // Bit n: under dir_hash n, some head dentry belongs in another fragment.
+  uint64_t subdirectory_count = 0;  // Of the head dentries.
+  // The files and the subdirectories in the fnode's fragstat. Absent if the fnode or a dentry is corrupt.
+  std::optional<std::pair<int64_t, int64_t>> counted_entries;
+  NSREBUILD_FIELDS(frag, has_valid_fnode, head_dentry_count, misplaced_hashes, subdirectory_count,
+                   counted_entries)
 };
 
 // Entry 0 of the inode's own backtrace. Parent 0 if there is none.

@@ -27,6 +27,22 @@ class VerifyTest : public testing::Test, protected FilesystemBuilder {
     write_backtrace(kFile, {{kDirectory, "file", 5}, {kRootInode, "directory", 5}});
   }
 
+  // Adds `entries`, and updates the fnode's counts as an MDS would.
+  void write_dirfrag(cephfs::DirfragId dirfrag, std::map<std::string, std::string> entries,
+                     const std::optional<std::string>& header = {}) {
+    std::map<std::string, std::string>& stored = entries_[{dirfrag.inode, dirfrag.frag.value}];
+    for (const auto& [key, value] : entries) stored[key] = value;
+    cephfs::Fnode fnode{.version = 77};
+    for (const auto& [key, value] : stored) {
+      if (!key.ends_with("_head") || value == "garbage") continue;
+      const cephfs::Dentry dentry = cephfs::decode_dentry(value);
+      ++(dentry.is_primary() && dentry.store.inode.is_directory() ? fnode.fragstat.subdirectory_count
+                                                                  : fnode.fragstat.file_count);
+    }
+    FilesystemBuilder::write_dirfrag(dirfrag, std::move(entries),
+                                     header.value_or(cephfs::encode_fnode(fnode)));
+  }
+
   void link_directory(InodeNumber parent, const std::string& name, InodeNumber inode,
                       const cephfs::FragTree& frag_tree = {}) {
     cephfs::InodeStore directory = make_inode_store(inode, S_IFDIR);
@@ -41,6 +57,7 @@ class VerifyTest : public testing::Test, protected FilesystemBuilder {
   std::map<std::string, uint64_t> count_violations() { return verify_store().violation_counts; }
 
   lab::MemoryCluster cluster_;
+  std::map<std::pair<InodeNumber, uint32_t>, std::map<std::string, std::string>> entries_;
 };
 
 TEST_F(VerifyTest, HealthyTreePassesAndNothingIsLeftBehind) {
@@ -91,6 +108,15 @@ TEST_F(VerifyTest, HardLinksNeedAPrimaryDentryThatCountsThem) {
   file.inode.nlink = 2;
   write_dirfrag({kDirectory}, {{"file_head", encode_primary(file)}});
   EXPECT_THAT(count_violations(), ElementsAre(Pair("dangling_link", 1)));
+}
+
+TEST_F(VerifyTest, FnodeMustCountTheFilesAndTheSubdirectories) {
+  for (const cephfs::FragStat counts : {cephfs::FragStat{}, {.file_count = 2}, {.subdirectory_count = 1}}) {
+    write_dirfrag({kDirectory}, {}, cephfs::encode_fnode({.fragstat = counts}));
+    EXPECT_THAT(count_violations(), ElementsAre(Pair("entry_count", 1)));
+  }
+  write_dirfrag({kDirectory}, {}, cephfs::encode_fnode({.fragstat = {.file_count = 1}}));
+  EXPECT_THAT(count_violations(), IsEmpty());
 }
 
 TEST_F(VerifyTest, SecondPrimaryIsListedWithBothLinks) {
