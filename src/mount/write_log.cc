@@ -251,6 +251,8 @@ void WriteLog::write_control_keys(std::map<std::string, std::string> values,
   store::WriteRequest request = lease_.make_guarded_write();
   request.set_omap = std::move(values);
   request.remove_omap_keys = std::move(removed_keys);
+  // A full pool accepts new omap keys either way, but only a forced write stops at osd_failsafe_full_ratio.
+  request.ignores_full_flag = true;
   if (!store_.write_object(request).applied)
     throw LeaseLostError("its write lease was revoked or taken over");
 }
