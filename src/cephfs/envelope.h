@@ -5,7 +5,9 @@
 // bytes that any Ceph release from Jewel on writes.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/error.h"
@@ -23,6 +25,14 @@ class IncompatibleEncodingError : public Error {
  public:
   explicit IncompatibleEncodingError(const std::string& message) : Error(message, ExitCode::kRefused) {}
 };
+
+// The newest release whose encodings the codec knows, as its major, minor and patch numbers.
+inline constexpr std::array kNewestKnownRelease{20, 2, 4};
+
+// Damage can produce the very bytes of a newer release. So before a decoder throws IncompatibleEncodingError,
+// it calls `query`, and throws DecodeError instead if no newer release can have written to the cluster.
+// Without a `query`, any release can. No thread may be decoding during this call.
+void set_newer_release_query(std::function<bool()> query);
 
 // The version header of a Ceph structure, and the trailing fields that the codec does not interpret. Only the
 // fields that exist in `version` are encoded. The defaults are the versions that Ceph 16 writes.

@@ -190,7 +190,9 @@ bool matches_known_type(const wire::Reader& reader) {
     EventBody body = make_body(index);
     try {
       transcode_body(copy, body);
-    } catch (const Error&) {
+    } catch (const DecodeError&) {
+      continue;
+    } catch (const IncompatibleEncodingError&) {
       continue;
     }
     if (std::visit([](const auto& event) { return has_current_encoding(event); }, body)) return true;
@@ -202,7 +204,8 @@ void read_body_of_type(wire::Reader& reader, uint32_t code, EventBody& body) {
   const auto* type = std::find_if(kEventTypes.begin(), kEventTypes.end(),
                                   [&](const EventType& candidate) { return candidate.code == code; });
   if (type == kEventTypes.end()) {
-    reader.require(code >= kFirstFutureCode && code <= kLastFutureCode, "has an unknown type");
+    reader.require(code >= kFirstFutureCode && code <= kLastFutureCode && wire::may_have_newer_release(),
+                   "has an unknown type");
     throw IncompatibleEncodingError(fmt::format(
         "journal event type {} was written by a newer Ceph release than nsrebuild supports", code));
   }

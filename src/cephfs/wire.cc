@@ -13,7 +13,11 @@ namespace {
 // Ceph 16 to Ceph 20.
 constexpr int kVersionMargin = 4;
 
+std::function<bool()> newer_release_query;
+
 }  // namespace
+
+bool may_have_newer_release() { return !newer_release_query || newer_release_query(); }
 
 void throw_decode_error(const char* structure, const char* problem) {
   throw DecodeError(fmt::format("{} {}", structure, problem));
@@ -21,7 +25,7 @@ void throw_decode_error(const char* structure, const char* problem) {
 
 void throw_version_error(const Format& format, uint8_t version, uint8_t compat_version, uint32_t length) {
   if (compat_version > format.newest_version && compat_version <= version &&
-      version <= format.newest_version + kVersionMargin && length > 0) {
+      version <= format.newest_version + kVersionMargin && length > 0 && may_have_newer_release()) {
     throw IncompatibleEncodingError(
         fmt::format("{} was written by a newer Ceph release: it requires a decoder of version {}, and this "
                     "build of nsrebuild implements version {}",
@@ -41,3 +45,7 @@ std::optional<uint64_t> parse_hex(std::string_view text, size_t minimum_width) {
 }
 
 }  // namespace nsrebuild::cephfs::wire
+
+void nsrebuild::cephfs::set_newer_release_query(std::function<bool()> query) {
+  wire::newer_release_query = std::move(query);
+}

@@ -29,6 +29,9 @@ struct Format {
   uint8_t newest_version;
 };
 
+// See set_newer_release_query.
+bool may_have_newer_release();
+
 [[noreturn]] void throw_decode_error(const char* structure, const char* problem);
 // Throws IncompatibleEncodingError if a newer release can have written this header, else DecodeError.
 [[noreturn]] void throw_version_error(const Format& format, uint8_t version, uint8_t compat_version,

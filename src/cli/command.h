@@ -6,6 +6,7 @@
 #include <string>
 
 #include "job/recovery_job.h"
+#include "recovery/release_check.h"
 #include "store/rados.h"
 
 namespace nsrebuild::cli {
@@ -38,6 +39,7 @@ class Connection {
 
  private:
   store::RadosConnection rados_;
+  recovery::ReleaseCheck release_check_{*rados_.cluster};
 };
 
 // Returns `options.worker` with a should_stop that is true after SIGINT or SIGTERM, whose handlers it

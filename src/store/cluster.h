@@ -2,6 +2,7 @@
 // the monitors do not answer or refuse. No method needs ceph-mgr.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <map>
@@ -129,6 +130,8 @@ struct MonitorSession {
 // monitor rise, but those of two monitors are unrelated.
 using IdWatermarks = std::map<std::string, uint64_t>;
 
+using Release = std::array<int, 3>;  // Major, minor and patch number.
+
 class Cluster {
  public:
   virtual ~Cluster() = default;
@@ -179,6 +182,8 @@ class Cluster {
   virtual std::set<std::string> list_inconsistent_pgs(PoolId /*pool*/) { return {}; }
   virtual MissingObjects query_missing_objects(PoolId /*pool*/) { return {}; }
   virtual uint32_t count_up_osds() = 0;
+  // The newest among the monitors and the MDS daemons. nullopt if that of one is unknown.
+  virtual std::optional<Release> query_newest_release() { return std::nullopt; }
   // The summary of each failing check of `ceph health`, by its code. Those about PGs need ceph-mgr.
   virtual std::map<std::string, std::string> query_health_checks() = 0;
 
@@ -191,6 +196,8 @@ class Cluster {
   // The clients that are connected to a monitor with a cephx key that may permit mounting this filesystem.
   // Omits managers and the processes of nsrebuild.
   virtual std::vector<MonitorSession> list_possible_clients(const FilesystemInfo& filesystem) = 0;
+  // The names of the quorum's monitors that did not answer the last call of list_possible_clients.
+  virtual std::vector<std::string> get_unreachable_monitors() { return {}; }
   // The lowest that are known. `filesystem` is stopped.
   virtual IdWatermarks query_id_watermarks(const FilesystemInfo& /*filesystem*/) { return {}; }
 

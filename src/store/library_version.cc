@@ -18,13 +18,18 @@ std::string_view get_library_version() {
   return function == nullptr ? "" : reinterpret_cast<const char* (*)()>(function)();
 }
 
-void require_supported_library(std::string_view version) {
+std::optional<Release> parse_release(std::string_view version) {
   const std::vector<std::string> words = absl::StrSplit(std::string(version), absl::ByAnyChar(".-"));
-  std::vector<int> numbers(3);
-  for (size_t index = 0; index < numbers.size(); ++index) {
-    if (index == words.size() || !absl::SimpleAtoi(words[index], &numbers[index])) return;
+  Release release{};
+  for (size_t index = 0; index < release.size(); ++index) {
+    if (index == words.size() || !absl::SimpleAtoi(words[index], &release[index])) return std::nullopt;
   }
-  if (numbers >= (numbers[0] == 16 ? std::vector{16, 2, 14} : std::vector{17, 2, 7})) return;
+  return release;
+}
+
+void require_supported_library(std::string_view version) {
+  const std::optional<Release> release = parse_release(version);
+  if (!release || *release >= (release->front() == 16 ? Release{16, 2, 14} : Release{17, 2, 7})) return;
   throw Error(fmt::format("librados {} on this host would replace the mtimes of objects; install 16.2.14, "
                           "17.2.7 or a later release",
                           version),

@@ -66,8 +66,10 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
         fmt::format("cannot list the sessions of {}: {}", subject, std::generic_category().message(-result)),
         result == -EACCES ? EPERM : -result);
   };
-  const Json quorum =
-      parse_ceph_json(client.run_monitor_command({{"prefix", "quorum_status"}, {"format", "json"}}));
+  const auto query_quorum = [&] {
+    return parse_ceph_json(client.run_monitor_command({{"prefix", "quorum_status"}, {"format", "json"}}));
+  };
+  const Json quorum = query_quorum();
   rados_t connection = nullptr;
   check_result(rados_create_with_context(&connection, client.get_rados().cct()), "the monitors");
   const absl::Cleanup close_connection = [connection] { rados_shutdown(connection); };
@@ -82,9 +84,15 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
     char* output = nullptr;
     size_t size = 0;
     const absl::Cleanup free_output = [&output] { rados_buffer_free(output); };
-    check_result(rados_mon_command_target(connection, monitor.name.c_str(), &command, 1, "", 0, &output,
-                                          &size, nullptr, nullptr),
-                 "mon." + monitor.name);
+    const int result = rados_mon_command_target(connection, monitor.name.c_str(), &command, 1, "", 0, &output,
+                                                &size, nullptr, nullptr);
+    // The clients of a monitor that has left the quorum move to the others, where a retry finds them.
+    if (result == -ETIMEDOUT && absl::c_linear_search(query_quorum().at("quorum_names"), monitor.name)) {
+      monitor.is_unreachable = true;
+      monitors.push_back(std::move(monitor));
+      continue;
+    }
+    check_result(result, "mon." + monitor.name);
     for (Json& session : parse_ceph_json(std::string(output, size))) {
       // The command has a session of its own, with another global id.
       const bool is_own =

@@ -12,6 +12,7 @@ struct MonitorSessions {
   uint64_t monitor_count = 1;
   std::vector<nlohmann::json> sessions;        // As in the command `sessions`.
   std::vector<nlohmann::json> query_sessions;  // Those that the query itself opened.
+  bool is_unreachable = false;  // From this host, although it is in the quorum. Its sessions are unknown.
 
   // Whether this monitor allocated the global id of `session`. A client keeps its id when it reconnects.
   bool has_allocated_id(const nlohmann::json& session) const;

@@ -8,7 +8,6 @@
 
 #include "store/capabilities.h"
 #include "store/ceph_json.h"
-#include "store/monitor_sessions.h"
 
 namespace nsrebuild::store {
 namespace {
@@ -63,10 +62,11 @@ std::optional<bool> query_pool_access(RadosClient& client, const std::string& po
 }
 
 std::vector<MonitorSession> list_possible_clients(RadosClient& client, const FilesystemInfo& filesystem,
-                                                  std::span<const PoolInfo> pools) {
+                                                  std::span<const PoolInfo> pools,
+                                                  std::span<const MonitorSessions> monitors) {
   std::map<std::string, KeyScope> key_scopes{{"", KeyScope::kAmbiguous}};  // By entity name.
   std::vector<MonitorSession> possible_clients;
-  for (const MonitorSessions& monitor : query_monitor_sessions(client)) {
+  for (const MonitorSessions& monitor : monitors) {
     for (const Json& session : monitor.sessions) {
       const std::string entity_name = session.at("entity_name");
       const std::string host = session.value("remote_host", "");

@@ -11,6 +11,7 @@
 
 #include "store/ceph_json.h"
 #include "store/inconsistent_pgs.h"
+#include "store/library_version.h"
 #include "store/missing_objects.h"
 #include "store/monitor_sessions.h"
 #include "store/pg_mapping.h"
@@ -282,6 +283,19 @@ class RadosCluster : public Cluster {
 
   uint32_t count_up_osds() override { return run_query({{"prefix", "osd stat"}}).at("num_up_osds"); }
 
+  std::optional<Release> query_newest_release() override {
+    std::optional<Release> newest;
+    for (const char* prefix : {"mon count-metadata", "mds count-metadata"}) {
+      const Json counts = run_query({{"prefix", prefix}, {"property", "ceph_version_short"}});
+      for (const auto& [version, count] : counts.items()) {
+        const std::optional<Release> release = parse_release(version);
+        if (!release) return std::nullopt;
+        newest = std::max(newest, release);
+      }
+    }
+    return newest;
+  }
+
   std::map<std::string, std::string> query_health_checks() override {
     const Json health = run_query({{"prefix", "health"}});
     std::map<std::string, std::string> summaries;
@@ -299,7 +313,20 @@ class RadosCluster : public Cluster {
   }
 
   std::vector<MonitorSession> list_possible_clients(const FilesystemInfo& filesystem) override {
-    return store::list_possible_clients(clients_->get_first_client(), filesystem, list_pools());
+    const std::vector<MonitorSessions> monitors = query_monitor_sessions(clients_->get_first_client());
+    std::vector<MonitorSession> sessions =
+        store::list_possible_clients(clients_->get_first_client(), filesystem, list_pools(), monitors);
+    const std::lock_guard lock(unreachable_monitors_mutex_);
+    unreachable_monitors_.clear();
+    for (const MonitorSessions& monitor : monitors) {
+      if (monitor.is_unreachable) unreachable_monitors_.push_back(monitor.name);
+    }
+    return sessions;
+  }
+
+  std::vector<std::string> get_unreachable_monitors() override {
+    const std::lock_guard lock(unreachable_monitors_mutex_);
+    return unreachable_monitors_;
   }
 
   IdWatermarks query_id_watermarks(const FilesystemInfo& filesystem) override {
@@ -472,6 +499,8 @@ class RadosCluster : public Cluster {
   std::mutex failure_epochs_mutex_;
   std::map<std::pair<int64_t, uint64_t>, std::pair<uint64_t, bool>>
       failure_epochs_;  // By filesystem id and MDS map epoch.
+  std::mutex unreachable_monitors_mutex_;
+  std::vector<std::string> unreachable_monitors_;
 };
 
 }  // namespace

@@ -8,6 +8,7 @@ import pytest
 import cases
 from harness import damage, objects
 from harness.checks import assert_scrub_clean, assert_usable
+from harness.process import wait_until
 from harness.tree import (
     ALL_FIELDS,
     DATA_FIELDS,
@@ -70,12 +71,11 @@ def test_case_is_recovered(start_cluster, name):
     assert_usable(cluster)
 
 
-@pytest.mark.parametrize("structure", ["dentry", "backtrace"])
-def test_incompatible_encoding_stops_the_plan(cluster, structure):
+def raise_envelope_versions(cluster, structure):
+    """Changes a record of /file as a newer release would. Returns the tree, and the name of the object."""
     client = cluster.mount_client()
     client.write_file("/file", b"content")
     tree = cases.stop_flushed(cluster, client)
-    # A newer release raises both the version and the compat version of the envelope.
     if structure == "dentry":
         name = objects.format_object_name(1)
         value = objects.read_omap(cluster.open_pool(cluster.metadata_pool), name)["file_head"]
@@ -83,6 +83,30 @@ def test_incompatible_encoding_stops_the_plan(cluster, structure):
     else:
         name, pool = objects.format_object_name(tree["/file"].inode), cluster.open_pool(cluster.data_pool)
         pool.set_xattr(name, "parent", bytes([6, 6]) + pool.get_xattr(name, "parent")[2:])
+    return tree, name
+
+
+@pytest.mark.parametrize("structure", ["dentry", "backtrace"])
+def test_incompatible_encoding_is_damage_in_a_cluster_of_a_known_release(cluster, structure):
+    tree, _ = raise_envelope_versions(cluster, structure)
+    cluster.recover_filesystem()
+    assert tree["/file"].inode in {int(record["inode"], 16) for record in cluster.read_audit_log()}
+    assert_trees_equal(assert_usable(cluster), tree, DATA_FIELDS)
+
+
+@pytest.mark.parametrize("daemon_type", ["mon", "mds"])
+@pytest.mark.parametrize("structure", ["dentry", "backtrace"])
+def test_incompatible_encoding_stops_the_plan(cluster, structure, daemon_type):
+    _, name = raise_envelope_versions(cluster, structure)
+    cluster.stop_daemons(daemon_type)
+    cluster.environment["ceph_debug_version_for_testing"] = "21.2.0"
+    cluster.start_daemons(daemon_type)
+    del cluster.environment["ceph_debug_version_for_testing"]
+    wait_until(
+        lambda: "21.2.0"
+        in cluster.run_monitor_command(f"{daemon_type} count-metadata", property="ceph_version_short"),
+        "the daemon reports the newer release",
+    )
 
     def read_versions():
         return [
