@@ -1,6 +1,7 @@
 #include "store/library_version.h"
 
 #include <gmock/gmock.h>
+#include <rados/librados.h>
 
 #include "base/error.h"
 
@@ -8,6 +9,7 @@ namespace nsrebuild::store {
 namespace {
 
 TEST(LibraryVersionTest, LoadedLibraryReportsItsRelease) {
+  rados_version(nullptr, nullptr, nullptr);  // Otherwise the linker omits librados from this program.
   EXPECT_THAT(std::string(get_library_version()), ::testing::ContainsRegex("^[0-9]{2}\\.[0-9]+\\.[0-9]+"));
 }
 

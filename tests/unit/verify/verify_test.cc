@@ -111,7 +111,7 @@ TEST_F(VerifyTest, HardLinksNeedAPrimaryDentryThatCountsThem) {
 }
 
 TEST_F(VerifyTest, FnodeMustCountTheFilesAndTheSubdirectories) {
-  for (const cephfs::FragStat counts : {cephfs::FragStat{}, {.file_count = 2}, {.subdirectory_count = 1}}) {
+  for (const cephfs::FragStat& counts : {cephfs::FragStat{}, {.file_count = 2}, {.subdirectory_count = 1}}) {
     write_dirfrag({kDirectory}, {}, cephfs::encode_fnode({.fragstat = counts}));
     EXPECT_THAT(count_violations(), ElementsAre(Pair("entry_count", 1)));
   }
