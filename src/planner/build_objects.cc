@@ -18,23 +18,23 @@ class LargeObjectPermit {
   static constexpr size_t kMinEditCount = 1024;
 
   LargeObjectPermit() {
-    std::unique_lock lock(mutex_);
-    released_.wait(lock, [] { return available_count_ > 0; });
-    --available_count_;
+    std::unique_lock lock(mutex);
+    released.wait(lock, [] { return available_count > 0; });
+    --available_count;
   }
   LargeObjectPermit(const LargeObjectPermit&) = delete;
   LargeObjectPermit& operator=(const LargeObjectPermit&) = delete;
   ~LargeObjectPermit() {
     malloc_trim(0);  // Otherwise the arena of each thread keeps the freed pages.
-    const std::lock_guard lock(mutex_);
-    ++available_count_;
-    released_.notify_one();
+    const std::lock_guard lock(mutex);
+    ++available_count;
+    released.notify_one();
   }
 
  private:
-  static inline std::mutex mutex_;
-  static inline std::condition_variable released_;
-  static inline int available_count_ = 4;
+  static inline std::mutex mutex;
+  static inline std::condition_variable released;
+  static inline int available_count = 4;
 };
 
 }  // namespace
