@@ -32,6 +32,11 @@ std::vector<store::MonitorSession> query_sessions(engine::Coordinator& coordinat
     const auto watermarks = deserialize<store::IdWatermarks>(coordinator.memoize_value(
         kIdWatermarksValue, [&] { return serialize(cluster.query_id_watermarks(filesystem)); }));
     std::vector<store::MonitorSession> sessions = cluster.list_possible_clients(filesystem);
+    for (const std::string& name : cluster.get_unreachable_monitors()) {
+      const std::string reason = fmt::format("mon.{} is in the quorum but did not list its sessions", name);
+      spdlog::log(level, "{}; check this host's connection to it", reason);
+      if (fence.unlisted_reason.empty()) fence.unlisted_reason = reason;
+    }
     std::erase_if(sessions, [&](const store::MonitorSession& session) {
       const auto watermark = watermarks.find(session.allocating_monitor);
       return watermark != watermarks.end() && session.client.global_id > watermark->second;

@@ -84,8 +84,9 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
     char* output = nullptr;
     size_t size = 0;
     const absl::Cleanup free_output = [&output] { rados_buffer_free(output); };
-    const int result = rados_mon_command_target(connection, monitor.name.c_str(), &command, 1, "", 0, &output,
-                                                &size, nullptr, nullptr);
+    int result = rados_mon_command_target(connection, monitor.name.c_str(), &command, 1, "", 0, &output,
+                                          &size, nullptr, nullptr);
+    if (result == -ENXIO) result = -ETIMEDOUT;  // librados has used up mon_client_directed_command_retry.
     // The clients of a monitor that has left the quorum move to the others, where a retry finds them.
     if (result == -ETIMEDOUT && absl::c_linear_search(query_quorum().at("quorum_names"), monitor.name)) {
       monitor.is_unreachable = true;
