@@ -190,6 +190,8 @@ def test_ambiguous_client_keeps_the_filesystem_offline_until_the_answer(start_cl
     old_client = cluster.mount_client()
     stop_filesystem(cluster)
     destroy_session_records(cluster)
+    # Only a session that began after the restart of the rank's daemon is known to be later than the failure.
+    wait_until(lambda: len(cluster.run_monitor_command("fs dump")["standbys"]) == 2, "both are standbys")
     with connect_idle_client(cluster) as later_address:
         stopped = cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED)
         assert "--ambiguous-clients" in stopped.stderr and not cluster.get_mds_map()["up"]
