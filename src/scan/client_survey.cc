@@ -159,8 +159,13 @@ class RankSurvey {
     const uint64_t live_end = header ? header->write_position : 0;
     if (live_begin < live_end && !indexes.contains(live_begin / object_size)) is_journal_damaged_ = true;
     if (indexes.empty()) return;
+    const uint8_t stream_format = header ? std::min(header->stream_format, cephfs::kResilientStreamFormat)
+                                         : cephfs::kResilientStreamFormat;
+    // The legacy format has no sentinels, so it can be parsed only from the start of an entry.
+    const uint64_t begin_position =
+        stream_format == cephfs::kLegacyStreamFormat ? live_begin : *indexes.begin() * object_size;
     cephfs::JournalParser parser(
-        *indexes.begin() * object_size,
+        begin_position,
         [&](uint64_t position, std::string_view payload) {
           const bool is_decoded = try_decoding([&] {
             const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
@@ -173,8 +178,9 @@ class RankSurvey {
           });
           is_journal_damaged_ |= !is_decoded && position >= live_begin;
         },
-        cephfs::kResilientStreamFormat, make_stream_reader(context_.get_store(), pool_, inode, object_size));
+        stream_format, make_stream_reader(context_.get_store(), pool_, inode, object_size));
     for (const uint64_t index : indexes) {
+      if (index < begin_position / object_size) continue;
       const store::ReadRequest request{get_object(inode, index), store::ByteRange{0, object_size}};
       parser.add_chunk(index * object_size, context_.get_store().read_object(request).data);
     }
