@@ -6,11 +6,14 @@ wrote its cache over newer data. Its session event had been trimmed from the jou
 **Cause.** A session map of version 0 counts as reset only if the journal ends with a reset event, or names a client without an address.
 The stored inode's writable range has the client's id, but a writer that the scan finds matters only if it is connected.
 
-**Fix.** A stored writable range whose client is not blocklisted by the end of the scan counts as a lost record. The MDS clears a client's
-ranges when its session ends. This also covers a map that has lost only that client's key.
+**Fix.** A session map of version 0 also counts as reset if its rank's journal has lost its first object to trimming. The MDS saves the map before it
+trims a session's event.
 
-**Rejected.** Taking version 0 beside a trimmed journal for a reset. A rank that no client has used looks the same.
+**Failed attempt.** Stopping for any stored writable range whose client has no address. The MDS leaves such ranges in deleted files, so
+[undamaged filesystems stopped](bug-client-check-of-deleted-file.md).
 
-**Cost.** A range that outlived its session, as after an earlier stock reset, causes one needless stop.
+**Cost.** A rank whose journal was trimmed or reset, and that has saved no session since, causes a needless stop.
 
-**Test.** `test_unnoticed_session_loss.py`.
+**Open.** A map that has lost only that client's key. Its trace is the writable range, in a file that the plan keeps alive; the fence does not read the plan.
+
+**Test.** `test_unnoticed_session_loss.py`. Its case `key` is expected to fail.

@@ -1,10 +1,12 @@
-# A spliced journal counts as complete (open)
+# A spliced journal counts as complete
 
 **Found by** a tester, a model. After `cephfs-journal-tool event splice` had erased a session event, `recover --yes` exited with 0, and
 the suspended client then wrote its cache over newer data. Erased updates, such as a `chmod 600`, revert without `journal-damaged`.
 
 **Cause.** The tool replaces what it erases with a `NOOP` event, which the client survey and the scan read as an intact entry.
 
-**Not fixed.**
+**Fix.** A live `NOOP` event counts as a reset in the client survey, so the job stops for the client check.
 
-**Test.** `test_unnoticed_session_loss.py`, expected to fail.
+**Not changed.** Spliced updates get no `journal-damaged`, like those that `journal reset` has discarded.
+
+**Test.** `test_unnoticed_session_loss.py`.

@@ -28,7 +28,7 @@ client. The daemon must be a standby in the current map.
 **A session that only a lost journal recorded.** If its client is suspended or cut off, no surviving record has its address, and the
 blocklist takes nothing else: a data object's last request has only the global id. The first fix left this open, because the one remaining
 measure makes `recover --yes` stop on the very incident it is for. Lost data outweighs that. The job now also stops if the live part of
-a journal is damaged or holds a reset. A tail that a crash tore does not count: the MDS never answered those requests.
+a journal is damaged or holds a reset. A tail that a crash tore [counts too](bug-lost-last-journal-object.md).
 
 **No fix is possible** if the loss leaves no trace. In one history a client mounts, is suspended, and the journal's objects return to their
 earlier contents. In the other no client mounts. The pools and the monitors' sessions are equal, and only the first needs a fence.

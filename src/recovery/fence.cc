@@ -158,23 +158,6 @@ std::string describe_client_without_address(const scan::RecordedClients& recorde
   return "";
 }
 
-// The MDS clears a client's writable ranges when its session ends, so such a session's record is lost.
-void note_writer_without_address(engine::Coordinator& coordinator, ClientFence& fence) {
-  std::set<uint64_t> known_ids;
-  for (const auto* clients : {&fence.pending, &fence.blocklisted}) {
-    for (const store::ClientInstance& client : *clients) known_ids.insert(client.global_id);
-  }
-  for (auto cursor = coordinator.open_cursor(scan::kWritersDataset, {}); cursor->is_valid();
-       cursor->advance()) {
-    if (known_ids.contains(cursor->get_key())) continue;
-    fence.has_lost_records = true;
-    if (fence.unlisted_reason.empty())
-      fence.unlisted_reason = fmt::format(
-          "no record has the address of client.{}, which has a file open for writing", cursor->get_key());
-    return;
-  }
-}
-
 }  // namespace
 
 // Earlier formats do not record has_reopened.
@@ -223,6 +206,10 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
   if (survey.lost_journal && fence.unlisted_reason.empty())
     fence.unlisted_reason =
         fmt::format("the journal of rank {} is damaged or was reset", *survey.lost_journal);
+  if (survey.torn_journal && fence.unlisted_reason.empty())
+    fence.unlisted_reason =
+        fmt::format("the journal of rank {} ends inside an entry, and may have lost its newest object",
+                    *survey.torn_journal);
   fence.manager_id = cluster.query_active_manager();
   coordinator.set_value(kClientFenceValue, serialize(fence));
 }
@@ -251,7 +238,6 @@ void fence_scanned_writers(engine::Coordinator& coordinator, const job::Recovery
     return is_found;
   };
   classify_clients(job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence), is_writer, fence);
-  note_writer_without_address(coordinator, fence);
   blocklist_pending_clients(coordinator, job, fence);
 }
 

@@ -36,6 +36,7 @@ std::array<cephfs::InodeNumber, 2> list_journal_inodes(cephfs::Rank rank) {
 std::string format_listing_counter(cephfs::Rank rank) { return fmt::format("needs_listing.{}", rank); }
 std::string format_lost_map_counter(cephfs::Rank rank) { return fmt::format("lost_session_map.{}", rank); }
 std::string format_lost_journal_counter(cephfs::Rank rank) { return fmt::format("lost_journal.{}", rank); }
+std::string format_torn_journal_counter(cephfs::Rank rank) { return fmt::format("torn_journal.{}", rank); }
 
 // The scan reports the bytes that are corrupt, and refuses those of a newer release.
 bool try_decoding(const std::function<void()>& decode) {
@@ -59,22 +60,25 @@ class RankSurvey {
   void read_located_objects() {
     read_session_map();
     bool has_header = false;
+    bool is_trimmed = false;
     for (const cephfs::InodeNumber inode : list_journal_inodes(rank_)) {
       const std::optional<cephfs::JournalHeader> header = read_header(inode);
       if (header) read_journal(inode, header->layout.object_size, probe_journal(inode, *header), header);
       has_header |= header.has_value();
+      is_trimmed |= header && header->trimmed_position > header->layout.object_size;
     }
     if (!has_header || is_restarted_) context_.add_counter(format_listing_counter(rank_), 1);
     // `cephfs-table-tool reset session` leaves version 0, but so do a new rank and a repair. Their journals
-    // have each session's address.
-    const bool is_map_reset = is_map_unsaved_ && ends_with_reset_;
+    // have each session's address, and the MDS saves the map before it trims one.
+    const bool is_map_reset = is_map_unsaved_ && (ends_with_reset_ || is_trimmed);
     const bool lacks_address = is_map_unsaved_ && std::ranges::any_of(records_, [](const auto& record) {
                                  return record.second == std::set<std::string>{""};
                                });
     if (is_map_damaged_ || is_map_reset) context_.add_counter(format_lost_map_counter(rank_), 1);
     const bool is_journal_lost = !has_header || is_journal_damaged_ || is_journal_reset_;
     if (is_journal_lost) context_.add_counter(format_lost_journal_counter(rank_), 1);
-    if (is_map_damaged_ || is_session_corrupt_ || lacks_address || is_journal_lost)
+    if (is_tail_torn_) context_.add_counter(format_torn_journal_counter(rank_), 1);
+    if (is_map_damaged_ || is_session_corrupt_ || lacks_address || is_journal_lost || is_tail_torn_)
       context_.add_counter(kLossCounter, 1);
   }
 
@@ -172,7 +176,8 @@ class RankSurvey {
             const bool is_reset = std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
             // A reset without the old header starts a new stream in the first objects, far from the old one.
             is_restarted_ |= is_reset && position / object_size < kProbeCount;
-            is_journal_reset_ |= is_reset && position >= live_begin;
+            is_journal_reset_ |=
+                (is_reset || std::holds_alternative<cephfs::NoOpEvent>(event.body)) && position >= live_begin;
             if (position >= live_begin) ends_with_reset_ = is_reset;
             add_event(event);
           });
@@ -188,8 +193,8 @@ class RankSurvey {
       if (range.end <= live_begin) continue;
       const uint64_t begin = std::max(range.begin, live_begin);
       const bool is_tail = begin >= std::max(live_end, parser.get_end_position());
-      is_journal_damaged_ |=
-          !is_tail || !is_tail_torn(context_.get_store(), pool_, inode, object_size, begin);
+      const bool is_torn = is_tail && is_tail_torn(context_.get_store(), pool_, inode, object_size, begin);
+      (is_torn ? is_tail_torn_ : is_journal_damaged_) = true;
     }
   }
 
@@ -240,6 +245,7 @@ class RankSurvey {
   bool is_map_unsaved_ = false;
   bool is_session_corrupt_ = false;
   bool is_journal_damaged_ = false;
+  bool is_tail_torn_ = false;  // By a crash, or by the loss of the newest objects.
   bool is_journal_reset_ = false;
   bool ends_with_reset_ = false;  // No MDS has run since.
 };
@@ -300,6 +306,8 @@ ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster
       survey.lost_session_map = rank;
     if (!survey.lost_journal && located.counters.contains(format_lost_journal_counter(rank)))
       survey.lost_journal = rank;
+    if (!survey.torn_journal && located.counters.contains(format_torn_journal_counter(rank)))
+      survey.torn_journal = rank;
   }
   for (auto cursor = runner.open_cursor(kClientsDataset, {}); cursor->is_valid(); cursor->advance()) {
     std::set<std::string>& addresses = survey.clients[cursor->get_key()];

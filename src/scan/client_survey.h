@@ -21,6 +21,8 @@ struct ClientSurvey {
   bool has_lost_records = false;  // A session map or the live part of a journal is damaged or was reset.
   std::optional<uint32_t> lost_session_map;  // The lowest rank whose session map is.
   std::optional<uint32_t> lost_journal;      // The lowest rank whose journal may have lost a session.
+  // The lowest rank whose journal ends inside an entry, as after a crash or the loss of its newest object.
+  std::optional<uint32_t> torn_journal;
 };
 
 void register_client_survey_tasks(engine::TaskRegistry& registry);

@@ -54,13 +54,16 @@ def create_file(cluster):
     cluster.flush_journals()
 
 
-@pytest.mark.parametrize("is_reset", [True, False], ids=["reset", "control"])
-def test_client_of_a_reset_session_map_overwrites_nothing(cluster, is_reset):
+@pytest.mark.parametrize("loss", ["reset", "key", "control"])
+def test_client_of_a_reset_session_map_overwrites_nothing(cluster, loss):
     client, descriptor = open_file_on_own_host(cluster)
     fill_journal_object(cluster)
     cluster.flush_journals()  # It trims the object with the session's event.
     suspend_client_and_fail_filesystem(cluster, client, descriptor)
-    if is_reset:
+    if loss == "key":
+        for key in objects.read_omap(cluster.open_pool(cluster.metadata_pool), "mds0_sessionmap"):
+            damage.set_omap_value(cluster, "mds0_sessionmap", key, None)
+    elif loss == "reset":
         cluster.run_tool("cephfs-table-tool", "cephfs:all", "reset", "session")
     recover_and_fence_on_request(cluster)
     assert_client_overwrites_nothing(cluster, client, descriptor)

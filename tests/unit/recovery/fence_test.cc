@@ -169,9 +169,14 @@ TEST_F(AmbiguousClientTest, TruncatedEntryAfterTheWritePositionNeedsAnAnswer) {
   expect_pause(start_own_job());
 }
 
-TEST_F(AmbiguousClientTest, EntryThatACrashHasTornNeedsNoAnswer) {
+TEST_F(AmbiguousClientTest, EntryWhoseNextObjectIsAbsentNeedsAnAnswer) {
   repair_and_fail_filesystem();
   append_partial_entry(cephfs::kJournalObjectSize);
+  expect_pause(start_own_job());
+}
+
+TEST_F(AmbiguousClientTest, CompleteJournalNeedsNoAnswer) {
+  repair_and_fail_filesystem();
   run_request(start_own_job(), RequestKind::kRecover);
   EXPECT_TRUE(monitors_.get_filesystem("cephfs").are_all_ranks_active());
 }
