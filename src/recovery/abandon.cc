@@ -115,9 +115,15 @@ job::Control mark_abandoned(const job::RecoveryJob& job, Phase observed_phase) {
 void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::ControlObject control_object(coordinator.get_store(), job.get_location());
   const job::Control control = control_object.require_phase(Phase::kAbandoned, Phase::kRetired);
-  if (control.phase == Phase::kRetired) return;
   // The plan and the filesystem may change between attempts, so each attempt checks them in new stages.
   const uint64_t attempt = coordinator.increment_value(kAttemptCountValue);
+  if (control.phase == Phase::kRetired) {
+    if (!control.holds_evidence || !control.has_started_publication) return;
+    // Its stages are complete, but a request sees their runs only after it has passed them.
+    publish::write_move_log(coordinator, job, kPhase);
+    publish::rewrite_move_log(coordinator, job, kPhase, attempt);
+    return;
+  }
   const bool has_lost_plan = coordinator.get_value(engine::kLostLogValue) ||
                              (control.has_started_publication && !coordinator.get_value(job::kPlanValue));
   const bool is_readable = !has_lost_plan && are_undo_images_readable(coordinator, attempt);

@@ -228,6 +228,27 @@ bool retire_predecessors(const PreviousJob& previous, const engine::WorkerOption
   return true;
 }
 
+// Precedes the scan that reads the move logs of `newest_job` and its predecessors. Each log is used as it is
+// stored if its job can run no request.
+void restore_move_logs(const job::RecoveryJob& newest_job, const engine::WorkerOptions& worker) {
+  if (newest_job.get_control_object().read_control().has_ended_incident()) return;
+  std::vector<job::RecoveryJob> jobs = list_required_predecessors(newest_job);
+  jobs.push_back(newest_job);
+  for (const job::RecoveryJob& job : jobs) {
+    const job::Control control = job.get_control_object().read_control();
+    if (control.phase != Phase::kRetired || !control.holds_evidence || !control.has_started_publication)
+      continue;
+    try {
+      run_request(job, {RequestKind::kAbandon}, worker);
+    } catch (const store::StoreError&) {
+      throw;
+    } catch (const Error& error) {
+      if (error.get_exit_code() == ExitCode::kPaused) throw;
+      spdlog::warn("the move log of job {} is used as it is stored: {}", job.get_number(), error.what());
+    }
+  }
+}
+
 job::JobParameters make_parameters(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                                    const Preflight& preflight, const JobOptions& options) {
   merge::Settings settings = query_job_scope(backend, filesystem);
@@ -269,6 +290,7 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   const bool needs_restart = (previous && retire_predecessors(*previous, options.worker)) || options.restart;
   if (previous && !job::is_final_phase(previous->phase) && !previous->stale_reason && !needs_restart) {
     require_resumable(*previous, options);
+    if (!previous->job.read_plan_summary()) restore_move_logs(previous->job, options.worker);
     return previous->job;
   }
 
@@ -286,6 +308,7 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   const store::PoolId state_pool = create_state_pool(backend, filesystem, state_pool_name);
   const JobOptions new_options = inherit_options(previous, filesystem, options);
   if (previous) {
+    restore_move_logs(previous->job, options.worker);
     abandon_job(*previous, filesystem, options.worker);
     previous->job.release_state_pointer();
     // Without the pointer, later commands would not find the new job in this series.

@@ -134,7 +134,7 @@ def test_no_mds_serves_under_a_publisher_that_is_paused_before_a_dirfrag(start_c
     assert list_differences(cluster.snapshot_tree(), tree) == []
 
 
-def check_move_log(cluster, corrupts_move_log):
+def check_move_log(cluster, corrupts_move_log, before_corruption=lambda: None):
     tree = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan")
     cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source")
@@ -142,6 +142,7 @@ def check_move_log(cluster, corrupts_move_log):
     cluster.run_monitor_command("fs set", fs_name=cluster.filesystem_name, var="joinable", val="true")
     cluster.wait_until_active()
     cluster.fail_filesystem()
+    before_corruption()
     if corrupts_move_log:
         pool = cluster.open_pool(STATE_POOL, "fs1.job1")
         for key, value in objects.read_omap(pool, "moves.0").items():
@@ -154,6 +155,13 @@ def check_move_log(cluster, corrupts_move_log):
 
 def test_corrupt_move_log_loses_no_attribute_that_the_plan_has(cluster):
     check_move_log(cluster, corrupts_move_log=True)
+
+
+def test_move_log_that_is_corrupted_after_the_replacement_loses_no_attribute(cluster):
+    def replace_job():
+        faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["scan"], "plan").kill()
+
+    check_move_log(cluster, corrupts_move_log=True, before_corruption=replace_job)
 
 
 def test_control_intact_move_log(cluster):
