@@ -1,10 +1,14 @@
 #include "recovery/inherited_evidence.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
 #include "job/own_writes.h"
+#include "merge/attributes.h"
+#include "merge/dentry_builder.h"
+#include "merge/plain_file.h"
 #include "mount/node.h"
 #include "mount/write_log.h"
 #include "planner/dirfrag_reader.h"
@@ -25,6 +29,7 @@ using merge::InheritedDentry;
 constexpr char kMovesStage[] = "scan_unfinished_moves";
 constexpr char kOrphansStage[] = "scan_mount_orphans";
 constexpr char kNamesStage[] = "scan_mount_names";
+constexpr char kOwnersStage[] = "scan_inferred_owners";
 // Its parameters are ModificationSearch. It is followed by the job's number, and also names its output.
 constexpr char kSearchStage[] = "find_mount_directories";
 constexpr size_t kDirectoriesPerTask = 1024;
@@ -36,6 +41,44 @@ void write_inherited_dentry(engine::TaskContext& context, InodeNumber inode, con
   if (!cephfs::is_stray_directory(record.parent))
     writer.write_record(record.parent, merge::ParentReference{});
 }
+
+void restrict_to_root(InheritedDentry& record) {
+  cephfs::Dentry dentry = cephfs::decode_dentry(record.encoded_dentry);
+  merge::apply_ownership({0, 0, dentry.store.inode.is_directory() ? 0700U : 0600U}, dentry.store.inode);
+  record.encoded_dentry = cephfs::encode_dentry(dentry);
+}
+
+class EarlierPlan {
+ public:
+  EarlierPlan(const job::RecoveryJob& job, uint64_t job_number) : job_(job), job_number_(job_number) {}
+
+  // Calls `consume` for each readable record in `range`. Damage to its plan is a reason for replacing a job.
+  template <class Record>
+  void read_records(std::string_view dataset, engine::KeyRange range,
+                    const std::function<void(const Record&)>& consume) {
+    try {
+      if (!datasets_) {
+        const auto earlier =
+            job::RecoveryJob::find_by_number(job_.get_backend(), job_.get_counter(), job_number_);
+        if (!earlier) return;
+        datasets_ = earlier->get_engine_job().open_datasets();
+      }
+      for (auto cursor = datasets_->open_cursor(dataset, range); cursor->is_valid(); cursor->advance())
+        consume(deserialize<Record>(cursor->get_payload()));
+    } catch (const store::StoreError&) {
+      throw;
+    } catch (const Error& error) {
+      if (!std::exchange(has_warned_, true))
+        spdlog::warn("part of the plan of job {} is unreadable: {}", job_number_, error.what());
+    }
+  }
+
+ private:
+  const job::RecoveryJob& job_;
+  uint64_t job_number_;
+  std::unique_ptr<engine::DatasetReader> datasets_;
+  bool has_warned_ = false;
+};
 
 // A remote dentry that only a journal has must be newer than its dirfrag.
 uint64_t read_next_fnode_version(store::ObjectReader& reader, store::PoolId pool, const publish::Move& move) {
@@ -56,12 +99,59 @@ struct MoveLogTask {
   // Empty unless an MDS may have served clients since the job. Those have then seen each move to a committed
   // directory, so its dentry is outdated, and its absence is a later deletion or loss.
   std::vector<job::CommitBand> served_bands;
-  NSREBUILD_FIELDS(job_number, shard, served_bands)
+  bool has_mds_run = false;
+  static constexpr size_t kRequiredFieldCount = 3;
+  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run)
 };
 
-void scan_unfinished_moves(engine::TaskContext& context) {
+// Whether no MDS has written the dirfrag of `position` since `plan` was made. An MDS sets the mtime and
+// raises the fnode's version. A publisher keeps the mtime.
+bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, EarlierPlan& plan,
+                           const publish::DentryPosition& position) {
+  const store::ObjectId object = planner::get_dirfrag_object(pool, {position.directory, position.frag});
+  const store::ReadResult stored = reader.read_object({.object = object, .omap_header = true});
+  const uint64_t key = merge::get_object_key(position.directory, position.frag.value);
+  bool is_as_planned = false;
+  plan.read_records<planner::ObjectChange>(
+      planner::kObjectChangesDataset, {key, key}, [&](const auto& change) {
+        if (change.object != object) return;
+        const std::optional<planner::ValueChange>& header = change.omap_header;
+        const bool has_known_header =
+            header && (header->prior == stored.omap_header || header->planned == stored.omap_header);
+        is_as_planned |= stored.exists ? has_known_header || stored.mtime_ns == change.prior_mtime_ns
+                                       : !change.prior_version || change.removes_object;
+      });
+  const std::optional<cephfs::Fnode> fnode = scan::try_decode_fnode(stored.omap_header);
+  if (is_as_planned || !fnode) return is_as_planned;
+  // The plan has the header only if it changes it.
+  const uint64_t directory_key = merge::get_inode_key(position.directory);
+  plan.read_records<merge::Evidence>(
+      merge::kEvidenceDataset, {directory_key, directory_key}, [&](const auto& record) {
+        const auto* scanned = std::get_if<merge::FragmentSummary>(&record);
+        is_as_planned |= scanned != nullptr && scanned->frag == position.frag && scanned->fnode &&
+                         scanned->fnode->version == fnode->version;
+      });
+  return is_as_planned;
+}
+
+void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob& job) {
   const auto task = deserialize<MoveLogTask>(context.get_task_parameters());
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
+  const publish::CommitTable commits(context.get_store(), {task.shard.pool, task.shard.rados_namespace});
+  EarlierPlan plan(job, task.job_number);
+  std::map<std::pair<InodeNumber, cephfs::Frag>, bool> planned_dirfrags;
+  const auto is_as_planned = [&](const publish::DentryPosition& position) {
+    const auto [entry, is_new] = planned_dirfrags.try_emplace({position.directory, position.frag});
+    if (is_new) entry->second = is_dirfrag_as_planned(context.get_store(), pool, plan, position);
+    return entry->second;
+  };
+  // An MDS may have served the inode at either end of a move that was not under way. A client's chmod is then
+  // lost with that dentry.
+  const auto may_be_outdated = [&](const publish::Move& move) {
+    return task.has_mds_run && move.source &&
+           !commits.is_committed(task.served_bands, move.source->directory) &&
+           !(is_as_planned(*move.source) && is_as_planned(move.target));
+  };
   const auto inherit_move = [&](const publish::Move& move) {
     const cephfs::DentryKey key = cephfs::parse_dentry_key(move.target.omap_key).value();
     const cephfs::Dentry dentry = cephfs::decode_dentry(move.planned_dentry);
@@ -75,20 +165,20 @@ void scan_unfinished_moves(engine::TaskContext& context) {
       const bool is_lost = publish::is_lost_without_backtrace(move);
       // A tied source that remains is no newer copy.
       const uint64_t outdating_version = move.source_version + (move.tied_sources.empty() ? 0 : 1);
-      write_inherited_dentry(
-          context, inode,
-          {.kind = InheritedDentry::kMoved,
-           .parent = move.target.directory,
-           .name = std::string(key.name),
-           .version = dentry.is_primary() ? dentry.store.inode.version
-                                          : read_next_fnode_version(context.get_store(), pool, move),
-           .source_version = is_lost ? dentry.store.inode.version : outdating_version,
-           .proves_existence = is_lost || (move.source && move.lacks_backtrace),
-           .encoded_dentry = move.planned_dentry,
-           .job_number = task.job_number});
+      InheritedDentry record{.kind = InheritedDentry::kMoved,
+                             .parent = move.target.directory,
+                             .name = std::string(key.name),
+                             .version = dentry.is_primary()
+                                            ? dentry.store.inode.version
+                                            : read_next_fnode_version(context.get_store(), pool, move),
+                             .source_version = is_lost ? dentry.store.inode.version : outdating_version,
+                             .proves_existence = is_lost || (move.source && move.lacks_backtrace),
+                             .encoded_dentry = move.planned_dentry,
+                             .job_number = task.job_number};
+      if (dentry.is_primary() && may_be_outdated(move)) restrict_to_root(record);
+      write_inherited_dentry(context, inode, record);
     }
   };
-  const publish::CommitTable commits(context.get_store(), {task.shard.pool, task.shard.rados_namespace});
   publish::for_each_unfinished_move(context.get_store(), pool, task.shard, [&](const publish::Move& move) {
     if (!commits.is_committed(task.served_bands, move.target.directory)) inherit_move(move);
   });
@@ -174,6 +264,85 @@ class MountNameScanner {
   std::vector<cephfs::Frag> frags_;
   std::map<std::string, uint64_t> null_versions_;  // By omap key.
 };
+
+struct OwnerTask {
+  uint64_t job_number = 0;
+  audit::Finding finding = audit::Finding::kOwnerInferred;
+  uint64_t first_key = 0;
+  uint64_t last_key = 0;
+  NSREBUILD_FIELDS(job_number, finding, first_key, last_key)
+};
+
+// Revokes the owners that an earlier release has inferred and published, unless a client has set another one.
+class InferredOwnerScanner {
+ public:
+  explicit InferredOwnerScanner(engine::TaskContext& context)
+      : context_(context),
+        pool_(deserialize<store::PoolId>(context.get_stage_parameters())),
+        evidence_(context.open_table(merge::kEvidenceDataset)) {}
+
+  void scan_range(const job::RecoveryJob& job) {
+    const auto task = deserialize<OwnerTask>(context_.get_task_parameters());
+    std::vector<std::pair<InodeNumber, uint32_t>> owners;
+    EarlierPlan(job, task.job_number)
+        .read_records<merge::AuditRecord>(merge::kAuditDataset, {task.first_key, task.last_key},
+                                          [&](const merge::AuditRecord& record) {
+                                            if (record.finding == task.finding && record.likely_ownership &&
+                                                !cephfs::is_base_inode(record.inode))
+                                              owners.emplace_back(record.inode, record.likely_ownership->uid);
+                                          });
+    for (const auto& [inode, uid] : owners) revoke_owner(inode, uid);
+  }
+
+ private:
+  void revoke_owner(InodeNumber inode, uint32_t uid) {
+    merge::InodeEvidence evidence;
+    evidence.reset(inode);
+    const uint64_t key = merge::get_inode_key(inode);
+    evidence_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
+      merge::expand_payload(inode, payload,
+                            [&](merge::Evidence&& record) { evidence.add_record(std::move(record)); });
+    });
+    const merge::AttributeChoice newest = merge::choose_attributes(evidence);
+    if (newest.summary == nullptr || newest.summary->uid != uid) return;
+    InheritedDentry record{.version = newest.summary->version + 1};
+    if (newest.stored == nullptr) {
+      record.parent = evidence.journal_primary->parent;
+      record.name = evidence.journal_primary->name;
+      record.encoded_dentry = evidence.journal_primary->encoded_dentry;
+    } else {
+      const merge::DentryAddress& address = newest.stored->address;
+      const store::ReadResult stored = context_.get_store().read_object(
+          {.object = planner::get_dirfrag_object(pool_, {address.parent, address.frag}),
+           .omap_keys = {cephfs::format_dentry_key(address.name)}});
+      if (stored.omap.empty()) return;
+      record.parent = address.parent;
+      record.name = address.name;
+      record.encoded_dentry = stored.omap.front().second;
+    }
+    if (cephfs::is_stray_directory(record.parent)) return;
+    restrict_to_root(record);
+    write_inherited_dentry(context_, inode, record);
+  }
+
+  engine::TaskContext& context_;
+  store::PoolId pool_;
+  std::unique_ptr<engine::Table> evidence_;
+};
+
+void add_owner_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks) {
+  constexpr uint64_t kKeysPerTask = uint64_t{1} << 58;
+  const job::JobParameters& parameters = job.get_parameters();
+  if (parameters.format_version >= 3 || !parameters.settings.infer_owners) return;
+  // Format 1 applied every likely owner.
+  const audit::Finding finding =
+      parameters.format_version == 1 ? audit::Finding::kAttributesLost : audit::Finding::kOwnerInferred;
+  for (uint64_t index = 0; index <= UINT64_MAX / kKeysPerTask; ++index) {
+    const OwnerTask task{job.get_number(), finding, index * kKeysPerTask,
+                         index * kKeysPerTask + (kKeysPerTask - 1)};
+    tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", job.get_number())});
+  }
+}
 
 struct ModificationSearch {
   std::string output_dataset;
@@ -270,8 +439,11 @@ bool ignores_predecessors(const job::RecoveryJob& job) {
   return job.get_parameters().format_version == 1 && !list_required_predecessors(job).empty();
 }
 
-void register_inherited_evidence_tasks(engine::TaskRegistry& registry) {
-  registry[kMovesStage] = scan_unfinished_moves;
+void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job::RecoveryJob& job) {
+  registry[kMovesStage] = [job](engine::TaskContext& context) { scan_unfinished_moves(context, job); };
+  registry[kOwnersStage] = [job](engine::TaskContext& context) {
+    InferredOwnerScanner(context).scan_range(job);
+  };
   registry[kSearchStage] = find_mount_directories;
   registry[kOrphansStage] = scan_mount_orphans;
   registry[kNamesStage] = [](engine::TaskContext& context) { MountNameScanner(context).scan_directories(); };
@@ -280,14 +452,16 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry) {
 void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job) {
   engine::StageSpec moves{.name = kMovesStage};
   engine::StageSpec orphans{.name = kOrphansStage};
+  engine::StageSpec owners{.name = kOwnersStage, .side_inputs = {std::string(merge::kEvidenceDataset)}};
   std::set<uint64_t> directory_keys;
   for (const job::RecoveryJob& predecessor : list_required_predecessors(job)) {
+    const bool has_mds_run = predecessor.has_mds_run(
+        job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name));
     std::vector<job::CommitBand> served_bands;
-    if (predecessor.has_mds_run(
-            job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name)))
-      served_bands = predecessor.get_control_object().read_control().commit_bands;
+    if (has_mds_run) served_bands = predecessor.get_control_object().read_control().commit_bands;
+    add_owner_tasks(predecessor, owners.tasks);
     for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor)) {
-      const MoveLogTask task{predecessor.get_number(), shard, served_bands};
+      const MoveLogTask task{predecessor.get_number(), shard, served_bands, has_mds_run};
       moves.tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", task.job_number)});
     }
     bool has_orphans = false;
@@ -302,7 +476,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec names{.name = kNamesStage,
                           .side_inputs = {std::string(merge::kEvidenceDataset)},
                           .tasks = make_name_tasks(directory_keys)};
-  for (engine::StageSpec* stage : {&names, &moves, &orphans}) {
+  for (engine::StageSpec* stage : {&names, &owners, &moves, &orphans}) {
     stage->function = stage->name;
     stage->phase = "scan";
     stage->parameters = serialize(job.get_parameters().settings.metadata_pool);

@@ -14,7 +14,7 @@ std::vector<job::RecoveryJob> list_required_predecessors(const job::RecoveryJob&
 // Whether `job` has such predecessors, but was made by a release that did not read them.
 bool ignores_predecessors(const job::RecoveryJob& job);
 
-void register_inherited_evidence_tasks(engine::TaskRegistry& registry);
+void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job::RecoveryJob& job);
 
 // Appends the predecessors' unfinished moves and the effects of their mounts to merge::kEvidenceDataset. Runs
 // after the scan.

@@ -159,7 +159,7 @@ engine::Program make_program(const job::RecoveryJob& job) {
   engine::Program program;
   scan::register_tasks(program.functions);
   planner::register_tasks(program.functions);
-  register_inherited_evidence_tasks(program.functions);
+  register_inherited_evidence_tasks(program.functions, job);
   register_system_object_task(program.functions);
   register_truncation_task(program.functions);
   register_attribution_task(program.functions);

@@ -1,18 +1,24 @@
 """The successor of a job whose writes stay because a mount has written."""
 
 import json
+import os
 import re
 
 import pytest
 
+import harness.cluster
 from harness import damage
 from harness.mount import Mount, is_fuse_accessible
-from test_upgrade import lose_private_file_in_shared_directory
+from harness.process import get_ceph_major_version
+from test_upgrade import SECOND_UID, build_previous_release, lose_private_file_in_shared_directory
 
-pytestmark = [
-    pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse"),
-    pytest.mark.parametrize("has_mount_write", [True, False], ids=["mount-write", "control"]),
-]
+pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+with_and_without_mount_write = pytest.mark.parametrize(
+    "has_mount_write", [True, False], ids=["mount-write", "control"]
+)
+requires_previous_release = pytest.mark.skipif(
+    get_ceph_major_version() > 16, reason="release 0.1.0 builds only on Debian 12"
+)
 
 
 def publish_directories(cluster, has_mount_write, *plan_options):
@@ -23,6 +29,34 @@ def publish_directories(cluster, has_mount_write, *plan_options):
             (mount / "unrelated").write_bytes(b"data")
 
 
+@with_and_without_mount_write
+@requires_previous_release
+@pytest.mark.timeout(1800)
+def test_private_file_of_a_format_1_job_is_restricted(cluster, has_mount_write):
+    lose_private_file_in_shared_directory(cluster)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(harness.cluster, "NSREBUILD", build_previous_release())
+        publish_directories(cluster, has_mount_write, "--infer-owners")
+    cluster.recover_filesystem("--restart", "--infer-owners")
+    entry = cluster.snapshot_tree()["/shared/secret"]
+    assert entry.uid in (0, SECOND_UID) and entry.mode == 0o600
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change an owner")
+@requires_previous_release
+@pytest.mark.timeout(1800)
+def test_owner_that_the_mount_has_set_stays(cluster):
+    lose_private_file_in_shared_directory(cluster)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(harness.cluster, "NSREBUILD", build_previous_release())
+        publish_directories(cluster, False, "--infer-owners")
+        with Mount(cluster, "--read-write") as mount:
+            os.chown(mount / "shared/secret", SECOND_UID, SECOND_UID)
+    cluster.recover_filesystem("--restart")
+    assert cluster.snapshot_tree()["/shared/secret"].uid == SECOND_UID
+
+
+@with_and_without_mount_write
 def test_report_counts_the_findings_of_the_replaced_job(cluster, has_mount_write):
     lose_private_file_in_shared_directory(cluster)
     damage.overwrite_journal(cluster, 0, include_header=True)

@@ -26,8 +26,8 @@ def list_findings(cluster, inode):
     return [record["code"] for record in cluster.read_audit_log() if record["inode"] == hex(inode)]
 
 
-@pytest.mark.parametrize("directory", ["/target", "/source"], ids=["published-move", "unpublished-move"])
-def test_earlier_owner_and_mode_do_not_return_as_repaired(cluster, directory):
+def change_and_lose_moved_file(cluster, directory):
+    """Returns the file's entry after the second recovery."""
     with cluster.mount_client() as client:
         client.make_directories("/unrelated")
         # A client does not look up names in a directory that counts no entries.
@@ -46,9 +46,19 @@ def test_earlier_owner_and_mode_do_not_return_as_repaired(cluster, directory):
 
     cluster.recover_filesystem()
     (entry,) = (entry for entry in cluster.snapshot_tree().values() if entry.content == SECRET)
-    assert (entry.uid, stat.S_IMODE(entry.mode)) in ((0, 0o600), (3003, 0o600)), list_findings(
-        cluster, entry.inode
-    )
+    return entry
+
+
+@pytest.mark.parametrize("directory", ["/target", "/source"], ids=["published-move", "unpublished-move"])
+def test_earlier_owner_and_mode_do_not_return_as_repaired(cluster, directory):
+    entry = change_and_lose_moved_file(cluster, directory)
+    findings = list_findings(cluster, entry.inode)
+    assert (entry.uid, stat.S_IMODE(entry.mode)) in ((0, 0o600), (3003, 0o600)), findings
+
+
+def test_lost_owner_of_an_unpublished_move_is_reported(cluster):
+    entry = change_and_lose_moved_file(cluster, "/source")
+    assert entry.uid == 3003 or "attributes-lost" in list_findings(cluster, entry.inode)
 
 
 def test_file_that_a_client_deleted_does_not_return(cluster):
