@@ -7,6 +7,6 @@ that has lost its tail gives the same result.
 **Cause.** [An earlier fix](bug-mount-sparse-file-with-clone.md) reads the clones only if a journal is incomplete. Both of
 these journals look complete to `RemovedDataDetector`. Before that fix, the read gave ESTALE.
 
-**Fix.** None yet.
+**Fix.** No journal can be known to be complete, so the clones are always read.
 
 **Test.** `test_mount_deleted_file_after_journal_reset.py`.

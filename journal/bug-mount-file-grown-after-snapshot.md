@@ -9,7 +9,7 @@ the purge queue's item has expired. After the plan the repaired tree has the ino
 not use.
 
 **Fix.** For the first hole of an old view, the mount reads the journals as well as the purge queues, and keeps the inodes that
-have no links there. If a journal is incomplete, it also asks object 0 for a clone.
+have no links there. It also asks object 0 for a clone.
 
 **Cost.** That read waits for one pass over the journals. With its journal lost and its purge item expired, a file that was empty
 in the snapshot leaves the same objects as a sparse file.

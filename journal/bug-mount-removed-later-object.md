@@ -8,9 +8,9 @@ has not reached it, and a purge that keeps it for a snapshot all leave it as it 
 
 **Fix.** Outside the repaired tree, a read that meets a hole gives ESTALE if a short object has seen a later
 `truncate_seq`, or if a purge queue or a journal shows the inode's deletion. The clones are
-[evidence too](bug-mount-sparse-file-with-clone.md) if a journal is incomplete.
+[evidence too](bug-mount-sparse-file-with-clone.md).
 
-**Cost.** One or two more reads for each short object before a plan, and one read of the purge queues and journals per mount.
+**Cost.** Two more reads for each short object before a plan, and one read of the purge queues and journals per mount.
 
 **Wrong guess.** That a truncation to an object boundary deletes whole objects, and so leaves no trace outside the journal. The MDS
 empties them, and they keep the new `truncate_seq`. The test has that case, without a journal, and it needed no fix.

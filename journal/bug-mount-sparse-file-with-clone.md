@@ -1,11 +1,17 @@
-# Before a plan, the mount refused the holes of a file that had shrunk since a snapshot
+# Before a plan, the mount refused the holes of a file that had shrunk since a snapshot (open for an emptied object)
 
 **Found by** a tester, a model. A file was snapshotted, shortened and extended again, and all of that was stored. Reading it gave ESTALE.
 
 **Cause.** [An earlier fix](bug-mount-removed-later-object.md) took every clone that is longer than its head for a deletion.
 
-**Fix.** The journals show a deletion. The clones count only if a journal is incomplete, and only with an empty head.
+**Fix.** A clone counts only if its head is empty.
 
-**Cost.** With an incomplete journal, the holes of a file whose object was emptied after a snapshot still give ESTALE until the plan.
+**What remains.** The holes of a file with an object that was emptied after a snapshot give ESTALE until the plan. These two
+histories both leave a dentry that was truncated to 0, a clone with data, and an empty head with the dentry's `truncate_seq`:
 
-**Test.** `test_mount_sparse_file_with_clone.py`.
+1. Write, snapshot, truncate to 0, extend by a truncation, flush the journal.
+2. Write, truncate to 0, write, snapshot, flush the journal, delete both links, reset the journal.
+
+An attempt to trust a journal that looks complete [served zeros](bug-mount-deleted-file-after-journal-reset.md) for a deleted file.
+
+**Test.** `test_mount_sparse_file_with_clone.py`, whose case `emptied` is expected to fail.

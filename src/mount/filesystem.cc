@@ -34,7 +34,7 @@ Filesystem::Filesystem(const job::Backend& backend, const job::JobSelector& sele
       is_writable_(is_writable),
       monitor_(backend, selector, info),
       tree_(store_, monitor_, info),
-      writer_(store_, monitor_, tree_, info),
+      writer_(backend, monitor_, tree_, info),
       removed_data_(store_, info),
       read_ahead_pool_(store_) {
   read_ahead_pool_.confirm_holes = std::bind_front(&Filesystem::confirm_holes, this);
@@ -145,7 +145,8 @@ std::string Filesystem::describe_write_state(InodeNumber inode) {
   if (inode == cephfs::kRootInode || is_closed()) return describe_state();
   try {
     require_write_access();
-    load_write_target(inode);
+    const Entry entry = load_write_target(inode);
+    if (entry.store.inode.is_regular_file()) writer_.require_writable_data(entry.store.inode);
   } catch (const FenceError& error) {
     return fmt::format("It refuses writes: {}.", error.get_reason());
   }

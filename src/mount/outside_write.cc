@@ -33,18 +33,22 @@ bool is_lost(Plan& plan, const scan::PoolBaseline& baseline, const store::Object
   return !is_planned && !is_marked_as_removed(job.get_store(), job.get_control_object().get_object_id(), *id);
 }
 
+void record_stale_reason(const job::ControlObject& control_object, const std::string& reason) {
+  control_object.update_control([&](job::Control& control) {
+    if (control.outside_write.empty() && control.phase <= job::Phase::kReopening)
+      control.outside_write = reason;
+  });
+}
+
 void record_change(const job::RecoveryJob& job, const scan::ChangedObject& change) {
-  record_stale_reason(job,
+  record_stale_reason(job.get_control_object(),
                       scan::describe_change(job.get_backend().cluster, change) + " since the scan began");
 }
 
 }  // namespace
 
-void record_stale_reason(const job::RecoveryJob& job, const std::string& reason) {
-  job.get_control_object().update_control([&](job::Control& control) {
-    if (control.outside_write.empty() && control.phase <= job::Phase::kReopening)
-      control.outside_write = reason;
-  });
+void record_lost_object(const job::ControlObject& control_object, const store::ObjectId& state_object) {
+  record_stale_reason(control_object, "object '" + state_object.name + "' of the state pool is lost");
 }
 
 void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object) {

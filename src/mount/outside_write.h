@@ -6,8 +6,8 @@
 
 namespace nsrebuild::mount {
 
-// Both make `job` stale.
-void record_stale_reason(const job::RecoveryJob& job, const std::string& reason);
+// Both make the job stale.
+void record_lost_object(const job::ControlObject& control_object, const store::ObjectId& state_object);
 void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object);
 
 // The result calls record_outside_write for an object that another program has written since the scan began.

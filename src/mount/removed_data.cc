@@ -18,14 +18,14 @@ std::string read_log_object(store::ObjectReader& store, store::PoolId pool, ceph
   return store.read_object({{pool, "", cephfs::format_object_name(inode, index)}, store::ByteRange{}}).data;
 }
 
-// Returns whether the log is complete. One without a readable header has no entries.
-bool read_log_entries(store::ObjectReader& store, store::PoolId pool, cephfs::InodeNumber inode,
+// A log without a readable header has no entries.
+void read_log_entries(store::ObjectReader& store, store::PoolId pool, cephfs::InodeNumber inode,
                       const cephfs::JournalParser::EntryHandler& handler) {
   cephfs::JournalHeader header;
   try {
     header = cephfs::decode_journal_header(read_log_object(store, pool, inode, 0));
   } catch (const cephfs::DecodeError&) {
-    return false;
+    return;
   }
   cephfs::JournalParser parser(header.expire_position, handler, header.stream_format);
   uint64_t absent_count = 0;
@@ -35,9 +35,10 @@ bool read_log_entries(store::ObjectReader& store, store::PoolId pool, cephfs::In
     if (!data.empty()) {
       parser.add_chunk(position, data);
     } else if (position >= header.write_position || ++absent_count > kMaxAbsentObjectCount) {
-      return parser.finish(header.write_position).empty();
+      break;
     }
   }
+  parser.finish(header.write_position);
 }
 
 cephfs::InodeNumber read_journal_inode(store::ObjectReader& store, store::PoolId pool, cephfs::Rank rank) {
@@ -68,16 +69,13 @@ bool RemovedDataDetector::is_data_removed(const cephfs::Inode& inode,
                                           std::span<const store::ObjectId> short_objects) {
   const LoggedRemovals& logged = load_logged_removals();
   if (logged.deleted_inodes.contains(inode.number)) return true;
-  std::vector<store::ObjectId> objects(short_objects.begin(), short_objects.end());
-  std::vector<store::ReadRequest> requests;
-  requests.reserve(2 * objects.size() + 1);
-  for (const store::ObjectId& object : objects)
+  // The MDS empties a deleted file that snapshots still have without a new truncate_seq. If a journal has
+  // lost the deletion, only the clones show it.
+  std::vector<store::ReadRequest> requests{
+      {.object = get_data_object(inode.number, inode.layout, 0), .snap_set = true}};
+  for (const store::ObjectId& object : short_objects) {
     requests.push_back({.object = object, .truncate_sequence = true});
-  // The MDS empties a deleted file that snapshots still have without a new truncate_seq. If the deletion is
-  // in no journal, only the clones show it.
-  if (logged.has_incomplete_journal) {
-    objects.push_back(get_data_object(inode.number, inode.layout, 0));
-    for (const store::ObjectId& object : objects) requests.push_back({.object = object, .snap_set = true});
+    requests.push_back({.object = object, .snap_set = true});
   }
   return std::ranges::any_of(store_.read_batch(requests), [&](const store::ReadResult& object) {
     const std::vector<store::Clone>& clones = object.snap_set.clones;
@@ -108,9 +106,8 @@ const RemovedDataDetector::LoggedRemovals& RemovedDataDetector::load_logged_remo
                      [&](uint64_t, std::string_view payload) {
                        logged.deleted_inodes.insert(cephfs::decode_purge_item(payload).inode);
                      });
-    logged.has_incomplete_journal |=
-        !read_log_entries(store_, pool, read_journal_inode(store_, pool, rank),
-                          [&](uint64_t, std::string_view payload) { logged.add_journal_entry(payload); });
+    read_log_entries(store_, pool, read_journal_inode(store_, pool, rank),
+                     [&](uint64_t, std::string_view payload) { logged.add_journal_entry(payload); });
   }
   return logged_removals_.emplace(std::move(logged));
 }

@@ -29,7 +29,6 @@ class RemovedDataDetector {
     void add_journal_entry(std::string_view payload);
 
     absl::flat_hash_set<cephfs::InodeNumber> deleted_inodes;  // In a purge queue, or journaled without links.
-    bool has_incomplete_journal = false;
   };
 
   const LoggedRemovals& load_logged_removals();

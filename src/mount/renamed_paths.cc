@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "mount/change_marks.h"
+#include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -35,7 +36,12 @@ std::optional<std::string> RenamedPaths::find_planned_path(const std::string& pa
   NodePtr node = tree.locate_inode(cephfs::kRootInode, true).value().node;
   std::vector<InodeNumber> inodes;  // Those of the components of `path`.
   for (const std::filesystem::path& name : std::filesystem::path(path).relative_path()) {
-    const std::optional<Entry> entry = tree.find_entry(node, name.native());
+    std::optional<Entry> entry;
+    try {
+      entry = tree.find_entry(node, name.native());
+    } catch (const ErrnoError& error) {
+      if (error.code().value() != EIO) throw;  // The dirfrag was lost after the plan.
+    }
     if (!entry || !entry->node->directory) return std::nullopt;
     node = entry->node;
     inodes.push_back(node->inode);

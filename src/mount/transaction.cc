@@ -4,6 +4,7 @@
 
 #include "cephfs/backtrace.h"
 #include "mount/errno_error.h"
+#include "mount/orphan_copy.h"
 #include "scan/plausibility.h"
 
 namespace nsrebuild::mount {
@@ -138,10 +139,13 @@ bool apply_transaction(const job::FilesystemWriter& writer, const TransactionRec
       drop_creation(writer, {record.steps.data(), &step});
       return true;
     }
-    if (is_applied) continue;
-    if (on_conflict) on_conflict(step.object);
-    const auto prior = record.prior_entries.find(step.object);
-    if (prior == record.prior_entries.end() || !rebase_step(writer, step, prior->second)) return false;
+    if (!is_applied) {
+      if (on_conflict) on_conflict(step.object);
+      const auto prior = record.prior_entries.find(step.object);
+      if (prior == record.prior_entries.end() || !rebase_step(writer, step, prior->second)) return false;
+    }
+    if (step.object.pool == writer.get_job().get_location().pool)
+      copy_orphans(writer, step.object, step.set_omap);
   }
   if (record.truncation) {
     write_if_possible(writer, record.truncation->layout.pool,

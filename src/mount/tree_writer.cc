@@ -66,21 +66,24 @@ cephfs::Time get_current_time(engine::Runtime& runtime) {
           static_cast<uint32_t>(now.count() % std::nano::den)};
 }
 
-TreeWriter::TreeWriter(store::ObjectReader& store, JobMonitor& monitor, MountedTree& mounted_tree,
+TreeWriter::TreeWriter(const job::Backend& backend, JobMonitor& monitor, MountedTree& mounted_tree,
                        store::FilesystemInfo filesystem)
-    : store_(store),
+    : store_(backend.store),
       monitor_(monitor),
       mounted_tree_(mounted_tree),
       tree_(mounted_tree.get_repaired_tree()),
       filesystem_(std::move(filesystem)),
       pending_(std::bind_front(&TreeWriter::complete_transaction, this)) {
+  for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
+    if (pool.erasure_coded) erasure_coded_pools_.insert(pool.id);
+  }
   mounted_tree.set_dentry_barrier(std::bind_front(&PendingTransactions::complete_for_dentry, &pending_));
 }
 
 TreeWriter::~TreeWriter() {
   try {
     // A write of an interrupted transaction may be in flight, so the next holder must blocklist this one.
-    if (log_ && pending_.is_empty() && !log_->has_pending_transactions()) lease_->release();
+    if (log_ && pending_.is_empty() && !log_->has_pending_truncations()) lease_->release();
   } catch (const Error& error) {
     spdlog::debug("cannot release the write lease: {}", error.what());
   }
@@ -102,9 +105,6 @@ void TreeWriter::acquire_lease() {
     held_lease_ = lease_.get();
   }
   monitor_.read_plan();
-  for (const store::PoolInfo& pool : plan->get_job().get_backend().cluster.list_pools()) {
-    if (pool.erasure_coded) erasure_coded_pools_.insert(pool.id);
-  }
   has_taken_over_ = monitor_.has_client_writes();
   log_ = std::make_unique<WriteLog>(plan, *lease_);
   tree_.get_reader().invalidate_all_directories();
@@ -119,8 +119,11 @@ void TreeWriter::renew_lease() {
 }
 
 void TreeWriter::require_writable(const NodePtr& node) {
-  const cephfs::Inode inode = load_writable_inode(node).store.inode;
+  require_writable_data(load_writable_inode(node).store.inode);
   get_log();
+}
+
+void TreeWriter::require_writable_data(const cephfs::Inode& inode) const {
   // A client would not see data beyond truncate_size in the objects that the mount creates.
   if (is_erasure_coded(inode) && inode.truncate_seq > 0 && inode.truncate_size != UINT64_MAX)
     throw FenceError(

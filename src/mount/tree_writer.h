@@ -19,7 +19,7 @@ class TreeWriter {
  public:
   using InodeUpdate = std::function<void(cephfs::InodeStore&, Transaction&)>;
 
-  TreeWriter(store::ObjectReader& store, JobMonitor& monitor, MountedTree& mounted_tree,
+  TreeWriter(const job::Backend& backend, JobMonitor& monitor, MountedTree& mounted_tree,
              store::FilesystemInfo filesystem);
   ~TreeWriter();
 
@@ -32,13 +32,15 @@ class TreeWriter {
   void renew_lease();
   // Throws EROFS unless the data of the file may be written and the lease can be acquired.
   void require_writable(const NodePtr& node);
+  // Throws EROFS if only the attributes of the regular file may change.
+  void require_writable_data(const cephfs::Inode& inode) const;
   // Returns `directory` as the repaired tree has it. Throws EROFS if it is fenced.
   Entry load_writable_directory(const NodePtr& directory);
   // Likewise for any inode.
   Entry load_writable_inode(const NodePtr& node);
   // Throws EFBIG if `size` grows the file beyond the filesystem's max_file_size.
   void require_permitted_size(const cephfs::Inode& inode, uint64_t size) const;
-  // Whether the file's truncate_seq and truncate_size must not change. Requires the lease.
+  // Whether the file's truncate_seq and truncate_size must not change.
   //
   // librados cannot give an object a truncate_seq. A client's next write then makes the OSD truncate and
   // write in one transaction, which in an erasure-coded pool zeroes the rest of the last stripe.

@@ -102,7 +102,7 @@ void detect_lost_orphans(const job::RecoveryJob& job, InodeNumber directory) {
   const store::ObjectId object = get_orphan_directory_object(job.get_location(), directory);
   if (is_modified_directory(job.get_store(), job.get_control_object().get_object_id(), directory) &&
       !job.get_store().read_object({object}).exists) {
-    record_stale_reason(job, fmt::format("object '{}' of the state pool is lost", object.name));
+    record_lost_object(job.get_control_object(), object);
   }
 }
 
@@ -132,18 +132,14 @@ WriteLog::WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease)
   if (!result.omap.empty()) allocated_count_ = reserved_count_ = deserialize<uint64_t>(result.omap[0].second);
 }
 
-void WriteLog::complete_pending(const std::function<void(const TransactionRecord&)>& on_applied) {
-  const std::lock_guard lock(pending_mutex_);
-  for (auto pending = pending_.begin(); pending != pending_.end(); pending = pending_.erase(pending)) {
-    log_transaction(pending->first, pending->second);
-    finish_transaction(pending->first, pending->second);
-    on_applied(pending->second);
-  }
+void WriteLog::complete_transaction(size_t slot, const TransactionRecord& record) {
+  log_transaction(slot, record);
+  finish_transaction(slot, record);
 }
 
-bool WriteLog::has_pending_transactions() {
-  const std::scoped_lock lock(pending_mutex_, truncations_mutex_);
-  return !pending_.empty() || !truncations_.empty();
+bool WriteLog::has_pending_truncations() {
+  const std::lock_guard lock(truncations_mutex_);
+  return !truncations_.empty();
 }
 
 void WriteLog::claim_objects(InodeNumber inode, uint64_t index) {
@@ -186,8 +182,6 @@ void WriteLog::commit_transaction(size_t slot, const TransactionRecord& record) 
   } catch (const store::StoreError& error) {
     if (!is_logged && is_refused_write(error)) throw;
     forget_truncation(record.extended_inode);
-    const std::lock_guard lock(pending_mutex_);
-    pending_.emplace(slot, record);
     throw InterruptedWriteError(error);
   }
   throw InterruptedWriteError(

@@ -41,14 +41,8 @@ class WriteLog {
   WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease);
 
   // Logs and applies again a transaction that an error has interrupted.
-  void complete_transaction(size_t slot, const TransactionRecord& record) {
-    log_transaction(slot, record);
-    finish_transaction(slot, record);
-    const std::lock_guard lock(pending_mutex_);
-    pending_.erase(slot);
-  }
-  void complete_pending(const std::function<void(const TransactionRecord&)>& on_applied);
-  bool has_pending_transactions();
+  void complete_transaction(size_t slot, const TransactionRecord& record);
+  bool has_pending_truncations();
   // Takes an object `<inode>.<index>` over from the publisher.
   void claim_objects(InodeNumber inode, uint64_t index);
   // Call it before a dirfrag or base inode is written. The lease's writer calls it for data objects.
@@ -83,9 +77,6 @@ class WriteLog {
   job::InspectFunction detect_outside_write_;
   std::atomic<bool> has_recorded_writes_ = false;
   BoundedCache<std::pair<InodeNumber, uint64_t>, bool> claimed_objects_{8 << 20};
-
-  std::mutex pending_mutex_;
-  std::map<size_t, TransactionRecord> pending_;
 
   std::mutex truncations_mutex_;
   std::map<InodeNumber, Truncation> truncations_;

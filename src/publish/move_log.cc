@@ -265,12 +265,15 @@ void rewrite_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
 std::vector<store::ObjectId> list_move_log_shards(const job::RecoveryJob& job) {
   // A damaged job may have lost its summary.
   const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
-  std::vector<store::ObjectId> shards(
-      summary ? std::min(summary->object_change_count / kObjectChangesPerShard + 1, kMaxShardCount)
-              : kMaxShardCount);
+  return list_move_log_shards(
+      job.get_location(),
+      summary ? summary->object_change_count / kObjectChangesPerShard + 1 : kMaxShardCount);
+}
+
+std::vector<store::ObjectId> list_move_log_shards(const engine::JobLocation& location, uint64_t max_count) {
+  std::vector<store::ObjectId> shards(std::min(max_count, kMaxShardCount));
   for (size_t index = 0; index < shards.size(); ++index)
-    shards[index] = {job.get_location().pool, job.get_location().rados_namespace,
-                     fmt::format("moves.{}", index)};
+    shards[index] = {location.pool, location.rados_namespace, fmt::format("moves.{}", index)};
   return shards;
 }
 

@@ -51,6 +51,9 @@ void rewrite_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
 
 // The objects of the move log. An object without moves does not exist.
 std::vector<store::ObjectId> list_move_log_shards(const job::RecoveryJob& job);
+// Those that any job at `location` may have.
+std::vector<store::ObjectId> list_move_log_shards(const engine::JobLocation& location,
+                                                  uint64_t max_count = UINT64_MAX);
 
 // Returns where the primary head dentry of `inode` was, if the move log of `job` has it.
 std::optional<DentryPosition> find_move_source(const job::RecoveryJob& job, cephfs::InodeNumber inode);

@@ -7,6 +7,8 @@
 #include "job/format_2.h"
 #include "job/interlock_keys.h"
 #include "job/state_pointer.h"
+#include "mount/orphan_copy.h"
+#include "publish/move_log.h"
 #include "recovery/job_scope.h"
 #include "recovery/preconditions.h"
 
@@ -51,25 +53,35 @@ job::JobParameters make_substitute_parameters(const store::FilesystemInfo& files
   return {filesystem.name, filesystem.id, 0, settings, {}, job::kJobFormatVersion, filesystem.epoch};
 }
 
-// A deletion marks the job object, removes the control object, and then removes the job object.
+bool has_evidence_objects(store::ObjectReader& reader, const engine::JobLocation& location) {
+  std::vector<store::ReadRequest> requests;
+  for (store::ObjectId& object : publish::list_move_log_shards(location))
+    requests.push_back({std::move(object)});
+  for (store::ObjectId& object : mount::list_orphan_objects(location))
+    requests.push_back({std::move(object)});
+  return std::ranges::any_of(reader.read_batch(requests), &store::ReadResult::exists);
+}
+
+// A deletion marks the job object, removes all other objects, and then removes the job object.
 void restore_job(const job::Backend& backend, const job::JobCounter& counter,
                  const store::FilesystemInfo& filesystem, uint64_t number, bool is_replaced) {
   store::ObjectStore& store = counter.get_store();
   const engine::JobLocation location = counter.get_job_location(number);
   const job::ControlObject control_object(store, location);
   const bool has_control = store.read_object({control_object.get_object_id()}).exists;
-  if (has_control &&
-      store.read_object({{location.pool, location.rados_namespace, engine::kJobObjectName}}).exists)
-    return;
+  const bool has_job =
+      store.read_object({{location.pool, location.rados_namespace, engine::kJobObjectName}}).exists;
+  if (has_control && has_job) return;
   if (has_control) {
     const job::Control control = control_object.read_control();
     if (!control.has_writes() || (job::is_final_phase(control.phase) && !control.may_hold_evidence())) return;
-  } else {
+  } else if (has_job) {
     const std::optional<job::RecoveryJob> job = job::RecoveryJob::find_by_number(backend, counter, number);
     if (!job || (is_replaced && job->get_engine_job().get_status().request != "abandon")) return;
   }
   const merge::Settings settings = query_job_scope(backend, filesystem);
   if (!is_repair_unfinished(backend, counter, settings)) return;
+  if (!has_control && !has_job && !has_evidence_objects(store, location)) return;
 
   require_stopped(filesystem);
   spdlog::warn(
@@ -82,7 +94,7 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
                                      .has_started_publication = true,
                                      .holds_evidence = is_replaced,
                                      .is_recreated = true});
-    return;
+    if (has_job) return;
   }
   control_object.update_control([](job::Control& control) {
     if (!job::is_final_phase(control.phase)) control.interrupt_repair(Phase::kAbandoned);
@@ -102,6 +114,9 @@ void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter
     const job::ControlObject control_object(counter.get_store(), counter.get_job_location(number));
     if (control_object.read_control().phase == Phase::kFinished) break;
     restore_job(backend, counter, filesystem, number, number < newest_number);
+    const job::Control control = control_object.read_control();
+    if (control.has_client_writes && (!job::is_final_phase(control.phase) || control.may_hold_evidence()))
+      mount::restore_orphans(counter.get_store(), counter.get_job_location(number));
   }
 }
 

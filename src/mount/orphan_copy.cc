@@ -1,0 +1,60 @@
+#include "mount/orphan_copy.h"
+
+#include "mount/node.h"
+#include "mount/outside_write.h"
+#include "store/omap_paging.h"
+
+namespace nsrebuild::mount {
+namespace {
+
+constexpr size_t kKeysPerRead = 256;
+
+store::ObjectId get_orphan_copy_object(const store::ObjectId& orphan_directory) {
+  return {orphan_directory.pool, orphan_directory.rados_namespace, "copy." + orphan_directory.name};
+}
+
+void restore_orphan_directory(store::ObjectStore& store, const job::ControlObject& control_object,
+                              const store::ObjectId& orphan_directory) {
+  std::map<std::string, std::string> copies;
+  const auto flush_copies = [&] {
+    store::ReadRequest request{.object = orphan_directory};
+    for (const auto& [key, value] : copies) request.omap_keys.push_back(key);
+    for (const auto& [key, value] : store.read_object(request).omap) copies.erase(key);
+    if (copies.empty()) return;
+    record_lost_object(control_object, orphan_directory);
+    store.write_object({.object = orphan_directory, .set_omap = std::exchange(copies, {})});
+  };
+  store::for_each_omap_entry(store, get_orphan_copy_object(orphan_directory), "",
+                             [&](const std::string& key, std::string& value) {
+                               copies.emplace(key, std::move(value));
+                               if (copies.size() == kKeysPerRead) flush_copies();
+                             });
+  if (!copies.empty()) flush_copies();
+}
+
+}  // namespace
+
+std::vector<store::ObjectId> list_orphan_objects(const engine::JobLocation& location) {
+  std::vector<store::ObjectId> objects;
+  for (uint32_t index = 0; index < kOrphanDirectoryCount; ++index) {
+    objects.push_back(get_orphan_directory_object(location, kFirstOrphanDirectory + index));
+    objects.push_back(get_orphan_copy_object(objects.back()));
+  }
+  return objects;
+}
+
+void copy_orphans(const job::FilesystemWriter& writer, const store::ObjectId& orphan_directory,
+                  const std::map<std::string, std::string>& entries) {
+  writer.update_objects({{get_orphan_copy_object(orphan_directory)}},
+                        [&](size_t /*index*/, const store::ReadResult& /*object*/) {
+                          return store::WriteRequest{.set_omap = entries, .ignores_full_flag = true};
+                        });
+}
+
+void restore_orphans(store::ObjectStore& store, const engine::JobLocation& location) {
+  for (uint32_t index = 0; index < kOrphanDirectoryCount; ++index)
+    restore_orphan_directory(store, {store, location},
+                             get_orphan_directory_object(location, kFirstOrphanDirectory + index));
+}
+
+}  // namespace nsrebuild::mount
