@@ -72,6 +72,16 @@ bool precedes_file(const OwnBacktrace& backtrace, const InodeEvidence& evidence,
   });
 }
 
+// Whether the file had the name of `backtrace` in a snapshot that precedes its head dentry. The MDS can write
+// the backtrace of that snapshot's inode, whose version is from the former dirfrag and may exceed the head's.
+bool is_name_of_earlier_snapshot(const OwnBacktrace& backtrace, const InodeEvidence& evidence,
+                                 const InodeSummary& summary) {
+  return absl::c_any_of(evidence.snapshot_references, [&](const SnapshotReference& reference) {
+    return reference.remote_type == 0 && reference.parent == backtrace.parent &&
+           reference.name == backtrace.name && reference.range.last < summary.first;
+  });
+}
+
 // With the version 0, such a backtrace decides nothing, and is rewritten.
 void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings) {
   const InodeSummary* summary = choose_attributes(evidence).summary;
@@ -82,7 +92,8 @@ void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings
              claim.name == backtrace.name;
     });
     if (is_at_dentry || backtrace.version <= summary->version ||
-        !precedes_file(backtrace, evidence, *summary))
+        !(precedes_file(backtrace, evidence, *summary) ||
+          is_name_of_earlier_snapshot(backtrace, evidence, *summary)))
       continue;
     remove_own_claim(backtrace.object_pool, evidence);
     backtrace.version = 0;
