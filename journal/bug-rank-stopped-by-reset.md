@@ -14,9 +14,11 @@ only names and describes inodes that have objects and no other record.
 the only copy of synced updates. Ignoring it once any MDS has started: an operator who only looks whether the filesystem
 works would lose them too.
 
-**Still open.** The proof is in rank 0's journal. If that is lost too, or other ranks have subtrees again, the abandoned
-journal still applies. The MDS map's `created` time could cover those cases.
+**Two gaps.** A tester, a model, ended the journal with the export of one of two subtrees, which counted as the export of all. The
+scan now follows the subtrees that the rank certainly has. And the proof in rank 0's journal is absent if that is lost too, or if
+other ranks have subtrees again. The journal is now also abandoned if the
+[stored dirfrags contradict it](bug-leftovers-of-journal-reset.md), with the limit and the cost of that rule.
 
 **Cost.** The journal of a rank that is not in, and rank 0's, are read once more.
 
-**Tests.** `AbandonedJournalTest`, and `test_reset_rank.py`.
+**Tests.** `AbandonedJournalTest`, `DivergedJournalTest`, `test_reset_rank.py` and `test_reset_rank_evidence.py`.

@@ -1,10 +1,14 @@
-# A snapshot that the snap table has only prepared vanishes with no finding after a journal loss (open)
+# A snapshot that the snap table has only prepared vanishes with no finding after a journal loss
 
 **Found by** a tester, a model, with seed 98001 of the feature workload. The stored snap table had an acknowledged snapshot as a
 pending update, and the end of rank 0's journal was lost. The snapshot was neither restored nor reported.
 
 **Cause.** `SnapTableReplay` passes on only the ids of pending updates. They count as rolled back also if a journal is incomplete.
 
-**Not fixed, and not yet tried.**
+**Fix.** If rank 0's journal has lost entries, each pending creation counts as committed, as a peer's prepared update does. The
+snapshot is then restored from the table, or reported as lost if its id is unknown.
 
-**Test.** `test_snapshot_prepared_before_lost_tail.py`, expected to fail.
+**Cost.** A creation that the crash interrupted can appear. One whose directory is on another rank still vanishes if only that
+rank's journal is lost, and its commit had not reached rank 0.
+
+**Test.** `test_snapshot_prepared_before_lost_tail.py`.

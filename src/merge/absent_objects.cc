@@ -69,12 +69,13 @@ bool is_recreated_object(const DataObject& object, const InodeEvidence& evidence
 
 BacktraceObject classify_absent_backtrace_object(const InodeEvidence& evidence, int64_t pool,
                                                  const Settings& settings) {
-  if (evidence.has_pending_backtrace || evidence.stored_primaries.empty()) return BacktraceObject::kUnwritten;
+  if (evidence.has_pending_backtrace) return BacktraceObject::kUnwritten;
   // The MDS writes the copy in the first data pool together with the backtrace in the file's own pool.
   const bool has_copy = absl::c_any_of(
       evidence.backtraces, [&](const OwnBacktrace& backtrace) { return backtrace.inode_pool == pool; });
-  return has_copy || settings.incomplete_journal_ranks.empty() ? BacktraceObject::kLost
-                                                               : BacktraceObject::kAbsent;
+  if (has_copy) return BacktraceObject::kLost;
+  if (evidence.stored_primaries.empty()) return BacktraceObject::kUnwritten;
+  return settings.incomplete_journal_ranks.empty() ? BacktraceObject::kLost : BacktraceObject::kAbsent;
 }
 
 // Sets backtrace_object and is_first_object_recreated.
@@ -120,6 +121,8 @@ std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence
         return backtrace.has_loss_marker && backtrace.object_pool == layout.pool;
       })};
   classify_backtrace_object(evidence, settings, file);
+  if (file.backtrace_object == BacktraceObject::kLost && file.size == 0 && !resolution.summary)
+    file.backtrace_object = BacktraceObject::kLostWithSize;
   const bool has_backtrace_object = file.backtrace_object == BacktraceObject::kPresent;
   const uint64_t object_count = file.size > 0 ? cephfs::get_object_count(layout, file.size) : 0;
   for (const DataObject& object : evidence.data_objects) {
@@ -136,6 +139,8 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
                                                    absl::FunctionRef<bool(uint64_t)> is_in_damaged_pg,
                                                    std::string_view stored_marker) {
   if (!file.may_have_finding()) return std::nullopt;
+  if (file.backtrace_object == BacktraceObject::kLostWithSize)
+    return FindingNote{Finding::kDataUncertain, "object 0 is lost, and so is the size"};
   if (file.size == 0)
     return FindingNote{Finding::kPossiblyDeleted, "it has no object, as after its deletion or replacement"};
   const cephfs::FileLayout layout = expand_layout(file.layout);

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <set>
+
 namespace nsrebuild::scan {
 namespace {
 
@@ -16,45 +18,79 @@ bool is_tree_subtree(const cephfs::DirfragId& dirfrag) {
   return !cephfs::is_private_directory(dirfrag.inode);
 }
 
+// The subtrees that a rank certainly has. They are keyed by inode, since a fragmentation changes their frags.
+class SubtreeTracker {
+ public:
+  void apply_event(const cephfs::JournalEvent& event) {
+    if (const auto* map = std::get_if<cephfs::SubtreeMapEvent>(&event.body)) {
+      *this = {};
+      for (const auto& [root, bounds] : map->subtrees) {
+        if (is_tree_subtree(root)) roots_.insert(root.inode);
+        add_bounds(bounds);
+      }
+    } else if (const auto* exported = std::get_if<cephfs::ExportEvent>(&event.body)) {
+      has_client_update_ = false;
+      roots_.erase(exported->base.inode);
+      bounds_.insert(exported->base.inode);
+    } else if (const auto* start = std::get_if<cephfs::ImportStartEvent>(&event.body)) {
+      // An import merges with the rank's subtrees above and below it.
+      for (const cephfs::DirfragId& bound : start->bounds) roots_.erase(bound.inode);
+      add_bounds(start->bounds);
+    } else if (const auto* finish = std::get_if<cephfs::ImportFinishEvent>(&event.body)) {
+      if (finish->success && is_tree_subtree(finish->base) && !bounds_.contains(finish->base.inode))
+        roots_.insert(finish->base.inode);
+    } else {
+      has_client_update_ |= is_client_update(event);
+    }
+  }
+
+  bool has_subtree() const { return has_client_update_ || !roots_.empty(); }
+
+ private:
+  void add_bounds(const std::vector<cephfs::DirfragId>& bounds) {
+    for (const cephfs::DirfragId& bound : bounds) bounds_.insert(bound.inode);
+  }
+
+  std::set<cephfs::InodeNumber> roots_;
+  std::set<cephfs::InodeNumber> bounds_;  // Every directory that may be directly below one of the subtrees.
+  bool has_client_update_ = false;        // Since the last subtree map or export.
+};
+
 // Returns the time of the last event, or nothing if the rank may have exported all of its subtrees by then.
 std::optional<cephfs::Time> find_last_authority_time(const LogReader& journal) {
-  bool has_subtree = false;
+  SubtreeTracker subtrees;
   cephfs::Time last_stamp;
   journal.read_entries([&](uint64_t, std::string_view payload) {
     const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
     last_stamp = std::max(last_stamp, find_event_stamp(event).value_or(cephfs::Time{}));
-    if (const auto* map = std::get_if<cephfs::SubtreeMapEvent>(&event.body)) {
-      has_subtree =
-          absl::c_any_of(map->subtrees, [](const auto& entry) { return is_tree_subtree(entry.first); });
-    } else if (std::holds_alternative<cephfs::ExportEvent>(event.body)) {
-      has_subtree = false;
-    } else {
-      has_subtree |= is_client_update(event);
-    }
+    subtrees.apply_event(event);
   });
-  return has_subtree ? std::optional(last_stamp) : std::nullopt;
+  return subtrees.has_subtree() ? std::optional(last_stamp) : std::nullopt;
 }
 
 }  // namespace
 
 // An MDS that was only started, to see whether the filesystem works, has changed nothing and trimmed nothing.
-bool is_journal_abandoned(const LogReader& journal, const LogReader& first_rank_journal) {
-  const std::optional<cephfs::Time> end_time = find_last_authority_time(journal);
-  if (!end_time) return false;
+cephfs::Time find_sole_service_time(const LogReader& first_rank_journal) {
   bool is_first_entry = true;
-  bool has_whole_tree = false;
-  bool has_served = false;
+  cephfs::Time whole_tree_time;
+  cephfs::Time service_time;
   first_rank_journal.read_entries([&](uint64_t, std::string_view payload) {
     const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
     if (const auto* map = std::get_if<cephfs::SubtreeMapEvent>(&event.body)) {
-      has_whole_tree = map->stamp > *end_time && absl::c_none_of(map->subtrees, [](const auto& entry) {
-                         return absl::c_any_of(entry.second, is_tree_subtree);
-                       });
+      const bool has_bounds = absl::c_any_of(
+          map->subtrees, [](const auto& entry) { return absl::c_any_of(entry.second, is_tree_subtree); });
+      whole_tree_time = has_bounds ? cephfs::Time{} : map->stamp;
     }
-    has_served |= has_whole_tree && (is_first_entry || is_client_update(event));
+    if (is_first_entry || is_client_update(event)) service_time = std::max(service_time, whole_tree_time);
     is_first_entry = false;
   });
-  return has_served;
+  return service_time;
+}
+
+bool is_journal_abandoned(const LogReader& journal, const LogReader& first_rank_journal) {
+  const std::optional<cephfs::Time> end_time = find_last_authority_time(journal);
+  return end_time && *end_time < find_sole_service_time(first_rank_journal);
 }
 
 merge::JournalReport extract_abandoned_journal(const LogReader& journal, MetablobExtractor& extractor) {

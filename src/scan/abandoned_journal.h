@@ -7,6 +7,9 @@
 
 namespace nsrebuild::scan {
 
+// Returns the latest time from which rank 0 has served the whole tree alone, or 0.
+cephfs::Time find_sole_service_time(const LogReader& first_rank_journal);
+
 // Whether the rank of `journal` had a subtree at its end, and rank 0 has since served the whole tree alone.
 bool is_journal_abandoned(const LogReader& journal, const LogReader& first_rank_journal);
 

@@ -80,6 +80,14 @@ void SnapTableReplay::commit_transaction(uint64_t transaction_id) {
   }
 }
 
+void SnapTableReplay::commit_pending_creations() {
+  std::vector<uint64_t> transaction_ids;
+  for (const auto& [transaction_id, snapshot] : table_.pending_update) {
+    if (!table_.snapshots.contains(snapshot.id)) transaction_ids.push_back(transaction_id);
+  }
+  for (const uint64_t transaction_id : transaction_ids) commit_transaction(transaction_id);
+}
+
 merge::SnapTableReport SnapTableReplay::make_report(bool is_journal_complete) const {
   std::set<cephfs::SnapId> released_ids = released_ids_;
   for (const auto& [transaction_id, ids] : table_.pending_destroy)

@@ -6,6 +6,7 @@
 #include "cephfs/inode_table.h"
 #include "cephfs/purge_queue.h"
 #include "scan/abandoned_journal.h"
+#include "scan/diverged_journal.h"
 #include "scan/encoding_refusal.h"
 #include "scan/log_reader.h"
 #include "scan/metablob_extractor.h"
@@ -28,8 +29,12 @@ struct SystemTask {
   NSREBUILD_FIELDS(kind, rank, occupancies, gaps)
 };
 
-// The stream offsets of prepared peer updates whose outcome is not known yet, by leader and request.
-using UndecidedUpdates = std::map<int32_t, std::map<cephfs::RequestId, std::vector<uint64_t>>>;
+struct PreparedRequest {
+  std::vector<uint64_t> positions;  // The stream offsets of its peer updates.
+  cephfs::Time stamp;
+};
+// The requests whose outcome is not known yet, by leader.
+using UndecidedUpdates = std::map<int32_t, std::map<cephfs::RequestId, PreparedRequest>>;
 
 class SystemScanner {
  public:
@@ -44,8 +49,7 @@ class SystemScanner {
   void scan_journal(cephfs::Rank rank) {
     const LogReader journal = open_log(rank, false);
     MetablobExtractor extractor(rank, output_);
-    if (rank != 0 && absl::c_binary_search(settings_.inactive_ranks, rank) &&
-        is_journal_abandoned(journal, open_log(0, false))) {
+    if (is_inactive(rank) && (is_journal_abandoned(journal, open_log(0, false)) || is_diverged(journal))) {
       return scan_abandoned_journal(journal, extractor);
     }
     bool is_reset = false;
@@ -68,11 +72,14 @@ class SystemScanner {
           }
         });
     for (auto& [leader, requests] : undecided_) {
-      const bool is_leader_complete = requests.empty() || accept_committed_requests(leader);
-      for (const auto& [request, positions] : requests) {
+      if (requests.empty()) continue;
+      const std::optional<cephfs::Time> complete_since = accept_committed_requests(leader);
+      for (const auto& [request, prepared] : requests) {
         // Nearly all requests commit, so one whose outcome may have been lost is accepted.
-        if (!is_leader_complete || journal.has_loss_from(report, positions.front()))
-          accept_positions(positions);
+        if (!complete_since || prepared.stamp < *complete_since ||
+            journal.has_loss_from(report, prepared.positions.front())) {
+          accept_positions(prepared.positions);
+        }
       }
     }
     std::sort(accepted_positions_.begin(), accepted_positions_.end());
@@ -85,21 +92,26 @@ class SystemScanner {
     extractor.flush_evidence();
     if (is_reset || journal.has_loss_from(report, 0))
       context_.get_output(merge::kIncompleteJournalsDataset).append_payload(rank, {});
+    if (journal.has_loss_from(report, 0)) snap_table.commit_pending_creations();
     if (rank == kTableServerRank) write_snap_table(snap_table, !journal.has_loss_from(report, 0));
     write_log_report(report);
   }
 
   void scan_purge_queue(cephfs::Rank rank) {
     EvidenceWriter writer(output_);
+    std::optional<cephfs::Time> abandonment_time;
     write_log_report(open_log(rank, true).read_entries([&](uint64_t, std::string_view payload) {
       const cephfs::PurgeItem item = cephfs::decode_purge_item(payload);
       require_plausible(is_linkable_inode(item.inode), "inode number");
+      if (!abandonment_time) abandonment_time = find_abandonment_time(rank);
+      merge::Deletion deletion{.queued_seconds = item.stamp.seconds,
+                               .is_abandoned = item.stamp < *abandonment_time};
       if (item.action == cephfs::PurgeAction::kPurgeFile) {
         const std::set<cephfs::SnapId> ids(item.snap_ids.begin(), item.snap_ids.end());
-        writer.write_record(item.inode,
-                            merge::Deletion{merge::SnapIds(ids.begin(), ids.end()), item.stamp.seconds});
+        deletion.purge_context.emplace(ids.begin(), ids.end());
+        writer.write_record(item.inode, deletion);
       } else if (item.action == cephfs::PurgeAction::kPurgeDirectory) {
-        writer.write_record(item.inode, merge::Deletion{.queued_seconds = item.stamp.seconds});
+        writer.write_record(item.inode, deletion);
       }
     }));
   }
@@ -112,7 +124,29 @@ class SystemScanner {
 
  private:
   LogReader open_log(cephfs::Rank rank, bool is_purge_queue) {
-    return {reader_, context_, settings_.metadata_pool, rank, is_purge_queue};
+    LogReader log(reader_, context_, settings_.metadata_pool, rank, is_purge_queue);
+    // Only the header excludes the entries that a reset has discarded. No MDS ever trims those.
+    if (!is_purge_queue && !log.has_header())
+      log.discard_entries_before(find_diverged_end(log, reader_, settings_.metadata_pool));
+    return log;
+  }
+
+  bool is_inactive(cephfs::Rank rank) const {
+    return rank != 0 && absl::c_binary_search(settings_.inactive_ranks, rank);
+  }
+
+  bool is_diverged(const LogReader& journal) {
+    return find_diverged_end(journal, reader_, settings_.metadata_pool) != 0;
+  }
+
+  // Other ranks may have served the inodes that `rank` queued for purging before the returned time.
+  cephfs::Time find_abandonment_time(cephfs::Rank rank) {
+    if (!is_inactive(rank)) return {};
+    const LogReader first_rank_journal = open_log(0, false);
+    const merge::JournalReport report = first_rank_journal.read_entries([](uint64_t, std::string_view) {});
+    if (first_rank_journal.has_loss_from(report, 0) || is_diverged(open_log(rank, false)))
+      return {UINT32_MAX, 0};
+    return find_sole_service_time(first_rank_journal);
   }
 
   void scan_abandoned_journal(const LogReader& journal, MetablobExtractor& extractor) {
@@ -126,7 +160,9 @@ class SystemScanner {
   void track_peer_update(const cephfs::PeerUpdateEvent& update, uint64_t position) {
     if (update.operation == cephfs::PeerOperation::kPrepare) {
       prepared_positions_.push_back(position);
-      undecided_[update.leader_rank][update.request_id].push_back(position);
+      PreparedRequest& request = undecided_[update.leader_rank][update.request_id];
+      request.positions.push_back(position);
+      request.stamp = update.stamp;
     } else {
       decide_request(update.leader_rank, update.request_id,
                      update.operation == cephfs::PeerOperation::kCommit);
@@ -135,28 +171,35 @@ class SystemScanner {
 
   void decide_request(int32_t leader, const cephfs::RequestId& request, bool is_committed) {
     const auto node = undecided_[leader].extract(request);
-    if (node && is_committed) accept_positions(node.mapped());
+    if (node && is_committed) accept_positions(node.mapped().positions);
   }
 
   void accept_positions(const std::vector<uint64_t>& positions) {
     accepted_positions_.insert(accepted_positions_.end(), positions.begin(), positions.end());
   }
 
-  // Accepts the undecided requests that the journal of `leader` committed. Returns whether it is complete.
-  bool accept_committed_requests(int32_t leader) {
+  // Accepts the undecided requests that the journal of `leader` committed. Returns the time from which it has
+  // every event, if there is one.
+  std::optional<cephfs::Time> accept_committed_requests(int32_t leader) {
     if (!std::binary_search(settings_.ranks.begin(), settings_.ranks.end(), static_cast<uint32_t>(leader))) {
-      return false;
+      return std::nullopt;
     }
     const LogReader journal = open_log(leader, false);
+    std::optional<cephfs::Time> complete_since = cephfs::Time{};
     const merge::JournalReport report = journal.read_entries([&](uint64_t, std::string_view payload) {
       const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+      if (std::holds_alternative<cephfs::ResetJournalEvent>(event.body)) {
+        complete_since.reset();  // The event has no valid stamp.
+      } else if (!complete_since) {
+        complete_since = find_event_stamp(event);
+      }
       if (const auto* update = std::get_if<cephfs::UpdateEvent>(&event.body)) {
         if (update->had_peers) decide_request(leader, update->request_id, true);
       } else if (const auto* committed = std::get_if<cephfs::CommittedEvent>(&event.body)) {
         decide_request(leader, committed->request_id, true);
       }
     });
-    return !journal.has_loss_from(report, 0);
+    return journal.has_loss_from(report, 0) ? std::nullopt : complete_since;
   }
 
   // Returns whether the metadata object `name` exists and `decode` accepts its data.

@@ -1,5 +1,6 @@
 // Rank 1 had /a, and is not in the MDS map, as after `ceph fs reset`. Its journal makes /a/file writable for
 // all.
+#include "cephfs/purge_queue.h"
 #include "journal_history_fixture.h"
 
 namespace nsrebuild::testing {
@@ -21,6 +22,14 @@ class AbandonedJournalTest : public JournalHistoryTest {
 
   static cephfs::JournalEvent make_client_update() {
     return {cephfs::UpdateEvent{.metablob = {.client_requests = {{{{cephfs::kClientEntity, 4100}, 1}, 1}}}}};
+  }
+
+  // Rank 1's journal is reset, and its purge queue still has /a/file.
+  void queue_purge() {
+    journals[1] = {{cephfs::ResetJournalEvent{}}};
+    fs.write_log(cephfs::get_purge_queue_inode(1),
+                 {cephfs::encode_purge_item(
+                     {.action = cephfs::PurgeAction::kPurgeFile, .inode = file, .stamp = {2000, 0}})});
   }
 
   uint32_t recover_permissions() {
@@ -45,6 +54,20 @@ TEST_F(AbandonedJournalTest, OverrulesNothingAfterRankZeroHasTrimmedItsJournal) 
   EXPECT_EQ(recover_permissions(), 0640);
 }
 
+TEST_F(AbandonedJournalTest, OverrulesNothingIfItsRankExportedAnotherSubtree) {
+  journals[1].push_back({cephfs::ExportEvent{.base = {directory_b}}});
+  journals[0] = {make_subtree_map({})};
+  EXPECT_EQ(recover_permissions(), 0640);
+}
+
+TEST_F(AbandonedJournalTest, AppliesIfItsRankExportedEverySubtree) {
+  journals[1].push_back({cephfs::ExportEvent{.base = {directory_b}}});
+  journals[1].push_back({cephfs::ImportFinishEvent{.base = {directory_b}}});
+  journals[1].push_back({cephfs::ExportEvent{.base = {directory_a}}});
+  journals[0] = {make_subtree_map({})};
+  EXPECT_EQ(recover_permissions(), 0666);
+}
+
 TEST_F(AbandonedJournalTest, AppliesIfAnMdsWasOnlyStarted) {
   journals[0] = {{cephfs::ResetJournalEvent{}}, make_subtree_map({})};
   EXPECT_EQ(recover_permissions(), 0666);
@@ -53,6 +76,28 @@ TEST_F(AbandonedJournalTest, AppliesIfAnMdsWasOnlyStarted) {
 TEST_F(AbandonedJournalTest, AppliesIfItsRankWasOnlyIdleBeforeTheCrash) {
   journals[0] = {make_subtree_map({{directory_a}}), make_client_update()};
   EXPECT_EQ(recover_permissions(), 0666);
+}
+
+TEST_F(AbandonedJournalTest, PurgeQueueDeletesNoFileThatRankZeroHasServed) {
+  queue_purge();
+  journals[0] = {make_subtree_map({})};
+  recover_ranks();
+  EXPECT_EQ(find_inode("/a/file"), file);
+}
+
+TEST_F(AbandonedJournalTest, PurgeQueueDeletesAFileWithoutObjects) {
+  queue_purge();
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  journals[0] = {make_subtree_map({})};
+  recover_ranks();
+  EXPECT_EQ(find_inode("/a/file"), 0);
+}
+
+TEST_F(AbandonedJournalTest, PurgeQueueAppliesIfAnMdsWasOnlyStarted) {
+  queue_purge();
+  journals[0] = {{cephfs::ResetJournalEvent{}}, make_subtree_map({})};
+  recover_ranks();
+  EXPECT_EQ(find_inode(format_lost_path("deleted", file, "file")), file);
 }
 
 }  // namespace

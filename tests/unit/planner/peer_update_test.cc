@@ -136,6 +136,20 @@ TEST_F(PeerUpdateTest, RenameThatTheLeaderCommittedIsNotRolledBack) {
   EXPECT_EQ(find_inode("/a/file"), 0);
 }
 
+TEST_F(PeerUpdateTest, RenameBeforeAResetOfTheLeaderIsNotRolledBack) {
+  prepare_rename("file");
+  journals[1] = {{cephfs::ResetJournalEvent{}}, {cephfs::SubtreeMapEvent{.stamp = {3000, 0}}}};
+  recover_ranks();
+  EXPECT_EQ(find_inode("/c/target"), file);
+}
+
+TEST_F(PeerUpdateTest, UncommittedRenameAfterAResetOfTheLeaderIsRolledBack) {
+  prepare_rename("file");
+  journals[1] = {{cephfs::ResetJournalEvent{}}, {cephfs::SubtreeMapEvent{.stamp = {1000, 0}}}};
+  recover_ranks();
+  EXPECT_EQ(find_inode("/a/file"), file);
+}
+
 TEST_F(PeerUpdateTest, SourceRankPlacesAFile) {
   prepare_rename("file");
   recover_without_leader_journal();

@@ -1,0 +1,144 @@
+#include "scan/diverged_journal.h"
+
+#include <absl/algorithm/container.h>
+
+#include <map>
+#include <utility>
+
+#include "scan/plausibility.h"
+
+namespace nsrebuild::scan {
+namespace {
+
+constexpr size_t kChangesPerBatch = 1024;
+
+// The newest journaled versions of one dirfrag.
+struct JournaledDirfrag {
+  uint64_t fnode_version = 0;
+  cephfs::Time rctime;                              // It never decreases, even if the clients' clocks differ.
+  std::map<std::string, uint64_t> dentry_versions;  // By omap key.
+};
+
+// Compares contiguous entries with the stored dirfrags.
+class DivergenceCheck {
+ public:
+  DivergenceCheck(store::ObjectReader& reader, store::PoolId pool, cephfs::Time last_stamp)
+      : reader_(reader), pool_(pool), last_stamp_(last_stamp) {}
+
+  void add_metablob(const cephfs::MetaBlob& metablob) {
+    if (is_diverged_) return;
+    for (const auto& [dirfrag, lump] : metablob.lumps) {
+      for (const cephfs::FullBit& bit : lump.full_bits) {
+        if (bit.is_dirty()) add_change(dirfrag, lump.fnode, bit, bit.store.inode.version);
+      }
+      for (const cephfs::NullBit& bit : lump.null_bits) {
+        if (bit.dirty) add_change(dirfrag, lump.fnode, bit, bit.version);
+      }
+    }
+    if (change_count_ >= kChangesPerBatch) compare_batch();
+  }
+
+  // Compares the remaining changes. Returns whether any stored dirfrag contradicts the entries.
+  bool compare_batch() {
+    change_count_ = 0;
+    const std::map<cephfs::DirfragId, JournaledDirfrag> batch = std::exchange(dirfrags_, {});
+    std::vector<store::ReadRequest> requests;
+    requests.reserve(batch.size());
+    for (const auto& [dirfrag, journaled] : batch) {
+      requests.push_back(
+          {.object = {pool_, "", cephfs::format_object_name(dirfrag.inode, dirfrag.frag.value)},
+           .truncate_sequence = true,
+           .omap_header = true});
+    }
+    if (requests.empty()) return is_diverged_;
+    const std::vector<store::ReadResult> results = reader_.read_batch(requests);
+    size_t index = 0;
+    for (const auto& [dirfrag, journaled] : batch) {
+      is_diverged_ =
+          is_diverged_ || has_later_lower_version(requests[index].object, results[index], journaled);
+      ++index;
+    }
+    return is_diverged_;
+  }
+
+ private:
+  template <class Bit>
+  void add_change(cephfs::DirfragId dirfrag, const cephfs::Fnode& fnode, const Bit& bit, uint64_t version) {
+    if (bit.last != cephfs::kHeadSnapId) return;
+    JournaledDirfrag& journaled = dirfrags_[dirfrag];
+    journaled.fnode_version = fnode.version;
+    journaled.rctime = std::max(journaled.rctime, fnode.rstat.ctime);
+    journaled.dentry_versions[cephfs::format_dentry_key(bit.name)] = version;
+    ++change_count_;
+  }
+
+  // The versions that a repair tool or the mount writes prove nothing, so the last writer must be an MDS.
+  bool has_later_lower_version(const store::ObjectId& object, const store::ReadResult& stored,
+                               const JournaledDirfrag& journaled) const {
+    const cephfs::Time bound = std::max(last_stamp_, journaled.rctime);
+    const std::optional<cephfs::Fnode> fnode = try_decode_fnode(stored.omap_header);
+    if (!fnode || fnode->rstat.ctime <= bound || stored.writer_id != 0 ||
+        merge::make_time(stored.mtime_ns) <= last_stamp_) {
+      return false;
+    }
+    if (fnode->version < journaled.fnode_version) return true;
+    store::ReadRequest request{.object = object};
+    for (const auto& [key, version] : journaled.dentry_versions) request.omap_keys.push_back(key);
+    return absl::c_any_of(reader_.read_object(request).omap, [&](const auto& entry) {
+      cephfs::Dentry dentry;
+      const cephfs::Inode& inode = dentry.store.inode;
+      // cephfs-data-scan restarts the version of an inode that it injects, and leaves it without a btime.
+      return try_decode_dentry(entry.second, cephfs::kHeadSnapId, dentry) && dentry.is_primary() &&
+             inode.btime != cephfs::Time{} && inode.ctime > bound &&
+             inode.version < journaled.dentry_versions.at(entry.first);
+    });
+  }
+
+  store::ObjectReader& reader_;
+  store::PoolId pool_;
+  cephfs::Time last_stamp_;
+  std::map<cephfs::DirfragId, JournaledDirfrag> dirfrags_;
+  size_t change_count_ = 0;
+  bool is_diverged_ = false;
+};
+
+struct ContiguousEntries {
+  uint64_t end_position = 0;
+  cephfs::Time last_stamp;
+};
+
+std::vector<ContiguousEntries> list_contiguous_entries(const LogReader& journal) {
+  std::vector<ContiguousEntries> ranges;
+  journal.read_entries([&](uint64_t position, std::string_view payload) {
+    const cephfs::Time stamp =
+        find_event_stamp(cephfs::decode_journal_event(payload)).value_or(cephfs::Time{});
+    if (ranges.empty() || ranges.back().end_position != position) ranges.emplace_back();
+    ranges.back() = {journal.get_entry_end(position, payload), std::max(ranges.back().last_stamp, stamp)};
+  });
+  return ranges;
+}
+
+}  // namespace
+
+uint64_t find_diverged_end(const LogReader& journal, store::ObjectReader& reader,
+                           store::PoolId metadata_pool) {
+  const std::vector<ContiguousEntries> ranges = list_contiguous_entries(journal);
+  auto range = ranges.begin();
+  std::optional<DivergenceCheck> check;
+  uint64_t diverged_end = 0;
+  journal.read_entries([&](uint64_t position, std::string_view payload) {
+    const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+    if (range == ranges.end()) return;
+    if (!check) check.emplace(reader, metadata_pool, range->last_stamp);
+    // An operation that spans ranks also journals replicas as dirty.
+    if (const auto* update = std::get_if<cephfs::UpdateEvent>(&event.body); update && !update->had_peers)
+      check->add_metablob(update->metablob);
+    if (journal.get_entry_end(position, payload) < range->end_position) return;
+    if (check->compare_batch()) diverged_end = range->end_position;
+    check.reset();
+    ++range;
+  });
+  return diverged_end;
+}
+
+}  // namespace nsrebuild::scan
