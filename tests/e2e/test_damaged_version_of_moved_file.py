@@ -28,4 +28,6 @@ def test_damaged_version_does_not_revert_a_move_between_ranks(start_cluster, var
     if variant != "control":
         flip_dentry_bits(cluster, expected["/incoming"].inode, "file", VERSION_OFFSET, 1 << 20)
     cluster.recover_filesystem()
-    assert_trees_equal(exclude_subtree(cluster.snapshot_tree()), expected)
+    tree = cluster.snapshot_tree()
+    # A removed file that the MDS had not purged yet goes to lost+found.
+    assert_trees_equal(exclude_subtree(tree) if variant == "unlink" else tree, expected)
