@@ -30,5 +30,10 @@ the backtrace write.
 
 **Regression.** A tester, a model, had a second client overwrite the file after its dentry was stored. That client is not in
 `client_ranges`, so the new contents kept the old mtime, where 0.2.0 advanced it. Any client now counts as a writer, and only
-the MDS does not. So after `cephfs-data-scan`, the mtime of an open file moves forward, as it did in 0.2.0. See
-`test_mtime_of_second_writer.py`.
+the MDS does not. See `test_mtime_of_second_writer.py`.
+
+**Second regression.** A tester, a model, showed that repair tools are clients too. After `undo`, `--restart` or `cephfs-data-scan`,
+the time of an xattr write became the mtime. The OSD records the map epoch of the last write, and the MDS map that of the last
+failure. A client that wrote from then on counts only if `client_ranges` lists it; otherwise the file is `mtime-uncertain`. A tool's
+write still counts if an MDS has failed again since, or if the MDS map has lost that epoch. It costs no read. See
+`test_mtime_after_xattr_write.py`.

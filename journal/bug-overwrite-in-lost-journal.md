@@ -14,6 +14,10 @@ and the journal is lost. It has the new contents and the old mtime.
 | Read the mtime of every later object | One more read for each object of the filesystem, and it misses files of one object |
 
 The second and third together would be complete. They need a way to tell the stock tools from mounts, and the sessions that
-would show it are in the lost journal.
+would show it are in the lost journal. The [epoch of the last failure](bug-open-file-mtime.md) excludes only this incident's tools.
+These histories still leave the same object 0, with a client as its last writer and an mtime after the ctime:
+
+1. A client overwrites the closed file, and the journal is lost.
+2. `cephfs-data-scan` ran in an earlier incident, nobody has touched the file since, and a journal is lost now.
 
 **Tests.** `test_file_overwritten_in_lost_journal_gets_new_mtime_or_finding`, which is expected to fail.

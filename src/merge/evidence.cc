@@ -74,7 +74,9 @@ OpenFileSummary summarize_open_file(const cephfs::Inode& inode) {
   const auto to_nanoseconds = [](cephfs::Time time) {
     return uint64_t{time.seconds} * std::nano::den + time.nanoseconds;
   };
-  return {to_nanoseconds(inode.mtime), to_nanoseconds(inode.ctime), inode.time_warp_seq != 0};
+  OpenFileSummary file{to_nanoseconds(inode.mtime), to_nanoseconds(inode.ctime), inode.time_warp_seq != 0};
+  for (const auto& [id, range] : inode.client_ranges) file.writer_ids.push_back(id);
+  return file;
 }
 
 // The MDS takes a directory's layout for a real one if any field is set, and creates no file with an invalid

@@ -19,9 +19,13 @@ bool has_unrecorded_mtime(const DataObject& object, const InodeSummary& summary)
          object.stat->mtime_ns > (file.has_explicit_mtime ? file.ctime_ns : file.mtime_ns);
 }
 
-// Object 0 also receives the MDS's backtraces. A client may have opened the file since its newest record.
-bool is_last_write_of_data(const DataObject& object) {
-  return !can_hold_backtrace(object) || object.stat->writer_id.value_or(0) != 0;
+// Object 0 also receives the MDS's backtraces. A client may have opened the file since its newest record, but
+// one that writes after the failure is a repair tool unless that record lists it.
+bool is_last_write_of_data(const DataObject& object, const OpenFileSummary& file) {
+  if (!can_hold_backtrace(object)) return true;
+  const uint64_t writer_id = object.stat->writer_id.value_or(0);
+  return writer_id != 0 &&
+         (!object.stat->is_written_after_failure || absl::c_linear_search(file.writer_ids, writer_id));
 }
 
 }  // namespace
@@ -45,7 +49,7 @@ void resolve_open_file_mtime(const std::vector<DataObject>& objects, Resolution&
   for (const DataObject& object : objects) {
     if (!holds_file_data(object, summary)) continue;
     newest_mtime_ns = std::max(newest_mtime_ns, object.stat->mtime_ns);
-    if (has_unrecorded_mtime(object, summary) && is_last_write_of_data(object))
+    if (has_unrecorded_mtime(object, summary) && is_last_write_of_data(object, *summary.open_file))
       write_mtime_ns = std::max(write_mtime_ns, object.stat->mtime_ns);
   }
   // A rename, link or chmod raises the ctime without recording the client's writes. So a write before the

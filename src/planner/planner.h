@@ -10,6 +10,7 @@ namespace nsrebuild::planner {
 void register_tasks(engine::TaskRegistry& registry);
 
 // Runs after the scan. The caller commits the plan by sealing kPlanDatasets with the returned summary.
-PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& settings);
+PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& settings,
+                       uint64_t last_failure_id);
 
 }  // namespace nsrebuild::planner

@@ -216,9 +216,10 @@ struct StageParameters {
   std::vector<InodeNumber> renumbering_masks;  // By merge::DisplacedInode::index.
   uint64_t uncounted_entry_count = 0;          // The sum of merge::MissingEntries::uncounted_entry_count.
   merge::PoolGaps pool_gaps;
+  uint64_t last_failure_id = 0;  // As in store::FilesystemInfo: an OSD map epoch, or 0, or above every epoch.
   NSREBUILD_FIELDS(settings, settles_statistics, has_custom_layouts, snapshot_history, new_directory_inodes,
                    system_findings, pool_occupancies, damaged_pgs, may_have_lost_renames, renumbering_masks,
-                   uncounted_entry_count, pool_gaps)
+                   uncounted_entry_count, pool_gaps, last_failure_id)
 
   bool has_damaged_pgs() const { return !damaged_pgs.empty() || !pool_gaps.empty(); }
   bool infers_attributes() const { return settings.infer_owners || has_custom_layouts; }

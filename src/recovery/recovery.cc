@@ -60,7 +60,7 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
     coordinator.set_value(job::kScanTotalsValue, serialize(totals));
     fence_scanned_writers(coordinator, job);
     scan_predecessors(coordinator, job);
-    summary = planner::build_plan(coordinator, parameters.settings);
+    summary = planner::build_plan(coordinator, parameters.settings, parameters.last_failure_id);
     plan_system_objects(coordinator, job, summary);
   });
   job::enforce_fence(coordinator, job);

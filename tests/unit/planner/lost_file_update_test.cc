@@ -197,8 +197,10 @@ class OpenFileTest : public ::testing::Test {
     merge::InodeEvidence evidence{inode.number};
     evidence.add_record(merge::StoredPrimary{{cephfs::kRootInode, {}, "file"},
                                              merge::summarize_inode(cephfs::make_primary_dentry({inode}))});
-    evidence.add_record(merge::DataObject{
-        .pool = kDataPool, .stat = merge::ObjectStat{1, first_seconds * std::nano::den, 0, first_writer_id}});
+    evidence.add_record(
+        merge::DataObject{.pool = kDataPool,
+                          .stat = merge::ObjectStat{1, first_seconds * std::nano::den, 0, first_writer_id,
+                                                    is_written_after_failure}});
     evidence.add_record(merge::DataObject{
         .pool = kDataPool, .index = 1, .stat = merge::ObjectStat{1, second_seconds * std::nano::den}});
     const merge::Resolution resolution = merge::resolve_inode(evidence, settings);
@@ -208,6 +210,7 @@ class OpenFileTest : public ::testing::Test {
             })};
   }
 
+  bool is_written_after_failure = false;
   using Result = std::pair<uint64_t, bool>;
   cephfs::Inode inode = cephfs::make_inode(cephfs::kFirstRegularInode, S_IFREG | 0600, {1000, 0},
                                            cephfs::make_default_layout(kDataPool));
@@ -220,6 +223,12 @@ TEST_F(OpenFileTest, OnlyAWriteOfDataRaisesTheMtimeAfterALostJournal) {
   EXPECT_EQ(resolve_mtime(1152, kWriterId, 1000), Result(1152, false));
   EXPECT_EQ(resolve_mtime(1152, 0, 1100), Result(1100, true));
   EXPECT_EQ(resolve_mtime(1152, 0, 1200), Result(1200, false));
+}
+
+TEST_F(OpenFileTest, OnlyARecordedWriterRaisesTheMtimeAfterTheFailure) {
+  is_written_after_failure = true;
+  EXPECT_EQ(resolve_mtime(1152, kWriterId + 1, 1000), Result(1000, true));
+  EXPECT_EQ(resolve_mtime(1152, kWriterId, 1000), Result(1152, false));
 }
 
 TEST_F(OpenFileTest, ExplicitMtimeOutlastsEarlierWritesAfterALostJournal) {
