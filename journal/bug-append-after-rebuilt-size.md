@@ -1,4 +1,4 @@
-# A sparse file with a rebuilt size can gain zeros at the next crash (open)
+# A sparse file with a rebuilt size could gain zeros at the next crash
 
 **Found by** a tester, a model, with random writes and truncations before and after a recovery. It is a regression of the fix in
 `bug-writes-after-rebuilt-size.md`.
@@ -6,9 +6,13 @@
 **How it showed.** A second recovery reported `data-unreferenced` for undamaged files. After an append and a crash of the MDS,
 stock replay gave such a file 8 MiB instead of 4 MiB and 108 bytes.
 
-**Cause.** `find_min_truncate_size` gives the inode a `truncate_size` above its size, which no MDS does. The first write to the
+**Cause.** That fix gave the inode a `truncate_size` above its size, which no MDS does. The first write to the
 last object extends that object to `truncate_size`, and each later probe takes the zeros for data.
 
-**Not fixed, and not yet tried.** Raising the size itself to the end of the object set would keep both values equal.
+**Fix.** `truncate_size` equals the size again. The size itself is raised, but only if an emptied later object proves the truncation.
+A higher sequence in an earlier object is no proof, because the objects that the mount creates have none.
 
-**Test.** `test_append_after_rebuilt_size.py`, expected to fail.
+**Cost.** In an erasure-coded pool, a file that was truncated inside a trailing hole, and whose size is rebuilt, keeps the
+[zeroed last stripe](bug-erasure-coded-overwrite.md). The planner does not know which pools are erasure-coded.
+
+**Test.** `test_append_after_rebuilt_size.py`.

@@ -8,10 +8,11 @@ an emptied object, the last object with data is still behind, so an erasure-code
 
 The author had thought of both, and judged them too remote. The tester produced both within minutes.
 
-**Fix.** Any whiteout raises the sequence when the size is set, since every object is read then. And a last object that has not seen the
-truncation shows that it was beyond that object, so `truncate_size` is the end of its object set, as it at least was before.
+**Fix.** Any whiteout raises the sequence when the size is set, since every object is read then. And if a later object has seen a truncation
+that the last one with data has not, the file went on beyond that object, so the size is the end of its object set.
 
-**Cost.** The next write extends that object with zeros, as it would have without the damage. An object that the mount created
-has no sequence either, so it is extended too if its inode is lost later.
+**Failed attempt.** Raising only `truncate_size` [made files grow later](bug-append-after-rebuilt-size.md).
+
+**Cost.** Such a file ends in zeros, which it had before the damage too.
 
 **Tests.** `test_writes_after_rebuilt_size.py`. `TruncationKnownOnlyToTheObjectSetsTheSize` has the case that keeps the size.

@@ -53,8 +53,7 @@ void apply_file_state(const FileState& file, cephfs::InodeStore& store) {
   if (file.truncate_sequence != 0 && inode.is_regular_file()) {
     inode.truncate_seq = file.truncate_sequence;
     // An OSD takes only this pair for "never truncated".
-    inode.truncate_size =
-        file.truncate_sequence == 1 ? UINT64_MAX : std::max(file.size, file.min_truncate_size);
+    inode.truncate_size = file.truncate_sequence == 1 ? UINT64_MAX : file.size;
     inode.truncate_from = 0;
     if (file.size > 0 && !file.keeps_inline_data) {
       inode.inline_version = cephfs::kNoInlineData;
