@@ -93,3 +93,31 @@ damage (10001); a journaled hard link to a lost inode had no finding (10057); tw
 Since the instant of the crash varies, no fixed seed passes reliably while these are open. The workload is therefore in
 `test_feature_workload.py` and runs on request. `make test` keeps the earlier workload, with its seeds and damage. Once the
 failures are fixed, the feature workload should replace it.
+
+## A batch with trimming under load
+
+Ceph 16.2.15, programs and tests of 32dec89, seeds from 83000, each once, at a load average of up to 190. The first 133 results have a
+verdict: 101 passed and 32 failed. Three of those, 83016, 83082 and 83118, have two causes. None failed in later use.
+
+| Seeds | Failure | Verdict |
+|---|---|---|
+| 83110 | Without damage, a file is at its former name | nsrebuild's. [Fixed](bug-backtrace-of-snapshot-inode.md). |
+| 83016 | With damage, a removed hard link is back | nsrebuild's. [Open](bug-removed-peer-link.md). |
+| 83063 | With damage, `data-missing` for a sparse file whose object 0 was never written | nsrebuild's, and open, with no test. The lost journal had the pending backtrace write, so a lost object 0 leaves the same records. By elimination, the rule for a PG that lost objects made it `lost` and not `review`. |
+| 83082 | Without damage, `journal-damaged` for a last entry that ends at an object's end | nsrebuild's, and a known issue. The [loss of the next object](bug-lost-last-journal-object.md) leaves the same records. |
+| 83118 | Without damage, a second recovery rebuilds an empty, purged directory in `lost+found/deleted` | Probably nsrebuild's, and open, with no test. A stored remote dentry for the snapshots 6 to 9 names it; those that showed it were removed, and 6 is of a later ancestor. Two fixed histories of that shape passed. There is no stock control. |
+| 83053 | A second recovery finds a data object without a backtrace | The MDS's. It left part of a striped stray when it emptied it, and later purged it at size 0. A stock copy keeps the same object. |
+| 83066 | Without damage, an open file has an earlier mtime than after replay | The MDS's. The reference's mtime is from during the replay, 3.7 s after the crash. With a second replay as the reference, the check passes. |
+| 22 seeds, and 83082 | Without damage, `attributes-lost` in `lost+found/deleted` | The oracle's. The file was in a purge queue, where the MDS has discarded its attributes, and a snapshot still had it. |
+| 83059, 83112 | With damage, a live file is in `lost+found/unlinked` | The oracle's. Its only claim is in a directory that a purge queue has, and it did not read those. |
+| 83021 | With damage, an empty file without objects is absent | The oracle's. A later dirfrag lacks the name, and only another name's value was corrupt. |
+| 83040 | With damage, a removed hard link is back | The oracle's. A peer's rename was the name's only surviving record, and it decoded that only for primary dentries. |
+| 83062 | With damage, a snapshot has an earlier ctime and nlink | The oracle's. These are lost updates. The directory had lost only the object with its backtrace, and no leaf. |
+
+The oracle is corrected for its five kinds, each with a test that it can still fail. With the same programs, the corrected check passes on the
+image of each such seed, except 83118, which then reaches its other failure. 83082 was not repeated, and 83112 was with later programs.
+The oracle is not corrected for 83053 and 83066.
+
+Wrong guess: that `recover` had dropped a queued truncation in 83053. The purge queue had no item for the file.
+
+In two of about 35 runs of `repeat_crash.py`, the monitor failed to extract its map from the image's checkpoint. The next run worked.
