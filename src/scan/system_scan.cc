@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "cephfs/inode_table.h"
 #include "cephfs/purge_queue.h"
@@ -52,16 +53,18 @@ class SystemScanner {
     if (is_inactive(rank) && (is_journal_abandoned(journal, open_log(0, false)) || is_diverged(journal))) {
       return scan_abandoned_journal(journal, extractor);
     }
+    const cephfs::Time abandonment_time = find_abandonment_time(rank);
     bool is_reset = false;
     SnapTableReplay snap_table(rank == kTableServerRank ? read_snap_table() : std::nullopt);
     const merge::JournalReport report =
         journal.read_entries([&](uint64_t position, std::string_view payload) {
-          const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+          cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
           if (const auto* update = std::get_if<cephfs::TableServerEvent>(&event.body))
             snap_table.apply_event(*update);
           is_reset |= std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
           const cephfs::MetaBlob* metablob = event.get_metablob();
           if (metablob != nullptr) check_metablob(*metablob);
+          move_abandoned_deletions(event, abandonment_time);
           const cephfs::ByteRange entry{position, journal.get_entry_end(position, payload)};
           extractor.record_versions(event, entry);
           const auto* update = std::get_if<cephfs::PeerUpdateEvent>(&event.body);
@@ -147,6 +150,15 @@ class SystemScanner {
     if (first_rank_journal.has_loss_from(report, 0) || is_diverged(open_log(rank, false)))
       return {UINT32_MAX, 0};
     return find_sole_service_time(first_rank_journal);
+  }
+
+  // The MDS journals an inode as destroyed once it has queued the purge.
+  void move_abandoned_deletions(cephfs::JournalEvent& event, cephfs::Time abandonment_time) {
+    auto* update = std::get_if<cephfs::UpdateEvent>(&event.body);
+    if (update == nullptr || update->stamp >= abandonment_time) return;
+    EvidenceWriter writer(output_);
+    for (const cephfs::InodeNumber inode : std::exchange(update->metablob.destroyed_inodes, {}))
+      writer.write_record(inode, merge::Deletion{.is_abandoned = true});
   }
 
   void scan_abandoned_journal(const LogReader& journal, MetablobExtractor& extractor) {

@@ -85,6 +85,15 @@ TEST_F(AbandonedJournalTest, PurgeQueueDeletesNoFileThatRankZeroHasServed) {
   EXPECT_EQ(find_inode("/a/file"), file);
 }
 
+// The rank has exported every subtree, so its journal applies.
+TEST_F(AbandonedJournalTest, JournaledPurgeDeletesNoFileThatRankZeroHasServed) {
+  queue_purge();
+  journals[1] = {{cephfs::UpdateEvent{.stamp = {2000, 0}, .metablob = {.destroyed_inodes = {file}}}}};
+  journals[0] = {make_subtree_map({})};
+  recover_ranks();
+  EXPECT_EQ(find_inode("/a/file"), file);
+}
+
 TEST_F(AbandonedJournalTest, PurgeQueueDeletesAFileWithoutObjects) {
   queue_purge();
   fs.write_object({.object = get_data_object(file), .remove = true});
