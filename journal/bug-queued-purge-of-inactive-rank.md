@@ -1,0 +1,13 @@
+# A file in a purge queue returns to its path without a finding
+
+**Found by** a tester, a model, who read the fix in `bug-abandoned-purge-queue.md`. It is a regression of that fix.
+
+**How it showed.** Rank 1 had queued a file for purging. Both journals and the MDS map were lost. `recover` left the file at its path,
+and no finding named it.
+
+**Cause.** If rank 0's journal is damaged, `find_abandonment_time` takes every purge of a rank that is not in for abandoned, and
+`discard_earlier_deletion` drops the deletion without a finding.
+
+**Fix.** None yet.
+
+**Test.** `test_queued_purge_of_inactive_rank.py`, expected to fail.
