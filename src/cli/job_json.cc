@@ -86,8 +86,9 @@ std::string_view get_state_name(engine::RequestState state) {
 }
 
 Json make_job_json(const job::RecoveryJob& job) {
-  const job::Control control = job.get_control_object().read_control();
+  // A request ends after its last change of the phase, so its state is read first.
   const engine::JobStatus status = job.get_engine_job().get_status();
+  const job::Control control = job.get_control_object().read_control();
   const std::optional<std::string> scan_totals = job.get_engine_job().get_value(job::kScanTotalsValue);
   const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
   Json document = {

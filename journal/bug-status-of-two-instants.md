@@ -1,0 +1,11 @@
+# `status` showed a request as succeeded in the phase before its last
+
+**Found by** the test suite, once, under load: `succeeded` came with `reopening`, although the outcome said "repaired".
+
+**Cause.** The phase was read before the request's state, and the job ended between the two reads.
+
+**Fix.** The state is read first. A request that has ended changes no phase.
+
+**Cost.** None.
+
+**Test.** `test_fault_in_each_phase`, which shows it only by chance. There is no deterministic test.
