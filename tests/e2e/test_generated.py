@@ -129,6 +129,12 @@ def recover_with_agents(cluster, agent_count, *agent_arguments):
     return cluster.query_nsrebuild("verify", timeout=900)["digest"], status
 
 
+def restore_damage(cluster):
+    """A repair that was kept offline is evidence for the next job, which would use other inode numbers."""
+    cluster.run_nsrebuild("undo", "--yes", timeout=900)
+    run_shards(cluster, "damage", "--restore")
+
+
 def count_spilled_bytes(status):
     return sum(stage["spilled_bytes"] for stage in status["stages"])
 
@@ -147,14 +153,14 @@ def test_recovery_is_correct_with_spill_and_independent_of_the_agent_count(start
     assert status["agent_count"] == AGENT_COUNT
     assert assert_checker_passes(cluster, namespace) >= damage["cycles"] > 0
 
-    run_shards(cluster, "damage", "--restore")
+    restore_damage(cluster)
     spilled_digest, status = recover_with_agents(cluster, AGENT_COUNT, "--memory-limit", "16MiB")
     # A small namespace may be divided so finely among the agents that each share fits into memory.
     assert count_spilled_bytes(status) > 0 or object_count < 2_000_000
     assert_checker_passes(cluster, namespace)
     assert spilled_digest == digest
 
-    run_shards(cluster, "damage", "--restore")
+    restore_damage(cluster)
     single_digest, status = recover_with_agents(cluster, 1, "--memory-limit", "16MiB")
     assert count_spilled_bytes(status) > 0 and single_digest == digest
 
