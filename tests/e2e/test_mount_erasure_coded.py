@@ -27,7 +27,10 @@ def test_overwrite_keeps_the_end_of_a_file_whose_size_the_mount_has_set(start_cl
             client.write_file(f"/project/regrown.{size}", content)
             client.write_file(f"/project/rewritten.{size}", content)
         client.write_file("/project/truncated", content)
+        # The object gets the truncate_seq only if it exists, and a read waits until the MDS has sent it.
+        client.sync_fs()
         client.truncate("/project/truncated", 1300)
+        client.read_file("/project/truncated")
     cluster.fail_flushed_filesystem()
     cluster.run_nsrebuild("plan")
 
