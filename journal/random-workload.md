@@ -120,4 +120,8 @@ The oracle is not corrected for 83053 and 83066.
 
 Wrong guess: that `recover` had dropped a queued truncation in 83053. The purge queue had no item for the file.
 
+Of the other 67 seeds, up to 83199, 49 passed and 18 failed. None of those has a verdict yet. At least seven begin with `attributes-lost` in
+`lost+found/deleted`, like the oracle's 22. Others are 83145, 83152 and 83192 without damage, 83150 in later use, and 83156, 83158, 83167,
+83173, 83182 and 83184 with damage. The batch on Ceph 18 has not been run.
+
 In two of about 35 runs of `repeat_crash.py`, the monitor failed to extract its map from the image's checkpoint. The next run worked.
