@@ -2,6 +2,7 @@
 
 #include "mount/node.h"
 #include "mount/outside_write.h"
+#include "scan/plausibility.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::mount {
@@ -13,20 +14,29 @@ store::ObjectId get_orphan_copy_object(const store::ObjectId& orphan_directory) 
   return {orphan_directory.pool, orphan_directory.rados_namespace, "copy." + orphan_directory.name};
 }
 
+bool is_valid_orphan(const std::string& key, const std::string& value) {
+  cephfs::Dentry dentry;
+  return scan::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) && dentry.is_primary() &&
+         key == cephfs::format_dentry_key(cephfs::format_stray_dentry_name(dentry.store.inode.number),
+                                          cephfs::kHeadSnapId);
+}
+
 void restore_orphan_directory(store::ObjectStore& store, const job::ControlObject& control_object,
                               const store::ObjectId& orphan_directory) {
   std::map<std::string, std::string> copies;
   const auto flush_copies = [&] {
     store::ReadRequest request{.object = orphan_directory};
     for (const auto& [key, value] : copies) request.omap_keys.push_back(key);
-    for (const auto& [key, value] : store.read_object(request).omap) copies.erase(key);
+    for (const auto& [key, value] : store.read_object(request).omap) {
+      if (is_valid_orphan(key, value)) copies.erase(key);
+    }
     if (copies.empty()) return;
     record_lost_object(control_object, orphan_directory);
     store.write_object({.object = orphan_directory, .set_omap = std::exchange(copies, {})});
   };
   store::for_each_omap_entry(store, get_orphan_copy_object(orphan_directory), "",
                              [&](const std::string& key, std::string& value) {
-                               copies.emplace(key, std::move(value));
+                               if (is_valid_orphan(key, value)) copies.emplace(key, std::move(value));
                                if (copies.size() == kKeysPerRead) flush_copies();
                              });
   if (!copies.empty()) flush_copies();

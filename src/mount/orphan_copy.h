@@ -13,7 +13,7 @@ std::vector<store::ObjectId> list_orphan_objects(const engine::JobLocation& loca
 void copy_orphans(const job::FilesystemWriter& writer, const store::ObjectId& orphan_directory,
                   const std::map<std::string, std::string>& entries);
 
-// Adds the orphans that only the copies have. If there is one, the job becomes stale.
+// Restores each absent or corrupt orphan that has a valid copy. If there is one, the job becomes stale.
 void restore_orphans(store::ObjectStore& store, const engine::JobLocation& location);
 
 }  // namespace nsrebuild::mount

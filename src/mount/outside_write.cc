@@ -48,7 +48,8 @@ void record_change(const job::RecoveryJob& job, const scan::ChangedObject& chang
 }  // namespace
 
 void record_lost_object(const job::ControlObject& control_object, const store::ObjectId& state_object) {
-  record_stale_reason(control_object, "object '" + state_object.name + "' of the state pool is lost");
+  record_stale_reason(control_object,
+                      "object '" + state_object.name + "' of the state pool is lost or damaged");
 }
 
 void record_outside_write(const job::RecoveryJob& job, const store::ObjectId& object) {

@@ -12,8 +12,12 @@ pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cann
 JOB_NAMESPACE = "fs1.job1"
 
 
-@pytest.mark.parametrize("prefix", ["mount_orphans.", "copy.mount_orphans."], ids=["orphan", "control"])
-def test_surviving_link_keeps_its_mode_and_content(cluster, prefix):
+@pytest.mark.parametrize(
+    "prefix, arguments",
+    [("mount_orphans.", ["--restart"]), ("mount_orphans.", []), ("copy.mount_orphans.", ["--restart"])],
+    ids=["orphan", "orphan-without-restart", "control"],
+)
+def test_surviving_link_keeps_its_mode_and_content(cluster, prefix, arguments):
     with cluster.mount_client() as client:
         client.make_directories("/project")
         client.write_file("/project/primary", b"public data " * 10)
@@ -31,7 +35,7 @@ def test_surviving_link_keeps_its_mode_and_content(cluster, prefix):
     with rados.WriteOpCtx() as operation:
         pool.set_omap(operation, (key,), (b"\xff" * len(value),))
         pool.operate_write_op(operation, name)
-    cluster.recover_filesystem("--restart")
+    cluster.recover_filesystem(*arguments)
     link = cluster.snapshot_tree()["/project/link"]
     findings = [(record["code"], record.get("path")) for record in cluster.read_audit_log()]
     assert (link.mode, link.content) == (0o600, b"a secret"), findings
