@@ -85,10 +85,13 @@ std::string_view get_state_name(engine::RequestState state) {
   return kNames.at(static_cast<size_t>(state));
 }
 
-Json make_job_json(const job::RecoveryJob& job) {
+JobState read_job_state(const job::RecoveryJob& job) {
   // A request ends after its last change of the phase, so its state is read first.
-  const engine::JobStatus status = job.get_engine_job().get_status();
-  const job::Control control = job.get_control_object().read_control();
+  return {job.get_engine_job().get_status(), job.get_control_object().read_control()};
+}
+
+Json make_job_json(const job::RecoveryJob& job) {
+  const auto [status, control] = read_job_state(job);
   const std::optional<std::string> scan_totals = job.get_engine_job().get_value(job::kScanTotalsValue);
   const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
   Json document = {

@@ -98,8 +98,8 @@ void watch_job(const job::RecoveryJob& job, const CommonOptions& options, Metric
   for (const auto should_stop = make_interruptible_worker(options).should_stop; !should_stop();
        job.get_backend().runtime.sleep_for(kPollInterval)) {
     try {
-      const job::Phase phase = job.get_control_object().read_control().phase;
-      const engine::JobStatus status = job.get_engine_job().get_status();
+      const auto [status, control] = read_job_state(job);
+      const job::Phase phase = control.phase;
       const bool is_running = status.state == engine::RequestState::kRunning;
       if (options.is_json()) {
         print_json(make_job_json(job), -1);
@@ -135,11 +135,10 @@ void run_status(const CommonOptions& options, bool is_watching) {
   const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
   MetricsFile metrics(options.metrics_path, job);
   if (is_watching) return watch_job(job, options, metrics);
-  const job::Control control = job.get_control_object().read_control();
+  const auto [status, control] = read_job_state(job);
   const FenceStatus fence = read_fence_status(job, control.phase);
   if (options.is_json()) return print_status_json(job, fence);
 
-  const engine::JobStatus status = job.get_engine_job().get_status();
   print_state(job, control.phase, status);
   if (fence.stale_reason) fmt::print("Stale: {}\n", *fence.stale_reason);
   if (status.state == engine::RequestState::kRunning) {
