@@ -164,6 +164,11 @@ def test_recovery_is_correct_with_spill_and_independent_of_the_agent_count(start
     single_digest, status = recover_with_agents(cluster, 1, "--memory-limit", "16MiB")
     assert count_spilled_bytes(status) > 0 and single_digest == digest
 
+    # The pools are rolled back under a kept repair, whose moves name directories that no longer exist.
+    run_shards(cluster, "damage", "--restore")
+    digest, _ = recover_with_agents(cluster, 0)
+    assert_checker_passes(cluster, namespace)
+
     # After an outside write, the next job keeps the repair instead of rolling it back.
     cluster.open_pool(cluster.metadata_pool).set_xattr("1.00000000", "tag", b"value")
     cluster.open_pool(cluster.metadata_pool).rm_xattr("1.00000000", "tag")
