@@ -14,4 +14,6 @@ creates, the OSD would hide whatever lies beyond `truncate_size`.
 **Cost.** EROFS for such a file until reopening; it can be replaced by a rename. If the mount is killed and an operator then
 removes the interlock and starts an MDS, no `truncate_seq` hides the data of an unfinished append or truncation from a later extension.
 
-**Test.** `test_mount_erasure_coded.py`.
+**Test.** `test_mount_erasure_coded.py`. Its truncated file once lost its end under load, although the mount had not changed it. A
+control without nsrebuild did the same in 2 of 24 tries: a client wrote 6 MiB, truncated the file at once, and overwrote six bytes
+after a stock replay. Probably the truncation reaches the OSD before the object exists. The test now syncs before it truncates.
