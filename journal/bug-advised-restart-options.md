@@ -1,0 +1,12 @@
+# The advised `--restart` drops the job's other options (open)
+
+**Found by** a tester, a model, who ran the commands that messages print. After `cephfs-data-scan`, `plan --prefer-dentries`
+advised `--restart --infer-owners`. That plan moved a renamed directory back, and advised `--restart --prefer-dentries`, which
+drops the owners again.
+
+**Cause.** `--restart` takes only the options that it is given, and `format_option_notes` prints fixed text. So do the
+refusals for a partly undone job, a bad copy, a corrupt job object and missing ranks, and the runbook's review table.
+
+**Not fixed, and not yet tried.**
+
+**Tests.** `test_advised_restart_options.py`, which is expected to fail.
