@@ -263,7 +263,7 @@ void transcode(Codec& codec, Ref<Codec, RenameRollback> rollback) {
 template <class Codec>
 void transcode(Codec& codec, Ref<Codec, LinkRollback> rollback) {
   codec.transcode_envelope({"link_rollback", 2, 3}, rollback, [&](Codec& fields, uint8_t /*version*/) {
-    fields(rollback.request_id, rollback.inode, rollback.is_increment);
+    fields(rollback.request_id, rollback.inode, rollback.is_increment, rollback.previous_ctime);
   });
 }
 

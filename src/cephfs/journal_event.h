@@ -139,6 +139,7 @@ struct LinkRollback {
   RequestId request_id;
   InodeNumber inode = 0;
   bool is_increment = false;  // Of nlink.
+  Time previous_ctime;
   Envelope envelope{3, 2};
 };
 

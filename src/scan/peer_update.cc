@@ -89,12 +89,13 @@ void restore_source(const cephfs::MetaBlob& prepared, const cephfs::RenamedDentr
 
 // The version must exceed that of the prepared copy, which may be stored.
 void restore_link_count(const cephfs::MetaBlob& prepared, InodeNumber inode, int32_t prepared_change,
-                        cephfs::MetaBlob& restored) {
+                        std::optional<cephfs::Time> previous_ctime, cephfs::MetaBlob& restored) {
   const auto [bit, dirfrag] = find_dirty_primary(prepared, inode);
   if (bit == nullptr) return;
   cephfs::FullBit& primary = add_restored_lump(prepared, dirfrag, restored).full_bits.emplace_back(*bit);
   cephfs::Inode& attributes = primary.store.inode;
   attributes.nlink = static_cast<int32_t>(int64_t{attributes.nlink} - prepared_change);
+  attributes.ctime = previous_ctime.value_or(attributes.ctime);
   primary.version = ++attributes.version;
 }
 
@@ -128,11 +129,12 @@ cephfs::MetaBlob make_rollback_metablob(const cephfs::PeerUpdateEvent& prepare) 
     // The reintegration of a stray replaces one of its own links, which leaves nlink unchanged.
     const InodeNumber replaced_inode = rename->destination.remote_inode;
     if (replaced_inode != 0 && replaced_inode != rename->source.primary_inode)
-      restore_link_count(prepare.metablob, replaced_inode, -1, restored);
+      restore_link_count(prepare.metablob, replaced_inode, -1, std::nullopt, restored);
   } else if (cephfs::LinkRollback link;
              prepare.request_type == cephfs::PeerRequestType::kLink &&
              try_decode([&] { link = cephfs::decode_link_rollback(prepare.rollback); })) {
-    restore_link_count(prepare.metablob, link.inode, link.is_increment ? 1 : -1, restored);
+    restore_link_count(prepare.metablob, link.inode, link.is_increment ? 1 : -1, link.previous_ctime,
+                       restored);
   }
   return restored;
 }

@@ -126,6 +126,46 @@ TEST_F(PeerUpdateTest, UncommittedUnlinkOfTheLastLinkIsRolledBack) {
   EXPECT_EQ(find_inode("/c/link"), file);
 }
 
+// The parameter says whether the peer has also stored the prepared inode.
+class PeerLinkTest : public PeerUpdateTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  // Prepares the link of /a/file as /c/link.
+  void prepare_link() {
+    cephfs::FullBit bit = make_full_bit(directory_a, "file", "file", 500);
+    const cephfs::Time previous_ctime = std::exchange(bit.store.inode.ctime, kRenameStamp);
+    bit.store.inode.nlink = 2;
+    if (GetParam()) {
+      fs.write_dentry(directory_a, "file", cephfs::make_dentry(bit));
+      set_fnode_version(directory_a, 501);
+    }
+    cephfs::PeerUpdateEvent& update = journal_prepare(cephfs::PeerRequestType::kLink);
+    add_change(update.metablob, directory_a, 500).full_bits = {bit};
+    update.rollback =
+        cephfs::encode_link_rollback({.inode = file, .is_increment = true, .previous_ctime = previous_ctime});
+  }
+};
+
+TEST_P(PeerLinkTest, UncommittedLinkLeavesThePreviousCtime) {
+  const cephfs::Time previous_ctime = fs.read_dentry(directory_a, "file").store.inode.ctime;
+  ASSERT_LT(previous_ctime, kRenameStamp);
+  prepare_link();
+  recover_ranks();
+  EXPECT_EQ(get_inode("/a/file").nlink, 1);
+  EXPECT_EQ(get_inode("/a/file").ctime, previous_ctime);
+  EXPECT_THAT(outcome.list_codes(file), Not(Contains("link-count")));
+}
+
+TEST_P(PeerLinkTest, CommittedLinkKeepsThePreparedCtime) {
+  prepare_link();
+  journal_change(directory_c, 200, 1).remote_bits = {{"link", 2, cephfs::kHeadSnapId, 200, file, DT_REG}};
+  std::get<cephfs::UpdateEvent>(journals[1].back().body).had_peers = true;
+  recover_ranks();
+  EXPECT_EQ(find_inode("/c/link"), file);
+  EXPECT_EQ(get_inode("/a/file").ctime, kRenameStamp);
+}
+
+INSTANTIATE_TEST_SUITE_P(StoredOrNot, PeerLinkTest, ::testing::Bool());
+
 TEST_F(PeerUpdateTest, RenameThatTheLeaderCommittedIsNotRolledBack) {
   prepare_rename("file");
   journal_change(directory_c, 200, 1).full_bits = {make_full_bit(directory_a, "file", "target", 200)};
