@@ -18,17 +18,29 @@ bool has_whole_directory(cephfs::Frag frag, const cephfs::Dirlump& lump) {
 void UnstoredDirectories::add_event(const cephfs::JournalEvent& event) {
   const cephfs::MetaBlob* metablob = event.get_metablob();
   if (metablob == nullptr) return;
+  record_dir_hashes(metablob->roots);
+  for (const auto& [dirfrag, lump] : metablob->lumps) record_dir_hashes(lump.full_bits);
   for (const auto& [dirfrag, lump] : metablob->lumps) {
     if (has_whole_directory(dirfrag.frag, lump)) complete_.insert(dirfrag.inode);
     for (const cephfs::FullBit& bit : lump.full_bits) {
-      if (bit.last == cephfs::kHeadSnapId && bit.store.inode.is_directory())
-        link_directory(bit.store.inode.number, dirfrag);
+      if (bit.last == cephfs::kHeadSnapId && bit.store.inode.is_directory()) link_directory(bit, dirfrag);
     }
   }
   if (const auto* exported = std::get_if<cephfs::ExportEvent>(&event.body)) discard_subtree(*exported);
 }
 
-void UnstoredDirectories::link_directory(cephfs::InodeNumber directory, cephfs::DirfragId parent) {
+void UnstoredDirectories::record_dir_hashes(std::span<const cephfs::FullBit> bits) {
+  for (const cephfs::FullBit& bit : bits) {
+    if (bit.store.inode.is_directory()) dir_hashes_[bit.store.inode.number] = bit.store.inode.dir_hash;
+  }
+}
+
+void UnstoredDirectories::link_directory(const cephfs::FullBit& bit, cephfs::DirfragId parent) {
+  if (const auto dir_hash = dir_hashes_.find(parent.inode); dir_hash != dir_hashes_.end()) {
+    const uint32_t hash = cephfs::hash_dentry_name(dir_hash->second, bit.name) & cephfs::kFragHashMask;
+    if (parent.frag.contains(hash)) parent.frag = cephfs::Frag{}.get_child(hash, cephfs::kFragHashBits);
+  }
+  const cephfs::InodeNumber directory = bit.store.inode.number;
   const cephfs::InodeNumber previous = std::exchange(parents_[directory], parent.inode);
   if (previous != parent.inode) children_.erase({previous, directory});
   children_[{parent.inode, directory}] = parent.frag;

@@ -5,6 +5,8 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <span>
+
 #include "cephfs/journal_event.h"
 
 namespace nsrebuild::scan {
@@ -16,11 +18,14 @@ class UnstoredDirectories {
   const absl::btree_set<cephfs::InodeNumber>& get_directories() const { return complete_; }
 
  private:
-  void link_directory(cephfs::InodeNumber directory, cephfs::DirfragId parent);
+  void record_dir_hashes(std::span<const cephfs::FullBit> bits);
+  void link_directory(const cephfs::FullBit& bit, cephfs::DirfragId parent);
   void discard_subtree(const cephfs::ExportEvent& event);
 
   absl::btree_set<cephfs::InodeNumber> complete_;
-  // The last journaled dentry of each directory, in both directions.
+  absl::flat_hash_map<cephfs::InodeNumber, uint8_t> dir_hashes_;
+  // The last journaled dentry of each directory, in both directions. Its frag is as narrow as is known, since
+  // the parent may be split later.
   absl::flat_hash_map<cephfs::InodeNumber, cephfs::InodeNumber> parents_;
   absl::btree_map<std::pair<cephfs::InodeNumber, cephfs::InodeNumber>, cephfs::Frag> children_;
 };

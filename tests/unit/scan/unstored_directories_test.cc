@@ -60,6 +60,26 @@ TEST_F(UnstoredDirectoriesTest, ExportOfAFragmentLeavesTheOtherFragments) {
   EXPECT_THAT(directories.get_directories(), ElementsAre(kResults));
 }
 
+// The dentry of /project/results was journaled before /project was split.
+TEST_F(UnstoredDirectoriesTest, ExportOfALaterFragmentEndsOnlyTheNamesThatHashToIt) {
+  const cephfs::Frag first_half = cephfs::Frag{}.get_child(0, 1);
+  const uint32_t index =
+      first_half.contains(cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, "name")) ? 0 : 1;
+  export_subtree({kProject, cephfs::Frag{}.get_child(1 - index, 1)});
+  EXPECT_THAT(directories.get_directories(), ElementsAre(kResults, kSibling));
+  export_subtree({kProject, cephfs::Frag{}.get_child(index, 1)});
+  EXPECT_THAT(directories.get_directories(), ElementsAre(kSibling));
+}
+
+TEST_F(UnstoredDirectoriesTest, ExportOfAnyLaterFragmentEndsTheNamesOfAParentWithAnUnknownHash) {
+  constexpr cephfs::InodeNumber kUnknownParent = kProject + 3;
+  for (const uint32_t index : {0, 1}) {
+    link_directory({kUnknownParent}, kResults);
+    export_subtree({kUnknownParent, cephfs::Frag{}.get_child(index, 1)});
+    EXPECT_THAT(directories.get_directories(), ElementsAre(kProject, kSibling));
+  }
+}
+
 TEST_F(UnstoredDirectoriesTest, WholeCopyAfterTheExportCountsAgain) {
   export_subtree({kProject});
   link_directory({kProject}, kResults);
