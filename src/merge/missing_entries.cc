@@ -34,6 +34,17 @@ Usage count_found_entries(const FragmentSummary* stored, Usage change) {
   return stored != nullptr ? change += stored->usage : change;
 }
 
+// `found` still includes a net removal. Returns by how many entries that lowers the deficit, which it does
+// not for a type of which `found` has more than `expected`.
+uint64_t count_offsetting_removals(const Usage& change, const Usage& found, const Usage& expected) {
+  const auto count_type = [&](int64_t Usage::*member) {
+    const uint64_t removed_count = clamp_count(-(change.*member));
+    const uint64_t surplus = clamp_count(found.*member - static_cast<int64_t>(clamp_count(expected.*member)));
+    return removed_count - std::min(removed_count, surplus);
+  };
+  return count_type(&Usage::entry_files) + count_type(&Usage::entry_directories);
+}
+
 const Fnode* find_newest_fnode(const DirectoryState& directory, cephfs::Frag leaf, const Fnode* stored) {
   const auto journaled = directory.journal_fnodes.find(leaf);
   const bool is_newer = journaled != directory.journal_fnodes.end() &&
@@ -72,12 +83,12 @@ MissingEntries count_missing_entries(const Resolution& resolution,
     const auto change = entry_changes.find(leaf);
     const Usage net_change = change != entry_changes.end() ? change->second : Usage{};
     const Usage found = count_found_entries(stored, net_change);
-    // `found` already includes a net removal.
-    departed_count -= std::min(departed_count, count_excess_entries({}, net_change));
     total_found += found;
     const Fnode* stored_fnode = stored != nullptr && stored->fnode ? &*stored->fnode : nullptr;
     has_all_fnodes &= stored_fnode != nullptr;
     const Fnode* fnode = find_newest_fnode(directory, leaf, stored_fnode);
+    const Usage expected = fnode != nullptr ? make_usage(fnode->fragstat, fnode->rstat) : found;
+    departed_count -= std::min(departed_count, count_offsetting_removals(net_change, found, expected));
     if (fnode == nullptr) {
       shared_found = shared_found.value_or(Usage{}) += found;
       continue;
@@ -91,7 +102,6 @@ MissingEntries count_missing_entries(const Resolution& resolution,
     // An entry after a lost part of a journal counts what that part created.
     const bool is_newer = has_incomplete_journal && stored_fnode != nullptr &&
                           fnode->fragstat.mtime > stored_fnode->fragstat.mtime;
-    const Usage expected = make_usage(fnode->fragstat, fnode->rstat);
     if (!is_complete || is_newer) add_deficit(missing, expected, found, is_newer);
     uncounted_count += count_excess_entries(found, expected);
   }

@@ -58,6 +58,19 @@ TEST_F(DepartedEntryTest, RemovalBeforeTheStoredDirfragExplainsNoDeficit) {
   EXPECT_EQ(recover_after_rename(created), Codes{"entries-missing"});
 }
 
+TEST_F(DepartedEntryTest, JournaledRemovalOfADirectoryDoesNotCancelADepartedFile) {
+  const InodeNumber removed = fs.add_directory(directory_b, "removed");
+  fs.recover();
+  cephfs::FullBit stray =
+      make_full_bit(directory_b, "removed", cephfs::format_stray_dentry_name(removed), 600);
+  stray.store.inode.nlink = 0;
+  metablob.add_lump({kStray}).full_bits = {stray};
+  cephfs::Dirlump& lump = journal_creation(2);
+  lump.fnode.fragstat.subdirectory_count = 0;
+  lump.null_bits.push_back({.name = "removed", .version = 502});
+  EXPECT_EQ(recover_after_rename(created), Codes{"entries-uncertain"});
+}
+
 TEST_F(DepartedEntryTest, StoredEntryIsCountedOnce) {
   journal_creation(2).full_bits.clear();
   EXPECT_EQ(recover_after_rename(nested), Codes{"entries-missing"});
