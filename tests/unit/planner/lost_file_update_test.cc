@@ -130,6 +130,38 @@ TEST_F(LostFileUpdateTest, StripingIsReportedAsInferredIfAnEmptyFileBecomesSpars
   }
 }
 
+// Files in the second data pool have neither an object 0 nor a copy of their backtrace, and a journal is
+// lost.
+class AbsentBacktraceCopyTest : public LostFileUpdateTest {
+ protected:
+  static constexpr int kFileCount = 100;  // Several for each PG.
+
+  std::set<std::string> list_data_codes(bool has_intact_first_pool) {
+    std::vector<InodeNumber> inodes;
+    for (int index = 0; index < kFileCount; ++index) {
+      const std::string name = std::to_string(index);
+      if (has_intact_first_pool) fs.add_file(directory_b, name);
+      inodes.push_back(fs.add_file(directory_c, name));
+      edit_inode(directory_c, name, [](cephfs::Inode& inode) { inode.layout.pool = kSecondDataPool; });
+      remove_object(get_data_object(inodes.back()));
+    }
+    lose_journal();
+    outcome = fs.recover();
+    Codes codes;
+    for (const InodeNumber inode : inodes) codes.merge(outcome.list_codes(inode));
+    std::erase_if(codes, [](const std::string& code) { return !code.starts_with("data-"); });
+    return codes;
+  }
+};
+
+TEST_F(AbsentBacktraceCopyTest, IntactPgOfTheFirstPoolShowsThatObjectZeroMayBeAHole) {
+  EXPECT_EQ(list_data_codes(true), Codes{"data-uncertain"});
+}
+
+TEST_F(AbsentBacktraceCopyTest, EmptyPgOfTheFirstPoolMayHaveLostTheCopy) {
+  EXPECT_THAT(list_data_codes(false), Contains("data-missing"));
+}
+
 TEST_F(LostFileUpdateTest, RepeatedDataFindingLeavesPendingStatistics) {
   fs.write_object({.object = get_data_object(file), .remove = true});
   EXPECT_THAT(fs.recover().list_codes(file), Contains("data-missing"));

@@ -1,0 +1,28 @@
+"""Sparse files whose dentries are stored before their backtraces, and whose journal is then lost."""
+
+import pytest
+
+from cases.fragments import NO_MERGING, split_directory
+from harness import damage
+
+FILE_COUNT = 40  # Several for each PG.
+
+
+@pytest.mark.parametrize("is_journal_lost", [True, False], ids=["lost-journal", "control"])
+def test_leading_hole_is_not_missing_data(start_cluster, is_journal_lost):
+    cluster = start_cluster(conf=NO_MERGING)
+    with cluster.mount_client() as client:
+        client.make_directories("/images")
+        cluster.flush_journals()
+        for index in range(FILE_COUNT):
+            client.write_file(f"/images/{index}")
+            client.truncate(f"/images/{index}", 1 << 20)
+    split_directory(cluster, "/images")  # This stores the dentries.
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    assert list(cluster.open_pool(cluster.data_pool).list_objects()) == []
+    if is_journal_lost:
+        damage.delete_journal(cluster, 0)
+    cluster.recover_filesystem()
+    assert len(cluster.snapshot_tree("/images")) == FILE_COUNT + 1
+    assert "data-missing" not in [record["code"] for record in cluster.read_audit_log()]
