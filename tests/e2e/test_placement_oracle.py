@@ -5,8 +5,8 @@ import types
 
 import pytest
 
-from harness import objects
-from harness.evidence import Evidence, list_placement_problems
+from harness import decoding, objects
+from harness.evidence import STRAY_DIRECTORIES, Evidence, list_placement_problems
 from harness.name_hash import list_covering_dirfrags
 from harness.views import HEAD, HEAD_SNAP_ID, ROOT_INODE, View
 
@@ -105,3 +105,42 @@ def test_live_file_of_a_directory_in_the_purge_queue(queued_inode, actual_inodes
     views = make_views({"/": ROOT_INODE, "/lost+found": BUCKET, **actual_inodes})
     problems = list_placement_problems(evidence, views, make_views({"/": ROOT_INODE, "/f": FILE}), False)
     assert (problems == []) == is_accepted
+
+
+@pytest.mark.parametrize(
+    "deleted_inode, actual_inodes, is_accepted",
+    [
+        (DIRECTORY, {"/lost+found/f": FILE}, True),
+        (SUBDIRECTORY, {"/lost+found/f": FILE}, False),
+        (DIRECTORY, {"/elsewhere": FILE}, False),
+        (DIRECTORY, {}, False),
+    ],
+    ids=["parent deleted", "other directory deleted", "outside lost+found", "unreachable"],
+)
+def test_live_file_of_a_directory_that_is_a_stray(deleted_inode, actual_inodes, is_accepted):
+    locations = {FILE: (DIRECTORY, "f"), deleted_inode: (STRAY_DIRECTORIES[0], "stray")}
+    evidence = make_evidence(locations, existing_inodes={FILE})
+    views = make_views({"/": ROOT_INODE, "/lost+found": BUCKET, **actual_inodes})
+    problems = list_placement_problems(evidence, views, make_views({"/": ROOT_INODE, "/f": FILE}), False)
+    assert (problems == []) == is_accepted
+
+
+@pytest.mark.parametrize(
+    "dirfrag_mtime, surviving_dirfrags, was_stored, may_return",
+    [
+        (11, {ROOT_FRAG}, False, False),
+        (9, {ROOT_FRAG}, False, True),
+        (11, set(), False, True),
+        (11, {ROOT_FRAG}, True, True),
+    ],
+    ids=["later dirfrag", "earlier dirfrag", "lost dirfrag", "lost dentry"],
+)
+def test_link_that_a_peer_has_renamed(monkeypatch, dirfrag_mtime, surviving_dirfrags, was_stored, may_return):
+    """The rename is at time 10, and no surviving dirfrag has the name."""
+    monkeypatch.setattr(decoding, "read_fnode_mtime", lambda *_: dirfrag_mtime)
+    location = DIRECTORY, "link"
+    evidence, original = make_evidence({}, surviving_dirfrags), make_evidence({}, {ROOT_FRAG})
+    original.stored_locations[DIRECTORY] = {location} if was_stored else set()
+    evidence.renamed_links = {(location, FILE): 10}
+    evidence.exclude_superseded_links(None, original)
+    assert bool(evidence.renamed_links) == may_return

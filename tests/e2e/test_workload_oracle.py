@@ -176,7 +176,7 @@ def test_removed_hard_link_that_a_peer_has_renamed(renamed_link, surviving_versi
                 for version in versions
             }
         }
-    surviving.renamed_links, surviving.journal_entry_counts = {renamed_link}, {}
+    surviving.renamed_links, surviving.journal_entry_counts = {renamed_link: START_TIME}, {}
     original.journal_entry_counts = {}
     checker = LossChecker({}, {}, original, surviving, set(), START_TIME)
     assert checker.find_traceless_kind(Difference(UNEXPECTED_NAME, view, "/link")) == expected_kind
