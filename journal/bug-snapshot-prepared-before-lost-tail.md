@@ -5,10 +5,11 @@ pending update, and the end of rank 0's journal was lost. The snapshot was neith
 
 **Cause.** `SnapTableReplay` passes on only the ids of pending updates. They count as rolled back also if a journal is incomplete.
 
-**Fix.** If rank 0's journal has lost entries, each pending creation counts as committed, as a peer's prepared update does. The
+**Fix.** If any rank's journal has lost entries, each pending creation counts as committed, as a peer's prepared update does. The
 snapshot is then restored from the table, or reported as lost if its id is unknown.
 
-**Cost.** A creation that the crash interrupted can appear. One whose directory is on another rank still vanishes if only that
-rank's journal is lost, and its commit had not reached rank 0.
+**Cost.** A creation that the crash interrupted can appear. While an update is pending, the other ranks' journals are read once more.
 
-**Test.** `test_snapshot_prepared_before_lost_tail.py`.
+**Gap.** The first fix tested only rank 0's journal, but the rank of the snapshot's directory journals the creation before rank 0 commits it.
+
+**Tests.** `PreparedSnapshotTest`, and `test_snapshot_prepared_before_lost_tail.py`.

@@ -7,6 +7,8 @@ the suspended client then wrote its cache over newer data. Erased updates, such 
 
 **Fix.** A live `NOOP` event counts as a reset in the client survey, so the job stops for the client check.
 
-**Not changed.** Spliced updates get no `journal-damaged`, like those that `journal reset` has discarded.
+The scan takes a `NOOP` event for a lost range, so the journal is reported as `journal-damaged` and is not complete.
 
-**Test.** `test_unnoticed_session_loss.py`.
+**Cost.** The rules for a journal loss also run if the erased events were harmless.
+
+**Tests.** `test_unnoticed_session_loss.py` and `test_erased_update_is_reported[splice]`.

@@ -14,6 +14,7 @@ class SnapTableReplay {
   void apply_event(const cephfs::TableServerEvent& event);
 
   const std::map<cephfs::SnapId, cephfs::SnapInfo>& get_snapshots() const { return table_.snapshots; }
+  bool has_pending_updates() const { return !table_.pending_update.empty(); }
   // For a journal that may have lost their commits. Nearly every prepared creation commits.
   void commit_pending_creations();
   merge::SnapTableReport make_report(bool is_journal_complete) const;

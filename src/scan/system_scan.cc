@@ -37,6 +37,19 @@ struct PreparedRequest {
 // The requests whose outcome is not known yet, by leader.
 using UndecidedUpdates = std::map<int32_t, std::map<cephfs::RequestId, PreparedRequest>>;
 
+// `cephfs-journal-tool event splice` replaces the entries that it erases with a NOOP event, which no MDS
+// writes. The exception makes their range a lost one.
+cephfs::JournalEvent decode_unerased_event(std::string_view payload) {
+  cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+  require_plausible(!std::holds_alternative<cephfs::NoOpEvent>(event.body), "event type");
+  return event;
+}
+
+bool has_lost_entries(const LogReader& journal) {
+  const auto check_entry = [](uint64_t, std::string_view payload) { decode_unerased_event(payload); };
+  return journal.has_loss_from(journal.read_entries(check_entry), 0);
+}
+
 class SystemScanner {
  public:
   explicit SystemScanner(engine::TaskContext& context)
@@ -58,7 +71,7 @@ class SystemScanner {
     SnapTableReplay snap_table(rank == kTableServerRank ? read_snap_table() : std::nullopt);
     const merge::JournalReport report =
         journal.read_entries([&](uint64_t position, std::string_view payload) {
-          cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+          cephfs::JournalEvent event = decode_unerased_event(payload);
           if (const auto* update = std::get_if<cephfs::TableServerEvent>(&event.body))
             snap_table.apply_event(*update);
           is_reset |= std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
@@ -95,7 +108,13 @@ class SystemScanner {
     extractor.flush_evidence();
     if (is_reset || journal.has_loss_from(report, 0))
       context_.get_output(merge::kIncompleteJournalsDataset).append_payload(rank, {});
-    if (journal.has_loss_from(report, 0)) snap_table.commit_pending_creations();
+    // The rank of a snapshot's directory journals its creation before rank 0 commits it.
+    if (snap_table.has_pending_updates() &&
+        (journal.has_loss_from(report, 0) || absl::c_any_of(settings_.ranks, [&](cephfs::Rank other) {
+           return other != rank && has_lost_entries(open_log(other, false));
+         }))) {
+      snap_table.commit_pending_creations();
+    }
     if (rank == kTableServerRank) write_snap_table(snap_table, !journal.has_loss_from(report, 0));
     write_log_report(report);
   }
@@ -146,9 +165,7 @@ class SystemScanner {
   cephfs::Time find_abandonment_time(cephfs::Rank rank) {
     if (!is_inactive(rank)) return {};
     const LogReader first_rank_journal = open_log(0, false);
-    const merge::JournalReport report = first_rank_journal.read_entries([](uint64_t, std::string_view) {});
-    if (first_rank_journal.has_loss_from(report, 0) || is_diverged(open_log(rank, false)))
-      return {UINT32_MAX, 0};
+    if (has_lost_entries(first_rank_journal) || is_diverged(open_log(rank, false))) return {UINT32_MAX, 0};
     return find_sole_service_time(first_rank_journal);
   }
 
@@ -199,7 +216,7 @@ class SystemScanner {
     const LogReader journal = open_log(leader, false);
     std::optional<cephfs::Time> complete_since = cephfs::Time{};
     const merge::JournalReport report = journal.read_entries([&](uint64_t, std::string_view payload) {
-      const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+      const cephfs::JournalEvent event = decode_unerased_event(payload);
       if (std::holds_alternative<cephfs::ResetJournalEvent>(event.body)) {
         complete_since.reset();  // The event has no valid stamp.
       } else if (!complete_since) {

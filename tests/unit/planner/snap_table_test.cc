@@ -113,6 +113,28 @@ class SnapshotFindingTest : public SnapshotFixture {
   }
 };
 
+// Rank 1 has /c, whose snapshot 3 the table has only prepared.
+class PreparedSnapshotTest : public SnapshotFindingTest {
+ protected:
+  void SetUp() override {
+    SnapshotFindingTest::SetUp();
+    table.last_snap = 3;
+    table.pending_update[7] = {.id = 3, .inode = directory_c, .name = "prepared"};
+    write_table();
+    write_intact_journal({});
+    fs.write_log(cephfs::get_journal_inode(1), {cephfs::encode_journal_event({cephfs::UpdateEvent{}})});
+  }
+};
+
+TEST_F(PreparedSnapshotTest, IsRestoredIfAnotherRankHasLostItsJournal) {
+  fs.write_object({.object = {kMetadataPool, "", "201.00000000"}, .remove = true});
+  EXPECT_THAT(fs.recover().list_codes(directory_c), Contains("snapshot-restored"));
+}
+
+TEST_F(PreparedSnapshotTest, IsRolledBackIfAllJournalsAreComplete) {
+  EXPECT_THAT(fs.recover().list_codes(directory_c), Not(Contains("snapshot-restored")));
+}
+
 // Only a lost journal entry could have had a dentry for /c in the snapshot.
 TEST_F(SnapshotFindingTest, LossBelowADirectoryThatWasMovedInMakesTheSnapshotOnlyUncertain) {
   fs.add_file(directory_c, "empty", "");

@@ -1,0 +1,47 @@
+"""Updates that `cephfs-journal-tool` has erased are reported, and do not return after later service."""
+
+import stat
+
+import pytest
+
+from harness import damage
+from harness.tree import assert_trees_equal
+
+
+def crash_after_chmod(cluster, mode):
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.write_file("/project/file", b"data")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.chmod("/project/file", mode)
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+
+
+@pytest.mark.parametrize("command", ["splice", "reset", "control"])
+def test_erased_update_is_reported(cluster, command):
+    crash_after_chmod(cluster, 0o600)
+    if command == "splice":
+        rank_option = f"--rank={cluster.filesystem_name}:0"
+        cluster.run_tool("cephfs-journal-tool", rank_option, "event", "splice", "--type=UPDATE", "summary")
+    elif command == "reset":
+        cluster.reset_journal()
+    cluster.recover_filesystem()
+    is_applied = stat.S_IMODE(cluster.snapshot_tree()["/project/file"].mode) == 0o600
+    is_reported = "journal-damaged" in [record["code"] for record in cluster.read_audit_log()]
+    assert is_applied != is_reported
+
+
+@pytest.mark.parametrize("keeps_leftovers", [True, False], ids=["leftovers", "control"])
+def test_discarded_update_of_an_unchanged_directory_does_not_return(cluster, keeps_leftovers):
+    crash_after_chmod(cluster, 0o666)
+    leftover_names = damage.list_journal_objects(cluster, 0)[1:] if keeps_leftovers else []
+    cluster.reset_journal()
+    cluster.replay_journals()
+    expected = cluster.snapshot_tree()
+    cluster.fail_flushed_filesystem()
+    names = damage.list_journal_objects(cluster, 0)
+    damage.delete_objects(cluster, [name for name in names if name not in leftover_names])
+    cluster.recover_filesystem()
+    assert_trees_equal(cluster.snapshot_tree(), expected)
