@@ -8,6 +8,7 @@ from harness.objects import format_object_name
 from harness.tree import assert_trees_equal
 
 FNODE_VERSION_OFFSET = 6
+FUTURE_SECONDS = 4_000_000_000
 
 
 def flip_fnode_version_bits(cluster, directory_inode, mask):
@@ -34,6 +35,26 @@ def test_damaged_fnode_version_does_not_cancel_an_intact_journal(cluster, mask):
         client.write_file("/project/new", b"new")
         client.symlink("new", "/project/latest")
         client.mkdir("/project/results", 0o755)
+    expected = cluster.snapshot_tree()
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    flip_fnode_version_bits(cluster, expected["/project"].inode, mask)
+    cluster.recover_filesystem()
+    assert_trees_equal(cluster.snapshot_tree(), expected)
+
+
+@pytest.mark.parametrize("mask", [1 << 20, 0], ids=["damaged", "control"])
+@pytest.mark.parametrize("history", ["no-mtime", "future-rctime"])
+def test_damaged_version_that_no_time_contradicts(cluster, history, mask):
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        if history == "future-rctime":
+            client.write_file("/project/old", b"old")
+            client.utime("/project/old", (FUTURE_SECONDS, FUTURE_SECONDS))
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.write_file("/project/new", b"new")
+        client.symlink("new", "/project/latest")
     expected = cluster.snapshot_tree()
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()

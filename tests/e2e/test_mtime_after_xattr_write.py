@@ -6,10 +6,11 @@ import time
 import pytest
 
 from harness import damage
+from harness.process import wait_until
 from harness.tree import assert_trees_equal
 
 
-@pytest.mark.parametrize("earlier_step", ["undo", "restart", "scan_extents", "control"])
+@pytest.mark.parametrize("earlier_step", ["undo", "restart", "scan_extents", "failed-start", "control"])
 def test_backtrace_time_does_not_become_the_mtime(start_cluster, earlier_step):
     cluster = start_cluster(ranks=2)
     client = cluster.mount_client()
@@ -28,7 +29,12 @@ def test_backtrace_time_does_not_become_the_mtime(start_cluster, earlier_step):
         cluster.recover_filesystem("--keep-offline")
     if earlier_step == "undo":
         cluster.run_nsrebuild("undo", "--yes")
-    if earlier_step == "scan_extents":
+    if earlier_step in ("scan_extents", "failed-start"):
         cluster.run_tool("cephfs-data-scan", "scan_extents", cluster.data_pool)
+    if earlier_step == "failed-start":
+        cluster.start_replay()
+        wait_until(lambda: cluster.get_mds_map()["damaged"], "rank 1 is damaged")
+        cluster.crash_mds_daemons()
+        cluster.fail_filesystem()
     cluster.recover_filesystem(*["--restart"] * (earlier_step == "restart"))
     assert_trees_equal({"/result": cluster.snapshot_tree()["/result"]}, expected, ("content", "mtime"))
