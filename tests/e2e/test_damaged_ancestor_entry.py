@@ -1,0 +1,44 @@
+"""One flipped bit in the ancestor entry of a backtrace must not move an inode with intact records."""
+
+import struct
+
+import pytest
+
+from harness.objects import format_object_name
+from harness.tree import assert_trees_equal
+
+ANCESTOR_NAME = "results"
+
+
+def create_filesystem(cluster):
+    """The inode numbers of /alice/thesis and /bob/results differ in bit 0. Returns the tree."""
+    with cluster.mount_client() as client:
+        client.make_directories("/alice", 0o700)
+        client.make_directories("/bob")
+        # The version of /bob/results must exceed that of /alice/thesis.
+        for index in range(100):
+            client.write_file(f"/bob/padding{index}")
+            if index > 20 and client.get_inode(f"/bob/padding{index}") % 2 == 1:
+                break
+        client.write_file("/alice/thesis", b"private")
+        client.make_directories(f"/bob/{ANCESTOR_NAME}")
+        client.write_file(f"/bob/{ANCESTOR_NAME}/table", b"public")
+    tree = cluster.snapshot_tree()
+    assert tree["/alice/thesis"].inode ^ tree[f"/bob/{ANCESTOR_NAME}"].inode == 1
+    cluster.fail_flushed_filesystem()
+    return tree
+
+
+@pytest.mark.parametrize("field", ["inode_number", "name_length", "control"])
+def test_intact_inodes_keep_their_paths(cluster, field):
+    expected = create_filesystem(cluster)
+    pool = cluster.open_pool(cluster.data_pool)
+    object_name = format_object_name(expected[f"/bob/{ANCESTOR_NAME}/table"].inode)
+    backtrace = bytearray(pool.get_xattr(object_name, "parent"))
+    if field == "inode_number":
+        backtrace[backtrace.index(struct.pack("<Q", expected[f"/bob/{ANCESTOR_NAME}"].inode))] ^= 1
+    elif field == "name_length":
+        backtrace[backtrace.index(ANCESTOR_NAME.encode()) - 4] ^= 1
+    pool.set_xattr(object_name, "parent", bytes(backtrace))
+    print(cluster.recover_filesystem().stdout)
+    assert_trees_equal(cluster.snapshot_tree(), expected)
