@@ -1,0 +1,79 @@
+"""`ceph health detail` names only some PGs with unfound objects. The job must notice those of its pools."""
+
+import pytest
+
+from cases import stop_flushed
+from cases.data import create_directory
+from harness.objects import format_object_name, read_object
+from harness.process import wait_until
+from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD, query_pg, stop_osd
+
+OBJECT_SIZE = 65536
+OTHER_POOL = "block"
+OTHER_PG_COUNT = 8
+
+
+def list_unfound_details(cluster):
+    checks = cluster.run_monitor_command("health", detail="detail")["checks"]
+    return [entry["message"] for entry in checks.get("OBJECT_UNFOUND", {}).get("detail", [])]
+
+
+def create_unfound_objects(cluster):
+    """Object 1 of /files/large is unfound, as are objects in each PG of OTHER_POOL. Returns the file's PG."""
+    cluster.run_monitor_command("osd pool create", pool=OTHER_POOL, pg_num=OTHER_PG_COUNT)
+    client = cluster.mount_client()
+    create_directory(client, "/files", f"stripe_unit={OBJECT_SIZE} object_size={OBJECT_SIZE}")
+    client.write_file("/files/small", b"content")
+    client.write_file("/files/large", b"x" * 3 * OBJECT_SIZE)
+    tree = stop_flushed(cluster, client)
+    name = format_object_name(tree["/files/large"].inode, 1)
+    pg_id = cluster.run_monitor_command("osd map", pool=cluster.data_pool, object=name)["pgid"]
+    cluster.run_monitor_command("osd primary-affinity", id=OUTDATED_OSD, weight=0.0)
+    stop_osd(cluster, OUTDATED_OSD)
+    pool = cluster.open_pool(cluster.data_pool)
+    # An earlier loss, which tells the PG's lost objects from holes.
+    pool.remove_object(format_object_name(tree["/files/small"].inode))
+    pool.write(name, read_object(pool, name))
+    for index in range(8 * OTHER_PG_COUNT):
+        cluster.open_pool(OTHER_POOL).write_full(f"image.{index}", b"data")
+    cluster.run_monitor_command("osd set", key="norecover")
+    cluster.start_daemons(f"osd.{OUTDATED_OSD}")
+    other_pool_id = cluster.connect_rados().pool_lookup(OTHER_POOL)
+    pg_ids = [pg_id, *(f"{other_pool_id}.{index:x}" for index in range(OTHER_PG_COUNT))]
+    for peered_id in [f"{cluster.get_mds_map()['metadata_pool']}.0", *pg_ids]:
+        wait_until(
+            lambda: len((pg := query_pg(cluster, peered_id))["acting"]) == 2 and "active" in pg["state"],
+            "both OSDs have peered",
+        )
+    stop_osd(cluster, CURRENT_OSD)
+    cluster.run_monitor_command("osd lost", id=CURRENT_OSD, yes_i_really_mean_it=True)
+    cluster.run_monitor_command("osd unset", key="norecover")
+    expected_text = f"{8 * OTHER_PG_COUNT + 1}/"
+    wait_until(
+        lambda: cluster.run_monitor_command("health")["checks"]
+        .get("OBJECT_UNFOUND", {"summary": {"message": ""}})["summary"]["message"]
+        .startswith(expected_text),
+        "the monitors count every unfound object",
+        interval=0.5,
+    )
+    return pg_id
+
+
+@pytest.mark.parametrize("max_detail_count", [1, 50], ids=["omitted", "control"])
+def test_deletion_of_an_unfound_object_has_a_finding(start_cluster, max_detail_count):
+    """With the default of 50, the same happens if over 50 PGs of other pools have unfound objects."""
+    conf = {"osd_pool_default_min_size": 1, "mgr_stats_period": 1, "mgr_tick_period": 1}
+    conf["mon_health_max_detail"] = max_detail_count
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, manager=True, conf=conf)
+    pg_id = create_unfound_objects(cluster)
+    print(list_unfound_details(cluster))
+    command = cluster.start_nsrebuild("plan")
+    wait_until(
+        lambda: command.poll() is not None or f"PG {pg_id}" in command.log_path.read_text(),
+        "the command waits for the PG or ends",
+    )
+    cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "delete", timeout=60)
+    command.wait(timeout=120)
+    cluster.recover_filesystem()
+    reported = {record["path"] for record in cluster.read_audit_log() if record["code"].startswith("data-")}
+    assert reported == {"/files/small", "/files/large"}
