@@ -12,7 +12,7 @@ last object extends that object to `truncate_size`, and each later probe takes t
 **Fix.** `truncate_size` equals the size again. The size itself is raised, but only if an emptied later object proves the truncation.
 A higher sequence in an earlier object is no proof, because the objects that the mount creates have none.
 
-**Cost.** In an erasure-coded pool, a file that was truncated inside a trailing hole, and whose size is rebuilt, keeps the
-[zeroed last stripe](bug-erasure-coded-overwrite.md). The planner does not know which pools are erasure-coded.
+**Cost.** In an erasure-coded pool, a file that was truncated inside a trailing hole, and whose size is rebuilt, kept the
+zeroed last stripe until [a later fix](bug-erasure-coded-last-object.md), which also ended the raising of sizes.
 
 **Test.** `test_append_after_rebuilt_size.py`.

@@ -18,7 +18,7 @@ sequence only by copying it.
 
 **Cost.** Three unit tests required a sequence above the objects', and now require theirs. A fourth had relied on the step.
 
-**What remains, by reading.** The overwrite can still zero the last stripe if foreign data is hidden, or an object is a whiteout.
+**What remained.** The overwrite [still zeroed the last stripe](bug-erasure-coded-last-object.md) if foreign data was hidden, or an object was a whiteout.
 The first version also [lost writes to sparse files](bug-writes-after-rebuilt-size.md).
 
 **Tests.** `test_erasure_coded_overwrite.py`, and `ForeignDataBeyondTheGrownSizeIsHiddenByANewSequence`.

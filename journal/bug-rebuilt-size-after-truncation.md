@@ -9,10 +9,11 @@
 with data. That proves only a size up to the end of that object. It proves nothing after a truncation by the mount, which sets no
 `truncate_seq` and leaves the emptied objects beyond the former size.
 
-**Fix.** A striped file's size is not raised.
+**First fix.** A striped file's size was not raised. That left the mount's file, which has the same objects as a sparse file that a
+client has truncated, and brought back [the zeroed last stripe](bug-erasure-coded-last-object.md) for striped files.
 
-**Open.** The mount's file has the same objects as a sparse file that a client has truncated. Not raising either would bring back
-[the zeroed last stripe](bug-writes-after-rebuilt-size.md), which loses data. Raising the size only in erasure-coded pools, where the
-mount refuses such a file, would fix both, but the planner's settings do not have the pools' types. That was not tried.
+**Fix.** No size is raised. The rounding only served to avoid that zeroed stripe, which a truncation by the MDS now does.
 
-**Test.** `test_rebuilt_size_after_truncation.py`. The mount's case is expected to fail.
+**Cost.** A sparse file whose size is rebuilt ends at its last byte written, like every other with a trailing hole.
+
+**Test.** `test_rebuilt_size_after_truncation.py`.

@@ -10,7 +10,7 @@ The author had thought of both, and judged them too remote. The tester produced 
 
 **Fix.** Any whiteout raises the sequence when the size is set, since every object is read then. And if a later object has seen a truncation
 that the last one with data has not, the file went on beyond that object, so the size is its end,
-unless the file [is striped](bug-rebuilt-size-after-truncation.md).
+unless the file is striped. That rule [was later removed](bug-rebuilt-size-after-truncation.md).
 
 **Failed attempt.** Raising only `truncate_size` [made files grow later](bug-append-after-rebuilt-size.md).
 

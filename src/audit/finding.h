@@ -76,6 +76,7 @@ enum class Finding : uint8_t {
   kMtimeUncertain,
   kBacktraceUntrusted,
   kEntriesUncertain,
+  kTruncateScheduled,
 };
 
 enum class Severity : uint8_t {

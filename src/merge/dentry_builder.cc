@@ -55,7 +55,7 @@ void apply_file_state(const FileState& file, cephfs::InodeStore& store) {
     // An OSD takes only this pair for "never truncated".
     inode.truncate_size = file.truncate_sequence == 1 ? UINT64_MAX : file.size;
     inode.truncate_from = 0;
-    if (file.size > 0 && !file.keeps_inline_data) {
+    if (file.size > 0 && file.sequence_change != SequenceChange::kKeepsInlineData) {
       inode.inline_version = cephfs::kNoInlineData;
       inode.inline_data.clear();
     }
@@ -167,6 +167,8 @@ cephfs::Dentry build_primary_dentry(const PutPrimary& change, std::optional<ceph
   inode.client_ranges.clear();  // Recovery ends every client session.
   if (change.file) {
     apply_file_state(*change.file, dentry.store);
+    if (change.file->sequence_change == SequenceChange::kSchedulesTruncation)
+      inode.truncate_from = inode.size + 1;
   } else {
     inode.dir_hash = change.dir_hash;
     if (change.directory_layout) inode.layout = expand_layout(*change.directory_layout);

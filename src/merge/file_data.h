@@ -1,6 +1,7 @@
 // The rules for a non-directory's layout, size and truncation state.
 #pragma once
 
+#include <string_view>
 #include <vector>
 
 #include "merge/inode_evidence.h"
@@ -25,5 +26,13 @@ bool has_file_data(const InodeEvidence& evidence);
 
 // Sets `file` from `summary` and the evidence, for which list_needed_stats must return nothing.
 void resolve_file_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution);
+
+// Key: the id of an erasure-coded data pool. No payload.
+constexpr std::string_view kErasureCodedPoolsDataset = "erasure_coded_pools";
+
+// Confirms or cancels the SequenceChange::kSchedulesTruncation of resolve_file_state. An OSD combines a write
+// that has a higher truncate_seq than its object with a truncation, which in an erasure-coded pool can zero
+// the rest of the last stripe. There the MDS must send the truncation first: see recovery/truncations.h.
+void schedule_truncation(Resolution& resolution, bool is_erasure_coded);
 
 }  // namespace nsrebuild::merge

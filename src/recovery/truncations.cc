@@ -1,7 +1,9 @@
 #include "recovery/truncations.h"
 
+#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <set>
 
 #include "cephfs/journal.h"
@@ -11,13 +13,15 @@ namespace nsrebuild::recovery {
 namespace {
 
 constexpr char kListFunction[] = "list_truncated_files";
+constexpr std::array kTruncationFindings{audit::Finding::kTruncateInterrupted,
+                                         audit::Finding::kTruncateScheduled};
 
 // The stage's parameters are the name of its output dataset.
 void filter_audit_log(engine::TaskContext& context) {
   for (auto cursor = context.open_cursor(merge::kAuditDataset, context.get_range()); cursor->is_valid();
        cursor->advance()) {
     const auto record = deserialize<merge::AuditRecord>(cursor->get_payload());
-    if (record.finding == audit::Finding::kTruncateInterrupted) {
+    if (absl::c_linear_search(kTruncationFindings, record.finding)) {
       context.get_output(context.get_stage_parameters())
           .append_record(cursor->get_key(), TruncatedFile{record.inode, record.winner});
     }
@@ -37,6 +41,7 @@ class TruncationEventBuilder {
 
   void add_truncation(const TruncatedFile& file) {
     const cephfs::InodeNumber number = file.inode;
+    if (!added_files_.insert(number).second) return;  // It has both findings.
     std::optional<cephfs::Backpointer> known_link;
     if (file.link) known_link = {file.link->parent, file.link->name};
     const std::optional<mount::Entry> entry = tree_.locate_inode(number, false, known_link);
@@ -93,6 +98,7 @@ class TruncationEventBuilder {
   mount::ViewResolver views_;
   mount::Tree tree_;
   std::set<cephfs::InodeNumber> added_directories_;
+  std::set<cephfs::InodeNumber> added_files_;
   cephfs::UpdateEvent event_{.description = "truncate"};
 };
 
@@ -103,7 +109,9 @@ void register_truncation_task(engine::TaskRegistry& registry) { registry[kListFu
 std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
                                                  const planner::PlanSummary& summary,
                                                  const std::string& progress_phase) {
-  if (!summary.finding_counts.contains(audit::Finding::kTruncateInterrupted)) return {};
+  if (absl::c_none_of(kTruncationFindings,
+                      [&](audit::Finding finding) { return summary.finding_counts.contains(finding); }))
+    return {};
   const std::string name = fmt::format("{}.{}", kListFunction, progress_phase);
   runner.run_stage({.name = name,
                     .function = kListFunction,

@@ -1,4 +1,5 @@
-// Hands interrupted truncations back to the MDS, which trims the objects with the file's snapshot context.
+// Hands interrupted and scheduled truncations to the MDS, which trims the objects with the file's snapshot
+// context.
 //
 // An MDS resumes a truncation only from a `truncate_start` journal event. The stored dentry has
 // truncate_pending cleared, so that no client waits forever if that event is lost, and keeps truncate_from,
@@ -19,7 +20,8 @@ struct TruncatedFile {
 
 void register_truncation_task(engine::TaskRegistry& registry);
 
-// Returns the inodes with Finding::kTruncateInterrupted, in key order. Call it once per `progress_phase`.
+// Returns the inodes with Finding::kTruncateInterrupted or kTruncateScheduled, in key order. Call it once per
+// `progress_phase`.
 std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
                                                  const planner::PlanSummary& summary,
                                                  const std::string& progress_phase);

@@ -3,8 +3,10 @@
 // finds the objects of a log whose header is lost.
 #include "scan/scan.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include "merge/file_data.h"
 #include "scan/ancestor_cache.h"
 #include "scan/client_survey.h"
 #include "scan/evidence_extractor.h"
@@ -25,7 +27,9 @@ constexpr char kDentriesCounter[] = "dentries";
 struct PoolStageParameters {
   ScanOptions options;
   bool may_have_clones = false;
-  NSREBUILD_FIELDS(options, may_have_clones)
+  std::vector<int64_t> erasure_coded_pools;
+  static constexpr size_t kRequiredFieldCount = 2;
+  NSREBUILD_FIELDS(options, may_have_clones, erasure_coded_pools)
 };
 
 void write_totals(engine::TaskContext& context, const EvidenceExtractor::Totals& totals) {
@@ -71,6 +75,8 @@ void run_pool_task(engine::TaskContext& context) {
         const uint64_t last_position = walker.get_last_position();
         const engine::KeyRange range{std::exchange(next_position, last_position + 1), last_position};
         count_occupancy(context, task, range, listed_count);
+        if (range.first == 0 && absl::c_linear_search(parameters.erasure_coded_pools, task.pool))
+          context.get_output(merge::kErasureCodedPoolsDataset).append_payload(task.pool, "");
         const EvidenceExtractor::Totals totals = extractor.take_totals();
         if (!task.is_metadata_pool) count_gaps(context, task, range, totals.manifest);
         write_totals(context, totals);
@@ -120,12 +126,15 @@ void register_tasks(engine::TaskRegistry& registry) {
 
 ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,
                     const ScanOptions& options) {
-  engine::StageResult pools = runner.run_stage(
-      {.name = kScanStageName,
-       .function = kScanStageName,
-       .phase = kPhase,
-       .parameters = serialize(PoolStageParameters{options, settings.pool_snapshots.may_have_clones}),
-       .tasks = make_pool_tasks(cluster, settings)});
+  PoolStageParameters parameters{options, settings.pool_snapshots.may_have_clones};
+  for (const store::PoolInfo& pool : cluster.list_pools()) {
+    if (pool.erasure_coded) parameters.erasure_coded_pools.push_back(pool.id);
+  }
+  engine::StageResult pools = runner.run_stage({.name = kScanStageName,
+                                                .function = kScanStageName,
+                                                .phase = kPhase,
+                                                .parameters = serialize(parameters),
+                                                .tasks = make_pool_tasks(cluster, settings)});
   ScanTotals totals{.listed_object_count = pools.counters[kListedObjectsCounter],
                     .dentry_count = pools.counters[kDentriesCounter],
                     .osd_decoded_object_count = pools.counters[kOsdReadCounter]};
