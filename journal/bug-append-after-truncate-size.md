@@ -1,0 +1,15 @@
+# A client's append makes a file unreadable that the mount has extended (open)
+
+**Found by** a tester, a model, with a series of incidents in which clients and the mount took turns. Two runs hung in a read,
+with no fault injected. The OSD had logged `full-object read crc ... != expected`, and waited for the object as missing.
+
+**Steps.** Write 1,000 bytes through the mount, extend the file to 2,000 bytes, reopen, append with a client, and read the file.
+A second replica does not help. A striped file needs only a seek and a write. The same steps of a stock client are harmless.
+
+**Cause,** inferred from those cases. The mount leaves a `truncate_seq` that no object has, with `truncate_size` at the size. The
+client's first write makes the OSD resize the object, which keeps the CRC of its former contents. That write is then an
+append, so the OSD continues that CRC. An MDS sends each truncation to the last object by itself.
+
+**Fix.** None yet.
+
+**Test.** `test_append_after_truncate_size.py`, whose case `extended` is expected to fail.
