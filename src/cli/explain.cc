@@ -58,7 +58,7 @@ std::vector<cephfs::InodeNumber> find_inodes(const CommittedPlan& plan, const st
     throw Error(
         fmt::format(
             "{0} is in neither the damaged nor the repaired tree; paths start at the filesystem's root, "
-            "and `nsrebuild audit --path` also searches last known paths",
+            "and `nsrebuild audit --path PATH` also searches last known paths",
             escape_name(path)),
         ExitCode::kRefused);
   }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/text.h"
+#include "cli/advice.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "engine/failure.h"
@@ -41,7 +42,7 @@ int run_command_line(int argc, char** argv) {
   store::label_own_sessions();
   spdlog::set_default_logger(spdlog::stderr_color_mt("nsrebuild"));
   // On a terminal, a message first erases the progress display.
-  spdlog::set_pattern(std::string(is_terminal(stderr) ? kEraseDisplay : "") + "%H:%M:%S %^%l%$: %v");
+  set_log_prefix(std::string(is_terminal(stderr) ? kEraseDisplay : "") + "%H:%M:%S %^%l%$: ");
   spdlog::cfg::load_env_levels();
 
   CLI::App app("Rebuilds the directory tree of a damaged CephFS filesystem from backtraces.", "nsrebuild");
@@ -50,6 +51,7 @@ int run_command_line(int argc, char** argv) {
   app.require_subcommand(1);
   CommonOptions options;
   register_commands(app, options);
+  app.parse_complete_callback([&app] { record_original_options(app); });
   if (argc == 1) throw Error("a command is required\n\n" + app.help(), ExitCode::kUsage);
   const auto is_named = [name = std::string(argv[1])](const CLI::App* command) {
     return command->check_name(name);
@@ -77,7 +79,8 @@ int main(int argc, char** argv) {
     return nsrebuild::cli::run_command_line(argc, argv);
   } catch (const std::exception& exception) {
     const nsrebuild::engine::Failure failure = nsrebuild::engine::classify_exception(exception);
-    std::fprintf(stderr, "nsrebuild: %s\n", failure.message.c_str());
+    std::fprintf(stderr, "nsrebuild: %s\n",
+                 nsrebuild::cli::complete_advised_commands(failure.message).c_str());
     return static_cast<int>(failure.exit_code);
   }
 }

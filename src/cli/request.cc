@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/advice.h"
 #include "cli/client_list.h"
 #include "cli/confirmation.h"
 #include "cli/job_json.h"
@@ -204,7 +205,8 @@ void print_outcome(const job::RecoveryJob& job, const std::string& outcome, cons
     return;
   }
   if (includes_summary) fmt::print("{}", format_summary_with_clients(job));
-  fmt::print("{}\n{}{}", outcome, describe_required_actions(job), describe_next_step(job));
+  fmt::print("{}", complete_advised_commands(outcome + "\n" + describe_required_actions(job) +
+                                             describe_next_step(job)));
 }
 
 }  // namespace nsrebuild::cli

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/advice.h"
 #include "cli/client_list.h"
 #include "cli/commands.h"
 #include "cli/job_json.h"
@@ -149,7 +150,7 @@ void run_status(const CommonOptions& options, bool is_watching) {
              format_ambiguous_clients(job));
   print_fenced_directories(fence.fenced);
   if (status.state != engine::RequestState::kRunning && !fence.stale_reason)
-    fmt::print("{}", describe_next_step(job));
+    fmt::print("{}", complete_advised_commands(describe_next_step(job)));
 }
 
 }  // namespace

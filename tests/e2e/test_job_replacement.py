@@ -37,7 +37,7 @@ def assert_cleanup_refused(cluster, *arguments):
     result = cluster.run_nsrebuild(
         "cleanup", "--discard-audit-log", *arguments, expected_code=faults.EXIT_REFUSED
     )
-    assert "`nsrebuild recover`" in result.stderr
+    assert "`nsrebuild recover --fs cephfs`" in result.stderr
 
 
 def test_half_done_moves_and_later_client_writes_survive(cluster, tree):

@@ -8,6 +8,7 @@ import signal
 import pytest
 
 from harness import damage, faults, objects
+from harness.process import NSREBUILD
 
 CLIENT_HOST_IP = "127.0.0.2"
 
@@ -51,7 +52,7 @@ def run_named_steps(cluster, stopped_command):
     message = stopped_command.stderr.splitlines()[-1]
     fence_command, publish_command = re.findall(r"`((?:ceph|nsrebuild) [^`]+)`", message)
     cluster.run_tool(*fence_command.replace("HOST_IP", CLIENT_HOST_IP).split())
-    cluster.run_nsrebuild(*publish_command.split()[1:], "--yes", expected_code=0)
+    cluster.run_tool(NSREBUILD, *publish_command.split()[1:], "--yes")
 
 
 def test_lost_session_map_stops_reopening_and_names_a_step_that_fences_the_host(cluster):
