@@ -14,6 +14,6 @@ trims a session's event.
 
 **Cost.** A rank whose journal was trimmed or reset, and that has saved no session since, causes a needless stop.
 
-**Open.** A map that has lost only that client's key. Its trace is the writable range, in a file that the plan keeps alive; the fence does not read the plan.
+A map that has lost only that client's key is [another bug](bug-lost-session-key.md).
 
-**Test.** `test_unnoticed_session_loss.py`. Its case `key` is expected to fail.
+**Test.** `test_unnoticed_session_loss.py`.

@@ -20,6 +20,13 @@ using merge::get_key_inode;
 
 // Key: the inode. merge::Resolution of every inode that is not an intact file.
 constexpr std::string_view kResolutionsDataset = "resolutions";
+// Key: the global id of a client with a writable range in the newest record of a file that is not deleted.
+constexpr std::string_view kWritableFilesDataset = "writable_files";
+struct WritableFile {
+  InodeNumber inode = 0;
+  bool is_journaled = false;  // A journal has a record of it with writable ranges.
+  NSREBUILD_FIELDS(inode, is_journaled)
+};
 // Key: the inode. merge::Verdict.
 constexpr std::string_view kVerdictsDataset = "verdicts";
 // Key: the parent of an inode that exists and has no dentry there. ParentRequirement.

@@ -8,6 +8,7 @@
 
 #include "job/fence_check.h"
 #include "job/interlock_keys.h"
+#include "planner/records.h"
 #include "recovery/ambiguous_clients.h"
 #include "scan/client_survey.h"
 
@@ -158,6 +159,44 @@ std::string describe_client_without_address(const scan::RecordedClients& recorde
   return "";
 }
 
+// Whether one of `inodes` may have had an open descriptor when an MDS last saved its open file table.
+bool may_include_open_file(const job::RecoveryJob& job, const std::vector<cephfs::InodeNumber>& inodes) {
+  const merge::Settings& settings = job.get_parameters().settings;
+  store::ReadRequest request;
+  for (const cephfs::InodeNumber inode : inodes) request.omap_keys.push_back(fmt::format("{:x}", inode));
+  for (const cephfs::Rank rank : settings.ranks) {
+    if (std::ranges::binary_search(settings.inactive_ranks, rank)) continue;
+    for (uint32_t index = 0;; ++index) {
+      request.object = {settings.metadata_pool, "", fmt::format("mds{}_openfiles.{:x}", rank, index)};
+      const store::ReadResult result = job.get_store().read_object(request);
+      if (!result.exists && index > 0) break;
+      if (!result.exists || !result.omap.empty()) return true;
+    }
+  }
+  return false;
+}
+
+// The range of an ended session stays in a file that was not cached, so a range alone shows no session.
+// An MDS saves its open file table before it trims the journal entry that granted a range.
+std::optional<uint64_t> find_unrecorded_writer(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                               const ClientFence& fence) {
+  constexpr size_t kInodesPerRead = 1024;
+  std::set<uint64_t> blocklisted_ids;
+  for (const store::ClientInstance& client : fence.blocklisted) blocklisted_ids.insert(client.global_id);
+  std::vector<cephfs::InodeNumber> inodes;
+  for (auto cursor = coordinator.open_cursor(planner::kWritableFilesDataset, {}); cursor->is_valid();) {
+    const uint64_t id = cursor->get_key();
+    const auto file = deserialize<planner::WritableFile>(cursor->get_payload());
+    cursor->advance();
+    if (blocklisted_ids.contains(id)) continue;
+    if (file.is_journaled) return id;
+    inodes.push_back(file.inode);
+    if (inodes.size() < kInodesPerRead && cursor->is_valid() && cursor->get_key() == id) continue;
+    if (may_include_open_file(job, std::exchange(inodes, {}))) return id;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 // Earlier formats do not record has_reopened.
@@ -239,6 +278,17 @@ void fence_scanned_writers(engine::Coordinator& coordinator, const job::Recovery
   };
   classify_clients(job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence), is_writer, fence);
   blocklist_pending_clients(coordinator, job, fence);
+}
+
+void detect_unrecorded_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  ClientFence fence = decode_client_fence(coordinator.get_value(kClientFenceValue));
+  if (fence.has_lost_records && !fence.unlisted_reason.empty()) return;
+  const std::optional<uint64_t> id = find_unrecorded_writer(coordinator, job, fence);
+  if (!id) return;
+  fence.has_lost_records = true;
+  fence.unlisted_reason =
+      fmt::format("no record has the address of client.{}, which may have a file open for writing", *id);
+  coordinator.set_value(kClientFenceValue, serialize(fence));
 }
 
 void blocklist_ambiguous_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {

@@ -50,6 +50,10 @@ void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& 
 // those.
 void fence_scanned_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
+// Notes that session records are lost if a client that is not blocklisted had a file open for writing. Call
+// it after build_plan.
+void detect_unrecorded_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+
 // Adds the sessions that have reconnected since the scan, and carries out the operator's ClientAnswer.
 void blocklist_ambiguous_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 

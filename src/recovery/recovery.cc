@@ -61,6 +61,7 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
     fence_scanned_writers(coordinator, job);
     scan_predecessors(coordinator, job);
     summary = planner::build_plan(coordinator, parameters.settings, parameters.last_failure_id);
+    detect_unrecorded_writers(coordinator, job);
     plan_system_objects(coordinator, job, summary);
   });
   job::enforce_fence(coordinator, job);

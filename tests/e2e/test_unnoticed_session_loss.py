@@ -10,12 +10,17 @@ from harness import damage, faults, objects
 from test_suspended_client import CLIENT_HOST_IP, assert_client_overwrites_nothing
 
 
-def open_file_on_own_host(cluster):
-    """Returns a client with the address CLIENT_HOST_IP, and its descriptor of /file."""
+def mount_on_own_host(cluster):
+    """Returns a client with the address CLIENT_HOST_IP."""
     with pytest.MonkeyPatch.context() as patch:
         for name, value in {**faults.SHIM_ENVIRONMENT, "FAULT_SOURCE_IP": CLIENT_HOST_IP}.items():
             patch.setenv(name, value)
-        client = cluster.mount_client({"client_oc_max_dirty_age": "3600"})
+        return cluster.mount_client({"client_oc_max_dirty_age": "3600"})
+
+
+def open_file_on_own_host(cluster):
+    """Returns the client of mount_on_own_host, and its descriptor of /file."""
+    client = mount_on_own_host(cluster)
     return client, client.open("/file", os.O_WRONLY, 0)
 
 
