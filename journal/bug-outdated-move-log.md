@@ -16,16 +16,14 @@ attributes are reported as lost, although the old ones were right.
 **A move that is not committed.** One that the job never began, whose source a client changes and damage then removes, looks like one that a
 killed publisher had begun. Dropping both would lose the only copy of an inode in transit. Once an MDS has run, such a copy is therefore
 trusted only if its source directory is committed, or if no MDS has written either dirfrag. Otherwise it keeps its xattrs and link target, but
-becomes accessible to root only.
+becomes accessible to root only, with `attributes-lost`.
 
 Wrong guess: that the plan has the prior header of each dirfrag. It has it only if it changes it, so two tests lost their owners after
 another program had touched the target. The earlier job's scan has the fnode's version.
 
 It costs the owner of an inode that a killed publisher left in transit, if an MDS has then written to one of its directories.
 
-**Open.** That inode gets no `attributes-lost`, which needs a further field in `InheritedDentry`.
-
-A purged file stays in lost+found, as `data-missing`. The MDS replayed the old journal, and purged the file although the job had linked
+**Open.** A purged file stays in lost+found, as `data-missing`. The MDS replayed the old journal, and purged the file although the job had linked
 it. RADOS losing the objects of that file leaves the same dentry, and there the finding is right. No data is lost in the first history.
 
 By reading, a committed source is not enough if a publisher had also written the target without committing it, a client then changed the

@@ -8,6 +8,13 @@ earlier release's mount were lost at the first replacement.
 
 **Cause.** `revoke_owner` compares only the uid with the inferred one, and runs for every successor of the earlier job.
 
-**Fix.** None yet.
+**Fix.** An inferred owner is not revoked if a later job, whose writes have stayed, found another uid or committed the directory of its own
+revocation. If that job's evidence is unreadable, the owner is revoked again.
 
-**Test.** `test_owner_set_after_inference.py`, expected to fail.
+**Rejected.** Keeping a group or mode that was set while the inode had the inferred uid. Root and the wrongly inferred owner leave the same
+dentry after `chmod 666`, and the second must not keep access. The inode now gets `attributes-lost` in the new job.
+
+**Cost.** One lookup in each later job's evidence for each inferred owner. A chown to the inferred uid before the first replacement cannot
+be told from the inference, and is revoked.
+
+**Test.** `test_owner_set_after_inference.py`.

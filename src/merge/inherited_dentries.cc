@@ -66,6 +66,7 @@ void adopt_inherited_dentries(InodeEvidence& evidence) {
                            .encoded_dentry = std::move(record.encoded_dentry)};
     evidence.has_unfinished_move |= record.proves_existence;
     primary.summary.version = record.version;
+    if (record.has_lost_ownership) primary.summary.flags |= InodeSummary::kLostOwnership;
     evidence.add_record(std::move(primary));
   }
 }

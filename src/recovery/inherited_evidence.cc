@@ -56,20 +56,28 @@ class EarlierPlan {
   template <class Record>
   void read_records(std::string_view dataset, engine::KeyRange range,
                     const std::function<void(const Record&)>& consume) {
+    read_payloads(dataset, range, [&](std::string_view payload) { consume(deserialize<Record>(payload)); });
+  }
+
+  // Returns whether all of `range` was readable.
+  bool read_payloads(std::string_view dataset, engine::KeyRange range,
+                     const std::function<void(std::string_view)>& consume) {
     try {
       if (!datasets_) {
         const auto earlier =
             job::RecoveryJob::find_by_number(job_.get_backend(), job_.get_counter(), job_number_);
-        if (!earlier) return;
+        if (!earlier) return false;
         datasets_ = earlier->get_engine_job().open_datasets();
       }
       for (auto cursor = datasets_->open_cursor(dataset, range); cursor->is_valid(); cursor->advance())
-        consume(deserialize<Record>(cursor->get_payload()));
+        consume(cursor->get_payload());
+      return true;
     } catch (const store::StoreError&) {
       throw;
     } catch (const Error& error) {
       if (!std::exchange(has_warned_, true))
         spdlog::warn("part of the plan of job {} is unreadable: {}", job_number_, error.what());
+      return false;
     }
   }
 
@@ -175,7 +183,10 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
                              .proves_existence = is_lost || (move.source && move.lacks_backtrace),
                              .encoded_dentry = move.planned_dentry,
                              .job_number = task.job_number};
-      if (dentry.is_primary() && may_be_outdated(move)) restrict_to_root(record);
+      if (dentry.is_primary() && may_be_outdated(move)) {
+        restrict_to_root(record);
+        record.has_lost_ownership = true;
+      }
       write_inherited_dentry(context, inode, record);
     }
   };
@@ -270,41 +281,76 @@ struct OwnerTask {
   audit::Finding finding = audit::Finding::kOwnerInferred;
   uint64_t first_key = 0;
   uint64_t last_key = 0;
-  NSREBUILD_FIELDS(job_number, finding, first_key, last_key)
+  // By number, the commit bands of the later jobs whose writes have stayed.
+  std::map<uint64_t, std::vector<job::CommitBand>> successors;
+  static constexpr size_t kRequiredFieldCount = 4;
+  NSREBUILD_FIELDS(job_number, finding, first_key, last_key, successors)
 };
 
 // Revokes the owners that an earlier release has inferred and published, unless a client has set another one.
 class InferredOwnerScanner {
  public:
-  explicit InferredOwnerScanner(engine::TaskContext& context)
+  InferredOwnerScanner(engine::TaskContext& context, const job::RecoveryJob& job)
       : context_(context),
+        job_(job),
         pool_(deserialize<store::PoolId>(context.get_stage_parameters())),
         evidence_(context.open_table(merge::kEvidenceDataset)) {}
 
-  void scan_range(const job::RecoveryJob& job) {
+  void scan_range() {
     const auto task = deserialize<OwnerTask>(context_.get_task_parameters());
-    std::vector<std::pair<InodeNumber, uint32_t>> owners;
-    EarlierPlan(job, task.job_number)
+    std::vector<std::pair<InodeNumber, merge::Ownership>> owners;
+    EarlierPlan(job_, task.job_number)
         .read_records<merge::AuditRecord>(merge::kAuditDataset, {task.first_key, task.last_key},
                                           [&](const merge::AuditRecord& record) {
                                             if (record.finding == task.finding && record.likely_ownership &&
                                                 !cephfs::is_base_inode(record.inode))
-                                              owners.emplace_back(record.inode, record.likely_ownership->uid);
+                                              owners.emplace_back(record.inode, *record.likely_ownership);
                                           });
-    for (const auto& [inode, uid] : owners) revoke_owner(inode, uid);
+    for (const auto& [number, bands] : task.successors) {
+      EarlierPlan plan(job_, number);
+      const publish::CommitTable commits(context_.get_store(), job_.get_counter().get_job_location(number));
+      const std::span<const job::CommitBand> commit_bands = bands;
+      std::erase_if(owners, [&](const auto& owner) {
+        return is_owner_replaced(plan, commits, commit_bands, owner.first, owner.second.uid);
+      });
+    }
+    for (const auto& [inode, inferred] : owners) revoke_owner(inode, inferred);
   }
 
  private:
-  void revoke_owner(InodeNumber inode, uint32_t uid) {
+  // Whether the job of `plan` has found another owner than `uid`, or has published the revocation. If `inode`
+  // has that uid again, a client has set it.
+  static bool is_owner_replaced(EarlierPlan& plan, const publish::CommitTable& commits,
+                                std::span<const job::CommitBand> bands, InodeNumber inode, uint32_t uid) {
     merge::InodeEvidence evidence;
     evidence.reset(inode);
     const uint64_t key = merge::get_inode_key(inode);
-    evidence_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-      merge::expand_payload(inode, payload,
-                            [&](merge::Evidence&& record) { evidence.add_record(std::move(record)); });
-    });
+    const bool is_complete =
+        plan.read_payloads(merge::kEvidenceDataset, {key, key},
+                           [&](std::string_view payload) { add_payload(payload, evidence); });
+    const merge::InodeSummary* summary = merge::choose_attributes(evidence).summary;
+    if (!is_complete || summary == nullptr) return false;
+    return summary->uid != uid || std::ranges::any_of(evidence.inherited_dentries, [&](const auto& record) {
+             const cephfs::Dentry dentry = cephfs::decode_dentry(record.encoded_dentry);
+             return dentry.is_primary() && dentry.store.inode.uid != uid &&
+                    record.kind == InheritedDentry::kMoved && record.version > summary->version &&
+                    commits.is_committed(bands, record.parent);
+           });
+  }
+
+  static void add_payload(std::string_view payload, merge::InodeEvidence& evidence) {
+    merge::expand_payload(evidence.inode, payload,
+                          [&](merge::Evidence&& record) { evidence.add_record(std::move(record)); });
+  }
+
+  void revoke_owner(InodeNumber inode, const merge::Ownership& inferred) {
+    merge::InodeEvidence evidence;
+    evidence.reset(inode);
+    const uint64_t key = merge::get_inode_key(inode);
+    evidence_->lookup_keys({&key, 1},
+                           [&](uint64_t, std::string_view payload) { add_payload(payload, evidence); });
     const merge::AttributeChoice newest = merge::choose_attributes(evidence);
-    if (newest.summary == nullptr || newest.summary->uid != uid) return;
+    if (newest.summary == nullptr || newest.summary->uid != inferred.uid) return;
     InheritedDentry record{.version = newest.summary->version + 1};
     if (newest.stored == nullptr) {
       record.parent = evidence.journal_primary->parent;
@@ -321,16 +367,24 @@ class InferredOwnerScanner {
       record.encoded_dentry = stored.omap.front().second;
     }
     if (cephfs::is_stray_directory(record.parent)) return;
+    // The inferred owner may have set the group or the mode, so they cannot stay.
+    const cephfs::Inode stored_inode = cephfs::decode_dentry(record.encoded_dentry).store.inode;
+    cephfs::Inode inferred_inode = stored_inode;
+    merge::apply_ownership(inferred, inferred_inode);
+    record.has_lost_ownership = stored_inode != inferred_inode;
     restrict_to_root(record);
     write_inherited_dentry(context_, inode, record);
   }
 
   engine::TaskContext& context_;
+  const job::RecoveryJob& job_;
   store::PoolId pool_;
   std::unique_ptr<engine::Table> evidence_;
 };
 
-void add_owner_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks) {
+void add_owner_tasks(const job::RecoveryJob& job,
+                     const std::map<uint64_t, std::vector<job::CommitBand>>& successors,
+                     std::vector<engine::TaskSpec>& tasks) {
   constexpr uint64_t kKeysPerTask = uint64_t{1} << 58;
   const job::JobParameters& parameters = job.get_parameters();
   if (parameters.format_version >= 3 || !parameters.settings.infer_owners) return;
@@ -339,7 +393,7 @@ void add_owner_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>&
       parameters.format_version == 1 ? audit::Finding::kAttributesLost : audit::Finding::kOwnerInferred;
   for (uint64_t index = 0; index <= UINT64_MAX / kKeysPerTask; ++index) {
     const OwnerTask task{job.get_number(), finding, index * kKeysPerTask,
-                         index * kKeysPerTask + (kKeysPerTask - 1)};
+                         index * kKeysPerTask + (kKeysPerTask - 1), successors};
     tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", job.get_number())});
   }
 }
@@ -347,7 +401,7 @@ void add_owner_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>&
 struct ModificationSearch {
   std::string output_dataset;
   store::PoolId metadata_pool = -1;
-  scan::PoolBaseline baseline;
+  scan::PoolBaseline baseline;  // It has no states if it is lost.
   NSREBUILD_FIELDS(output_dataset, metadata_pool, baseline)
 };
 
@@ -369,29 +423,30 @@ void find_mount_directories(engine::TaskContext& context) {
       const store::ObjectId object =
           planner::get_dirfrag_object(search.metadata_pool, {merge::get_key_inode(key), frag});
       const store::ReadResult result =
-          context.get_store().read_object({.object = object, .truncate_sequence = true});
-      return result.exists && job::has_own_mtime(result.mtime_ns) &&
-             scan::is_written_since(search.baseline, object, result);
+          context.get_store().read_object({.object = object, .truncate_sequence = true, .omap_header = true});
+      if (!result.exists || !job::has_own_mtime(result.mtime_ns)) return false;
+      if (!search.baseline.states.empty()) return scan::is_written_since(search.baseline, object, result);
+      // Reopening has accounted for the writes of an earlier incident's mount.
+      const std::optional<cephfs::Fnode> fnode = scan::try_decode_fnode(result.omap_header);
+      return fnode && fnode->fragstat != fnode->accounted_fragstat;
     };
     if (has_unlink && std::ranges::any_of(frags, is_modified))
       context.get_output(search.output_dataset).append_payload(key, "");
   }
 }
 
-// Replaces the list that was lost with the control object of `job`. No mount writes before the baseline is
-// stored.
+// Replaces the list that was lost with the control object of `job`. The baseline is lost with its job object.
 void search_modified_directories(engine::StageRunner& runner, const job::RecoveryJob& job,
                                  std::set<uint64_t>& directory_keys) {
   const std::optional<std::string> baseline = job.get_engine_job().get_value(job::kScanBaselineValue);
-  if (!baseline) return;
   const std::string name = fmt::format("{}.{}", kSearchStage, job.get_number());
-  runner.run_stage(
-      {.name = name,
-       .function = kSearchStage,
-       .phase = "scan",
-       .parameters = serialize(ModificationSearch{name, job.get_parameters().settings.metadata_pool,
-                                                  deserialize<scan::PoolBaseline>(*baseline)}),
-       .inputs = {std::string(merge::kEvidenceDataset)}});
+  runner.run_stage({.name = name,
+                    .function = kSearchStage,
+                    .phase = "scan",
+                    .parameters = serialize(ModificationSearch{
+                        name, job.get_parameters().settings.metadata_pool,
+                        baseline ? deserialize<scan::PoolBaseline>(*baseline) : scan::PoolBaseline{}}),
+                    .inputs = {std::string(merge::kEvidenceDataset)}});
   for (auto cursor = runner.open_cursor(name, {}); cursor->is_valid(); cursor->advance())
     directory_keys.insert(cursor->get_key());
 }
@@ -442,7 +497,7 @@ bool ignores_predecessors(const job::RecoveryJob& job) {
 void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job::RecoveryJob& job) {
   registry[kMovesStage] = [job](engine::TaskContext& context) { scan_unfinished_moves(context, job); };
   registry[kOwnersStage] = [job](engine::TaskContext& context) {
-    InferredOwnerScanner(context).scan_range(job);
+    InferredOwnerScanner(context, job).scan_range();
   };
   registry[kSearchStage] = find_mount_directories;
   registry[kOrphansStage] = scan_mount_orphans;
@@ -454,12 +509,16 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec orphans{.name = kOrphansStage};
   engine::StageSpec owners{.name = kOwnersStage, .side_inputs = {std::string(merge::kEvidenceDataset)}};
   std::set<uint64_t> directory_keys;
+  std::map<uint64_t, std::vector<job::CommitBand>> successors;
   for (const job::RecoveryJob& predecessor : list_required_predecessors(job)) {
     const bool has_mds_run = predecessor.has_mds_run(
         job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name));
+    const std::vector<job::CommitBand> bands = predecessor.get_control_object().read_control().commit_bands;
     std::vector<job::CommitBand> served_bands;
-    if (has_mds_run) served_bands = predecessor.get_control_object().read_control().commit_bands;
-    add_owner_tasks(predecessor, owners.tasks);
+    if (has_mds_run) served_bands = bands;
+    add_owner_tasks(predecessor, successors, owners.tasks);
+    // The evidence of earlier formats has no uid.
+    if (predecessor.get_parameters().format_version >= 3) successors[predecessor.get_number()] = bands;
     for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor)) {
       const MoveLogTask task{predecessor.get_number(), shard, served_bands, has_mds_run};
       moves.tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", task.job_number)});

@@ -18,8 +18,8 @@ pytestmark = [
 ]
 
 
-@pytest.mark.parametrize("uid", [FIRST_UID, SECOND_UID], ids=["inferred-uid", "control"])
-def test_owner_that_was_set_after_the_revocation_stays(cluster, uid):
+def publish_inferred_owner(cluster, mode=None):
+    """The earlier release gives /home/file to FIRST_UID. Its mount sets `mode` unless it is None."""
     with cluster.mount_client() as client:
         client.mkdir("/home", 0o700)
         client.write_file("/home/file", b"data", mode=0o600)
@@ -31,6 +31,14 @@ def test_owner_that_was_set_after_the_revocation_stays(cluster, uid):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(harness.cluster, "NSREBUILD", build_previous_release())
         publish_directories(cluster, True, "--infer-owners")
+        if mode is not None:
+            with Mount(cluster, "--read-write") as mount:
+                os.chmod(mount / "home/file", mode)
+
+
+@pytest.mark.parametrize("uid", [FIRST_UID, SECOND_UID], ids=["inferred-uid", "control"])
+def test_owner_that_was_set_after_the_revocation_stays(cluster, uid):
+    publish_inferred_owner(cluster)
     publish_directories(cluster, False, "--restart")
     with Mount(cluster, "--read-write") as mount:
         os.chown(mount / "home/file", uid, uid)
@@ -38,3 +46,27 @@ def test_owner_that_was_set_after_the_revocation_stays(cluster, uid):
     cluster.recover_filesystem("--restart")
     entry = cluster.snapshot_tree()["/home/file"]
     assert (entry.uid, entry.gid, entry.mode) == (uid, uid, 0o640)
+
+
+def test_revocation_that_a_successor_has_not_published_is_repeated(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/other/child")
+        other_inode = client.get_inode("/other")
+    publish_inferred_owner(cluster)
+    damage.delete_dirfrags(cluster, other_inode)
+    cluster.run_nsrebuild("plan", "--restart")
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/other")
+    with Mount(cluster, "--read-write") as mount:
+        (mount / "other/created").write_bytes(b"data")
+    cluster.recover_filesystem("--restart")
+    entry = cluster.snapshot_tree()["/home/file"]
+    assert (entry.uid, entry.gid, entry.mode) == (0, 0, 0o600)
+
+
+def test_mode_that_the_revocation_replaces_is_reported(cluster):
+    publish_inferred_owner(cluster, 0o666)
+    cluster.recover_filesystem("--restart")
+    entry = cluster.snapshot_tree()["/home/file"]
+    assert (entry.uid, entry.gid, entry.mode) == (0, 0, 0o600)
+    records = cluster.read_audit_log()
+    assert [record["path"] for record in records if record["code"] == "attributes-lost"] == ["/home/file"]
