@@ -1,11 +1,13 @@
 """A directory's layout names a former data pool, which another filesystem uses now."""
 
+import re
+
 import pytest
 
 from cases import create_files
 from harness import damage
 from harness.client import Client
-from harness.mds_map import attach_data_pool
+from harness.mds_map import attach_data_pool, recreate_mds_map
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal, exclude_subtree
 
@@ -24,12 +26,17 @@ def create_other_filesystem(cluster, data_pool):
     cluster.run_monitor_command("fs new", fs_name=OTHER_FILESYSTEM, metadata="other_metadata", data=data_pool)
     wait_until(is_active, f"filesystem {OTHER_FILESYSTEM} is active")
     with Client(cluster.conf_path, OTHER_FILESYSTEM) as client:
-        create_files(client, "/unrelated", 1)
+        create_files(client, "/unrelated", 8)
+    cluster.run_tool("ceph", "tell", f"mds.{OTHER_FILESYSTEM}:0", "flush", "journal")
 
 
-@pytest.mark.parametrize("is_reassigned", [True, False], ids=["reassigned", "control-deleted"])
-def test_layout_of_empty_directory_does_not_prevent_recovery(start_cluster, is_reassigned):
-    cluster = start_cluster(standbys=2)
+with_and_without_reassignment = pytest.mark.parametrize(
+    "is_reassigned", [True, False], ids=["reassigned", "control-deleted"]
+)
+
+
+def detach_layout_pool(cluster, is_reassigned):
+    """Stops the filesystem, and returns its tree."""
     attach_data_pool(cluster, FORMER_POOL)
     with cluster.mount_client() as client:
         client.make_directories("/scratch")
@@ -44,8 +51,31 @@ def test_layout_of_empty_directory_does_not_prevent_recovery(start_cluster, is_r
         cluster.run_tool("ceph", "osd", "pool", "rm", *[FORMER_POOL] * 2, "--yes-i-really-really-mean-it")
     create_other_filesystem(cluster, FORMER_POOL if is_reassigned else "other_data")
     cluster.fail_flushed_filesystem()
+    return expected
+
+
+@with_and_without_reassignment
+def test_layout_of_empty_directory_does_not_prevent_recovery(start_cluster, is_reassigned):
+    cluster = start_cluster(standbys=2)
+    expected = detach_layout_pool(cluster, is_reassigned)
     damage.delete_dirfrags(cluster, expected["/home"].inode)
 
     cluster.recover_filesystem()
 
     assert_trees_equal(exclude_subtree(cluster.snapshot_tree()), expected, DATA_FIELDS)
+
+
+@with_and_without_reassignment
+def test_advice_after_a_lost_monitor_store_keeps_the_tree(start_cluster, is_reassigned):
+    """The other filesystem's MDS map has not been recreated yet."""
+    cluster = start_cluster(standbys=2)
+    expected = detach_layout_pool(cluster, is_reassigned)
+    cluster.run_monitor_command("fs fail", fs_name=OTHER_FILESYSTEM, yes_i_really_mean_it=True)
+    cluster.run_monitor_command("fs rm", fs_name=OTHER_FILESYSTEM, yes_i_really_mean_it=True)
+    recreate_mds_map(cluster)
+    for command in re.findall("`(ceph [^`]*)`", cluster.run_nsrebuild("plan", expected_code=None).stderr):
+        cluster.run_tool(*command.split())
+
+    cluster.recover_filesystem()
+
+    assert_trees_equal(cluster.snapshot_tree(), expected)
