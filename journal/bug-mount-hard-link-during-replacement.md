@@ -1,4 +1,4 @@
-# A hard link of a moved file gives EIO while a replacing job scans (open)
+# A hard link of a moved file gave EIO while a replacing job scanned
 
 **Found by** a tester, a model, with a recorded load under faults. Three hard links were readable, gave EIO between
 `plan --restart` and the new plan, and were then readable again.
@@ -6,10 +6,11 @@
 **Steps.** Rename a hard-linked file only in the journal, `plan`, publish the source directory, write through the mount, and
 `plan --restart`. A mount lists the file in the target directory, but cannot open its hard link.
 
-**Cause,** by reading. Since [an earlier fix](bug-mount-move-after-replacement.md), the mount shows the replaced plan's switched
-directories. The stored backtrace still names the source. `ViewResolver::list_other_backtraces` adds only the current plan's
+**Cause.** Since [an earlier fix](bug-mount-move-after-replacement.md), the mount shows the replaced plan's switched
+directories. The stored backtrace still names the source. `ViewResolver::list_other_backtraces` added only the current plan's
 backtraces, and none before that plan exists.
 
-**Fix.** None yet. The search needs the replaced plans' backtraces too.
+**Fix.** Until there is a plan, the search also tries the backtraces in the replaced plans. A new plan has the move itself, and
+does not depend on the replaced plans' runs, whose damage may be the reason for the restart.
 
-**Test.** `test_mount_hard_link_during_replacement.py`, whose case `source-published` is expected to fail.
+**Test.** `test_mount_hard_link_during_replacement.py`.

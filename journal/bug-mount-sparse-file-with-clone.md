@@ -7,10 +7,14 @@
 **Fix.** A clone counts only if its head is empty.
 
 **What remains.** The holes of a file with an object that was emptied after a snapshot give ESTALE until the plan. These two
-histories both leave a dentry that was truncated to 0, a clone with data, and an empty head with the dentry's `truncate_seq`:
+histories both leave a dentry that was truncated to 0, a clone from before the truncation, and an empty head with the dentry's `truncate_seq`:
 
 1. Write, snapshot, truncate to 0, extend by a truncation, flush the journal.
-2. Write, truncate to 0, write, snapshot, flush the journal, delete both links, reset the journal.
+2. Write, snapshot, truncate to 0, write, flush the journal, delete both links, reset the journal.
+
+On Ceph 16, both gave the same snap set, object size and xattr names. Zeros are right for the first, and wrong for the second. That rules
+out comparing the clone's `truncate_seq` with the head's. By reading, the head's mtime does not tell them apart either: an MDS wrote last in
+both, a backtrace in the first. ESTALE is the answer that is never wrong data.
 
 An attempt to trust a journal that looks complete [served zeros](bug-mount-deleted-file-after-journal-reset.md) for a deleted file.
 

@@ -265,7 +265,8 @@ void TreeWriter::apply_directory_mtime(const Node& directory, cephfs::Inode& ino
   if (!inode.is_directory() || !directory.directory) return;
   // This mount's changes are later than those of the mounts that held the lease before it.
   std::optional<cephfs::Time> mtime = directory_mtimes_.find_value(inode.number);
-  if (!mtime && monitor_.has_client_writes()) mtime = tree_.get_reader().read_unaccounted_mtime(directory);
+  // The plan passes a dirfrag's mtime to the inode with the statistics, as late as the reopening.
+  if (!mtime && monitor_.get_plan()) mtime = tree_.get_reader().read_unaccounted_mtime(directory);
   if (mtime && *mtime > get_accounted_mtime(inode)) inode.mtime = inode.ctime = *mtime;
 }
 

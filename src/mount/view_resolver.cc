@@ -119,17 +119,23 @@ std::shared_ptr<const PriorValues> ViewResolver::read_values(const Plans& omitte
 }
 
 std::vector<std::string> ViewResolver::list_other_backtraces(InodeNumber inode) {
-  if (!has_plan()) return {};
-  const std::shared_ptr<Plan> plan = monitor_->get_plan();
+  if (monitor_ == nullptr) return {};
   std::vector<std::string> backtraces;
-  if (monitor_->has_client_writes()) backtraces = read_logged_backtraces(plan->get_job(), inode);
-  plan->read_changes(inode, 0, [&](planner::ObjectChange& change) {
+  const auto add_backtraces = [&](planner::ObjectChange& change) {
     const auto found = change.xattrs.find(cephfs::kBacktraceXattr);
     if (found == change.xattrs.end()) return;
     for (const std::optional<std::string>& value : {found->second.prior, found->second.planned}) {
       if (value) backtraces.push_back(*value);
     }
-  });
+  };
+  if (const std::shared_ptr<Plan> plan = monitor_->get_plan()) {
+    if (monitor_->has_client_writes()) backtraces = read_logged_backtraces(plan->get_job(), inode);
+    plan->read_changes(inode, 0, add_backtraces);
+  } else {
+    // The view includes the directories that these plans have switched.
+    for (const std::shared_ptr<Plan>& replaced_plan : monitor_->get_replaced_plans())
+      replaced_plan->read_changes(inode, 0, add_backtraces);
+  }
   return backtraces;
 }
 
