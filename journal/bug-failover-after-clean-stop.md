@@ -15,4 +15,7 @@ dentries in 1 of 6 runs on 16.2.15, against 2 of 6 with a recovery. The MDS logs
 snapshot range `[2,head]` is the usual one. A shorter form of the case, which ends with the first scrub, showed no damage in 16 runs.
 
 **Not fixed.** Both faults are Ceph's own. Reopening could flush the journals of resumed ranks, which needs a further capability, and
-would not help the ranks that `max_mds` adds later. There is no test in the suite, because it would test only Ceph.
+would not help the ranks that `max_mds` adds later.
+
+**Test.** `test_failover_after_clean_stop.py` removes two directories and fails the rank over, which marks it damaged on Ceph 16. Its control
+flushes the journal first, and passes.
