@@ -116,30 +116,51 @@ def list_inconsistent_objects(cluster, pg_id):
     return json.loads(result.stdout)["inconsistents"] if result.returncode == 0 else []
 
 
-def test_inconsistent_pg_is_refused_until_the_runbook_has_repaired_it(start_cluster):
-    cluster = start_cluster(osds=3, replicas=3, pgs=2, manager=True, conf=SCRUB_CONF)
+def has_health_check(cluster, name):
+    return name in cluster.run_monitor_command("health")["checks"]
+
+
+def plan_before_scrub_error(cluster):
+    """Returns the tree, the inconsistent PG and its primary OSD. `publish` has refused the plan."""
     expected = create_tree(cluster)
     pg_id, primary = remove_dentries_from_primary(cluster, expected["/home"].inode, ["file1", "link"])
     cluster.run_nsrebuild("plan")
-
-    def is_reported():
-        return "PG_DAMAGED" in cluster.run_monitor_command("health")["checks"]
-
     cluster.run_tool("ceph", "pg", "deep-scrub", pg_id)
-    wait_until(is_reported, "the monitors report the scrub error")
+    wait_until(lambda: has_health_check(cluster, "PG_DAMAGED"), "the monitors report the scrub error")
     assert pg_id in cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
-    # After a restart, the primary has no scrub results, and only the monitors know.
-    cluster.stop_daemons(f"osd.{primary}")
-    cluster.start_daemons(f"osd.{primary}")
+    return expected, pg_id, primary
+
+
+def restart_osd(cluster, osd_id):
+    """Returns when the monitors have seen the PGs without the OSD, and then with it."""
+    cluster.stop_daemons(f"osd.{osd_id}")
+    cluster.run_tool("ceph", "osd", "down", str(osd_id))
+    wait_until(lambda: has_health_check(cluster, "PG_DEGRADED"), "the PGs are degraded")
+    cluster.start_daemons(f"osd.{osd_id}")
+    wait_until(lambda: not has_health_check(cluster, "PG_DEGRADED"), "no PG is degraded")
+
+
+def test_scrub_error_is_not_forgotten_after_a_restart_of_the_primary(start_cluster):
+    cluster = start_cluster(osds=3, replicas=3, pgs=2, manager=True, conf=SCRUB_CONF)
+    _, pg_id, primary = plan_before_scrub_error(cluster)
+    restart_osd(cluster, primary)
+    assert pg_id in cluster.recover_filesystem("--restart", expected_code=EXIT_REFUSED).stderr
+
+
+def test_inconsistent_pg_is_refused_until_the_runbook_has_repaired_it(start_cluster):
+    cluster = start_cluster(osds=3, replicas=3, pgs=2, manager=True, conf=SCRUB_CONF)
+    expected, pg_id, primary = plan_before_scrub_error(cluster)
+    # After a replica's restart, the primary has no scrub results, and only the monitors know.
+    restart_osd(cluster, (primary + 1) % 3)
     cluster.open_pool(cluster.metadata_pool).stat(f"{expected['/home'].inode:x}.00000000")
-    wait_until(is_reported, "the monitors still report the scrub error")
+    assert has_health_check(cluster, "PG_DAMAGED")
     assert not list_inconsistent_objects(cluster, pg_id)
     refusal = cluster.recover_filesystem("--restart", expected_code=EXIT_REFUSED).stderr
     assert pg_id in refusal and "primary-affinity" in refusal
 
     cluster.environment.update(PG=pg_id, BAD_OSD=str(primary))
     run_section(cluster, "After a scrub error")
-    wait_until(lambda: not is_reported(), "the monitors report no scrub error")
+    wait_until(lambda: not has_health_check(cluster, "PG_DAMAGED"), "the monitors report no scrub error")
     assert "--restart" in cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
     cluster.recover_filesystem("--restart")
     assert_trees_equal(assert_usable(cluster), expected)
