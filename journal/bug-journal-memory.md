@@ -13,3 +13,6 @@ whatever the program did. It now polls `VmHWM`.
 **Cost.** Ancestors are repeated in more records.
 
 **Tests.** `test_journal_memory.py`.
+
+The first form of that poll ended after the harness's default of 120 s, although the test allows 900 s and checks no duration. The plan of
+this 1 GiB journal took 58 s on a busy machine, and exceeded 120 s once under heavier load. The poll now has the test's timeout.
