@@ -96,16 +96,24 @@ failures are fixed, the feature workload should replace it.
 
 ## A batch with trimming under load
 
-Ceph 16.2.15, programs and tests of 32dec89, seeds from 83000, each once, at a load average of up to 190. The first 133 results have a
-verdict: 101 passed and 32 failed. Three of those, 83016, 83082 and 83118, have two causes. None failed in later use.
+Ceph 16.2.15, programs and tests of 32dec89, seeds 83000 to 83199, each once, at a load average of up to 190. 150 passed and 50 failed.
+
+| Failed seeds | Verdict |
+|---|---|
+| 10 | nsrebuild's. Three of these, 83016, 83082 and 83118, also met a fault of the oracle. |
+| 4 | The MDS's |
+| 28 | The oracle's alone |
+| 8 | None, because their images were lost. At least seven began with `attributes-lost` in `lost+found/deleted`, like the oracle's 22 below. |
+
+Of the first 133 results, 32 were failures:
 
 | Seeds | Failure | Verdict |
 |---|---|---|
 | 83110 | Without damage, a file is at its former name | nsrebuild's. [Fixed](bug-backtrace-of-snapshot-inode.md). |
 | 83016 | With damage, a removed hard link is back | nsrebuild's. [Open](bug-removed-peer-link.md). |
-| 83063 | With damage, `data-missing` for a sparse file whose object 0 was never written | nsrebuild's, and open, with no test. The lost journal had the pending backtrace write, so a lost object 0 leaves the same records. By elimination, the rule for a PG that lost objects made it `lost` and not `review`. |
+| 83063 | With damage, `data-missing` for a sparse file whose object 0 was never written | nsrebuild's. [Fixed](bug-unwritten-first-object.md) for this file, which is in a second data pool, and open in the first. |
 | 83082 | Without damage, `journal-damaged` for a last entry that ends at an object's end | nsrebuild's, and a known issue. The [loss of the next object](bug-lost-last-journal-object.md) leaves the same records. |
-| 83118 | Without damage, a second recovery rebuilds an empty, purged directory in `lost+found/deleted` | Probably nsrebuild's, and open, with no test. A stored remote dentry for the snapshots 6 to 9 names it; those that showed it were removed, and 6 is of a later ancestor. Two fixed histories of that shape passed. There is no stock control. |
+| 83118 | Without damage, a second recovery rebuilds an empty, purged directory in `lost+found/deleted` | nsrebuild's. [Fixed](bug-purged-inode-of-invisible-snapshot.md). |
 | 83053 | A second recovery finds a data object without a backtrace | The MDS's. It left part of a striped stray when it emptied it, and later purged it at size 0. A stock copy keeps the same object. |
 | 83066 | Without damage, an open file has an earlier mtime than after replay | The MDS's. The reference's mtime is from during the replay, 3.7 s after the crash. With a second replay as the reference, the check passes. |
 | 22 seeds, and 83082 | Without damage, `attributes-lost` in `lost+found/deleted` | The oracle's. The file was in a purge queue, where the MDS has discarded its attributes, and a snapshot still had it. |
@@ -120,8 +128,30 @@ The oracle is not corrected for 83053 and 83066.
 
 Wrong guess: that `recover` had dropped a queued truncation in 83053. The purge queue had no item for the file.
 
-Of the other 67 seeds, up to 83199, 49 passed and 18 failed. None of those has a verdict yet. At least seven begin with `attributes-lost` in
-`lost+found/deleted`, like the oracle's 22. Others are 83145, 83152 and 83192 without damage, 83150 in later use, and 83156, 83158, 83167,
-83173, 83182 and 83184 with damage. The batch on Ceph 18 has not been run.
+Of the other 67 results, 18 were failures, and ten images survive. Each was repeated with the programs and tests of 82fc6e3, where seven
+failed again:
+
+| Seed | Failure | At 82fc6e3 | Verdict |
+|---|---|---|---|
+| 83182 | With damage, a deleted file reads as zeros in a snapshot, with no finding | failed | nsrebuild's. [Fixed](bug-lost-data-of-remote-snapshot-dentry.md). |
+| 83158 | With damage, a snapshot is absent, with no finding | passed | nsrebuild's. The stored snap table has it as a pending update, and ed86cd3 had [fixed](bug-snapshot-prepared-before-lost-tail.md) that. It is now `snapshot-restored`. |
+| 83145 | Without damage, a file has the ctime of a link that is rolled back | failed | nsrebuild's. [Fixed](bug-ctime-of-rolled-back-link.md). |
+| 83192 | Without damage, `snapshot-entries-lost` | failed | nsrebuild's. [Fixed](bug-export-of-sibling-fragment.md). |
+| 83167 | With damage, `entries-missing` for a renamed file | failed | nsrebuild's. [Fixed](bug-removed-directory-cancels-departed-file.md). |
+| 83150 | In later use, a directory has a later ctime in a snapshot of the root | failed | The MDS's, with the control below. |
+| 83152 | Without damage, a replaced file is in `lost+found/name-collision`, with `attributes-lost` | failed | The MDS's. Before the crash it had purged the file, and left an empty object 0 with a backtrace at the version of the snapshot's inode. A stock copy keeps that object after two replays, with empty purge queues. |
+| 83156, 83173 | With damage, a removed hard link is back | passed | The oracle's, as in 83040. The links still return. |
+| 83184 | With damage, a live file is in `lost+found/parent-not-directory` | failed | The oracle's. The file's only claim is in a removed directory that a snapshot keeps as a stray, and it knew only those in a purge queue. |
+
+With the fixes and the oracle's correction for 83184, the failed check passes on each image except 83150 and 83152, for which the oracle
+is not corrected. It now also rejects a renamed hard link that returns although an intact dirfrag with a later mtime lacks it.
+
+In 83150, the MDS discards the directory's stored `old_inode` during a failover, and a later rename then shows in the snapshot. That
+fits its fetch of a dirfrag before it has the root's realm. The check had blamed `recover`, with 4 of 6 recovered copies and 0 of 6 stock
+ones. But `recover` stores that `old_inode` when it updates the directory's statistics, as an MDS does, and the stock copy had none to lose.
+After a `chmod` to the same mode and a flush, which store one, 3 of 5 stock copies had the same failure. Without the flush, 0 of 4 had.
+So the repair exposes this directory to one defect of the MDS. Storing no `old_inode` would expose it to another: a rename's event lacks it.
+
+The batch on Ceph 18 has not been run.
 
 In two of about 35 runs of `repeat_crash.py`, the monitor failed to extract its map from the image's checkpoint. The next run worked.

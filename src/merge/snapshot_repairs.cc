@@ -86,12 +86,18 @@ void require_snapshot_repairs(const SnapshotContext& context, Resolution& resolu
   if (context.may_have_lost_subvolume)
     resolution.findings.push_back({Finding::kSnapRealmStale, "its hard links may have lost their subvolume"});
   if (resolution.presence <= Presence::kJournalOnly) return;
+  // The MDS keeps a snapshot dentry for any snapshot of its directory's realm, also after it purged the
+  // inode.
+  const auto is_in_snapshot = [&](InodeNumber directory, SnapRange range) {
+    const Realm& realm = context.get_realm(directory);
+    return !select_snap_ids(context.may_have_lost_paths ? realm.snap_ids : realm.visible_snap_ids, range)
+                .empty();
+  };
   const bool is_needed =
       resolution.is_directory()
-          ? context.get_realm(resolution.inode).has_snapshot_link
+          ? context.get_realm(resolution.inode).has_snapshot_link && is_in_snapshot(resolution.inode, {})
           : absl::c_any_of(resolution.snapshots.references, [&](const SnapshotReference& reference) {
-              return reference.remote_type != 0 &&
-                     !list_snapshots(context, reference.parent, reference.range).empty();
+              return reference.remote_type != 0 && is_in_snapshot(reference.parent, reference.range);
             });
   const auto is_required = [](const Verdict& verdict) { return verdict.kind == Verdict::kRequired; };
   if (!is_needed || absl::c_any_of(context.verdicts, is_required)) return;

@@ -31,5 +31,47 @@ TEST_P(SnapshotVisibilityTest, FormerLinkAffectsOnlyTheSnapshotsInItsRange) {
 
 INSTANTIATE_TEST_SUITE_P(Links, SnapshotVisibilityTest, ::testing::Bool());
 
+// /a/b has a remote dentry for snapshot 2 of /a, whose inode the MDS has purged. The parameter is its d_type.
+class PurgedTargetTest : public SnapshotFixture, public ::testing::WithParamInterface<int> {
+ protected:
+  // With `first` above 2, /a/b was moved into /a after the snapshot.
+  void write_history(cephfs::SnapId first) {
+    create_snapshot("a");
+    fs.edit_dentry(directory_a, "b", [&](cephfs::Dentry& dentry) { dentry.first = first; });
+    fs.recover();
+    fs.write_object({.object = get_dirfrag(directory_b),
+                     .set_omap = {{cephfs::format_dentry_key("purged", 2),
+                                   cephfs::encode_dentry(cephfs::make_remote_dentry(purged, GetParam()))}}});
+  }
+
+  const InodeNumber purged = fs.allocate_inode();
+};
+
+TEST_P(PurgedTargetTest, StaysPurgedIfNoSnapshotShowsItsDirectory) {
+  write_history(3);
+  outcome = fs.recover();
+  EXPECT_FALSE(outcome.list_codes(purged).contains("deleted"));
+  EXPECT_EQ(outcome.summary.object_change_count, 0);
+}
+
+TEST_P(PurgedTargetTest, IsRebuiltIfASnapshotShowsItsDirectory) {
+  write_history(2);
+  EXPECT_TRUE(fs.recover().list_codes(purged).contains("deleted"));
+}
+
+TEST_P(PurgedTargetTest, IsRebuiltIfALostJournalMayHaveHadAPathToIt) {
+  write_history(3);
+  fs.write_journal({});
+  EXPECT_TRUE(fs.recover().list_codes(purged).contains("deleted"));
+}
+
+TEST_P(PurgedTargetTest, IsRebuiltIfALostDirfragMayHaveHadAPathToIt) {
+  write_history(3);
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  EXPECT_TRUE(fs.recover().list_codes(purged).contains("deleted"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Types, PurgedTargetTest, ::testing::Values(DT_DIR, DT_REG));
+
 }  // namespace
 }  // namespace nsrebuild::testing
