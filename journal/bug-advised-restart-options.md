@@ -4,6 +4,9 @@
 advised `--restart --infer-owners`. That plan moved a renamed directory back, and advised `--restart --prefer-dentries`, which
 drops the owners again.
 
+For a job of 0.2.0 in another state pool, `cleanup` advised `recover --restart` without `--state-pool`. The new job ignored the
+old one: a name that the mount had unlinked returned, and its hard link lost its mode. That case has no test yet.
+
 **Cause.** `--restart` takes only the options that it is given, and `format_option_notes` prints fixed text. So do the
 refusals for a partly undone job, a bad copy, a corrupt job object and missing ranks, and the runbook's review table.
 
