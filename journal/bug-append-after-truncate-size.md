@@ -1,4 +1,4 @@
-# A client's append makes a file unreadable that the mount has extended (open)
+# A client's append made a file unreadable that the mount had extended
 
 **Found by** a tester, a model, with a series of incidents in which clients and the mount took turns. Two runs hung in a read,
 with no fault injected. The OSD had logged `full-object read crc ... != expected`, and waited for the object as missing.
@@ -10,6 +10,11 @@ A second replica does not help. A striped file needs only a seek and a write. Th
 client's first write makes the OSD resize the object, which keeps the CRC of its former contents. That write is then an
 append, so the OSD continues that CRC. An MDS sends each truncation to the last object by itself.
 
-**Fix.** None yet.
+**Fix.** Before the mount stores a `truncate_size`, it truncates each object of the last object set to that object's own size, unless the
+object already has its share of the file's size. That changes no byte, and clears the CRC. A shortening already truncates them all.
 
-**Test.** `test_append_after_truncate_size.py`, whose case `extended` is expected to fail.
+**Rejected.** Extending the objects to their share would let a later job take the zeros for data if the mount is killed before it stores the size.
+
+**Cost.** One more read for each object of the last set in every flush of a file that has a `truncate_size`.
+
+**Test.** `test_append_after_truncate_size.py`.

@@ -178,6 +178,16 @@ void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inod
       });
 }
 
+void clear_data_digests(const job::FilesystemWriter& writer, const cephfs::Inode& inode, uint64_t size) {
+  update_file_objects(
+      writer, {inode.number, inode.layout, size, size}, {},
+      [&](uint64_t index, const store::ReadResult& object) -> std::optional<store::WriteRequest> {
+        if (object.size == 0 || object.size == get_object_length(inode.layout, index, size))
+          return std::nullopt;
+        return store::WriteRequest{.truncate_size = object.size, .ignores_full_flag = true};
+      });
+}
+
 std::optional<Truncation> make_rollback(const cephfs::Inode& inode, const std::vector<FileExtent>& extents) {
   const uint64_t set_bytes = uint64_t{inode.layout.object_size} * inode.layout.stripe_count;
   Truncation rollback{inode.number, inode.layout, 0, UINT64_MAX};

@@ -53,4 +53,9 @@ bool is_bounded_range(const Truncation& range);
 // Discards the data in [new_size, old_size). Object 0 is kept for its backtrace. Idempotent.
 void truncate_file_objects(const job::FilesystemWriter& writer, const Truncation& truncation);
 
+// Call it before `size` is stored as the truncate_size. In a client's first write with a higher truncate_seq,
+// an OSD resizes the object to its share of that size but keeps its data digest. If the write is an append,
+// the object then fails the digest check. A truncation to the object's own size clears the digest.
+void clear_data_digests(const job::FilesystemWriter& writer, const cephfs::Inode& inode, uint64_t size);
+
 }  // namespace nsrebuild::mount

@@ -129,6 +129,8 @@ Entry OpenFile::update_inode(std::optional<uint64_t> size,
     writer_.require_permitted_size(inode, *size);
     if (*size < inode.size) truncation = make_truncation(inode, inode.size, *size);
     discard_hidden_data(writer_.get_filesystem_writer(), inode, *size);
+    if (!truncation && inode.truncate_size != UINT64_MAX)
+      clear_data_digests(writer_.get_filesystem_writer(), inode, *size);
   }
   const auto update_all = [&](cephfs::InodeStore& store, Transaction& transaction) {
     cephfs::Inode& inode = store.inode;
@@ -213,7 +215,9 @@ void OpenFile::store_dirty_extents() {
   discard_hidden_data(filesystem_writer, inode, size);
   const std::optional<Truncation> rollback = make_rollback(inode, dirty_extents_);
   // The rollback cannot run once an MDS has started.
-  if (rollback && !hides_later_data_ && !writer_.is_erasure_coded(inode)) {
+  const bool raises_sequence = rollback && !hides_later_data_ && !writer_.is_erasure_coded(inode);
+  if (raises_sequence) {
+    clear_data_digests(filesystem_writer, inode, inode.size);
     writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& /*transaction*/) {
       hide_data_beyond(store.inode, store.inode.size, size);
     });
@@ -230,16 +234,12 @@ void OpenFile::store_dirty_extents() {
     store.inode.mtime = store.inode.ctime = written_at_;
     if (rollback) transaction.finish_extension(inode.number);
   };
-  try {
+  run_with_unknown_outcome([&] {
     write_file_extents(filesystem_writer, inode, dirty_extents_);
+    if (raises_sequence || inode.truncate_size != UINT64_MAX)
+      clear_data_digests(filesystem_writer, inode, size);
     set_entry(writer_.update_inode(entry_.node, update), true);
-  } catch (const store::StoreError& error) {
-    throw InterruptedWriteError(error);
-  } catch (const ErrnoError&) {
-    throw InterruptedWriteError(ErrnoError(EIO));
-  } catch (const Error& error) {
-    throw InterruptedWriteError(LeaseLostError(error.what()));
-  }
+  });
 }
 
 void OpenFile::drop_dirty_extents() {

@@ -166,7 +166,8 @@ Entry TreeWriter::create_inode(const NodePtr& parent, const std::string& name, u
   directory_mtimes_.insert_value(directory.node->inode, child.inode.ctime);
   const NodePtr node = make_node(directory.node, name, child);
   // The transaction is dropped if the file's pool has been deleted since the check.
-  if (!child.inode.old_pools.empty() && !tree_.reload_entry(node)) throw ErrnoError(EINVAL);
+  if (!child.inode.old_pools.empty() && !run_with_unknown_outcome([&] { return tree_.reload_entry(node); }))
+    throw ErrnoError(EINVAL);
   return {node, child, true};
 }
 

@@ -6,6 +6,7 @@
 // of its own, whose number is that of its inode.
 #pragma once
 
+#include "mount/errno_error.h"
 #include "mount/plan.h"
 #include "mount/transaction.h"
 #include "publish/mount_lease.h"
@@ -85,5 +86,19 @@ class WriteLog {
   uint64_t allocated_count_ = 0;
   uint64_t reserved_count_ = 0;
 };
+
+// Runs a step of an operation that may already have taken effect, so that no error reads as a refusal.
+template <class Step>
+auto run_with_unknown_outcome(const Step& step) {
+  try {
+    return step();
+  } catch (const store::StoreError& error) {
+    throw InterruptedWriteError(error);
+  } catch (const ErrnoError&) {
+    throw InterruptedWriteError(ErrnoError(EIO));
+  } catch (const Error& error) {
+    throw InterruptedWriteError(LeaseLostError(error.what()));
+  }
+}
 
 }  // namespace nsrebuild::mount
