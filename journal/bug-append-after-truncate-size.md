@@ -13,6 +13,9 @@ append, so the OSD continues that CRC. An MDS sends each truncation to the last 
 **Fix.** Before the mount stores a `truncate_size`, it truncates each object of the last object set to that object's own size, unless the
 object already has its share of the file's size. That changes no byte, and clears the CRC. A shortening already truncates them all.
 
+**The same in the planner.** A striped file with a hole and a whiteout gets a `truncate_seq` that its objects lack, and became unreadable in the
+same way. The [scheduled truncation](bug-erasure-coded-last-object.md) now applies in any pool if such an object differs from its share.
+
 **Rejected.** Extending the objects to their share would let a later job take the zeros for data if the mount is killed before it stores the size.
 
 **Cost.** One more read for each object of the last set in every flush of a file that has a `truncate_size`.

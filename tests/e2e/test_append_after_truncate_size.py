@@ -11,9 +11,12 @@ import pytest
 
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import wait_until
+from test_writes_after_rebuilt_size import recover_without_dirfrag
 
 CONTENT = b"a" * 1000
 APPENDED = b"b" * 100
+STRIPE_UNIT = 65536
+SET_SIZE = 8 << 20
 
 
 def assert_append_is_readable(cluster, path, content):
@@ -47,3 +50,39 @@ def test_append_to_a_file_that_the_mount_has_written(cluster, is_extended):
     cluster.recover_filesystem()
 
     assert_append_is_readable(cluster, "/project/file", CONTENT.ljust(size, b"\0"))
+
+
+@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+def test_append_to_a_client_file_that_the_mount_has_extended(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.write_file("/project/file", CONTENT)
+    cluster.fail_flushed_filesystem()
+    cluster.run_nsrebuild("plan", "--yes")
+    with Mount(cluster, "--read-write") as mount, (mount / "project/file").open("ab", 0) as file:
+        file.write(CONTENT)
+        file.truncate(3 * len(CONTENT))
+    cluster.recover_filesystem()
+
+    assert_append_is_readable(cluster, "/project/file", 2 * CONTENT + bytes(len(CONTENT)))
+
+
+@pytest.mark.parametrize("has_whiteout", [True, False], ids=["whiteout", "control"])
+def test_append_to_a_striped_file_with_lost_attributes(cluster, has_whiteout):
+    """Object 0 is shorter than its share of the size, and a whiteout makes the planner raise truncate_seq."""
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.setxattr("/project", "ceph.dir.layout.stripe_unit", str(STRIPE_UNIT).encode(), 0)
+        client.setxattr("/project", "ceph.dir.layout.stripe_count", b"2", 0)
+        client.write_file("/project/file", CONTENT)
+        client.write_file("/project/file", b"c" * STRIPE_UNIT, STRIPE_UNIT)
+        if has_whiteout:
+            client.write_file("/project/file", b"x" * SET_SIZE, SET_SIZE)
+            client.sync_fs()
+            client.mkdir("/project/.snap/daily", 0o755)
+            descriptor = client.open("/project/file", os.O_WRONLY)
+            client.fallocate(descriptor, SET_SIZE, SET_SIZE, 3)  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
+            client.close(descriptor)
+    recover_without_dirfrag(cluster)
+
+    assert_append_is_readable(cluster, "/project/file", CONTENT.ljust(STRIPE_UNIT, b"\0") + b"c" * STRIPE_UNIT)
