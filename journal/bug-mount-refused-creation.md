@@ -1,4 +1,4 @@
-# A creation that failed with EROFS was stored
+# A creation that failed with EROFS was stored (open)
 
 **Found by** a tester, a model, with a mount under faults that was compared with a local copy. A paused mount lost its lease
 and resumed. One `mknod` failed with EROFS, and the next mount had the file.
@@ -6,6 +6,7 @@ and resumed. One `mknod` failed with EROFS, and the next mount had the file.
 **Cause,** by reading. For a file outside the first data pool, `TreeWriter::create_inode` reads the dentry again after the commit.
 If the mount is closed by then, that read throws an error that does not count as an unknown outcome.
 
-**Fix.** An error of that read is an unknown outcome, which gives EIO, as in the steps that store a file's data.
+**Partial fix.** An error of that read is an unknown outcome, which gives EIO, as in the steps that store a file's data. The test
+still failed afterwards, so there is another cause.
 
-**Test.** `test_mount_refused_creation.py`, whose case `second-pool` depends on a race.
+**Test.** `test_mount_refused_creation.py`, whose case `second-pool` depends on a race and is expected to fail.

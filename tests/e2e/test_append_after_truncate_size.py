@@ -85,4 +85,5 @@ def test_append_to_a_striped_file_with_lost_attributes(cluster, has_whiteout):
             client.close(descriptor)
     recover_without_dirfrag(cluster)
 
-    assert_append_is_readable(cluster, "/project/file", CONTENT.ljust(STRIPE_UNIT, b"\0") + b"c" * STRIPE_UNIT)
+    content = CONTENT.ljust(STRIPE_UNIT, b"\0") + b"c" * STRIPE_UNIT
+    assert_append_is_readable(cluster, "/project/file", content)
