@@ -1,4 +1,4 @@
-# The advised `--restart` drops the job's other options (open)
+# The advised `--restart` drops the job's other options
 
 **Found by** a tester, a model, who ran the commands that messages print. After `cephfs-data-scan`, `plan --prefer-dentries`
 advised `--restart --infer-owners`. That plan moved a renamed directory back, and advised `--restart --prefer-dentries`, which
@@ -10,6 +10,8 @@ old one: a name that the mount had unlinked returned, and its hard link lost its
 **Cause.** `--restart` takes only the options that it is given, and `format_option_notes` prints fixed text. So do the
 refusals for a partly undone job, a bad copy, a corrupt job object and missing ranks, and the runbook's review table.
 
-**Not fixed, and not yet tried.**
+**Fix.** The summary and the refusals that have opened the job print its options. The runbook says to repeat them.
 
-**Tests.** `test_advised_restart_options.py`, which is expected to fail.
+**Limit.** The advice for a corrupt job object, and for a partly undone job in another state pool, still lacks them.
+
+**Tests.** `test_advised_restart_options.py`.

@@ -1,4 +1,4 @@
-# `--restart` in another state pool leaves the old plan in charge (open)
+# `--restart` in another state pool leaves the old plan in charge
 
 **Found by** a tester, a model, who ran the commands that messages print. After `plan --infer-owners` and
 `plan --restart --state-pool spare`, the advised `publish` published the first plan, with its inferred owners. After
@@ -8,6 +8,10 @@
 `JobCounter::find` prefers an open job in the default pool even if it is stale. `describe_next_step` and the advice of
 `cleanup` omit `--state-pool`.
 
-**Not fixed, and not yet tried.**
+**Fix.** `--restart` retires a job in the default pool that has not written, and [advised commands](bug-advised-commands.md) have `--state-pool`.
 
-**Tests.** `test_restart_in_other_state_pool.py`, which is expected to fail.
+**Cost.** If the default pool does not answer, `--restart` waits for one timeout, warns and continues.
+
+**Limit.** Such a job in a third pool stays. Only a command that names that pool finds it.
+
+**Tests.** `test_restart_in_other_state_pool.py`.

@@ -62,22 +62,28 @@ std::string format_lost_journal_ranges(const merge::JournalReport& journal) {
 
 // Says what the job's options mean for this plan.
 std::string format_option_notes(const FindingCounts& counts, const merge::Settings& settings) {
+  // --restart keeps no option of the replaced job.
+  const std::string both_options = "--prefer-dentries --infer-owners";
   std::string text;
   if (counts.contains(Finding::kAttributesLost)) {
-    text += settings.infer_owners ? "Inodes with lost attributes get an owner where the evidence names only "
-                                    "one user (--infer-owners).\n"
-                                    "The others become accessible to root only.\n"
-                                  : "Inodes with lost attributes become accessible to root only. `nsrebuild "
-                                    "report` shows their likely\n"
-                                    "owners. `--restart --infer-owners` applies those for which the evidence "
-                                    "names only one user.\n";
+    text += settings.infer_owners
+                ? "Inodes with lost attributes get an owner where the evidence names only "
+                  "one user (--infer-owners).\n"
+                  "The others become accessible to root only.\n"
+                : fmt::format(
+                      "Inodes with lost attributes become accessible to root only. `nsrebuild "
+                      "report` shows their likely\n"
+                      "owners. `--restart {}` applies those for which the evidence "
+                      "names only one user.\n",
+                      settings.prefer_dentries ? both_options : "--infer-owners");
   }
   if (counts.contains(Finding::kDescendantOverride)) {
-    text +=
-        settings.prefer_dentries
-            ? "Dentries win against descendants' backtraces (--prefer-dentries).\n"
-            : "Descendants' newer backtraces win against dentries. If cephfs-data-scan has ever run on this\n"
-              "filesystem, use `--restart --prefer-dentries`.\n";
+    text += settings.prefer_dentries ? "Dentries win against descendants' backtraces (--prefer-dentries).\n"
+                                     : fmt::format(
+                                           "Descendants' newer backtraces win against dentries. If "
+                                           "cephfs-data-scan has ever run on this\n"
+                                           "filesystem, use `--restart {}`.\n",
+                                           settings.infer_owners ? both_options : "--prefer-dentries");
   }
   return text.empty() ? "" : "\n" + text;
 }

@@ -24,13 +24,13 @@ bool has_finished_successor(const job::RecoveryJob& job) {
                                       bool is_stale) {
   const bool is_resumable = !is_stale && !job::is_final_phase(control.phase);
   const bool is_publishable = job.get_parameters().format_version == job::kJobFormatVersion;
-  const std::string_view remedy =
+  const std::string remedy =
       !is_resumable
           ? "the partly repaired filesystem depends on it until `nsrebuild recover` has finished a later job"
       : control.phase == Phase::kUndoing ? "finish it with `nsrebuild undo`"
-      : !is_publishable                  ? "replace it with `nsrebuild recover --restart`"
-      : control.has_client_writes        ? "finish it with `nsrebuild publish`"
-                                         : "finish it with `nsrebuild publish` or `nsrebuild undo`";
+      : !is_publishable ? fmt::format("replace it with `nsrebuild recover --restart{}`", job.format_options())
+      : control.has_client_writes ? "finish it with `nsrebuild publish`"
+                                  : "finish it with `nsrebuild publish` or `nsrebuild undo`";
   throw Error(fmt::format("job {} is in phase '{}'; {}", job.get_number(), job::get_phase_name(control.phase),
                           remedy),
               ExitCode::kRefused);

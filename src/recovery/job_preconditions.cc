@@ -102,9 +102,10 @@ void require_no_mds_start(const job::RecoveryJob& job, const store::FilesystemIn
 
 void require_protected_registration(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
   if (filesystem.count_registered_ranks() >= count_required_ranks(job) || has_read_only_header(job)) return;
-  refuse(
+  refuse(fmt::format(
       "the MDS map lacks ranks, and rank 0 would accept writes before they are registered; run `ceph fs "
-      "fail` and then `nsrebuild recover --restart`");
+      "fail` and then `nsrebuild recover --restart{}`",
+      job.format_options()));
 }
 
 void require_usable_without_repair(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {

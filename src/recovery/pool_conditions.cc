@@ -138,8 +138,8 @@ void require_consistent_pgs(const job::RecoveryJob& job, const store::Filesystem
   }
   if (problem.empty()) return;
   throw Error(
-      fmt::format("job {} may have read a bad copy: {}. Afterwards, run `nsrebuild recover --restart`",
-                  job.get_number(), problem),
+      fmt::format("job {} may have read a bad copy: {}. Afterwards, run `nsrebuild recover --restart{}`",
+                  job.get_number(), problem, job.format_options()),
       ExitCode::kRefused);
 }
 

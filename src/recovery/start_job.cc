@@ -108,9 +108,9 @@ std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const 
 void require_resumable(const PreviousJob& previous, const JobOptions& options) {
   const uint64_t number = previous.job.get_number();
   if (previous.phase == Phase::kUndoing) {
-    throw Error(fmt::format("job {} is partly undone; `nsrebuild recover --restart` replaces it, or "
+    throw Error(fmt::format("job {} is partly undone; `nsrebuild recover --restart{}` replaces it, or "
                             "`nsrebuild undo` finishes the undo",
-                            number),
+                            number, previous.job.format_options()),
                 ExitCode::kRefused);
   }
   const merge::Settings& settings = previous.job.get_parameters().settings;
@@ -215,6 +215,28 @@ void abandon_job(const PreviousJob& previous, const store::FilesystemInfo& files
   if (mark_abandoned(job, previous.phase).phase == Phase::kAbandoned) retire_job(job, worker);
 }
 
+// No StatePointer names a job that has not written, so commands without --state-pool would still find it. The
+// default pool may be full, down or forbidden, which must not keep a job in another pool from starting.
+void retire_job_in_default_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                                store::PoolId state_pool) {
+  const std::optional<store::PoolInfo> pool =
+      backend.cluster.find_pool(job::JobSelector{filesystem.name}.get_state_pool_name());
+  if (!pool || pool->id == state_pool) return;
+  try {
+    const job::JobCounter counter(backend, {pool->id, filesystem.id}, filesystem.name);
+    const job::ControlObject control_object(counter.get_store(),
+                                            counter.get_job_location(counter.read_number()));
+    if (!counter.get_store().read_object({control_object.get_object_id()}).exists) return;
+    control_object.update_control([](job::Control& control) {
+      if (control.phase == Phase::kPlanning && !control.has_writes())
+        control.interrupt_repair(Phase::kRetired);
+    });
+  } catch (const store::StoreError& error) {
+    spdlog::warn("a job in pool '{}' is not replaced, so give --state-pool to every command: {}", pool->name,
+                 error.what());
+  }
+}
+
 // Format 1 left a replaced job in Phase::kAbandoned. Returns whether `previous` must be replaced too.
 bool retire_predecessors(const PreviousJob& previous, const engine::WorkerOptions& worker) {
   if (previous.phase == Phase::kActivating || previous.phase == Phase::kFinished) return false;
@@ -306,6 +328,7 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   if (!options.ignores_space_estimate) require_space(preflight, state_pool_name);
   require_not_interrupted(options.worker);
   const store::PoolId state_pool = create_state_pool(backend, filesystem, state_pool_name);
+  if (options.restart) retire_job_in_default_pool(backend, filesystem, state_pool);
   const JobOptions new_options = inherit_options(previous, filesystem, options);
   if (previous) {
     restore_move_logs(previous->job, options.worker);

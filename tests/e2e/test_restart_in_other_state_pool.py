@@ -6,7 +6,7 @@ import shlex
 import pytest
 
 from cases import create_files
-from harness import damage
+from harness import damage, faults
 
 STATE_POOL_OPTIONS = {"other-pool": ("--state-pool", "spare"), "control": ()}
 OWNER_UID = 1000
@@ -40,3 +40,18 @@ def test_advised_publish_uses_the_new_plan(cluster, restart_options):
 def test_status_shows_the_finished_job(cluster, restart_options):
     cluster.recover_filesystem(*restart_options)
     assert cluster.query_nsrebuild("status")["phase"] == "finished"
+
+
+def test_publish_without_state_pool_does_not_use_the_replaced_plan(cluster, restart_options):
+    cluster.run_nsrebuild("plan", *restart_options)
+    is_refused = "--state-pool" in restart_options
+    cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED if is_refused else 0)
+    if is_refused:
+        cluster.run_nsrebuild("publish", "--yes", "--state-pool", "spare")
+    assert cluster.snapshot_tree()["/home/user/f0"].uid == 0
+
+
+def test_plan_without_restart_leaves_the_job_in_the_default_pool(cluster, restart_options):
+    cluster.run_nsrebuild("plan", *restart_options[1:])
+    cluster.run_nsrebuild("publish", "--yes")
+    assert cluster.snapshot_tree()["/home/user/f0"].uid == OWNER_UID
