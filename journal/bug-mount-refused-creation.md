@@ -7,6 +7,9 @@ and resumed. One `mknod` failed with EROFS, and the next mount had the file.
 If the mount is closed by then, that read throws an error that does not count as an unknown outcome.
 
 **Partial fix.** An error of that read is an unknown outcome, which gives EIO, as in the steps that store a file's data. The test
-still failed afterwards, so there is another cause.
+passed in two runs, which is too few for a race. By reading, `WriteLog::commit_transaction` also lets an error that is neither a `StoreError`
+nor a refusal pass unmarked after the transaction is logged.
+
+**Wrong guess.** One failure after the fix was taken for a second cause. That binary had a stale object file without the fix.
 
 **Test.** `test_mount_refused_creation.py`, whose case `second-pool` depends on a race and is expected to fail.
