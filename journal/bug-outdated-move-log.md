@@ -21,6 +21,10 @@ becomes accessible to root only, with `attributes-lost`.
 Wrong guess: that the plan has the prior header of each dirfrag. It has it only if it changes it, so two tests lost their owners after
 another program had touched the target. The earlier job's scan has the fnode's version.
 
+Regression, found by CI: without its job object, the earlier job's plan is unreadable, so every such inode became root's
+(`test_move_log_of_a_replaced_job_is_read[job-object]`). A later job's inherited copy now counts as the comparison, if no MDS has run since
+that job. With no such job, the inode stays root's and is reported. By reading, the copy of a successor from a build without this rule counts too.
+
 It costs the owner of an inode that a killed publisher left in transit, if an MDS has then written to one of its directories.
 
 **Open.** A purged file stays in lost+found, as `data-missing`. The MDS replayed the old journal, and purged the file although the job had linked

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <list>
 #include <set>
 
 #include "job/own_writes.h"
@@ -108,9 +109,24 @@ struct MoveLogTask {
   // directory, so its dentry is outdated, and its absence is a later deletion or loss.
   std::vector<job::CommitBand> served_bands;
   bool has_mds_run = false;
+  std::vector<uint64_t> current_successors;  // The numbers of the later jobs since which no MDS has run.
   static constexpr size_t kRequiredFieldCount = 3;
-  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run)
+  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors)
 };
+
+// Whether the job of `plan` has inherited `record` with the same attributes.
+bool has_inherited_dentry(EarlierPlan& plan, InodeNumber inode, const InheritedDentry& record) {
+  const uint64_t key = merge::get_inode_key(inode);
+  bool is_found = false;
+  plan.read_payloads(merge::kEvidenceDataset, {key, key}, [&](std::string_view payload) {
+    merge::expand_payload(inode, payload, [&](merge::Evidence&& evidence) {
+      const auto* inherited = std::get_if<InheritedDentry>(&evidence);
+      is_found |= inherited != nullptr && inherited->job_number == record.job_number &&
+                  inherited->encoded_dentry == record.encoded_dentry && !inherited->has_lost_ownership;
+    });
+  });
+  return is_found;
+}
 
 // Whether no MDS has written the dirfrag of `position` since `plan` was made. An MDS sets the mtime and
 // raises the fnode's version. A publisher keeps the mtime.
@@ -160,6 +176,14 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
            !commits.is_committed(task.served_bands, move.source->directory) &&
            !(is_as_planned(*move.source) && is_as_planned(move.target));
   };
+  // A successor may have compared the dirfrags with `plan` before that was lost.
+  std::list<EarlierPlan> later_plans;
+  for (const uint64_t number : task.current_successors) later_plans.emplace_back(job, number);
+  const auto is_confirmed = [&](InodeNumber inode, const InheritedDentry& record) {
+    return std::ranges::any_of(later_plans, [&](EarlierPlan& later_plan) {
+      return has_inherited_dentry(later_plan, inode, record);
+    });
+  };
   const auto inherit_move = [&](const publish::Move& move) {
     const cephfs::DentryKey key = cephfs::parse_dentry_key(move.target.omap_key).value();
     const cephfs::Dentry dentry = cephfs::decode_dentry(move.planned_dentry);
@@ -183,7 +207,7 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
                              .proves_existence = is_lost || (move.source && move.lacks_backtrace),
                              .encoded_dentry = move.planned_dentry,
                              .job_number = task.job_number};
-      if (dentry.is_primary() && may_be_outdated(move)) {
+      if (dentry.is_primary() && may_be_outdated(move) && !is_confirmed(inode, record)) {
         restrict_to_root(record);
         record.has_lost_ownership = true;
       }
@@ -451,6 +475,19 @@ void search_modified_directories(engine::StageRunner& runner, const job::Recover
     directory_keys.insert(cursor->get_key());
 }
 
+std::vector<uint64_t> list_current_successors(const job::RecoveryJob& predecessor,
+                                              const job::RecoveryJob& job) {
+  const store::FilesystemInfo filesystem =
+      job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  std::vector<uint64_t> numbers;
+  for (uint64_t number = predecessor.get_number() + 1; number < job.get_number(); ++number) {
+    const auto successor = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
+    if (successor && successor->get_parameters().format_version >= 3 && !successor->has_mds_run(filesystem))
+      numbers.push_back(number);
+  }
+  return numbers;
+}
+
 void add_orphan_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks) {
   constexpr uint32_t kObjectsPerTask = 16;
   static_assert(mount::kOrphanDirectoryCount % kObjectsPerTask == 0);
@@ -519,8 +556,9 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
     add_owner_tasks(predecessor, successors, owners.tasks);
     // The evidence of earlier formats has no uid.
     if (predecessor.get_parameters().format_version >= 3) successors[predecessor.get_number()] = bands;
+    const std::vector<uint64_t> current_successors = list_current_successors(predecessor, job);
     for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor)) {
-      const MoveLogTask task{predecessor.get_number(), shard, served_bands, has_mds_run};
+      const MoveLogTask task{predecessor.get_number(), shard, served_bands, has_mds_run, current_successors};
       moves.tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", task.job_number)});
     }
     bool has_orphans = false;
