@@ -41,8 +41,10 @@ job::RecoveryJob start_job_with_retries(const job::Backend& backend, const job::
                                         const recovery::JobOptions& job_options,
                                         std::function<void()> before_first_wait) {
   constexpr std::chrono::seconds kRetryInterval{1};
-  for (;; backend.runtime.sleep_for(kRetryInterval)) {
+  for (bool is_retry = false;; is_retry = true, backend.runtime.sleep_for(kRetryInterval)) {
     try {
+      // A recreated PG discards a request with an older OSD map, and librados may not send it again.
+      if (is_retry) backend.cluster.wait_for_latest_osd_map();
       return recovery::start_job(backend, selector, job_options);
     } catch (const store::StoreError& error) {
       if (!engine::is_transient(error)) throw;
