@@ -15,7 +15,8 @@ and ends before the head's `first`. A move back would have left a dentry or a jo
 **Cost.** A file that was moved away and back stays at its stored name if the move back is lost, and the journals are complete again, as
 after a rollback of the metadata pool.
 
-**Not covered.** If a journal is damaged, the backtrace still wins, since a lost entry may have moved the file back. The snapshot inode's
-version would tell these apart, but the evidence does not have it.
+**After a journal loss,** a lost entry may have moved the file back, but at a version of its own. So the backtrace is ignored only if it has the
+version of the inode in the stored snapshot dentry. The planner reads that dentry from the 25 frags that can hold the name under the default hash.
+A new evidence record was rejected: it would renumber the plain records of format 3.
 
-**Tests.** `SnapshotBacktraceTest`. The seed's image failed before the fix, and passes with it.
+**Tests.** `SnapshotBacktraceTest`. The seed's image failed before the first fix, and passes with it.

@@ -1,4 +1,4 @@
-# A backtrace with an implausible version is not rewritten (open for ancestors)
+# A backtrace with an implausible version is not rewritten
 
 **Found by** a tester, a model, with random bit flips. After the recovery, a scrub reported the file as damaged.
 
@@ -7,8 +7,13 @@ so nothing marks it as stale. A flipped version in an ancestor's entry gives the
 
 **Fix.** An implausible version in the inode's own entry marks the backtrace as corrupt, so it is rewritten.
 
-**Still open.** An ancestor's entry is evidence under the ancestor's key, and the scan keeps one descendant for each such claim.
-The scan cannot reject the version by itself: a directory whose stored version is damaged has one as high, and then each recovery
-would rewrite every backtrace below it.
+**Ancestors.** Their entries are evidence under the ancestor's key, with one descendant for each claim, so that rule cannot name every
+backtrace. The scan now flags a backtrace with an ancestor's version above 2^48. The planner reads it again, and rewrites it if that version
+is more than 2^48 above the one in the ancestor's own backtrace.
 
-**Tests.** `test_damaged_backtrace_version.py`. Its `ancestor` case is expected to fail.
+**Rejected.** Rejecting the version in the scan: a directory whose stored version is damaged has one as high, and each recovery would rewrite
+every backtrace below it. Such a directory's own backtrace is now rewritten with its version, so that happens at most once.
+
+**Cost.** One appended field, and at least two reads for each flagged backtrace.
+
+**Tests.** `ImplausibleAncestorVersionIsRewritten`, `HighVersionThatTheAncestorHasIsKept`, and `test_damaged_backtrace_version.py`.

@@ -8,6 +8,9 @@ accepts no entries. 0.2.0 also put the file into lost+found, as `unlinked`, so t
 **Fix.** A committed peer rename marks its destination as a parent, as every other record does. It is then rebuilt as an unknown
 parent.
 
-**Cost.** One record for each such rename.
+**Hard links.** A renamed hard link did not require its parent, so it was removed with `link-removed`. It now does, as a primary dentry.
+
+**Cost.** One record for each such rename. If a stale `nlink` counts a link that was removed with its directory, that directory can appear in
+lost+found.
 
 **Test.** `test_peer_rename_into_lost_journal.py`.

@@ -10,10 +10,12 @@ concept OneOf = (std::is_same_v<std::remove_const_t<T>, Candidates> || ...);
 
 template <class Codec, OneOf<Backpointer, BackpointerView> T>
 void transcode(Codec& codec, T& backpointer) {
-  codec.transcode_envelope({"inode_backpointer_t", 2, 2}, backpointer,
-                           [&](Codec& fields, uint8_t /*version*/) {
-                             fields(backpointer.parent, backpointer.name, backpointer.version);
-                           });
+  codec.transcode_envelope({"inode_backpointer_t", 2, 2}, backpointer, [&](Codec& fields, uint8_t version) {
+    fields(backpointer.parent, backpointer.name, backpointer.version);
+    // A damaged name length shifts bytes of the name into the version.
+    if constexpr (std::is_same_v<T, BackpointerView>)
+      fields.require(version > 2 || fields.is_at_end(), "has trailing bytes");
+  });
 }
 
 template <class Codec, OneOf<Backtrace, BacktraceView> T>

@@ -161,6 +161,9 @@ void resolve_location(const InodeEvidence& evidence, const Settings& settings, R
     return;
   }
 
+  // Only a complete journal of rank 0 proves that the inode has been served here since its deletion.
+  if (evidence.has_abandoned_deletion && absl::c_linear_search(settings.incomplete_journal_ranks, 0U))
+    resolution.findings.push_back({Finding::kPossiblyDeleted, "a rank that is not in has queued its purge"});
   const bool is_tie_broken = break_dentry_tie(claims);
   const auto strongest = absl::c_find_if(claims, is_valid_location);
   if (strongest == claims.end()) return;

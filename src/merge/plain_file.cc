@@ -127,7 +127,8 @@ std::optional<std::string_view> PlainEncoder::encode_first_object(InodeNumber in
   if (backtrace.object_pool != object.pool || backtrace.is_corrupt || backtrace.depth == 0 ||
       backtrace.inode_pool || !backtrace.layout || backtrace.layout->pool != object.pool ||
       backtrace.layout->custom || backtrace.symlink_target || backtrace.has_loss_marker ||
-      !object.rados_namespace.empty() || object.index != 0 || !object.stat) {
+      backtrace.has_high_ancestor_version || !object.rados_namespace.empty() || object.index != 0 ||
+      !object.stat) {
     return std::nullopt;
   }
   return encode_fields(backtrace.name, kPlainFirstObjectTag, backtrace.version,

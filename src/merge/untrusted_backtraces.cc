@@ -11,9 +11,6 @@
 namespace nsrebuild::merge {
 namespace {
 
-// No dirfrag has this many updates. A repair raises versions above every claim, and they must stay plausible.
-constexpr uint64_t kMaxVersionLead = uint64_t{1} << 48;
-
 void remove_own_claim(int64_t pool, InodeEvidence& evidence) {
   std::erase_if(evidence.claims, [&](const Claim& claim) {
     return claim.source == Source::kOwnBacktrace && claim.source_object == static_cast<uint64_t>(pool);
@@ -85,16 +82,20 @@ bool is_name_of_earlier_snapshot(const OwnBacktrace& backtrace, const InodeEvide
 // With the version 0, such a backtrace decides nothing, and is rewritten.
 void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings) {
   const InodeSummary* summary = choose_attributes(evidence).summary;
-  if (summary == nullptr || summary->directory || !settings.incomplete_journal_ranks.empty()) return;
+  if (summary == nullptr || summary->directory) return;
+  const bool are_journals_complete = settings.incomplete_journal_ranks.empty();
   for (OwnBacktrace& backtrace : evidence.backtraces) {
     const bool is_at_dentry = absl::c_any_of(evidence.claims, [&](const Claim& claim) {
       return claim.source <= Source::kDentry && claim.parent == backtrace.parent &&
              claim.name == backtrace.name;
     });
-    if (is_at_dentry || backtrace.version <= summary->version ||
-        !(precedes_file(backtrace, evidence, *summary) ||
-          is_name_of_earlier_snapshot(backtrace, evidence, *summary)))
-      continue;
+    if (is_at_dentry || backtrace.version <= summary->version) continue;
+    // A lost journal entry that has moved the file back has a version of its own.
+    const bool is_of_snapshot =
+        is_name_of_earlier_snapshot(backtrace, evidence, *summary) &&
+        (are_journals_complete || absl::c_linear_search(evidence.snapshot_inode_versions,
+                                                        std::pair(backtrace.parent, backtrace.version)));
+    if (!is_of_snapshot && !(are_journals_complete && precedes_file(backtrace, evidence, *summary))) continue;
     remove_own_claim(backtrace.object_pool, evidence);
     backtrace.version = 0;
   }
@@ -111,6 +112,10 @@ void limit_versions(InodeEvidence& evidence, const Settings& settings) {
     std::erase_if(evidence.claims, [&](const Claim& claim) { return claim.version > max_version; });
   for (Claim& claim : evidence.claims) claim.version = std::min(claim.version, max_version);
   for (OwnBacktrace& backtrace : evidence.backtraces) {
+    // The versions in the backtraces below a directory are checked against the one in its own.
+    if (backtrace.object_pool == settings.metadata_pool && backtrace.depth > 0 &&
+        recorded_version > backtrace.version + kMaxVersionLead)
+      backtrace.is_corrupt = true;
     if (backtrace.version <= max_version) continue;
     backtrace.version = recorded_version ? 0 : max_version;
     backtrace.is_corrupt = true;  // A scrub rejects it, so it is rewritten.

@@ -19,6 +19,38 @@ using merge::Claim;
 
 constexpr size_t kClaimsPerRead = 256;
 
+// Returns the entries of the backtrace of `inode` that `object` has, or none if it is unreadable.
+std::vector<cephfs::BackpointerView> decode_links(const store::ReadResult& object, InodeNumber inode) {
+  const auto bytes = object.xattrs.find(cephfs::kBacktraceXattr);
+  cephfs::BacktraceView backtrace;
+  try {
+    if (bytes == object.xattrs.end() || !scan::try_decode_backtrace(bytes->second, inode, backtrace))
+      return {};
+  } catch (const cephfs::IncompatibleEncodingError&) {
+    return {};  // The scan has counted it as corrupt.
+  }
+  return std::move(backtrace.ancestors);
+}
+
+bool has_implausible_ancestor_version(InodeNumber inode, int64_t pool, const merge::Settings& settings,
+                                      store::ObjectReader& reader) {
+  const auto read_xattrs = [&](int64_t object_pool, InodeNumber owner) {
+    return reader.read_object(
+        {.object = {object_pool, "", cephfs::format_object_name(owner, 0)}, .xattrs = true});
+  };
+  const store::ReadResult object = read_xattrs(pool, inode);
+  const std::vector<cephfs::BackpointerView> links = decode_links(object, inode);
+  for (size_t index = 1; index < links.size(); ++index) {
+    if (links[index].version <= merge::kMaxVersionLead) continue;
+    const InodeNumber ancestor = links[index - 1].parent;
+    const store::ReadResult dirfrag = read_xattrs(settings.metadata_pool, ancestor);
+    const std::vector<cephfs::BackpointerView> own_links = decode_links(dirfrag, ancestor);
+    if (own_links.empty() || links[index].version > own_links.front().version + merge::kMaxVersionLead)
+      return true;
+  }
+  return false;
+}
+
 // Finds the objects whose backtraces have the link of a claim.
 class OriginReader {
  public:
@@ -38,8 +70,7 @@ class OriginReader {
     std::vector<merge::BacktraceOrigin> origins;
     for (const int64_t pool : pools_) {
       const store::ReadResult& object = reads_.get_result(get_object(pool, inode, claim));
-      const auto bytes = object.xattrs.find(cephfs::kBacktraceXattr);
-      if (bytes != object.xattrs.end() && has_link(bytes->second, inode, claim))
+      if (has_link(object, inode, claim))
         origins.push_back({pool, object.mtime_ns, object.writer_id == 0 && object.truncate_sequence <= 1});
     }
     return origins;
@@ -53,15 +84,9 @@ class OriginReader {
     return {pool, "", cephfs::format_object_name(get_owner(inode, claim), 0)};
   }
 
-  static bool has_link(std::string_view bytes, InodeNumber inode, const Claim& claim) {
+  static bool has_link(const store::ReadResult& object, InodeNumber inode, const Claim& claim) {
     InodeNumber child = get_owner(inode, claim);
-    cephfs::BacktraceView backtrace;
-    try {
-      if (!scan::try_decode_backtrace(bytes, child, backtrace)) return false;
-    } catch (const cephfs::IncompatibleEncodingError&) {
-      return false;  // The scan has counted it as corrupt.
-    }
-    return absl::c_any_of(backtrace.ancestors, [&](const cephfs::BackpointerView& link) {
+    return absl::c_any_of(decode_links(object, child), [&](const cephfs::BackpointerView& link) {
       return std::exchange(child, link.parent) == inode && link.parent == claim.parent &&
              link.name == claim.name;
     });
@@ -186,18 +211,63 @@ class ClaimVerifier {
 
 void discard_untrusted_ancestor_claims(merge::InodeEvidence& evidence, const merge::Settings& settings,
                                        store::ObjectReader& reader) {
+  const merge::InodeSummary* summary = merge::choose_attributes(evidence).summary;
+  // A file has no descendants, so such a claim is from a damaged backtrace or is about an earlier inode.
+  if (summary != nullptr && !summary->directory) {
+    std::erase_if(evidence.claims,
+                  [](const Claim& claim) { return claim.source == merge::Source::kDescendantBacktrace; });
+  }
   std::vector<Claim> untrusted;
   for (const Claim& claim : evidence.claims) {
     if (!merge::overrules_complete_records(evidence, claim, settings)) continue;
     OriginReader origins(settings);
     origins.request_origins(evidence.inode, claim);
     origins.read_origins(reader);
-    if (!merge::is_trusted_link(origins.list_origins(evidence.inode, claim),
-                                merge::choose_attributes(evidence).summary, -1, settings))
+    if (!merge::is_trusted_link(origins.list_origins(evidence.inode, claim), summary, -1, settings))
       untrusted.push_back(claim);
   }
   evidence.has_ignored_claims = !untrusted.empty();
   std::erase_if(evidence.claims, [&](const Claim& claim) { return absl::c_linear_search(untrusted, claim); });
+}
+
+void read_snapshot_inode_versions(merge::InodeEvidence& evidence, const merge::Settings& settings,
+                                  store::ObjectReader& reader) {
+  const merge::InodeSummary* summary = merge::choose_attributes(evidence).summary;
+  if (summary == nullptr || summary->directory || settings.incomplete_journal_ranks.empty()) return;
+  for (const merge::SnapshotReference& reference : evidence.snapshot_references) {
+    if (reference.remote_type != 0 ||
+        absl::c_none_of(evidence.backtraces, [&](const merge::OwnBacktrace& backtrace) {
+          return backtrace.version > summary->version && backtrace.parent == reference.parent &&
+                 backtrace.name == reference.name;
+        }))
+      continue;
+    // The parent's fragtree is not known yet, so each frag that can hold the name is read.
+    const uint32_t hash = cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, reference.name);
+    const cephfs::Frag leaf{cephfs::kFragHashBits << cephfs::kFragHashBits | (hash & cephfs::kFragHashMask)};
+    const std::string key = cephfs::format_dentry_key(reference.name, reference.range.last);
+    std::vector<store::ReadRequest> requests;
+    for (uint32_t bits = 0; bits <= cephfs::kFragHashBits; ++bits) {
+      requests.push_back(
+          {.object = get_dirfrag_object(settings.metadata_pool, {reference.parent, leaf.get_ancestor(bits)}),
+           .omap_keys = {key}});
+    }
+    for (const store::ReadResult& result : reader.read_batch(requests)) {
+      const std::string* value = find_omap_value(result, key);
+      if (cephfs::Dentry dentry; value != nullptr &&
+                                 scan::try_decode_dentry(*value, reference.range.last, dentry) &&
+                                 dentry.is_primary())
+        evidence.snapshot_inode_versions.emplace_back(reference.parent, dentry.store.inode.version);
+    }
+  }
+}
+
+void mark_implausible_backtraces(merge::InodeEvidence& evidence, const merge::Settings& settings,
+                                 store::ObjectReader& reader) {
+  for (merge::OwnBacktrace& backtrace : evidence.backtraces) {
+    if (backtrace.has_high_ancestor_version &&
+        has_implausible_ancestor_version(evidence.inode, backtrace.object_pool, settings, reader))
+      backtrace.is_corrupt = true;
+  }
 }
 
 void verify_claims(engine::TaskContext& context) { ClaimVerifier(context).verify_range(); }

@@ -8,7 +8,18 @@
 namespace nsrebuild::planner {
 
 // For resolve_inodes: removes the untrusted claims that would move a directory, and sets has_ignored_claims.
+// It also removes descendants' claims about a file.
 void discard_untrusted_ancestor_claims(merge::InodeEvidence& evidence, const merge::Settings& settings,
                                        store::ObjectReader& reader);
+
+// For resolve_inodes: after a journal loss, sets snapshot_inode_versions from the stored snapshot dentries
+// that a file's backtrace names at a version above that of the file's attributes.
+void read_snapshot_inode_versions(merge::InodeEvidence& evidence, const merge::Settings& settings,
+                                  store::ObjectReader& reader);
+
+// For resolve_inodes: marks a backtrace as corrupt if its version of an ancestor exceeds that of the
+// ancestor's own backtrace by more than kMaxVersionLead. A scrub rejects it. Its claims stay.
+void mark_implausible_backtraces(merge::InodeEvidence& evidence, const merge::Settings& settings,
+                                 store::ObjectReader& reader);
 
 }  // namespace nsrebuild::planner

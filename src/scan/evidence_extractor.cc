@@ -196,6 +196,10 @@ void EvidenceExtractor::decode_own_backtrace(cephfs::InodeNumber inode, const Ob
   record.name = link.name;
   record.version = link.version;
   record.depth = entries.size();
+  record.has_high_ancestor_version =
+      !entries.empty() && std::any_of(entries.begin() + 1, entries.end(), [](const auto& entry) {
+        return entry.version > merge::kMaxVersionLead;
+      });
   record.inode_pool = backtrace_.pool == pool_ ? std::nullopt : std::optional(backtrace_.pool);
 }
 

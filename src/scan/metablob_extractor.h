@@ -33,6 +33,7 @@ class MetablobExtractor {
     uint64_t position = 0;
     bool has_pending_backtrace = false;
     bool is_creation = false;
+    cephfs::Time dirfrag_mtime;
   };
   // Inode, parent, name and dirtiness.
   using PrimaryKey = std::tuple<cephfs::InodeNumber, cephfs::InodeNumber, std::string, bool>;
@@ -41,7 +42,7 @@ class MetablobExtractor {
   void extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump, uint64_t position,
                     cephfs::InodeNumber created_inode);
   void defer_primary(cephfs::InodeNumber parent, const cephfs::FullBit& bit, uint64_t position,
-                     bool is_creation);
+                     bool is_creation, cephfs::Time dirfrag_mtime);
   template <class Bit>
   void write_snapshot_dentry(cephfs::InodeNumber directory, const Bit& bit);
 

@@ -10,7 +10,7 @@ from harness.tree import assert_trees_equal
 ANCESTOR_NAME = "results"
 
 
-def create_filesystem(cluster):
+def create_filesystem(cluster, is_directory):
     """The inode numbers of /alice/thesis and /bob/results differ in bit 0. Returns the tree."""
     with cluster.mount_client() as client:
         client.make_directories("/alice", 0o700)
@@ -20,7 +20,10 @@ def create_filesystem(cluster):
             client.write_file(f"/bob/padding{index}")
             if index > 20 and client.get_inode(f"/bob/padding{index}") % 2 == 1:
                 break
-        client.write_file("/alice/thesis", b"private")
+        if is_directory:
+            client.mkdir("/alice/thesis", 0o700)
+        else:
+            client.write_file("/alice/thesis", b"private")
         client.make_directories(f"/bob/{ANCESTOR_NAME}")
         client.write_file(f"/bob/{ANCESTOR_NAME}/table", b"public")
     tree = cluster.snapshot_tree()
@@ -29,13 +32,13 @@ def create_filesystem(cluster):
     return tree
 
 
-@pytest.mark.parametrize("field", ["inode_number", "name_length", "control"])
+@pytest.mark.parametrize("field", ["inode_number", "directory_number", "name_length", "control"])
 def test_intact_inodes_keep_their_paths(cluster, field):
-    expected = create_filesystem(cluster)
+    expected = create_filesystem(cluster, is_directory=field == "directory_number")
     pool = cluster.open_pool(cluster.data_pool)
     object_name = format_object_name(expected[f"/bob/{ANCESTOR_NAME}/table"].inode)
     backtrace = bytearray(pool.get_xattr(object_name, "parent"))
-    if field == "inode_number":
+    if field in ("inode_number", "directory_number"):
         backtrace[backtrace.index(struct.pack("<Q", expected[f"/bob/{ANCESTOR_NAME}"].inode))] ^= 1
     elif field == "name_length":
         backtrace[backtrace.index(ANCESTOR_NAME.encode()) - 4] ^= 1

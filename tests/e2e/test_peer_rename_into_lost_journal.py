@@ -58,3 +58,16 @@ def test_unknown_destination_is_rebuilt_as_a_directory(start_cluster, is_mkdir_s
     tree = recover_without_root_journal(cluster)
     assert "parent-not-directory" not in [record["code"] for record in cluster.read_audit_log()]
     assert len(find_paths(tree, inode)) == 1
+
+
+def test_hard_link_in_an_unknown_destination_is_kept(start_cluster):
+    cluster, inode = start_pinned_cluster(start_cluster)
+    with cluster.mount_client() as client:
+        client.link("/incoming/file", "/incoming/link")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.mkdir("/archive/run", 0o755)
+        client.rename("/incoming/link", "/archive/run/link")
+    tree = recover_without_root_journal(cluster)
+    assert "link-removed" not in [record["code"] for record in cluster.read_audit_log()]
+    assert sorted(path.rsplit("/", 1)[1] for path in find_paths(tree, inode)) == ["file", "link"]

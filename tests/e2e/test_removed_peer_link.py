@@ -6,8 +6,8 @@ from harness import damage
 from harness.tree import find_paths
 
 
-@pytest.mark.parametrize("is_removed", [True, False], ids=["removed", "control"])
-def test_renamed_link_exists_unless_a_journal_removes_it(start_cluster, is_removed):
+@pytest.mark.parametrize("history", ["removed", "replaced", "removed-earlier", "control"])
+def test_renamed_link_exists_unless_a_journal_removes_it(start_cluster, history):
     cluster = start_cluster(ranks=2)
     client = cluster.mount_client()
     for path in ("/source", "/destination"):
@@ -20,17 +20,24 @@ def test_renamed_link_exists_unless_a_journal_removes_it(start_cluster, is_remov
     client.sync_fs()
     cluster.flush_journals()
 
+    if history == "removed-earlier":
+        cluster.pin_directory(client, "/destination", 1)
+        client.write_file("/destination/link")
+        client.unlink("/destination/link")
+        cluster.pin_directory(client, "/destination", 0)
     client.rename("/source/link", "/destination/link")
     client.sync_fs()
     cluster.flush_journals([0])
     cluster.pin_directory(client, "/destination", 1)
-    if is_removed:
+    if history == "removed":
         client.unlink("/destination/link")
+    elif history == "replaced":
+        client.rename("/destination/other", "/destination/link")
     client.sync_fs()
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
     damage.delete_journal(cluster, 0)
     damage.delete_dirfrags(cluster, destination)
     cluster.recover_filesystem()
-    expected_paths = {"/file"} if is_removed else {"/file", "/destination/link"}
+    expected_paths = {"/file"} if history in ("removed", "replaced") else {"/file", "/destination/link"}
     assert set(find_paths(cluster.snapshot_tree(), inode)) == expected_paths

@@ -83,6 +83,15 @@ TEST_F(AbandonedJournalTest, PurgeQueueDeletesNoFileThatRankZeroHasServed) {
   journals[0] = {make_subtree_map({})};
   recover_ranks();
   EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_FALSE(outcome.list_codes(file).contains("possibly-deleted"));
+}
+
+TEST_F(AbandonedJournalTest, QueuedPurgeIsReportedIfRankZeroHasLostItsJournal) {
+  queue_purge();
+  fs.write_object({.object = {kMetadataPool, "", "200.00000000"}, .remove = true});
+  recover_ranks();
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_TRUE(outcome.list_codes(file).contains("possibly-deleted"));
 }
 
 // The rank has exported every subtree, so its journal applies.

@@ -9,10 +9,11 @@ class SnapshotBacktraceTest : public SnapshotFixture {
   static constexpr uint64_t kBacktraceVersion = 5000;
 
   // Snapshot 2 has the file as /c/`snapshot_name`.
-  void write_history(const std::string& snapshot_name, cephfs::SnapId head_first) {
+  void write_history(const std::string& snapshot_name, cephfs::SnapId head_first,
+                     uint64_t snapshot_version = kBacktraceVersion) {
     create_snapshot("c");
     cephfs::Dentry copy = fs.read_dentry(directory_a, "file");
-    copy.store.inode.version = kBacktraceVersion;
+    copy.store.inode.version = snapshot_version;
     fs.write_object(
         {.object = get_dirfrag(directory_c),
          .set_omap = {{cephfs::format_dentry_key(snapshot_name, 2), cephfs::encode_dentry(copy)}}});
@@ -48,8 +49,14 @@ TEST_F(SnapshotBacktraceTest, NameThatNoSnapshotHasMovesAFile) {
   EXPECT_EQ(recover_and_find("/c/former"), file);
 }
 
-TEST_F(SnapshotBacktraceTest, LostJournalMayHaveMovedTheFileBack) {
+TEST_F(SnapshotBacktraceTest, VersionOfTheSnapshotInodeDoesNotMoveAFileAfterAJournalLoss) {
   write_history("former", 3);
+  fs.write_journal({});
+  EXPECT_EQ(recover_and_find("/a/file"), file);
+}
+
+TEST_F(SnapshotBacktraceTest, LostJournalMayHaveMovedTheFileBack) {
+  write_history("former", 3, kBacktraceVersion - 2);
   fs.write_journal({});
   EXPECT_EQ(recover_and_find("/c/former"), file);
 }

@@ -149,6 +149,22 @@ TEST_F(UntrustedBacktraceTest, ImpossibleVersionIsNotCopied) {
   EXPECT_LT(get_inode("/a/b/new").version, uint64_t{1} << 50);
 }
 
+TEST_F(UntrustedBacktraceTest, ImplausibleAncestorVersionIsRewritten) {
+  write_backtrace(kDataPool, file, {{directory_a, "file", kInitialVersion}, {kRoot, "a", uint64_t{1} << 52}});
+  recover_and_verify();
+  EXPECT_EQ(outcome.list_codes(file), Codes{"backtrace-corrupt"});
+}
+
+TEST_F(UntrustedBacktraceTest, HighVersionThatTheAncestorHasIsKept) {
+  constexpr uint64_t kVersion = uint64_t{1} << 52;
+  fs.edit_dentry(kRoot, "a", [](cephfs::Dentry& dentry) { dentry.store.inode.version = kVersion; });
+  write_backtrace(kDataPool, file, {{directory_a, "file", kInitialVersion}, {kRoot, "a", kVersion}});
+  recover_and_verify();
+  write_backtrace(kDataPool, file, {{directory_a, "file", kInitialVersion}, {kRoot, "a", kVersion}});
+  recover_and_verify();
+  EXPECT_THAT(outcome.list_codes(file), IsEmpty());
+}
+
 TEST_F(UntrustedBacktraceTest, ForeignObjectDoesNotTurnALostDirectoryIntoAFile) {
   for (const InodeNumber directory : {directory_a, directory_b})
     fs.write_object({.object = get_dirfrag(directory), .remove = true});
