@@ -133,10 +133,10 @@ def test_interrupted_rank_registration_lets_no_client_overwrite_a_file(start_clu
     cluster.start_daemons("mds")
     set_rank_count(cluster, 2)
 
-    with cluster.mount_client() as client, pytest.raises(OSError) as failure:
+    with cluster.mount_client() as client:
         assert client.read_file("/rank1/1") == b"file 1 of rank 1"
-        cluster.pin_directory(client, "/rank1", 1)
-        client.write_file("/rank1/new", b"new")
+        with pytest.raises(OSError) as failure:
+            client.write_file("/rank1/new", b"new")
     assert failure.value.errno == errno.EROFS
     cluster.run_nsrebuild("recover", "--yes")
     set_rank_count(cluster, 2)

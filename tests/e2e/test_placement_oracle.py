@@ -114,12 +114,15 @@ def test_live_file_of_a_directory_in_the_purge_queue(queued_inode, actual_inodes
         (SUBDIRECTORY, {"/lost+found/f": FILE}, False),
         (DIRECTORY, {"/elsewhere": FILE}, False),
         (DIRECTORY, {}, False),
+        (DIRECTORY, {"/lost+found/f": FILE, "/d": DIRECTORY}, False),
     ],
-    ids=["parent deleted", "other directory deleted", "outside lost+found", "unreachable"],
+    ids=["parent deleted", "other directory deleted", "outside lost+found", "unreachable", "parent returned"],
 )
 def test_live_file_of_a_directory_that_is_a_stray(deleted_inode, actual_inodes, is_accepted):
     locations = {FILE: (DIRECTORY, "f"), deleted_inode: (STRAY_DIRECTORIES[0], "stray")}
     evidence = make_evidence(locations, existing_inodes={FILE})
+    if "/d" in actual_inodes:  # A claim that ties with the stray dentry.
+        evidence.versions[DIRECTORY][ROOT_INODE, "d"] = max(evidence.versions[DIRECTORY].values())
     views = make_views({"/": ROOT_INODE, "/lost+found": BUCKET, **actual_inodes})
     problems = list_placement_problems(evidence, views, make_views({"/": ROOT_INODE, "/f": FILE}), False)
     assert (problems == []) == is_accepted

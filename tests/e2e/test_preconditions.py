@@ -10,6 +10,7 @@ from harness.cluster import Cluster
 from harness.interlock import remove_interlock
 from harness.interrupted_jobs import create_lost_renames
 from harness.mds_map import recreate_mds_map
+from harness.objects import read_namespace_versions
 from harness.process import wait_until
 from harness.tree import assert_trees_equal
 
@@ -33,27 +34,31 @@ def test_recover_finds_the_job_that_holds_half_done_moves(cluster, change):
 
 
 def test_publish_refuses_after_a_clean_stop(cluster):
+    def create_journaled_files(cluster):
+        with cluster.mount_client() as client:
+            client.write_file("/urgent/file", b"data")
+            client.write_file("/other/removed", b"data")
+        cluster.fail_filesystem()
+
     with cluster.mount_client() as client:
         client.make_directories("/urgent")
         client.make_directories("/other")
-    cluster.flush_journals()
-    with cluster.mount_client() as client:
-        client.write_file("/urgent/file", b"data")
-        client.write_file("/other/removed", b"data")
-    cluster.fail_filesystem()
+    expected = create_lost_renames(cluster, create_journaled_files)
     cluster.run_nsrebuild("plan")
     cluster.run_nsrebuild("publish", "--yes", "--subtree", "/urgent")
     remove_interlock(cluster)
     cluster.replay_journals()
     with cluster.mount_client() as client:
         client.unlink("/other/removed")
-        expected = client.snapshot_tree()
+        expected.update(client.snapshot_tree())
     cluster.wait_until_purged()
     set_filesystem_variable(cluster, "down", "true")
     wait_until(lambda: not cluster.get_mds_map()["in"], "rank 0 has stopped")
     cluster.fail_filesystem()
 
+    versions = read_namespace_versions(cluster)
     assert "stale" in cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
+    assert read_namespace_versions(cluster) == versions
     cluster.recover_filesystem()
     assert_trees_equal(assert_usable(cluster), expected)
 
