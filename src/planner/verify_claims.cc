@@ -144,21 +144,12 @@ class ClaimVerifier {
     const std::optional<int64_t> pool = is_intact ? find_file_pool(key) : std::nullopt;
     std::vector<merge::Contender> waiting;
     contenders_.read_group(key, [&](merge::Contender&& contender) {
-      if (!is_intact || is_dated_by_dirfrag(contender.claim, directory.directory))
-        return emitter_.emit_verified_contender(std::move(contender));
+      if (!is_intact) return emitter_.emit_verified_contender(std::move(contender));
       waiting.push_back(std::move(contender));
       if (waiting.size() == kClaimsPerRead)
         verify_contenders(std::exchange(waiting, {}), *directory.summary, pool);
     });
     if (!waiting.empty()) verify_contenders(std::move(waiting), *directory.summary, pool);
-  }
-
-  // settle_names takes such an inode for leaked.
-  bool is_dated_by_dirfrag(const Claim& claim, const merge::DirectoryState& directory) const {
-    const merge::FragmentSummary* leaf =
-        merge::find_fragment(directory, merge::find_name_leaf(directory, claim.name));
-    return !emitter_.get_parameters().may_have_lost_renames && leaf != nullptr && leaf->fnode &&
-           claim.version <= leaf->fnode->version;
   }
 
   // A descendant's backtrace can be the newest claim to a name that the MDS's own records have too.
