@@ -1,4 +1,4 @@
-# A former data pool of another filesystem prevents every recovery (open)
+# A former data pool of another filesystem prevents every recovery
 
 **Found by** a tester, a model, who ran the commands that messages print. An empty directory kept its layout after
 `ceph fs rm_data_pool`, and the pool went to a second filesystem. `recover` exited with 3 and advised
@@ -12,6 +12,17 @@ lost+found then purged their data.
 **Cause.** `list_detached_pools` includes the data pools of other filesystems, and `find_detached_pool` counts a
 directory's layout, although a directory has no object in that pool.
 
-**Not fixed, and not yet tried.**
+**Fix.** A pool belongs to another filesystem if that one's MDS map has it, or its application tag names another filesystem.
+Directories and files are counted apart. A directory's layout in such a pool refuses nothing, and is reset as for a deleted pool.
+If this filesystem's MDS map is the original one and another map has the pool, the operator has removed it, so files do not
+refuse either. No message advises a command for such a pool.
 
-**Tests.** `test_reassigned_data_pool.py`, which is expected to fail. Its controls delete the pool.
+**Rejected.** Ignoring every pool with another tag. A map that is recreated under a new name leaves its further pools with the old
+tag, and their files would lose their layouts.
+
+**Cost.** After a recreation under a new name, a pool that only empty directories use is not asked for, and those layouts are reset.
+
+**Limit.** With a recreated MDS map, a file that was left in a pool of another filesystem still refuses the plan. The tag and the
+backtraces are the same as after a recreation under a new name.
+
+**Tests.** `test_reassigned_data_pool.py`.

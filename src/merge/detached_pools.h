@@ -8,8 +8,13 @@
 
 namespace nsrebuild::merge {
 
+struct DetachedPoolUse {
+  int64_t pool = -1;
+  bool is_directory = false;  // A directory has no object in the pool that its layout names.
+};
+
 // Returns the pool of `settings.detached_pools` that the inode's newest layout or backtrace names, unless
 // other evidence shows that pool id to be corrupt.
-std::optional<int64_t> find_detached_pool(const InodeEvidence& evidence, const Settings& settings);
+std::optional<DetachedPoolUse> find_detached_pool(const InodeEvidence& evidence, const Settings& settings);
 
 }  // namespace nsrebuild::merge

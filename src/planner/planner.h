@@ -10,7 +10,9 @@ namespace nsrebuild::planner {
 void register_tasks(engine::TaskRegistry& registry);
 
 // Runs after the scan. The caller commits the plan by sealing kPlanDatasets with the returned summary.
-PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& settings,
-                       uint64_t last_failure_id);
+// `pool_owners` has the name of the other filesystem for each of `settings.detached_pools` that belongs to
+// one.
+PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& settings, uint64_t last_failure_id,
+                       const std::map<int64_t, std::string>& pool_owners = {});
 
 }  // namespace nsrebuild::planner

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "engine/task.h"
+#include "merge/detached_pools.h"
 #include "planner/records.h"
 
 namespace nsrebuild::planner {
@@ -53,8 +54,10 @@ constexpr std::string_view kNewestSnapIdMaximum = "newest_snap_id";
 inline std::string get_finding_counter(Finding finding) {
   return "finding/" + std::string(audit::get_finding_info(finding).code);
 }
-// The inodes that use `pool`, which is not in the MDS map.
-inline std::string get_detached_pool_counter(int64_t pool) { return "detached_pool/" + std::to_string(pool); }
+// The directories, or the other inodes, that use a pool which is not in the MDS map.
+inline std::string get_detached_pool_counter(const merge::DetachedPoolUse& use) {
+  return (use.is_directory ? "detached_pool_directories/" : "detached_pool/") + std::to_string(use.pool);
+}
 // The highest inode number that any evidence names in the range of `rank`.
 inline std::string get_highest_inode_maximum(uint32_t rank) {
   return "highest_inode/" + std::to_string(rank);

@@ -11,12 +11,24 @@
 namespace nsrebuild::recovery {
 namespace {
 
+// Returns the name of a filesystem other than `filesystem_name` whose MDS map has `pool`.
+std::optional<std::string> find_other_filesystem(store::Cluster& cluster, store::PoolId pool,
+                                                 const std::string& filesystem_name) {
+  for (const store::FilesystemInfo& other : cluster.list_filesystems()) {
+    if (other.name != filesystem_name && other.uses_pool(pool)) return other.name;
+  }
+  return std::nullopt;
+}
+
 // The pools outside `filesystem` that could be data pools of it.
 std::vector<store::PoolInfo> list_detached_pools(store::Cluster& cluster,
                                                  const store::FilesystemInfo& filesystem) {
   std::vector<store::PoolInfo> pools = cluster.list_pools();
   std::erase_if(pools, [&](const store::PoolInfo& pool) {
-    return filesystem.uses_pool(pool.id) || !pool.may_hold_file_data;
+    if (filesystem.uses_pool(pool.id) || !pool.may_hold_file_data) return true;
+    // A pool that was removed from an intact MDS map and given to another filesystem equals a deleted one.
+    return !filesystem.is_recreated && pool.data_filesystem_name != filesystem.name &&
+           find_other_filesystem(cluster, pool.id, filesystem.name).has_value();
   });
   return pools;
 }
@@ -51,7 +63,9 @@ merge::Settings query_job_scope(const job::Backend& backend, const store::Filesy
   for (const store::PoolInfo& pool : list_detached_pools(backend.cluster, filesystem)) {
     settings.detached_pools.emplace(pool.id, pool.name);
     // The tag alone proves nothing: it may be that of an earlier filesystem with the same name.
-    if (pool.data_filesystem_name != filesystem.name) continue;
+    if (pool.data_filesystem_name != filesystem.name ||
+        find_other_filesystem(backend.cluster, pool.id, filesystem.name))
+      continue;
     spdlog::warn(
         "pool '{0}' is tagged as a data pool of '{1}', but is not in its MDS map and is not scanned; if "
         "files "
@@ -60,6 +74,20 @@ merge::Settings query_job_scope(const job::Backend& backend, const store::Filesy
         pool.name, filesystem.name);
   }
   return settings;
+}
+
+std::map<store::PoolId, std::string> query_pool_owners(store::Cluster& cluster,
+                                                       const merge::Settings& settings) {
+  std::map<store::PoolId, std::string> owners;
+  if (settings.detached_pools.empty()) return owners;
+  for (const store::PoolInfo& pool : cluster.list_pools()) {
+    if (!settings.detached_pools.contains(pool.id)) continue;
+    // The tag outlives an MDS map that has not been recreated yet.
+    const std::string owner =
+        find_other_filesystem(cluster, pool.id, settings.filesystem_name).value_or(pool.data_filesystem_name);
+    if (!owner.empty() && owner != settings.filesystem_name) owners.emplace(pool.id, owner);
+  }
+  return owners;
 }
 
 }  // namespace nsrebuild::recovery

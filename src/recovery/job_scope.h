@@ -9,4 +9,9 @@ namespace nsrebuild::recovery {
 // Returns settings in which only the fields about the filesystem's name, pools and ranks are set.
 merge::Settings query_job_scope(const job::Backend& backend, const store::FilesystemInfo& filesystem);
 
+// By pool id, the other filesystem whose MDS map has the pool or whose name is in its application tag. Covers
+// `settings.detached_pools`.
+std::map<store::PoolId, std::string> query_pool_owners(store::Cluster& cluster,
+                                                       const merge::Settings& settings);
+
 }  // namespace nsrebuild::recovery

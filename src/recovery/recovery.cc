@@ -17,6 +17,7 @@
 #include "recovery/fence.h"
 #include "recovery/inherited_evidence.h"
 #include "recovery/job_preconditions.h"
+#include "recovery/job_scope.h"
 #include "recovery/log_reset.h"
 #include "recovery/outside_writes.h"
 #include "recovery/reopen.h"
@@ -60,7 +61,8 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
     coordinator.set_value(job::kScanTotalsValue, serialize(totals));
     fence_scanned_writers(coordinator, job);
     scan_predecessors(coordinator, job);
-    summary = planner::build_plan(coordinator, parameters.settings, parameters.last_failure_id);
+    summary = planner::build_plan(coordinator, parameters.settings, parameters.last_failure_id,
+                                  query_pool_owners(job.get_backend().cluster, parameters.settings));
     detect_unrecorded_writers(coordinator, job);
     plan_system_objects(coordinator, job, summary);
   });

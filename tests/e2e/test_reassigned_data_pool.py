@@ -35,13 +35,15 @@ with_and_without_reassignment = pytest.mark.parametrize(
 )
 
 
-def detach_layout_pool(cluster, is_reassigned):
+def detach_layout_pool(cluster, is_reassigned, has_file=False):
     """Stops the filesystem, and returns its tree."""
     attach_data_pool(cluster, FORMER_POOL)
     with cluster.mount_client() as client:
         client.make_directories("/scratch")
         client.setxattr("/scratch", "ceph.dir.layout.pool", FORMER_POOL.encode(), 0)
         create_files(client, "/home", 2)
+        if has_file:
+            client.write_file("/scratch/file", b"data")
         expected = client.snapshot_tree()
     cluster.flush_journals()
     cluster.run_monitor_command("fs rm_data_pool", fs_name=cluster.filesystem_name, pool=FORMER_POOL)
@@ -52,6 +54,13 @@ def detach_layout_pool(cluster, is_reassigned):
     create_other_filesystem(cluster, FORMER_POOL if is_reassigned else "other_data")
     cluster.fail_flushed_filesystem()
     return expected
+
+
+def lose_mds_maps(cluster):
+    """Recreates only the map of the cluster's own filesystem."""
+    cluster.run_monitor_command("fs fail", fs_name=OTHER_FILESYSTEM, yes_i_really_mean_it=True)
+    cluster.run_monitor_command("fs rm", fs_name=OTHER_FILESYSTEM, yes_i_really_mean_it=True)
+    recreate_mds_map(cluster)
 
 
 @with_and_without_reassignment
@@ -70,12 +79,35 @@ def test_advice_after_a_lost_monitor_store_keeps_the_tree(start_cluster, is_reas
     """The other filesystem's MDS map has not been recreated yet."""
     cluster = start_cluster(standbys=2)
     expected = detach_layout_pool(cluster, is_reassigned)
-    cluster.run_monitor_command("fs fail", fs_name=OTHER_FILESYSTEM, yes_i_really_mean_it=True)
-    cluster.run_monitor_command("fs rm", fs_name=OTHER_FILESYSTEM, yes_i_really_mean_it=True)
-    recreate_mds_map(cluster)
+    lose_mds_maps(cluster)
     for command in re.findall("`(ceph [^`]*)`", cluster.run_nsrebuild("plan", expected_code=None).stderr):
         cluster.run_tool(*command.split())
 
     cluster.recover_filesystem()
 
     assert_trees_equal(cluster.snapshot_tree(), expected)
+
+
+def test_file_in_the_former_pool_does_not_prevent_recovery(start_cluster):
+    cluster = start_cluster(standbys=2)
+    expected = detach_layout_pool(cluster, is_reassigned=True, has_file=True)
+    damage.delete_dirfrags(cluster, expected["/home"].inode)
+
+    cluster.recover_filesystem()
+
+    actual = exclude_subtree(cluster.snapshot_tree())
+    assert "/scratch/file" in {record["path"] for record in cluster.read_audit_log()}
+    del actual["/scratch/file"], expected["/scratch/file"]
+    assert_trees_equal(actual, expected, DATA_FIELDS)
+
+
+def test_file_in_a_pool_with_another_tag_is_refused_after_a_lost_monitor_store(start_cluster):
+    """The tag may be a former name of this filesystem, so the file's data may be intact."""
+    cluster = start_cluster(standbys=2)
+    detach_layout_pool(cluster, is_reassigned=True, has_file=True)
+    lose_mds_maps(cluster)
+
+    message = cluster.run_nsrebuild("plan", expected_code=3).stderr
+
+    assert f"1 files use pool '{FORMER_POOL}'" in message and f"filesystem '{OTHER_FILESYSTEM}'" in message
+    assert "application rm" not in message

@@ -95,7 +95,7 @@ TEST(DetachedPoolTest, PoolIdThatOtherEvidenceContradictsIsIgnored) {
       merge::OwnBacktrace{.object_pool = 2, .parent = cephfs::kRootInode, .name = "file", .version = 2});
   EXPECT_EQ(merge::find_detached_pool(evidence, settings), std::nullopt);
   evidence.stored_primaries.front().summary.size = 1;
-  EXPECT_EQ(merge::find_detached_pool(evidence, settings), kDetachedPool);
+  EXPECT_EQ(merge::find_detached_pool(evidence, settings).value().pool, kDetachedPool);
   evidence.add_record(merge::DataObject{.pool = 2, .stat = merge::ObjectStat{.size = 1}});
   EXPECT_EQ(merge::find_detached_pool(evidence, settings), std::nullopt);
 }
