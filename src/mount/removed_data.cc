@@ -4,6 +4,7 @@
 
 #include "cephfs/journal.h"
 #include "cephfs/journal_event.h"
+#include "cephfs/journal_location.h"
 #include "cephfs/purge_queue.h"
 #include "mount/file_data.h"
 
@@ -42,13 +43,17 @@ void read_log_entries(store::ObjectReader& store, store::PoolId pool, cephfs::In
 }
 
 cephfs::InodeNumber read_journal_inode(store::ObjectReader& store, store::PoolId pool, cephfs::Rank rank) {
+  cephfs::JournalPointer pointer;
   try {
-    return cephfs::decode_journal_pointer(
-               read_log_object(store, pool, cephfs::get_journal_pointer_inode(rank), 0))
-        .front;
+    pointer = cephfs::decode_journal_pointer(
+        read_log_object(store, pool, cephfs::get_journal_pointer_inode(rank), 0));
   } catch (const cephfs::DecodeError&) {
-    return cephfs::get_journal_inode(rank);
+    pointer = {};
   }
+  const cephfs::JournalLocation location = cephfs::locate_journal(rank, pointer);
+  return location.fallback_inode && read_log_object(store, pool, location.inode, 0).empty()
+             ? *location.fallback_inode
+             : location.inode;
 }
 
 }  // namespace
