@@ -6,9 +6,53 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <cerrno>
+
 #include "store/ceph_json.h"
 
 namespace nsrebuild::store {
+namespace {
+
+// The monitors end the list of PGs with a remark if they have omitted some.
+bool omits_unfound_pgs(const nlohmann::json& checks) {
+  if (!checks.contains("OBJECT_UNFOUND")) return false;
+  const nlohmann::json& details = checks.at("OBJECT_UNFOUND").at("detail");
+  return !details.empty() && !details.back().at("message").get<std::string>().starts_with("pg ");
+}
+
+void add_pg_index(std::string_view pg_id, PoolId pool, std::set<uint32_t>& pg_indexes) {
+  const std::string pg_prefix = fmt::format("{}.", pool);
+  if (uint32_t index = 0; pg_id.starts_with(pg_prefix) &&
+                          absl::SimpleHexAtoi(std::string(pg_id.substr(pg_prefix.size())), &index))
+    pg_indexes.insert(index);
+}
+
+// ceph-mgr lists every PG. Without a manager capability, the command fails or times out.
+MissingObjects query_manager(RadosClient& client, PoolId pool) {
+  librados::bufferlist output;
+  std::string status;
+  const nlohmann::json command{{"prefix", "pg ls"}, {"pool", pool}, {"format", "json"}};
+  const int result = client.get_rados().mgr_command(command.dump(), {}, &output, &status);
+  const nlohmann::json reply = result < 0 ? nlohmann::json::object() : parse_ceph_json(output.to_str());
+  if (!reply.value("pg_ready", false)) {
+    throw StoreError(
+        fmt::format("`ceph health detail` omits PGs with unfound objects, and ceph-mgr has not listed the "
+                    "PGs of pool {}; "
+                    "resolve the unfound objects, or check that {} has the capability mgr 'allow r'",
+                    pool, client.get_name()),
+        ETIMEDOUT);
+  }
+  MissingObjects missing;
+  for (const nlohmann::json& pg : reply.value("pg_stats", nlohmann::json::array())) {
+    const std::string pg_id = pg.at("pgid");
+    if (pg.at("state").get<std::string>().find("recover") != std::string::npos)
+      add_pg_index(pg_id, pool, missing.recovering_pgs);
+    if (pg.at("stat_sum").at("num_objects_unfound") > 0) add_pg_index(pg_id, pool, missing.unfound_pgs);
+  }
+  return missing;
+}
+
+}  // namespace
 
 MissingObjects query_missing_objects(RadosClient& client, PoolId pool) {
   const nlohmann::json checks =
@@ -16,19 +60,15 @@ MissingObjects query_missing_objects(RadosClient& client, PoolId pool) {
           client.run_monitor_command({{"prefix", "health"}, {"detail", "detail"}, {"format", "json"}}))
           .at("checks");
   if (checks.contains("MGR_DOWN")) return {};  // The PG states are outdated.
+  if (omits_unfound_pgs(checks)) return query_manager(client, pool);
   MissingObjects missing;
-  const std::string pg_prefix = fmt::format("{}.", pool);
   const auto add_pgs = [&](const char* code, std::string_view keyword, std::set<uint32_t>& pg_indexes) {
     if (!checks.contains(code)) return;
     for (const nlohmann::json& detail : checks.at(code).at("detail")) {
       // For example "pg 2.1f has 3 unfound objects" or "pg 2.1f is active+recovering+degraded, acting [0,1]".
       const std::string message = detail.at("message");
       const std::vector<std::string> words = absl::StrSplit(message, ' ');
-      if (uint32_t index = 0; message.find(keyword) != std::string::npos &&
-                              words.at(1).starts_with(pg_prefix) &&
-                              absl::SimpleHexAtoi(words[1].substr(pg_prefix.size()), &index)) {
-        pg_indexes.insert(index);
-      }
+      if (message.find(keyword) != std::string::npos) add_pg_index(words.at(1), pool, pg_indexes);
     }
   };
   add_pgs("PG_DEGRADED", "recover", missing.recovering_pgs);
