@@ -8,6 +8,13 @@ version to be the higher one. A merged PG continues the log with the latest epoc
 
 **Wrong guess.** Trimming alone does not show the bug, since it leaves the PG's `last_user_version` as it is.
 
-**Fix.** None yet.
+**Fix.** None yet. Two rules were considered, and neither was built:
+
+- An object whose version equals the manifest's is unwritten. That misses a write between the baseline and the scan of the object,
+  and the manifest has no version of a later data object.
+- An object whose version is at most the PG's recorded one is unwritten. A merge or a backfill during the job lowers the PG's
+  version, so a client's write can then leave the same user version, log version and epoch as trimming.
+
+A missed write can publish a wrong plan, whereas this bug costs a scan.
 
 **Tests.** `test_trimming_after_pg_merge.py`. Its `merged` case is expected to fail.
