@@ -1,6 +1,7 @@
 #include "job/control.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <array>
 
@@ -19,15 +20,46 @@ std::optional<std::string> read_control_bytes(store::ObjectStore& store, const s
   return std::move(result.omap.front().second);
 }
 
-Control decode_control(const std::optional<std::string>& bytes) {
-  return bytes ? deserialize<Control>(*bytes) : Control{.phase = Phase::kRetired};
+// `later_fields` are the bytes that a later release has appended.
+uint64_t compute_checksum(Control control, std::string_view later_fields = {}) {
+  control.checksum = 0;
+  const std::string bytes = serialize(control).append(later_fields);
+  return XXH3_64bits(bytes.data(), bytes.size()) | 1;
+}
+
+bool is_corrupt_record(std::string_view bytes) {
+  Control control;
+  try {
+    consume_serialized(bytes, control);
+  } catch (const SerializationError&) {
+    return true;
+  }
+  if (control.checksum != 0) return control.checksum != compute_checksum(control, bytes);
+  return !bytes.empty() || control.phase > Phase::kRetired;
+}
+
+Control decode_control(const store::ObjectId& object, const std::optional<std::string>& bytes) {
+  if (!bytes) return {.phase = Phase::kRetired};
+  if (is_corrupt_record(*bytes)) {
+    throw Error(
+        fmt::format("object '{}' in namespace '{}' of the state pool is corrupt; replace the job with "
+                    "`nsrebuild recover --restart` and the job's options",
+                    object.name, object.rados_namespace));
+  }
+  return deserialize<Control>(*bytes);
 }
 
 // A running mount of an earlier release refuses a record with more fields than it knows. So the last
 // `absent_field_count` fields are omitted if they have their default values, each of which is one zero byte.
-std::map<std::string, std::string> encode_control(const Control& control, size_t absent_field_count = 0) {
+std::map<std::string, std::string> encode_control(Control control, size_t absent_field_count = 0) {
+  control.checksum = 0;
   std::string bytes = serialize(control);
-  if (bytes.ends_with(std::string(absent_field_count, '\0'))) bytes.resize(bytes.size() - absent_field_count);
+  if (absent_field_count > 0 && bytes.ends_with(std::string(absent_field_count, '\0'))) {
+    bytes.resize(bytes.size() - absent_field_count);
+  } else {
+    control.checksum = compute_checksum(control);
+    bytes = serialize(control);
+  }
   const bool is_leased = control.mount && control.is_lease_holder(control.mount->lease_id);
   return {{kControlKey, bytes}, {kLeaseKey, std::to_string(is_leased ? control.mount->lease_id : 0)}};
 }
@@ -48,12 +80,26 @@ void ControlObject::create_if_absent(const Control& control) const {
   store_->write_object({.object = object_, .require_absent = true, .set_omap = encode_control(control)});
 }
 
-Control ControlObject::read_control() const { return decode_control(read_control_bytes(*store_, object_)); }
+Control ControlObject::read_control() const {
+  return decode_control(object_, read_control_bytes(*store_, object_));
+}
+
+bool ControlObject::is_record_corrupt() const {
+  const std::optional<std::string> bytes = read_control_bytes(*store_, object_);
+  return bytes && is_corrupt_record(*bytes);
+}
+
+void ControlObject::replace_corrupt_record(const Control& control) const {
+  const std::optional<std::string> bytes = read_control_bytes(*store_, object_);
+  if (!bytes || !is_corrupt_record(*bytes)) return;
+  store_->write_object(
+      {.object = object_, .require_omap = {{kControlKey, *bytes}}, .set_omap = encode_control(control)});
+}
 
 Control ControlObject::update_control(const std::function<void(Control&)>& modify) const {
   while (true) {
     const std::optional<std::string> bytes = read_control_bytes(*store_, object_);
-    Control control = decode_control(bytes);
+    Control control = decode_control(object_, bytes);
     const std::string prior_bytes = serialize(control);
     modify(control);
     if (!bytes || serialize(control) == prior_bytes) return control;

@@ -69,11 +69,14 @@ struct Control {
   std::string outside_write;
   // The object was lost and recreated, so it no longer lists the directories that a mount has modified.
   bool is_recreated = false;
+  // Only ControlObject uses it. The hash of the stored record with 0 in this field, or 0 if an earlier
+  // release has written the record.
+  uint64_t checksum = 0;
   // A later field must be an integer, a bool or text: see encode_control.
   static constexpr size_t kRequiredFieldCount = 6;
   NSREBUILD_FIELDS(phase, commit_bands, mount, has_client_writes, has_started_publication, is_audit_exported,
                    has_complete_tree, holds_evidence, holds_interlock, blocked_failure_id, has_reopened,
-                   has_partial_publication, outside_write, is_recreated)
+                   has_partial_publication, outside_write, is_recreated, checksum)
 
   // `target` is Phase::kUndoing or later.
   void interrupt_repair(Phase target) {
@@ -102,8 +105,11 @@ class ControlObject {
   ControlObject(store::ObjectStore& store, const engine::JobLocation& location);
 
   void create_if_absent(const Control& control = {}) const;
-  // The control object of a deleted job reads as Phase::kRetired.
+  // The control object of a deleted job reads as Phase::kRetired. Throws Error if the record is corrupt.
   Control read_control() const;
+  bool is_record_corrupt() const;
+  // Does nothing unless the record is corrupt. The mount's keys stay.
+  void replace_corrupt_record(const Control& control) const;
   // Applies `modify` atomically and returns the result. `modify` must be idempotent: it runs again after a
   // concurrent update or a lost reply. It may throw.
   Control update_control(const std::function<void(Control&)>& modify) const;

@@ -34,6 +34,15 @@ JobParameters decode_parameters(std::string_view bytes) {
   return deserialize<JobParameters>(bytes);
 }
 
+// An undecodable counter equals a lost one: see recovery/lost_job_objects.h.
+uint64_t decode_job_number(const store::ReadResult& counter) {
+  try {
+    return counter.exists ? deserialize<uint64_t>(counter.data) : 0;
+  } catch (const SerializationError&) {
+    return 0;
+  }
+}
+
 bool is_permission_error(const store::StoreError& error) {
   return error.get_error_number() == EPERM || error.get_error_number() == EACCES;
 }
@@ -121,18 +130,19 @@ std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSele
 
 bool JobCounter::has_open_job() const {
   const uint64_t number = read_number();
-  return number > 0 && !is_final_phase(ControlObject(*store_, get_job_location(number)).read_control().phase);
+  if (number == 0) return false;
+  const ControlObject control_object(*store_, get_job_location(number));
+  return !control_object.is_record_corrupt() && !is_final_phase(control_object.read_control().phase);
 }
 
 uint64_t JobCounter::read_number() const {
-  const store::ReadResult result = store_->read_object({.object = object_, .data = store::ByteRange{}});
-  return result.exists ? deserialize<uint64_t>(result.data) : 0;
+  return decode_job_number(store_->read_object({.object = object_, .data = store::ByteRange{}}));
 }
 
 void JobCounter::raise_number(uint64_t number) const {
   while (true) {
     const store::ReadResult result = store_->read_object({.object = object_, .data = store::ByteRange{}});
-    if (result.exists && deserialize<uint64_t>(result.data) >= number) break;
+    if (result.exists && decode_job_number(result) >= number) break;
     store::WriteRequest request{
         .object = object_, .require_absent = !result.exists, .replace_data = serialize(number)};
     if (result.exists) request.require_version = result.version;

@@ -68,7 +68,8 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
   store::ObjectStore& store = counter.get_store();
   const engine::JobLocation location = counter.get_job_location(number);
   const job::ControlObject control_object(store, location);
-  const bool has_control = store.read_object({control_object.get_object_id()}).exists;
+  const bool has_control =
+      store.read_object({control_object.get_object_id()}).exists && !control_object.is_record_corrupt();
   const bool has_job =
       store.read_object({{location.pool, location.rados_namespace, engine::kJobObjectName}}).exists;
   if (has_control && has_job) return;
@@ -89,11 +90,13 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
       number);
   if (!has_control) {
     // Whether a mount has written is unknown, so nothing may be rolled back.
-    control_object.create_if_absent({.phase = is_replaced ? Phase::kRetired : Phase::kAbandoned,
-                                     .has_client_writes = true,
-                                     .has_started_publication = true,
-                                     .holds_evidence = is_replaced,
-                                     .is_recreated = true});
+    const job::Control substitute{.phase = is_replaced ? Phase::kRetired : Phase::kAbandoned,
+                                  .has_client_writes = true,
+                                  .has_started_publication = true,
+                                  .holds_evidence = is_replaced,
+                                  .is_recreated = true};
+    control_object.create_if_absent(substitute);
+    control_object.replace_corrupt_record(substitute);
     if (has_job) return;
   }
   control_object.update_control([](job::Control& control) {
@@ -104,12 +107,28 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
   engine::Job::create_or_join(store, location, serialize(parameters), backend.runtime);
 }
 
+// A corrupt record equals a lost control object, which reads as Phase::kRetired unless restore_job needs it.
+void replace_corrupt_records(const job::Backend& backend, const job::JobCounter& counter,
+                             const store::FilesystemInfo& filesystem, uint64_t newest_number) {
+  bool has_finished_successor = false;
+  for (uint64_t number = newest_number; number > 0; --number) {
+    const job::ControlObject control_object(counter.get_store(), counter.get_job_location(number));
+    if (control_object.is_record_corrupt()) {
+      spdlog::warn("the control record of job {} is corrupt, so the job cannot be resumed", number);
+      if (!has_finished_successor) restore_job(backend, counter, filesystem, number, number < newest_number);
+      control_object.replace_corrupt_record({.phase = Phase::kRetired});
+    }
+    has_finished_successor |= control_object.read_control().phase == Phase::kFinished;
+  }
+}
+
 }  // namespace
 
 void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter& counter,
                               const store::FilesystemInfo& filesystem) {
   if (counter.read_number() == 0) restore_counter(counter);
   const uint64_t newest_number = counter.read_number();
+  replace_corrupt_records(backend, counter, filesystem, newest_number);
   for (uint64_t number = newest_number; number > 0; --number) {
     const job::ControlObject control_object(counter.get_store(), counter.get_job_location(number));
     if (control_object.read_control().phase == Phase::kFinished) break;
