@@ -5,6 +5,6 @@ control record was overwritten. `recover --restart --state-pool spare` exited wi
 
 **Cause.** `retire_job_in_default_pool` decodes both records, and catches only the errors of the store.
 
-**Fix.** None yet.
+**Fix.** An undecodable counter now reads as a lost one. The control record has no fix yet.
 
-**Test.** `test_corrupt_default_state_pool.py`, whose cases `record` and `counter` are expected to fail.
+**Test.** `test_corrupt_default_state_pool.py`, whose case `record` is expected to fail.
