@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/effective_findings.h"
 #include "cli/plan_access.h"
 #include "report/audit_log.h"
 #include "report/path_lookup.h"
@@ -38,7 +39,7 @@ std::vector<cephfs::InodeNumber> find_snapshot_inodes(const CommittedPlan& plan,
   const std::string head_path =
       normalize_path_argument(path.substr(0, begin) + path.substr(snapshot_path.size()));
   std::vector<cephfs::InodeNumber> inodes = find_head_inodes(plan, head_path);
-  report::for_each_audit_record(*plan.datasets, {}, [&](const AuditRecord& record) {
+  for_each_effective_record(plan, {}, [&](const AuditRecord& record) {
     if ((record.path == snapshot_path || record.path == head_path || record.previous_path == head_path) &&
         !absl::c_linear_search(inodes, record.inode))
       inodes.push_back(record.inode);
@@ -109,8 +110,8 @@ void run_explain(const CommonOptions& options, const std::string& target) {
   nlohmann::ordered_json documents = nlohmann::ordered_json::array();
   for (const cephfs::InodeNumber inode : find_inodes(plan, target)) {
     std::vector<AuditRecord> records;
-    report::for_each_audit_record(*plan.datasets, {.inode = inode},
-                                  [&](const AuditRecord& record) { records.push_back(record); });
+    for_each_effective_record(plan, {.inode = inode},
+                              [&](const AuditRecord& record) { records.push_back(record); });
     if (!options.is_json()) print_explanation(inode, records);
     documents.push_back({{"inode", format_inode(inode)}, {"records", nlohmann::ordered_json::array()}});
     for (const AuditRecord& record : records)

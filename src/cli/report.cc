@@ -1,6 +1,5 @@
 #include <dirent.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -8,13 +7,12 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/effective_findings.h"
 #include "cli/job_json.h"
 #include "cli/plan_access.h"
 #include "cli/summary.h"
 #include "planner/losses.h"
-#include "recovery/inherited_evidence.h"
 #include "report/html_report.h"
-#include "report/path_lookup.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -33,48 +31,6 @@ std::ofstream open_private_file(const std::filesystem::path& path) {
   std::ofstream file(path);
   require_written(file, path);
   return file;
-}
-
-// Whether no later job repeats an earlier job's `record`, and its inode is still at its path, if it has one.
-bool is_in_effect(const merge::AuditRecord& record, const CommittedPlan& plan,
-                  const std::vector<std::unique_ptr<engine::DatasetReader>>& later_plans) {
-  bool is_repeated = false;
-  for (const auto& later_plan : later_plans) {
-    report::for_each_audit_record(*later_plan, {{record.finding}, record.inode},
-                                  [&](const merge::AuditRecord&) { is_repeated = true; });
-  }
-  if (is_repeated || record.path.empty()) return !is_repeated;
-  return report::find_path_inode(*plan.datasets, plan.job.get_backend().store,
-                                 plan.job.get_parameters().settings.metadata_pool, record.path,
-                                 report::TreeVersion::kRepaired) == record.inode;
-}
-
-// The published part of a replaced job stays in the tree, and only that job has its findings.
-void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFilter& filter,
-                               const report::RecordConsumer& consume) {
-  std::vector<std::unique_ptr<engine::DatasetReader>> later_plans;
-  later_plans.push_back(plan.job.get_engine_job().open_datasets());
-  for (const job::RecoveryJob& predecessor : recovery::list_required_predecessors(plan.job)) {
-    try {
-      std::unique_ptr<engine::DatasetReader> earlier_plan = predecessor.get_engine_job().open_datasets();
-      report::for_each_audit_record(*earlier_plan, filter, [&](const merge::AuditRecord& record) {
-        if (is_in_effect(record, plan, later_plans)) consume(record);
-      });
-      later_plans.push_back(std::move(earlier_plan));
-    } catch (const store::StoreError&) {
-      throw;
-    } catch (const Error& error) {
-      // Damage to its plan is a reason for replacing a job.
-      spdlog::warn("the report may lack findings of the replaced job {}: {}", predecessor.get_number(),
-                   error.what());
-    }
-  }
-}
-
-void for_each_effective_record(const CommittedPlan& plan, const report::AuditFilter& filter,
-                               const report::RecordConsumer& consume) {
-  report::for_each_audit_record(*plan.datasets, filter, consume);
-  for_each_inherited_record(plan, filter, consume);
 }
 
 // The finding counts are those of for_each_effective_record.

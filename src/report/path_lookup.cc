@@ -1,7 +1,9 @@
 #include "report/path_lookup.h"
 
 #include <filesystem>
+#include <set>
 
+#include "cephfs/backtrace.h"
 #include "cephfs/dirfrag.h"
 #include "planner/plan_overlay.h"
 
@@ -38,6 +40,32 @@ std::optional<cephfs::Dentry> read_child(store::ObjectReader& reader, store::Poo
   return read_dentry(reader, metadata_pool, inode, frags, name);
 }
 
+// Returns nullopt if the backtrace of `inode` in `pool` is absent or corrupt.
+std::optional<cephfs::Backpointer> read_backpointer(store::ObjectReader& reader, store::PoolId pool,
+                                                    cephfs::InodeNumber inode) {
+  store::ReadResult result =
+      reader.read_object({.object = {pool, "", cephfs::format_object_name(inode, 0)}, .xattrs = true});
+  try {
+    const cephfs::Backtrace backtrace = cephfs::decode_backtrace(result.xattrs[cephfs::kBacktraceXattr]);
+    return backtrace.ancestors.empty() ? std::nullopt : std::optional(backtrace.ancestors.front());
+  } catch (const cephfs::DecodeError&) {
+    return std::nullopt;
+  }
+}
+
+// A directory's rename does not update its descendants' backtraces, so each ancestor's own one is read.
+std::optional<std::string> trace_path(store::ObjectReader& reader, store::PoolId metadata_pool,
+                                      std::optional<cephfs::Backpointer> link) {
+  std::string path;
+  std::set<cephfs::InodeNumber> visited_inodes;
+  while (link && visited_inodes.insert(link->parent).second) {
+    path.insert(0, "/" + link->name);
+    if (link->parent == cephfs::kRootInode) return path;
+    link = read_backpointer(reader, metadata_pool, link->parent);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<cephfs::InodeNumber> find_path_inode(engine::DatasetReader& plan, store::ObjectReader& reader,
@@ -58,6 +86,20 @@ std::optional<cephfs::InodeNumber> find_path_inode(engine::DatasetReader& plan, 
   } catch (const cephfs::DecodeError&) {
     return std::nullopt;
   }
+}
+
+std::optional<InodeLocation> find_inode_location(engine::DatasetReader& plan, store::ObjectReader& reader,
+                                                 const merge::Settings& settings, cephfs::InodeNumber inode,
+                                                 bool is_directory) {
+  planner::PlanOverlay tree(plan, reader, &planner::ValueChange::planned);
+  for (const store::PoolId pool : is_directory ? std::vector{settings.metadata_pool} : settings.data_pools) {
+    const std::optional<cephfs::Backpointer> link = read_backpointer(tree, pool, inode);
+    if (!link) continue;
+    const std::optional<std::string> path = trace_path(tree, settings.metadata_pool, link);
+    if (path && find_path_inode(plan, reader, settings.metadata_pool, *path, TreeVersion::kRepaired) == inode)
+      return InodeLocation{link->parent, *path};
+  }
+  return std::nullopt;
 }
 
 }  // namespace nsrebuild::report

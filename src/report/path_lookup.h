@@ -1,11 +1,14 @@
-// Finds the inode at a path, before or after the repair, whether or not the plan is published.
+// Finds the inode at a path, before or after the repair, whether or not the plan is published, and the
+// path of an inode.
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "cephfs/types.h"
 #include "engine/task.h"
+#include "merge/settings.h"
 
 namespace nsrebuild::report {
 
@@ -15,5 +18,15 @@ enum class TreeVersion { kDamaged, kRepaired };
 std::optional<cephfs::InodeNumber> find_path_inode(engine::DatasetReader& plan, store::ObjectReader& reader,
                                                    store::PoolId metadata_pool, std::string_view path,
                                                    TreeVersion version);
+
+struct InodeLocation {
+  cephfs::InodeNumber parent = 0;
+  std::string path;
+};
+
+// Returns nullopt unless the backtraces in the repaired tree give a path that leads to `inode`.
+std::optional<InodeLocation> find_inode_location(engine::DatasetReader& plan, store::ObjectReader& reader,
+                                                 const merge::Settings& settings, cephfs::InodeNumber inode,
+                                                 bool is_directory);
 
 }  // namespace nsrebuild::report

@@ -7,18 +7,23 @@ import pytest
 
 from cases import create_files
 from cases.snapshots import snap_realm_lost
-from harness import damage
+from harness import damage, objects
 from harness.mount import Mount, is_fuse_accessible
+
+requires_fuse = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+
+
+def read_report(cluster):
+    path = cluster.directory / "report.html"
+    cluster.run_nsrebuild("report", "--output", path)
+    return json.loads(re.search(r'application/json">(.*?)</script>', path.read_text())[1])
 
 
 def read_finding_counts(cluster):
-    path = cluster.directory / "report.html"
-    cluster.run_nsrebuild("report", "--output", path)
-    document = json.loads(re.search(r'application/json">(.*?)</script>', path.read_text())[1])
-    return document["job"]["plan"]["findings"]
+    return read_report(cluster)["job"]["plan"]["findings"]
 
 
-@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+@requires_fuse
 @pytest.mark.parametrize("renamed_path", ["/project/run", "/project/other"], ids=["ancestor", "control"])
 def test_lost_attributes_are_reported_after_a_rename(cluster, renamed_path):
     with cluster.mount_client() as client:
@@ -35,6 +40,71 @@ def test_lost_attributes_are_reported_after_a_rename(cluster, renamed_path):
     cluster.recover_filesystem("--restart")
 
     assert read_finding_counts(cluster).get("attributes-lost") == 2
+
+
+@requires_fuse
+def test_findings_have_current_paths_and_omit_a_deleted_file(cluster):
+    with cluster.mount_client() as client:
+        create_files(client, "/project/run/lost", 3)
+        inode = client.get_inode("/project/run/lost")
+    cluster.fail_flushed_filesystem()
+    damage.delete_dirfrags(cluster, inode)
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/project")
+    with Mount(cluster, "--read-write") as mount:
+        kept, renamed, deleted = (mount / "/project/run/lost").iterdir()
+        renamed.rename(renamed.with_name("new_name"))
+        deleted.unlink()
+        (mount / "/project/run").rename(mount / "/project/renamed")
+
+    cluster.recover_filesystem("--restart")
+
+    expected_paths = sorted(f"/project/renamed/lost/{name}" for name in (kept.name, "new_name"))
+    assert sorted(row[0] for row in read_report(cluster)["lost_attributes"]["rows"]) == expected_paths
+    for path in expected_paths:
+        assert "attributes-lost" in cluster.run_nsrebuild("explain", path).stdout
+
+
+@requires_fuse
+@pytest.mark.parametrize("is_published", [True, False], ids=["published", "superseded"])
+def test_move_is_reported_only_if_it_stays(cluster, is_published):
+    """Only a descendant's backtrace records the move, so --prefer-dentries rejects it."""
+    with cluster.mount_client() as client:
+        create_files(client, "/first/source/directory", 1)
+        create_files(client, "/first/target", 1)
+        create_files(client, "/second/lost", 1)
+        source, target, directory, lost = (
+            client.get_inode(path)
+            for path in ("/first/source", "/first/target", "/first/source/directory", "/second/lost")
+        )
+    cluster.flush_journals()
+    pool = cluster.open_pool(cluster.metadata_pool)
+    source_object, target_object, directory_object = map(
+        objects.format_object_name, (source, target, directory)
+    )
+    stale_dentry = objects.read_omap(pool, source_object)["directory_head"]
+    stale_backtrace = pool.get_xattr(directory_object, "parent")
+    with cluster.mount_client() as client:
+        client.rename("/first/source/directory", "/first/target/directory")
+        create_files(client, "/first/target/directory/child", 1)
+    cluster.fail_flushed_filesystem()
+    damage.set_omap_value(cluster, source_object, "directory_head", stale_dentry)
+    damage.set_omap_value(cluster, target_object, "directory_head", None)
+    pool.set_xattr(directory_object, "parent", stale_backtrace)
+    damage.delete_dirfrags(cluster, lost)
+    cluster.run_nsrebuild("plan")
+    expected_move = ["/first/source/directory", "/first/target/directory"]
+    assert [row[:2] for row in read_report(cluster)["moved"]["rows"]] == [expected_move]
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/second")
+    if is_published:
+        cluster.run_nsrebuild("publish", "--yes", "--subtree", "/first")
+    with Mount(cluster, "--read-write") as mount:
+        (mount / "/second/new_file").touch()
+
+    cluster.recover_filesystem("--restart", "--prefer-dentries")
+
+    assert expected_move[is_published] in cluster.snapshot_tree()
+    assert [row[:2] for row in read_report(cluster)["moved"]["rows"]] == [expected_move] * is_published
 
 
 @pytest.mark.parametrize("is_stale", [True, False], ids=["stale", "control"])

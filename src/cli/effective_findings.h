@@ -1,0 +1,16 @@
+// The published part of a replaced job stays in the tree, and only that job has its findings.
+#pragma once
+
+#include "cli/plan_access.h"
+#include "report/audit_log.h"
+
+namespace nsrebuild::cli {
+
+// Visits the replaced jobs' records that still apply, with their paths in the repaired tree of `plan`.
+void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFilter& filter,
+                               const report::RecordConsumer& consume);
+// Visits the records of `plan`, and then the inherited ones.
+void for_each_effective_record(const CommittedPlan& plan, const report::AuditFilter& filter,
+                               const report::RecordConsumer& consume);
+
+}  // namespace nsrebuild::cli
