@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "job/job_owner.h"
 #include "recovery/lost_job_objects.h"
 
 namespace nsrebuild::cli {
@@ -20,7 +21,7 @@ void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
   // A repeated command must not go on to the job before the partly deleted one.
   std::optional<uint64_t> number = job::RecoveryJob::finish_deletion(backend, selector);
   if (!number) {
-    const job::RecoveryJob job = job::RecoveryJob::open(backend, selector);
+    const job::RecoveryJob job = job::open_own_job(backend, selector);
     recovery::require_control_object(job);
     recovery::clean_up_job(job, discards_audit_log);
     number = job.get_number();

@@ -5,12 +5,13 @@
 #include <filesystem>
 
 #include "base/text.h"
+#include "job/job_owner.h"
 #include "report/audit_log.h"
 
 namespace nsrebuild::cli {
 
 CommittedPlan::CommittedPlan(const CommonOptions& options)
-    : connection(options), job(job::RecoveryJob::open(connection.get_backend(), options.selector)) {
+    : connection(options), job(job::open_own_job(connection.get_backend(), options.selector)) {
   if (!job.read_plan_summary()) {
     throw Error(
         fmt::format("job {} has no plan yet; `nsrebuild status` shows its progress", job.get_number()),

@@ -14,6 +14,7 @@
 #include "cli/progress.h"
 #include "cli/progress_text.h"
 #include "cli/request.h"
+#include "job/job_owner.h"
 #include "mount/renamed_paths.h"
 #include "publish/fenced_subtrees.h"
 #include "recovery/outside_writes.h"
@@ -133,7 +134,7 @@ void run_status(const CommonOptions& options, bool is_watching) {
   const Connection connection(options);
   if (is_watching && options.selector.job_number == 0)
     wait_for_first_job(connection.get_backend(), options.selector);
-  const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
+  const job::RecoveryJob job = job::open_own_job(connection.get_backend(), options.selector);
   MetricsFile metrics(options.metrics_path, job);
   if (is_watching) return watch_job(job, options, metrics);
   const auto [status, control] = read_job_state(job);

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/confirmation.h"
 #include "cli/request.h"
+#include "job/job_owner.h"
 #include "recovery/lost_job_objects.h"
 
 namespace nsrebuild::cli {
@@ -19,7 +20,7 @@ void register_undo_command(CLI::App& app, CommonOptions& options) {
   add_metrics_option(command, options);
   command.callback([&options, is_confirmed] {
     const Connection connection(options);
-    const job::RecoveryJob job = job::RecoveryJob::open(connection.get_backend(), options.selector);
+    const job::RecoveryJob job = job::open_own_job(connection.get_backend(), options.selector);
     recovery::require_control_object(job);
     if (!*is_confirmed && isatty(STDIN_FILENO) == 1) {
       confirm_action(fmt::format("Return the filesystem to its state before job {}?", job.get_number()));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
+#include "job/job_owner.h"
 #include "mount/renamed_paths.h"
 #include "recovery/job_preconditions.h"
 #include "report/path_lookup.h"
@@ -26,7 +27,7 @@ void require_repaired_path(const job::RecoveryJob& job, const std::string& path)
 
 job::RecoveryJob open_job_for_publication(const job::Backend& backend, const job::JobSelector& selector,
                                           const Request& request) {
-  job::RecoveryJob job = job::RecoveryJob::open(backend, selector);
+  job::RecoveryJob job = job::open_own_job(backend, selector);
   const job::Phase phase = job.get_control_object().read_control().phase;
   if (!job.read_plan_summary() || phase >= job::Phase::kFinished) {
     throw Error(fmt::format("job {} is in phase '{}' and has no plan to publish; run `nsrebuild plan` first",

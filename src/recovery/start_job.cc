@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "engine/job_salvage.h"
+#include "job/job_owner.h"
 #include "recovery/abandon.h"
 #include "recovery/inherited_evidence.h"
 #include "recovery/job_preconditions.h"
@@ -34,21 +35,6 @@ struct PreviousJob {
   Phase phase = Phase::kPlanning;
   std::optional<std::string> stale_reason;
 };
-
-// A rebuilt monitor store gives out the filesystem ids anew, so the jobs in a shared state pool change
-// owners.
-void require_own_job(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
-  const store::PoolId metadata_pool = job.get_parameters().settings.metadata_pool;
-  if (metadata_pool == filesystem.metadata_pool) return;
-  for (const store::FilesystemInfo& other : job.get_backend().cluster.list_filesystems()) {
-    if (other.metadata_pool != metadata_pool) continue;
-    throw Error(
-        fmt::format(
-            "job {} in the state pool is that of filesystem '{}'; name another pool with --state-pool",
-            job.get_number(), other.name),
-        ExitCode::kRefused);
-  }
-}
 
 // A job with corrupt keys can run no request, not even its retirement. The log of an ended job is not needed.
 void salvage_damaged_jobs(const job::Backend& backend, const job::JobCounter& counter,
@@ -84,7 +70,7 @@ std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const 
   const std::vector<job::RecoveryJob> jobs = job::RecoveryJob::list_jobs(backend, counter);
   if (jobs.empty()) return std::nullopt;
   const job::RecoveryJob& job = jobs.front();
-  require_own_job(job, filesystem);
+  job::require_own_job(job, filesystem);
   PreviousJob previous{job, job.get_control_object().read_control().phase};
   if (previous.phase == Phase::kActivating && has_outlived_activation(job, filesystem))
     previous.phase = job.get_control_object().advance_phase(Phase::kActivating, Phase::kFinished).phase;

@@ -24,3 +24,9 @@ def test_cleanup_refuses_the_job_of_another_filesystem(cluster, filesystem_id):
     cluster.run_nsrebuild(
         "cleanup", "--discard-audit-log", *STATE_POOL_OPTION, expected_code=faults.EXIT_REFUSED
     )
+    for command in ("status", "audit"):
+        result = cluster.run_nsrebuild(command, *STATE_POOL_OPTION, expected_code=faults.EXIT_REFUSED)
+        assert ("is that of filesystem 'cephfs'" if filesystem_id == 1 else "has no job") in result.stderr
+
+    cluster.filesystem_name = "cephfs"
+    cluster.run_nsrebuild("audit", "--job", "1", *STATE_POOL_OPTION)
