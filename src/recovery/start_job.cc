@@ -202,7 +202,7 @@ void abandon_job(const PreviousJob& previous, const store::FilesystemInfo& files
 }
 
 // No StatePointer names a job that has not written, so commands without --state-pool would still find it. The
-// default pool may be full, down or forbidden, which must not keep a job in another pool from starting.
+// default pool may be full, down, forbidden or corrupt, which must not block a job in another pool.
 void retire_job_in_default_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                                 store::PoolId state_pool) {
   const std::optional<store::PoolInfo> pool =
@@ -217,7 +217,7 @@ void retire_job_in_default_pool(const job::Backend& backend, const store::Filesy
       if (control.phase == Phase::kPlanning && !control.has_writes())
         control.interrupt_repair(Phase::kRetired);
     });
-  } catch (const store::StoreError& error) {
+  } catch (const Error& error) {
     spdlog::warn("a job in pool '{}' is not replaced, so give --state-pool to every command: {}", pool->name,
                  error.what());
   }
