@@ -4,11 +4,12 @@ import pytest
 
 from harness.process import wait_until
 from harness.tree import assert_trees_equal
-from test_clean_stop import take_filesystem_down
+from test_clean_stop import CLEAN_STOP_CONF, take_filesystem_down
 
 
 @pytest.mark.parametrize("journal_state", ["unflushed", "flushed"])
-def test_rank_that_a_recovery_has_resumed_survives_a_failover(cluster, journal_state):
+def test_rank_that_a_recovery_has_resumed_survives_a_failover(start_cluster, journal_state):
+    cluster = start_cluster(conf=CLEAN_STOP_CONF)
     with cluster.mount_client() as client:
         for name in ("north", "south"):
             client.make_directories(f"/staging/queue/{name}")

@@ -13,6 +13,7 @@ from harness.mds_map import recreate_mds_map
 from harness.objects import read_namespace_versions
 from harness.process import wait_until
 from harness.tree import assert_trees_equal
+from test_clean_stop import CLEAN_STOP_CONF
 
 
 def set_filesystem_variable(cluster, name, value):
@@ -33,24 +34,23 @@ def test_recover_finds_the_job_that_holds_half_done_moves(cluster, change):
     assert_usable(cluster)
 
 
-def test_publish_refuses_after_a_clean_stop(cluster):
-    def create_journaled_files(cluster):
-        with cluster.mount_client() as client:
-            client.write_file("/urgent/file", b"data")
-            client.write_file("/other/removed", b"data")
-        cluster.fail_filesystem()
-
+def test_publish_refuses_after_a_clean_stop(start_cluster):
+    cluster = start_cluster(conf=CLEAN_STOP_CONF)
     with cluster.mount_client() as client:
         client.make_directories("/urgent")
         client.make_directories("/other")
-    expected = create_lost_renames(cluster, create_journaled_files)
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.write_file("/urgent/file", b"data")
+        client.write_file("/other/removed", b"data")
+    cluster.fail_filesystem()
     cluster.run_nsrebuild("plan")
     cluster.run_nsrebuild("publish", "--yes", "--subtree", "/urgent")
     remove_interlock(cluster)
     cluster.replay_journals()
     with cluster.mount_client() as client:
         client.unlink("/other/removed")
-        expected.update(client.snapshot_tree())
+        expected = client.snapshot_tree()
     cluster.wait_until_purged()
     set_filesystem_variable(cluster, "down", "true")
     wait_until(lambda: not cluster.get_mds_map()["in"], "rank 0 has stopped")
