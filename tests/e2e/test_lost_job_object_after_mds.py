@@ -1,0 +1,33 @@
+"""The loss of the latest job's job object must not hide that an MDS has served clients since that job."""
+
+import stat
+
+import pytest
+
+from harness import damage
+from harness.cluster import Cluster
+from harness.golden import STATE_POOL
+from harness.interrupted_jobs import create_lost_renames
+from test_outdated_move_log import SECRET, list_findings, publish_and_start_mds
+
+
+@pytest.mark.parametrize("is_job_object_lost", [True, False], ids=["job-object", "control"])
+def test_earlier_owner_and_mode_do_not_return(cluster, is_job_object_lost):
+    tree = create_lost_renames(cluster, Cluster.fail_filesystem)
+    publish_and_start_mds(cluster)
+    with cluster.mount_client() as client:
+        client.chown("/target/file", 3003, 3003)
+        client.chmod("/target/file", 0o600)
+        client.write_file("/target/file", SECRET)
+        client.sync_fs()
+    cluster.fail_flushed_filesystem()
+    damage.delete_dentry(cluster, tree["/target"].inode, "file")
+    if is_job_object_lost:
+        cluster.open_pool(STATE_POOL, "fs1.job1").remove_object("job")
+
+    cluster.recover_filesystem("--restart", "--ambiguous-clients=ignore")
+
+    entry = cluster.snapshot_tree()["/target/file"]
+    findings = list_findings(cluster, entry.inode)
+    assert entry.content == SECRET
+    assert (entry.uid, stat.S_IMODE(entry.mode)) in ((0, 0o600), (3003, 0o600)), findings
