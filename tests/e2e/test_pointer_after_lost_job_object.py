@@ -12,7 +12,9 @@ STATE_POOL = "spare"
 
 @pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
 @pytest.mark.parametrize(
-    "command", [("undo",), ("cleanup", "--discard-audit-log"), ("status",)], ids=["undo", "cleanup", "control"]
+    "command",
+    [("undo",), ("cleanup", "--discard-audit-log"), ("status",)],
+    ids=["undo", "cleanup", "control"],
 )
 def test_evidence_is_read_after_the_successor_has_ended(cluster, command):
     expected = create_lost_renames(cluster, Cluster.fail_filesystem)
