@@ -22,7 +22,7 @@ class Filesystem:
 
     def __init__(self, conf_path, filesystem_name, conf):
         self._mount = cephfs.LibCephFS(conffile=conf_path, auth_id=conf.pop("id", None), conf=conf)
-        self._mount.mount(filesystem_name=filesystem_name.encode())
+        self._mount.mount(conf.get("client_mountpoint", "/").encode(), filesystem_name.encode())
 
     def __getattr__(self, name):
         method = getattr(self._mount, name)
