@@ -15,9 +15,11 @@ from harness.process import NSREBUILD, get_ceph_major_version, wait_until
 
 # The client keeps written data in its cache until it is told to flush.
 WRITE_BACK_CONF = {"client_oc_max_dirty_age": "3600"}
+# The first keepalive check of librados can reopen its monitor session, whose age is then unknown to a job.
 IDLE_CLIENT_SCRIPT = """
 import sys, rados
-with rados.Rados(conffile="", rados_id=sys.argv[1], conf={"keyring": sys.argv[2]}) as connection:
+conf = {"keyring": sys.argv[2], "mon_client_ping_timeout": "0"}
+with rados.Rados(conffile="", rados_id=sys.argv[1], conf=conf) as connection:
     print(connection.get_addrs(), flush=True)
     sys.stdin.read()
 """
