@@ -1,4 +1,4 @@
-# A timeout of ceph-mgr fails the job with a JSON parse error (open)
+# A timeout of ceph-mgr fails the job with a JSON parse error
 
 **Found by** a tester, a model, who ran the fix of `bug-unfound-beyond-health-detail.md` just after killing ceph-mgr.
 
@@ -9,6 +9,6 @@ value is not negative; it is probably a positive ETIMEDOUT.
 
 Wrong guess: a key without a manager capability fails in the same way. It waits.
 
-**Fix.** None yet.
+**Fix.** Any result but 0 counts as no answer. The only other call of `mgr_command` does not read its output.
 
-**Test.** `test_unfound_with_manager_timeout.py`. Its `killed` case is expected to fail.
+**Test.** `test_unfound_with_manager_timeout.py`. Its `killed` case fails without the fix.

@@ -33,7 +33,8 @@ MissingObjects query_manager(RadosClient& client, PoolId pool) {
   std::string status;
   const nlohmann::json command{{"prefix", "pg ls"}, {"pool", pool}, {"format", "json"}};
   const int result = client.get_rados().mgr_command(command.dump(), {}, &output, &status);
-  const nlohmann::json reply = result < 0 ? nlohmann::json::object() : parse_ceph_json(output.to_str());
+  // The result of a timeout can be positive.
+  const nlohmann::json reply = result != 0 ? nlohmann::json::object() : parse_ceph_json(output.to_str());
   if (!reply.value("pg_ready", false)) {
     throw StoreError(
         fmt::format("`ceph health detail` omits PGs with unfound objects, and ceph-mgr has not listed the "
