@@ -1,4 +1,4 @@
-# A damaged orphan reaches a stray directory, and the MDS purges a live file (open)
+# A damaged orphan reaches a stray directory, and the MDS purges a live file
 
 **Found by** a tester, a model, who ran variations of the fix that restores a corrupt orphan from its copy.
 
@@ -15,6 +15,9 @@
 exists, and `Settlement::move_orphans` moves each value without comparing it with its key or its copy. `restore_orphan_directory` accepts any
 plausible value, even if the copy has the same inode version and other bytes.
 
-**Fix.** None yet.
+**Fix.** `settle_mount_writes` calls `restore_orphans` before it moves an orphan, so a damaged one makes the job stale. An orphan also
+counts as corrupt if its copy has the same version and more links. The cost is one more read of the orphans and their copies.
 
-**Test.** `test_publish_with_damaged_orphan.py`. All cases but the control are expected to fail.
+**Still open.** The values have no checksum. If another field changes to a plausible value, the orphan is used as it is.
+
+**Test.** `test_publish_with_damaged_orphan.py`. All cases but the control fail without the fix.

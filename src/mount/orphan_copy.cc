@@ -21,6 +21,14 @@ bool is_valid_orphan(const std::string& key, const std::string& value) {
                                           cephfs::kHeadSnapId);
 }
 
+// Both values are valid orphans. Each change raises the version, so values with equal versions differ only by
+// corruption. The higher link count is the safe one, because an MDS purges an inode without links.
+bool has_lost_links(const std::string& value, const std::string& copy) {
+  const cephfs::Inode inode = cephfs::decode_dentry(value).store.inode;
+  const cephfs::Inode copied_inode = cephfs::decode_dentry(copy).store.inode;
+  return inode.version == copied_inode.version && inode.nlink < copied_inode.nlink;
+}
+
 void restore_orphan_directory(store::ObjectStore& store, const job::ControlObject& control_object,
                               const store::ObjectId& orphan_directory) {
   std::map<std::string, std::string> copies;
@@ -28,7 +36,7 @@ void restore_orphan_directory(store::ObjectStore& store, const job::ControlObjec
     store::ReadRequest request{.object = orphan_directory};
     for (const auto& [key, value] : copies) request.omap_keys.push_back(key);
     for (const auto& [key, value] : store.read_object(request).omap) {
-      if (is_valid_orphan(key, value)) copies.erase(key);
+      if (is_valid_orphan(key, value) && !has_lost_links(value, copies.at(key))) copies.erase(key);
     }
     if (copies.empty()) return;
     record_lost_object(control_object, orphan_directory);

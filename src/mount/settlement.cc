@@ -5,6 +5,7 @@
 #include "job/control.h"
 #include "job/fence_check.h"
 #include "mount/fragment_split.h"
+#include "mount/orphan_copy.h"
 #include "mount/tree.h"
 #include "mount/write_log.h"
 #include "store/omap_paging.h"
@@ -184,6 +185,7 @@ void settle_mount_writes(const job::FilesystemWriter& writer, const store::Files
   std::vector<std::string> slot_keys = replay_write_log(writer);
   for (uint32_t index = 0; has_orphans && index < kOrphanDirectoryCount; ++index)
     detect_lost_orphans(writer.get_job(), kFirstOrphanDirectory + index);
+  if (has_orphans) restore_orphans(store, location);
   // A transaction that has stopped halfway may have left an inode both linked and orphaned.
   const std::string outside_write = writer.get_job().get_control_object().read_control().outside_write;
   if (!outside_write.empty()) job::throw_stale_job(writer.get_job(), outside_write);
