@@ -1,4 +1,4 @@
-# `undo` and `cleanup` remove the state pointer that a replaced job needs (open)
+# `undo` and `cleanup` remove the state pointer that a replaced job needs
 
 **Found by** a tester, a model. Job 1, in the pool `spare`, published the source of three moves, and its mount wrote. `plan
 --restart` replaced it, and its job object was then removed. After `undo` or `cleanup` of job 2, the `recover` that `undo` advises
@@ -10,6 +10,7 @@ attributes too if the interlock was removed.
 object. Only `plan` and `recover` restore that object. They need the pointer to find the pool, and the pointer or the interlock to
 take the repair for unfinished.
 
-**Not fixed, and not yet tried.**
+**Fix.** An unfinished pointer stays while a control object of the incident shows writes or evidence. The cost is one read for each
+job number.
 
-**Test.** `test_pointer_after_lost_job_object.py`, which is expected to fail except for its control.
+**Test.** `test_pointer_after_lost_job_object.py` fails without the fix, except for its control.

@@ -66,6 +66,17 @@ bool is_failure_only_trimmed(const JobParameters& parameters, const store::Files
          filesystem.last_failure_id <= store::kMdsEpochFailureIdBase + parameters.mds_map_epoch + 1;
 }
 
+// Reads only control objects, so it includes a job that has lost its job object.
+bool has_unfinished_writes(const JobCounter& counter) {
+  for (uint64_t number = counter.read_number(); number > 0; --number) {
+    const Control control =
+        ControlObject(counter.get_store(), counter.get_job_location(number)).read_control();
+    if (control.has_ended_incident()) break;
+    if (control.may_hold_evidence() || (!is_final_phase(control.phase) && control.has_writes())) return true;
+  }
+  return false;
+}
+
 // A job that has not written leaves the StatePointer at the series of an earlier incident.
 bool has_later_job(const Backend& backend, const JobCounter& counter, const JobCounter& other_counter) {
   if (counter.get_series().filesystem_id != other_counter.get_series().filesystem_id) return false;
@@ -347,7 +358,8 @@ void RecoveryJob::remove_state_pointer_unless(
   try {
     const StatePointer pointer(backend_, parameters_.settings.metadata_pool);
     if (pointer.get_series() != counter_.get_series()) return;
-    if (std::ranges::none_of(list_jobs(backend_, counter_), needs_pointer)) pointer.remove_object();
+    if (std::ranges::any_of(list_jobs(backend_, counter_), needs_pointer)) return;
+    if (pointer.is_finished() || !has_unfinished_writes(counter_)) pointer.remove_object();
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != ENOENT) throw;  // The metadata pool has been deleted.
   }
