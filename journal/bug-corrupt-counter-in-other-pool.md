@@ -1,4 +1,4 @@
-# A corrupt job counter hides an unfinished job from another state pool (open)
+# A corrupt job counter hides an unfinished job from another state pool
 
 **Found by** a tester, a model. A job published the source of three moves, and the job counter was overwritten. `recover --restart
 --state-pool spare` was not refused, and reopened a tree with lost owners and xattrs, and a symlink that became an empty file.
@@ -7,6 +7,6 @@
 `require_no_unfinished_job_elsewhere` (`src/recovery/job_preconditions.cc`) finds no job in the pool that the unfinished state
 pointer names.
 
-**Not fixed, and not yet tried.**
+**Fix.** The check restores the counter of the pool that the pointer names, before it lists the jobs.
 
-**Test.** `test_corrupt_counter_in_other_pool.py`, which is expected to fail except for its control.
+**Test.** `test_corrupt_counter_in_other_pool.py` fails without the fix, except for its control.

@@ -1,4 +1,4 @@
-# A lost job object hides that an MDS has run (open)
+# A lost job object hides that an MDS has run
 
 **Found by** a tester, a model. A move was published, the interlock removed, and a client gave the file to another user with mode
 0600 and wrote to it. After the loss of that dentry and of the job object, `recover --restart` gave the new content to the earlier
@@ -8,6 +8,7 @@ control object is lost too.
 **Cause.** For the latest job, `restore_job` (`src/recovery/lost_job_objects.cc`) stores the current `last_failure_id`, even if
 the interlock is absent. `has_mds_run` is then false, so `scan_unfinished_moves` trusts the whole move log.
 
-**Not fixed, and not yet tried.**
+**Fix.** The restored job gets the current failure id only if every rank still has the interlock. The cost: if the interlock is gone
+too, the move log is treated as after an MDS, even if none has run.
 
-**Test.** `test_lost_job_object_after_mds.py`, which is expected to fail except for its control.
+**Test.** `test_lost_job_object_after_mds.py` fails without the fix, except for its control.

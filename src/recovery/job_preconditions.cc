@@ -7,6 +7,7 @@
 #include "recovery/ambiguous_clients.h"
 #include "recovery/blocklist_check.h"
 #include "recovery/inherited_evidence.h"
+#include "recovery/lost_job_objects.h"
 #include "recovery/outside_writes.h"
 #include "recovery/pool_conditions.h"
 #include "recovery/preconditions.h"
@@ -136,7 +137,9 @@ void require_no_unfinished_job_elsewhere(const job::Backend& backend, const stor
   if (!pool) return;
   const std::optional<job::RecoveryJob> unfinished =
       require_capability(format_pool_capability(pool->name), [&] {
-        return find_unfinished_job(backend, {backend, *pointer.get_series(), filesystem.name});
+        const job::JobCounter counter(backend, *pointer.get_series(), filesystem.name);
+        restore_counter(counter);
+        return find_unfinished_job(backend, counter);
       });
   if (!unfinished) return;
   const bool is_partly_undone = unfinished->get_control_object().read_control().phase == Phase::kUndoing;
