@@ -62,14 +62,28 @@ std::optional<std::string> find_effective_path(const AuditRecord& record, const 
   return location->path;
 }
 
+// Calls `read`. Damage to its state is a reason for replacing a job, so it causes only a warning.
+void read_replaced_state(std::string_view subject, const std::function<void()>& read) {
+  try {
+    read();
+  } catch (const store::StoreError&) {
+    throw;
+  } catch (const Error& error) {
+    spdlog::warn("the report may lack findings of {}: {}", subject, error.what());
+  }
+}
+
 }  // namespace
 
 void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFilter& filter,
                                const report::RecordConsumer& consume) {
   PlanReaders later_plans;
   later_plans.push_back(plan.job.get_engine_job().open_datasets());
-  for (const job::RecoveryJob& predecessor : recovery::list_required_predecessors(plan.job)) {
-    try {
+  std::vector<job::RecoveryJob> predecessors;
+  read_replaced_state("replaced jobs",
+                      [&] { predecessors = recovery::list_required_predecessors(plan.job); });
+  for (const job::RecoveryJob& predecessor : predecessors) {
+    read_replaced_state(fmt::format("the replaced job {}", predecessor.get_number()), [&] {
       std::unique_ptr<engine::DatasetReader> earlier_plan = predecessor.get_engine_job().open_datasets();
       report::for_each_audit_record(*earlier_plan, filter, [&](AuditRecord record) {
         if (is_repeated(record, later_plans)) return;
@@ -79,13 +93,7 @@ void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFil
         consume(record);
       });
       later_plans.push_back(std::move(earlier_plan));
-    } catch (const store::StoreError&) {
-      throw;
-    } catch (const Error& error) {
-      // Damage to its plan is a reason for replacing a job.
-      spdlog::warn("the report may lack findings of the replaced job {}: {}", predecessor.get_number(),
-                   error.what());
-    }
+    });
   }
 }
 
