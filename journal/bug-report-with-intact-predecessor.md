@@ -1,0 +1,11 @@
+# One corrupt replaced job hides the findings of the others (open)
+
+**Found by** a tester, a model. Job 2 published a file with lost attributes, job 3 finished the repair, and the control record or
+the parameters of job 1 were overwritten. After a warning, `explain` said that the file has no finding, and `report` omitted it.
+
+**Cause.** `for_each_inherited_record` (`src/cli/effective_findings.cc`) discards the whole list if `list_required_predecessors`
+throws for one job.
+
+**Not fixed, and not yet tried.**
+
+**Test.** `test_report_with_intact_predecessor.py`, which is expected to fail except for its control.
