@@ -9,6 +9,7 @@ control object is lost too.
 the interlock is absent. `has_mds_run` is then false, so `scan_unfinished_moves` trusts the whole move log.
 
 **Fix.** The restored job gets the current failure id only if every rank still has the interlock. The cost: if the interlock is gone
-too, the move log is treated as after an MDS, even if none has run.
+too, the move log is treated as after an MDS, even if none has run. A tester showed that once: after an interrupted publication,
+the loss of the job object and of `mds0_sessionmap` gave moved files to root, where they had kept their owners.
 
 **Test.** `test_lost_job_object_after_mds.py` fails without the fix, except for its control.

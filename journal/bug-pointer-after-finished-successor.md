@@ -1,4 +1,4 @@
-# A state pointer that outlives its incident restores an obsolete job (open)
+# A state pointer that outlives its incident restores an obsolete job
 
 **Found by** a tester, a model, as a regression of [the pointer's fix](bug-pointer-after-lost-job-object.md). Job 2 replaced a
 half-published job 1, and was interrupted while it waited for an MDS. The ranks became active, job 1 lost its job object, and
@@ -10,6 +10,6 @@ returned in lost+found.
 the pointer. Once job 2 is deleted, `has_unfinished_writes` (`src/job/recovery_job.cc`) finds no end of the incident, so the
 unfinished pointer stays, and `restore_job` restores job 1 in the next incident.
 
-**Not fixed, and not yet tried.**
+**Fix.** `cleanup` releases the predecessors through their control objects, so the pointer is removed as before.
 
-**Test.** `test_pointer_after_finished_successor.py`, which is expected to fail except for its control.
+**Test.** `test_pointer_after_finished_successor.py` fails without the fix, except for its control.

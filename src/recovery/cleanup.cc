@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "publish/mount_lease.h"
-#include "recovery/inherited_evidence.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
 
@@ -52,6 +51,16 @@ void release_job(job::Control& control) {
   control.holds_evidence = false;
 }
 
+// Reads only control objects, so it includes a job that has lost its job object.
+void release_predecessors(const job::RecoveryJob& job) {
+  for (uint64_t number = job.get_number() - 1; number > 0; --number) {
+    const job::ControlObject control_object(job.get_store(), job.get_counter().get_job_location(number));
+    const job::Control control = control_object.read_control();
+    if (control.has_ended_incident()) break;
+    if (control.may_hold_evidence()) control_object.update_control(release_job);
+  }
+}
+
 // Afterwards the job writes nothing, and no other job reads it.
 void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
   const job::ControlObject control_object = job.get_control_object();
@@ -78,8 +87,7 @@ void prepare_deletion(const job::RecoveryJob& job, bool discards_audit_log) {
   });
   if (checked.phase == Phase::kFinished) {
     // Only this job shows that they are no longer required.
-    for (const job::RecoveryJob& predecessor : list_required_predecessors(job))
-      predecessor.get_control_object().update_control(release_job);
+    release_predecessors(job);
     control_object.update_control(release_job);
   }
 }
