@@ -1,0 +1,35 @@
+"""Where `verify` stores its state, and that `cleanup` deletes what remains of it."""
+
+import pytest
+
+from harness import faults
+from harness.golden import STATE_POOL
+
+
+def repair_filesystem(cluster, *options):
+    with cluster.mount_client() as client:
+        client.write_file("/file", b"data")
+    cluster.fail_filesystem()
+    cluster.recover_filesystem("--keep-offline", *options)
+
+
+@pytest.mark.parametrize("options", [(), ("--state-pool", "spare")], ids=["recorded-pool", "control"])
+def test_verify_uses_the_pool_of_the_last_job_that_wrote(cluster, options):
+    repair_filesystem(cluster, "--state-pool", "spare")
+    assert cluster.query_nsrebuild("status", *options)["phase"] == "repaired"
+    cluster.run_nsrebuild("verify", *options)
+    assert STATE_POOL not in cluster.run_monitor_command("osd pool ls")
+
+
+@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "control"])
+def test_cleanup_leaves_no_state_of_a_verification(cluster, is_killed):
+    repair_filesystem(cluster)
+    command = faults.start_until_logged(cluster, "accepts a commit", "verify")
+    if is_killed:
+        command.kill()
+        command.wait()
+    else:
+        faults.resume_until_exit(command)
+    cluster.run_nsrebuild("publish", "--yes")
+    assert cluster.query_nsrebuild("cleanup", "--discard-audit-log")["remaining_jobs"] == []
+    assert cluster.list_objects(STATE_POOL, "fs1.verify") == []
