@@ -1,4 +1,4 @@
-# A damaged ancestor entry moves an intact inode (open for directories)
+# A damaged ancestor entry moves an intact inode
 
 **Found by** a tester, a model, with one random bit flip in each of 480 backtraces, on two ranks and an erasure-coded pool.
 Inodes whose dentry and own backtrace were intact went to `lost+found/name-collision`, once a top-level directory, or lost the
@@ -14,7 +14,10 @@ the backtrace corrupt.
 
 **Cost.** Such a backtrace no longer names its own inode either.
 
-**Still open,** and not tried: a flipped number that is another directory's. The claim looks like that of a rename which a rollback of the metadata
-pool has undone. Only the descendant's own dentry contradicts it, and the planner does not join the two.
+**A flipped number that is another directory's.** The claim looks like that of a rename which a rollback of the metadata pool has undone.
+Before a descendant overrules the MDS's records, the planner now reads the holder of the claimed name, and its dentry for the backtrace's
+next lower inode. If that entry's version lies between the dentry's `backtrace_version` and `version`, the inode was in that directory when
+the backtrace was written, so the claim is ignored. This costs up to 50 reads for each such claim. A dentry that is lost or older than the
+backtrace proves nothing, and the newest version wins with `descendant-override`.
 
-**Tests.** `test_damaged_ancestor_entry.py`. Its `directory_number` case is expected to fail.
+**Tests.** `test_damaged_ancestor_entry.py`, and `AncestorNumberTest`.

@@ -10,7 +10,7 @@ there is only one rank, and although the fnode's mtime is older than the journal
 **Fix.** A stored fnode whose rctime is older than the journal's, and whose mtime is no newer, is the earlier one, whatever its version.
 
 **Limits.** A split or merge on another rank restarts both times, so an fnode without an mtime is believed. So is one whose rctime
-the journaled changes did not raise.
+the journaled changes did not raise. `bug-undated-fnode-version.md` narrows both.
 
 **Cost.** None.
 

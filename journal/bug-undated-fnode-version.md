@@ -1,13 +1,20 @@
-# A damaged fnode version that no time contradicts cancels an intact journal's entries (open)
+# A damaged fnode version that no time contradicts cancelled an intact journal's entries
 
 **Found by** a model, as a limit of the fix in `bug-damaged-fnode-version.md`.
 
-**How it shows.** One bit of the version is flipped in an fnode that has no mtime, or whose rctime is in the future. A journaled file goes to
-`lost+found/leaked`, and a journaled symlink vanishes.
+**How it showed.** One bit of the version was flipped in an fnode that had no mtime, or whose rctime was in the future. A journaled file went to
+`lost+found/leaked`, and a journaled symlink vanished.
 
-**Cause.** `has_damaged_version` needs an mtime, and an rctime that the journal has raised.
+**Cause.** `has_damaged_version` needed an mtime, and an rctime that the journal had raised.
 
-**Not fixed; no code was tried.** A dirfrag that was exported, emptied, split and merged on a rank that has trimmed its journal also has a higher
-version and no mtime, and there the entries are deleted. A fix needs evidence that the journal's rank has kept the dirfrag to its end.
+**Fix.** Each new or removed entry raises `fragstat.change_attr`, so a lower one also shows the earlier fnode. A dirfrag that another rank has
+emptied, split and merged has a lower one too, and no mtime. An fnode without an mtime is therefore damaged only if a journal without loss
+has changed the dirfrag, and has not exported it or an ancestor since.
 
-**Test.** `test_damaged_version_that_no_time_contradicts`, expected to fail.
+**Rejected.** The object's mtime: a tool or a copy that damages the header also sets it.
+
+**Limit.** After an export or lost entries, both histories leave the same fnode and journal, and the fnode is believed.
+
+**Cost.** One evidence record and about 20 bytes of memory for each dirfrag that a journal changes.
+
+**Tests.** `test_damaged_version_that_no_time_contradicts`, and `CommittedVersionTest.FnodeWithoutAnMtime*`.

@@ -15,28 +15,36 @@ bool is_continuation(const JournalVersions& earlier, const JournalVersions& late
          (earlier.epoch == later.epoch || later.first <= earlier.last + 1);
 }
 
-// Whether `stored` has the higher version, but is the earlier fnode. An rctime never decreases, except that a
-// split or merge restarts both times.
-bool has_damaged_version(const FragmentSummary::Fnode& stored, const FragmentSummary::Fnode& journaled) {
-  return stored.version > journaled.version && stored.rstat.ctime < journaled.rstat.ctime &&
-         stored.fragstat.mtime != cephfs::Time{} && stored.fragstat.mtime <= journaled.fragstat.mtime;
+// Whether `stored` has the higher version, but is the earlier fnode. rctime and change_attr never decrease,
+// except that a split or merge restarts them and the mtime. Another rank can do that only after an export.
+bool has_damaged_version(const FragmentSummary::Fnode& stored, const FragmentSummary::Fnode& journaled,
+                         bool is_authority_retained) {
+  if (stored.version <= journaled.version || stored.rstat.ctime > journaled.rstat.ctime ||
+      stored.fragstat.mtime > journaled.fragstat.mtime) {
+    return false;
+  }
+  const bool has_fewer_changes = stored.fragstat.change_attr < journaled.fragstat.change_attr;
+  if (stored.fragstat.mtime == cephfs::Time{}) return has_fewer_changes && is_authority_retained;
+  return has_fewer_changes || stored.rstat.ctime < journaled.rstat.ctime;
 }
 
 // Whether the rank of `range` has written the fnode of `stored` before the end of that range. Before a split
 // it raises the version by one, with no event and no other change. Another rank's change takes two versions.
 bool is_from_range(const FragmentSummary& stored, const JournalVersions& range,
-                   const DirectoryState& directory) {
+                   const InodeEvidence& evidence) {
   if (stored.fnode->version <= range.last) return true;
-  const auto journaled = directory.journal_fnodes.find(stored.frag);
-  if (journaled == directory.journal_fnodes.end()) return false;
-  return has_damaged_version(*stored.fnode, journaled->second) ||
+  const auto journaled = evidence.journal_fnodes.find(stored.frag);
+  if (journaled == evidence.journal_fnodes.end()) return false;
+  return has_damaged_version(*stored.fnode, journaled->second,
+                             absl::c_linear_search(evidence.retained_frags, stored.frag)) ||
          (stored.fnode->version == range.last + 1 &&
           journaled->second.fragstat.mtime == stored.fnode->fragstat.mtime);
 }
 
 }  // namespace
 
-void find_committed_versions(std::vector<JournalVersions> ranges, DirectoryState& directory) {
+void find_committed_versions(const InodeEvidence& evidence, DirectoryState& directory) {
+  std::vector<JournalVersions> ranges = evidence.journal_versions;
   absl::c_sort(ranges, [](const JournalVersions& left, const JournalVersions& right) {
     return std::tie(left.frag, left.rank, left.epoch, left.first) <
            std::tie(right.frag, right.rank, right.epoch, right.first);
@@ -48,7 +56,7 @@ void find_committed_versions(std::vector<JournalVersions> ranges, DirectoryState
       range.last = std::max(range.last, ranges[index - 1].last);
     }
     const FragmentSummary* stored = find_fragment(directory, range.frag);
-    if (stored == nullptr || !stored->fnode || !is_from_range(*stored, range, directory)) continue;
+    if (stored == nullptr || !stored->fnode || !is_from_range(*stored, range, evidence)) continue;
     if (range.first <= get_committed_version(directory, *stored))
       directory.committed_versions[range.frag] = range.first - 1;
   }

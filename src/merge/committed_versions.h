@@ -5,12 +5,13 @@
 // proves nothing about the changes of the rank that wrote it: replay applies all of those.
 #pragma once
 
+#include "merge/inode_evidence.h"
 #include "merge/resolution.h"
 
 namespace nsrebuild::merge {
 
 // Sets directory.committed_versions. directory.fragments must be set.
-void find_committed_versions(std::vector<JournalVersions> ranges, DirectoryState& directory);
+void find_committed_versions(const InodeEvidence& evidence, DirectoryState& directory);
 
 // Returns 0 if the fnode of `fragment` is unreadable.
 uint64_t get_committed_version(const DirectoryState& directory, const FragmentSummary& fragment);

@@ -136,9 +136,8 @@ void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& setti
   limit_versions(evidence, settings);
 }
 
-bool overrules_complete_records(const InodeEvidence& evidence, const Claim& claim, const Settings& settings) {
-  if (claim.source != Source::kDescendantBacktrace || !settings.incomplete_journal_ranks.empty())
-    return false;
+bool overrules_mds_records(const InodeEvidence& evidence, const Claim& claim, const Settings& settings) {
+  if (claim.source != Source::kDescendantBacktrace) return false;
   const Claim* recorded = nullptr;
   for (const Claim& other : evidence.claims) {
     if (is_from_metadata_pool(other, settings) &&

@@ -26,9 +26,8 @@ bool is_from_metadata_pool(const Claim& claim, const Settings& settings);
 // Removes from `evidence` the backtraces and claims that its other records disprove.
 void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings);
 
-// Whether `claim` is that of a descendant, and would overrule the MDS's own records although no journal is
-// lost.
-bool overrules_complete_records(const InodeEvidence& evidence, const Claim& claim, const Settings& settings);
+// Whether `claim` is that of a descendant, and would overrule the MDS's own records.
+bool overrules_mds_records(const InodeEvidence& evidence, const Claim& claim, const Settings& settings);
 
 // Whether a link with these `origins` may be about `directory`, whose attributes are null if they are lost.
 // Whoever can write to `directory_pool`, which is -1 if no pool is trusted, has access to the directory's

@@ -32,6 +32,29 @@ std::vector<cephfs::BackpointerView> decode_links(const store::ReadResult& objec
   return std::move(backtrace.ancestors);
 }
 
+// Returns the inode of each stored primary dentry of `name` that ends at `last`. The fragtree of `parent` is
+// not known yet, so each frag that can hold the name is read.
+std::vector<cephfs::Inode> read_stored_inodes(InodeNumber parent, std::string_view name, cephfs::SnapId last,
+                                              const merge::Settings& settings, store::ObjectReader& reader) {
+  const uint32_t hash = cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, name);
+  const cephfs::Frag leaf{cephfs::kFragHashBits << cephfs::kFragHashBits | (hash & cephfs::kFragHashMask)};
+  const std::string key = cephfs::format_dentry_key(name, last);
+  std::vector<store::ReadRequest> requests;
+  for (uint32_t bits = 0; bits <= cephfs::kFragHashBits; ++bits) {
+    requests.push_back(
+        {.object = get_dirfrag_object(settings.metadata_pool, {parent, leaf.get_ancestor(bits)}),
+         .omap_keys = {key}});
+  }
+  std::vector<cephfs::Inode> inodes;
+  for (const store::ReadResult& result : reader.read_batch(requests)) {
+    const std::string* value = find_omap_value(result, key);
+    if (cephfs::Dentry dentry;
+        value != nullptr && scan::try_decode_dentry(*value, last, dentry) && dentry.is_primary())
+      inodes.push_back(std::move(dentry.store.inode));
+  }
+  return inodes;
+}
+
 bool has_implausible_ancestor_version(InodeNumber inode, int64_t pool, const merge::Settings& settings,
                                       store::ObjectReader& reader) {
   const auto read_xattrs = [&](int64_t object_pool, InodeNumber owner) {
@@ -74,6 +97,34 @@ class OriginReader {
         origins.push_back({pool, object.mtime_ns, object.writer_id == 0 && object.truncate_sequence <= 1});
     }
     return origins;
+  }
+
+  // Whether a backtrace of the claim's descendant has a damaged number in place of that of another directory:
+  // that directory has the claimed name, and had the next lower inode of the backtrace at the backtrace's
+  // version.
+  bool has_damaged_number(InodeNumber inode, const Claim& claim, const merge::Settings& settings,
+                          store::ObjectReader& reader) const {
+    const auto read_heads = [&](InodeNumber parent, std::string_view name) {
+      return read_stored_inodes(parent, name, cephfs::kHeadSnapId, settings, reader);
+    };
+    for (const cephfs::Inode& directory : read_heads(claim.parent, claim.name)) {
+      if (directory.number == inode) continue;
+      for (const int64_t pool : pools_) {
+        InodeNumber child = claim.source_object;
+        for (const cephfs::BackpointerView& link :
+             decode_links(reads_.get_result(get_object(pool, inode, claim)), child)) {
+          // A rename sets backtrace_version.
+          const auto was_linked = [&](const cephfs::Inode& stored) {
+            return stored.number == child && stored.backtrace_version <= link.version &&
+                   link.version <= stored.version;
+          };
+          if (link.parent == inode && absl::c_any_of(read_heads(directory.number, link.name), was_linked))
+            return true;
+          child = link.parent;
+        }
+      }
+    }
+    return false;
   }
 
  private:
@@ -210,11 +261,14 @@ void discard_untrusted_ancestor_claims(merge::InodeEvidence& evidence, const mer
   }
   std::vector<Claim> untrusted;
   for (const Claim& claim : evidence.claims) {
-    if (!merge::overrules_complete_records(evidence, claim, settings)) continue;
+    if (!merge::overrules_mds_records(evidence, claim, settings)) continue;
     OriginReader origins(settings);
     origins.request_origins(evidence.inode, claim);
     origins.read_origins(reader);
-    if (!merge::is_trusted_link(origins.list_origins(evidence.inode, claim), summary, -1, settings))
+    const bool is_trusted =
+        !settings.incomplete_journal_ranks.empty() ||
+        merge::is_trusted_link(origins.list_origins(evidence.inode, claim), summary, -1, settings);
+    if (!is_trusted || origins.has_damaged_number(evidence.inode, claim, settings, reader))
       untrusted.push_back(claim);
   }
   evidence.has_ignored_claims = !untrusted.empty();
@@ -232,23 +286,9 @@ void read_snapshot_inode_versions(merge::InodeEvidence& evidence, const merge::S
                  backtrace.name == reference.name;
         }))
       continue;
-    // The parent's fragtree is not known yet, so each frag that can hold the name is read.
-    const uint32_t hash = cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, reference.name);
-    const cephfs::Frag leaf{cephfs::kFragHashBits << cephfs::kFragHashBits | (hash & cephfs::kFragHashMask)};
-    const std::string key = cephfs::format_dentry_key(reference.name, reference.range.last);
-    std::vector<store::ReadRequest> requests;
-    for (uint32_t bits = 0; bits <= cephfs::kFragHashBits; ++bits) {
-      requests.push_back(
-          {.object = get_dirfrag_object(settings.metadata_pool, {reference.parent, leaf.get_ancestor(bits)}),
-           .omap_keys = {key}});
-    }
-    for (const store::ReadResult& result : reader.read_batch(requests)) {
-      const std::string* value = find_omap_value(result, key);
-      if (cephfs::Dentry dentry; value != nullptr &&
-                                 scan::try_decode_dentry(*value, reference.range.last, dentry) &&
-                                 dentry.is_primary())
-        evidence.snapshot_inode_versions.emplace_back(reference.parent, dentry.store.inode.version);
-    }
+    for (const cephfs::Inode& inode :
+         read_stored_inodes(reference.parent, reference.name, reference.range.last, settings, reader))
+      evidence.snapshot_inode_versions.emplace_back(reference.parent, inode.version);
   }
 }
 

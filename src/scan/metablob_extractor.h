@@ -26,6 +26,8 @@ class MetablobExtractor {
   void extract_peer_update(const cephfs::PeerUpdateEvent& update, bool is_committed, cephfs::ByteRange entry);
   // Call it after the last event.
   void flush_evidence();
+  // Call it after the last event of a journal without loss. See merge::JournalFnode::is_authority_retained.
+  void write_retained_dirfrags();
 
  private:
   struct DeferredPrimary {
@@ -38,6 +40,7 @@ class MetablobExtractor {
   // Inode, parent, name and dirtiness.
   using PrimaryKey = std::tuple<cephfs::InodeNumber, cephfs::InodeNumber, std::string, bool>;
 
+  void release_subtree(cephfs::DirfragId base, std::span<const cephfs::DirfragId> bounds);
   void write_deferred_records();
   void extract_lump(cephfs::InodeNumber directory, const cephfs::Dirlump& lump, uint64_t position,
                     cephfs::InodeNumber created_inode);
@@ -54,6 +57,7 @@ class MetablobExtractor {
   std::map<cephfs::DirfragId, merge::FragmentSummary::Fnode> fnodes_;
   std::map<cephfs::DirfragId, merge::JournalVersions> versions_;
   UnstoredDirectories unstored_;
+  absl::btree_set<cephfs::DirfragId> retained_dirfrags_;
   uint64_t epoch_ = 0;  // See merge::JournalVersions.
   uint64_t previous_entry_end_ = 0;
   uint64_t deferred_entry_bytes_ = 0;

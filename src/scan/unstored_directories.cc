@@ -26,7 +26,12 @@ void UnstoredDirectories::add_event(const cephfs::JournalEvent& event) {
       if (bit.last == cephfs::kHeadSnapId && bit.store.inode.is_directory()) link_directory(bit, dirfrag);
     }
   }
-  if (const auto* exported = std::get_if<cephfs::ExportEvent>(&event.body)) discard_subtree(*exported);
+  // The later entries of these directories are in the importer's journal, which may have been trimmed. While
+  // it has the import, it has a whole copy of each that is still unstored.
+  if (const auto* exported = std::get_if<cephfs::ExportEvent>(&event.body)) {
+    for (const cephfs::InodeNumber inode : list_subtree(exported->base, exported->bounds))
+      complete_.erase(inode);
+  }
 }
 
 void UnstoredDirectories::record_dir_hashes(std::span<const cephfs::FullBit> bits) {
@@ -46,17 +51,17 @@ void UnstoredDirectories::link_directory(const cephfs::FullBit& bit, cephfs::Dir
   children_[{parent.inode, directory}] = parent.frag;
 }
 
-// The later entries of these directories are in the importer's journal, which may have been trimmed. While it
-// has the import, it has a whole copy of each that is still unstored.
-void UnstoredDirectories::discard_subtree(const cephfs::ExportEvent& event) {
-  absl::flat_hash_set<cephfs::InodeNumber> visited{event.base.inode};
-  for (const cephfs::DirfragId& bound : event.bounds) {
+std::vector<cephfs::InodeNumber> UnstoredDirectories::list_subtree(
+    cephfs::DirfragId base, std::span<const cephfs::DirfragId> bounds) const {
+  std::vector<cephfs::InodeNumber> directories;
+  absl::flat_hash_set<cephfs::InodeNumber> visited{base.inode};
+  for (const cephfs::DirfragId& bound : bounds) {
     if (bound.frag.is_root()) visited.insert(bound.inode);
   }
-  for (std::vector pending{event.base}; !pending.empty();) {
+  for (std::vector pending{base}; !pending.empty();) {
     const cephfs::DirfragId dirfrag = pending.back();
     pending.pop_back();
-    complete_.erase(dirfrag.inode);
+    directories.push_back(dirfrag.inode);
     for (auto child = children_.lower_bound({dirfrag.inode, 0});
          child != children_.end() && child->first.first == dirfrag.inode; ++child) {
       const cephfs::InodeNumber inode = child->first.second;
@@ -65,6 +70,7 @@ void UnstoredDirectories::discard_subtree(const cephfs::ExportEvent& event) {
         pending.push_back({inode});
     }
   }
+  return directories;
 }
 
 }  // namespace nsrebuild::scan

@@ -16,11 +16,13 @@ class UnstoredDirectories {
   // Call it for every event, in journal order.
   void add_event(const cephfs::JournalEvent& event);
   const absl::btree_set<cephfs::InodeNumber>& get_directories() const { return complete_; }
+  // Returns the directories from `base` down to `bounds`, as far as the events so far have linked them.
+  std::vector<cephfs::InodeNumber> list_subtree(cephfs::DirfragId base,
+                                                std::span<const cephfs::DirfragId> bounds) const;
 
  private:
   void record_dir_hashes(std::span<const cephfs::FullBit> bits);
   void link_directory(const cephfs::FullBit& bit, cephfs::DirfragId parent);
-  void discard_subtree(const cephfs::ExportEvent& event);
 
   absl::btree_set<cephfs::InodeNumber> complete_;
   absl::flat_hash_map<cephfs::InodeNumber, uint8_t> dir_hashes_;

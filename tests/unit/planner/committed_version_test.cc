@@ -38,6 +38,23 @@ class CommittedVersionTest : public JournalHistoryTest {
     return find_inode("/c/created") != 0;
   }
 
+  // Journals /a/b/created and then `later_event`. Stores /a/b with a far higher version, and the statistics
+  // that both a new dirfrag and a merged one have. Returns whether the file exists.
+  bool recover_first_creation(cephfs::JournalEvent later_event) {
+    journal_creation(directory_b, "created", 500);
+    cephfs::MetaBlob& metablob = std::get<cephfs::UpdateEvent>(journals[0].back().body).metablob;
+    cephfs::FragStat& fragstat = metablob.lumps.at({directory_b}).fnode.fragstat;
+    fragstat.mtime = {2000, 0};
+    fragstat.change_attr = 1;
+    metablob.add_lump({directory_a}).full_bits = {
+        {.name = "b", .store = fs.read_dentry(directory_a, "b").store, .state = 0}};
+    journals[0].push_back(std::move(later_event));
+    edit_fnode(directory_b, [](cephfs::Fnode& fnode) { fnode.fragstat.mtime = {}; });
+    set_fnode_version(directory_b, 1 << 20);
+    recover_ranks();
+    return find_inode("/a/b/created") != 0;
+  }
+
   void recover_with_fnode(uint64_t version) {
     set_fnode_version(directory_c, version);
     recover_ranks();
@@ -141,6 +158,16 @@ TEST_F(CommittedVersionTest, LaterUnlinkByAClientWithASlowClockApplies) {
   EXPECT_FALSE(recover_creation(1000, 2000));
 }
 TEST_F(CommittedVersionTest, LaterMergeOfAnotherRankApplies) { EXPECT_FALSE(recover_creation(0, 1000)); }
+
+TEST_F(CommittedVersionTest, FnodeWithoutAnMtimeCancelsNothingIfTheRankHasKeptIt) {
+  EXPECT_TRUE(recover_first_creation({cephfs::ExportEvent{.base = {directory_c}}}));
+}
+TEST_F(CommittedVersionTest, FnodeWithoutAnMtimeAppliesAfterTheExportOfAnAncestor) {
+  EXPECT_FALSE(recover_first_creation({cephfs::ExportEvent{.base = {directory_a}}}));
+}
+TEST_F(CommittedVersionTest, FnodeWithoutAnMtimeAppliesAfterLostEntries) {
+  EXPECT_FALSE(recover_first_creation({cephfs::NoOpEvent{}}));
+}
 
 }  // namespace
 }  // namespace nsrebuild::testing

@@ -230,5 +230,43 @@ TEST_F(SharedNumberTest, JournaledBtimeOfAnOutdatedDentryMakesItACopy) {
   EXPECT_THAT(outcome.list_codes(file), Not(Contains("inode-reused")));
 }
 
+class AncestorNumberTest : public UntrustedBacktraceTest {
+ protected:
+  // Recovers after the backtrace of /a/b/nested has got `version`, and the number of /c for that of /a/b.
+  void recover_with_version(uint64_t version) {
+    fs.edit_dentry(directory_b, "nested", [](cephfs::Dentry& dentry) {
+      dentry.store.inode.backtrace_version = 200;
+      dentry.store.inode.version = 300;
+    });
+    write_backtrace(kDataPool, nested,
+                    {{directory_c, "nested", version}, {directory_a, "b", kNewerVersion}, {kRoot, "a", 1}});
+    outcome = fs.recover();
+    tree = fs.read_tree();
+    EXPECT_THAT(outcome.list_codes(directory_c), Contains("descendant-override"));
+  }
+};
+
+TEST_F(AncestorNumberTest, NumberThatTheDescendantsDentryContradictsMovesNoDirectory) {
+  recover_with_version(250);
+  EXPECT_EQ(find_inode("/c"), directory_c);
+  EXPECT_EQ(find_inode("/a/b/nested"), nested);
+}
+
+TEST_F(AncestorNumberTest, ContradictedNumberMovesNoDirectoryAfterAJournalLoss) {
+  fs.write_journal({});
+  recover_with_version(250);
+  EXPECT_EQ(find_inode("/c"), directory_c);
+}
+
+TEST_F(AncestorNumberTest, BacktraceAfterTheDentryMovesTheDirectory) {
+  recover_with_version(301);
+  EXPECT_EQ(find_inode("/a/b"), directory_c);
+}
+
+TEST_F(AncestorNumberTest, BacktraceBeforeTheDescendantsRenameMovesTheDirectory) {
+  recover_with_version(199);
+  EXPECT_EQ(find_inode("/a/b"), directory_c);
+}
+
 }  // namespace
 }  // namespace nsrebuild::testing
