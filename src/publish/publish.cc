@@ -10,6 +10,7 @@
 #include "publish/object_stage.h"
 #include "publish/selection.h"
 #include "publish/view_switch.h"
+#include "publish/write_intent.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -176,6 +177,7 @@ Publication publish_directories(engine::Coordinator& coordinator, const job::Rec
 
   check_first_write(job);
   job::enforce_fence(coordinator, job);
+  store_write_intent(job, subtree);
   job::ControlObject(coordinator.get_store(), job.get_location()).update_control([&](job::Control& control) {
     job::require_phase(control, job::Phase::kPlanning, job::Phase::kPublishing);
     control.phase = job::Phase::kPublishing;

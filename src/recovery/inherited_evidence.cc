@@ -15,6 +15,8 @@
 #include "planner/dirfrag_reader.h"
 #include "publish/commit_table.h"
 #include "publish/move_log.h"
+#include "publish/object_claim.h"
+#include "publish/write_intent.h"
 #include "scan/evidence_writer.h"
 #include "scan/plausibility.h"
 #include "scan/pool_state.h"
@@ -110,22 +112,46 @@ struct MoveLogTask {
   std::vector<job::CommitBand> served_bands;
   bool has_mds_run = false;
   std::vector<uint64_t> current_successors;  // The numbers of the later jobs since which no MDS has run.
+  std::vector<publish::Subtree> write_intents;
   static constexpr size_t kRequiredFieldCount = 3;
-  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors)
+  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors, write_intents)
 };
 
-// Whether the job of `plan` has inherited `record` with the same attributes.
-bool has_inherited_dentry(EarlierPlan& plan, InodeNumber inode, const InheritedDentry& record) {
+// Whether `plan` has a readable evidence record of `inode` for which `is_match` holds.
+template <class Record>
+bool has_evidence(EarlierPlan& plan, InodeNumber inode, const std::function<bool(const Record&)>& is_match) {
   const uint64_t key = merge::get_inode_key(inode);
   bool is_found = false;
   plan.read_payloads(merge::kEvidenceDataset, {key, key}, [&](std::string_view payload) {
     merge::expand_payload(inode, payload, [&](merge::Evidence&& evidence) {
-      const auto* inherited = std::get_if<InheritedDentry>(&evidence);
-      is_found |= inherited != nullptr && inherited->job_number == record.job_number &&
-                  inherited->encoded_dentry == record.encoded_dentry && !inherited->has_lost_ownership;
+      const auto* record = std::get_if<Record>(&evidence);
+      is_found |= record != nullptr && is_match(*record);
     });
   });
   return is_found;
+}
+
+// Whether the job of `plan` has inherited `record` with the same attributes.
+bool has_inherited_dentry(EarlierPlan& plan, InodeNumber inode, const InheritedDentry& record) {
+  return has_evidence<InheritedDentry>(plan, inode, [&](const InheritedDentry& inherited) {
+    return inherited.job_number == record.job_number && inherited.encoded_dentry == record.encoded_dentry &&
+           !inherited.has_lost_ownership;
+  });
+}
+
+// Whether a publisher or a mount may have applied the planned change to the dirfrag of `position`.
+bool may_be_written(store::ObjectReader& reader, store::PoolId pool, const MoveLogTask& task,
+                    EarlierPlan& plan, const publish::DentryPosition& position) {
+  std::string path = "/";
+  const uint64_t key = merge::get_inode_key(position.directory);
+  plan.read_records<planner::PlannedDirectory>(planner::kPlannedDirectoriesDataset, {key, key},
+                                               [&](const auto& directory) { path = directory.path; });
+  if (publish::has_write_intent(task.write_intents, path)) return true;
+  const planner::ObjectChange change{
+      .object = planner::get_dirfrag_object(pool, {position.directory, position.frag})};
+  return publish::read_object_claims(reader, {task.shard.pool, task.shard.rados_namespace},
+                                     std::array{&change})
+      .front();
 }
 
 // Whether no MDS has written the dirfrag of `position` since `plan` was made. An MDS sets the mtime and
@@ -169,12 +195,14 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
     if (is_new) entry->second = is_dirfrag_as_planned(context.get_store(), pool, plan, position);
     return entry->second;
   };
-  // An MDS may have served the inode at either end of a move that was not under way. A client's chmod is then
-  // lost with that dentry.
-  const auto may_be_outdated = [&](const publish::Move& move) {
-    return task.has_mds_run && move.source &&
-           !commits.is_committed(task.served_bands, move.source->directory) &&
-           !(is_as_planned(*move.source) && is_as_planned(move.target));
+  // A client's chmod is lost with the dentry through which an MDS has served the inode. Replay restores a
+  // journaled dentry, whatever the job has written.
+  const auto may_be_outdated = [&](InodeNumber inode, const publish::Move& move) {
+    if (!task.has_mds_run || !move.source) return false;
+    if (!commits.is_committed(task.served_bands, move.source->directory) ||
+        has_evidence<merge::JournalPrimary>(plan, inode, [](const auto& /*record*/) { return true; }))
+      return !is_as_planned(*move.source) || !is_as_planned(move.target);
+    return !is_as_planned(move.target) && may_be_written(context.get_store(), pool, task, plan, move.target);
   };
   // A successor may have compared the dirfrags with `plan` before that was lost.
   std::list<EarlierPlan> later_plans;
@@ -207,7 +235,7 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
                              .proves_existence = is_lost || (move.source && move.lacks_backtrace),
                              .encoded_dentry = move.planned_dentry,
                              .job_number = task.job_number};
-      if (dentry.is_primary() && may_be_outdated(move) && !is_confirmed(inode, record)) {
+      if (dentry.is_primary() && may_be_outdated(inode, move) && !is_confirmed(inode, record)) {
         restrict_to_root(record);
         record.has_lost_ownership = true;
       }
@@ -551,14 +579,18 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
     const bool has_mds_run = predecessor.has_mds_run(
         job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name));
     const std::vector<job::CommitBand> bands = predecessor.get_control_object().read_control().commit_bands;
-    std::vector<job::CommitBand> served_bands;
-    if (has_mds_run) served_bands = bands;
     add_owner_tasks(predecessor, successors, owners.tasks);
     // The evidence of earlier formats has no uid.
     if (predecessor.get_parameters().format_version >= 3) successors[predecessor.get_number()] = bands;
-    const std::vector<uint64_t> current_successors = list_current_successors(predecessor, job);
+    MoveLogTask task{.job_number = predecessor.get_number(),
+                     .has_mds_run = has_mds_run,
+                     .current_successors = list_current_successors(predecessor, job)};
+    if (has_mds_run) {
+      task.served_bands = bands;
+      task.write_intents = publish::read_write_intents(predecessor);
+    }
     for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor)) {
-      const MoveLogTask task{predecessor.get_number(), shard, served_bands, has_mds_run, current_successors};
+      task.shard = shard;
       moves.tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", task.job_number)});
     }
     bool has_orphans = false;
