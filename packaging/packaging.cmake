@@ -21,7 +21,7 @@ install(FILES ${generated_directory}/nsrebuild.8.gz DESTINATION ${CMAKE_INSTALL_
 install(FILES ${generated_directory}/nsrebuild.bash RENAME nsrebuild
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(DIRECTORY docs/ TYPE DOC FILES_MATCHING PATTERN *.md)
-install(FILES CHANGELOG.md TYPE DOC)
+install(FILES README.md CHANGELOG.md TYPE DOC)
 install(TARGETS cls_nsrebuild DESTINATION lib/${CMAKE_LIBRARY_ARCHITECTURE}/rados-classes
         COMPONENT nsrebuild-osd-class)
 
