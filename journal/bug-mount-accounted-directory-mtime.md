@@ -1,4 +1,4 @@
-# The mount shows an outdated mtime for a directory whose dirfrag the job has written (open)
+# The mount shows an outdated mtime for a directory whose dirfrag the job has written
 
 **Found by** a tester, a model, who read [an earlier fix](bug-mount-published-directory-mtime.md). A random load showed it too.
 
@@ -7,10 +7,15 @@
 1. Create a file, crash the MDS, `plan`, and `publish --subtree /`.
 2. Create a file through the mount, `plan --restart`, `publish --subtree /`, and overwrite that file. The mtime is right until that write.
 
-**Cause,** by reading. The planned fnode has its mtime accounted, but the directory's inode gets it only with the ancestors' statistics.
-`DirectoryReader::read_unaccounted_mtime` ignores such an fnode once a publisher, or the mount's claim, has stored it. It also reads no fnode
-of a directory that is only switched.
+A journaled `utimes` of a directory was not shown either.
 
-**Fix.** None yet.
+**Cause.** The plan writes a directory's times with its statistics. If the parent has no other change, that is as late as the
+reopening, and the mount read the stored inode.
 
-**Test.** `test_mount_accounted_directory_mtime.py`, whose cases `inside` and `journaled` are expected to fail.
+**Fix.** `TreeWriter::apply_directory_mtime` takes the times from the planned inode, unless the stored one has a higher version.
+
+**Failed attempt.** Using the mtime of accounted and planned fnodes too fixed only the second history.
+
+**Cost.** A `stat` of a directory looks up the plan's changes to its parent's dirfrag, which are cached.
+
+**Test.** `test_mount_accounted_directory_mtime.py`. Its cases `inside`, `journaled` and `unpublished` fail without the fix.

@@ -1,4 +1,4 @@
-# Lost runs of a replaced job give EIO for published directories in the mount (open)
+# Lost runs of a replaced job give EIO for published directories in the mount
 
 **Found by** a tester, a model, who removed each of a replaced job's 60 runs in turn. Two of them caused EIO.
 
@@ -10,6 +10,10 @@ paths. `recover` still succeeds.
 confirmed that the directory is still unpublished. Since [an earlier fix](bug-mount-hard-link-during-replacement.md),
 `ViewResolver::list_other_backtraces` reads them for every hard link before a plan.
 
-**Fix.** None yet.
+**Fix.** The records of a replaced plan's damaged run read as absent, and the mount logs that once. Confirming the publication first
+would have left a published subtree unreachable below an unpublished ancestor.
 
-**Test.** `test_mount_damaged_replaced_plan.py`, whose case `lost-after-restart` is expected to fail.
+**Cost.** An old view then shows the stored objects, which may include a part of the replaced job's repairs. That was already so for a plan
+that is damaged before its retirement.
+
+**Test.** `test_mount_damaged_replaced_plan.py`. All cases but the control fail without the fix.

@@ -18,6 +18,6 @@ plausible value, even if the copy has the same inode version and other bytes.
 **Fix.** `settle_mount_writes` calls `restore_orphans` before it moves an orphan, so a damaged one makes the job stale. An orphan also
 counts as corrupt if its copy has the same version and more links. The cost is one more read of the orphans and their copies.
 
-**Still open.** The values have no checksum. If another field changes to a plausible value, the orphan is used as it is.
+[A later fix](bug-corrupt-orphan-copy.md) added a checksum, which covers the other fields.
 
 **Test.** `test_publish_with_damaged_orphan.py`. All cases but the control fail without the fix.

@@ -8,18 +8,18 @@
 namespace nsrebuild::engine {
 namespace {
 
-constexpr size_t kChecksumBytes = sizeof(XXH64_canonical_t);
+static_assert(kChecksumBytes == sizeof(XXH64_canonical_t));
 constexpr size_t kMinCompressedBytes = 8 << 10;
 constexpr char kPlain = 'p';
 constexpr char kCompressed = 'z';
+
+}  // namespace
 
 std::string compute_checksum(std::string_view bytes) {
   XXH64_canonical_t checksum;
   XXH64_canonicalFromHash(&checksum, XXH3_64bits(bytes.data(), bytes.size()));
   return {reinterpret_cast<const char*>(checksum.digest), kChecksumBytes};
 }
-
-}  // namespace
 
 std::string wrap_envelope(std::string_view contents) {
   std::string body(1, contents.size() < kMinCompressedBytes ? kPlain : kCompressed);

@@ -9,6 +9,9 @@
 
 namespace nsrebuild::engine {
 
+constexpr size_t kChecksumBytes = 8;
+
+std::string compute_checksum(std::string_view bytes);
 std::string wrap_envelope(std::string_view contents);
 // Returns nothing if `stored` is empty or corrupt.
 std::optional<std::string> unwrap_envelope(std::string_view stored);

@@ -3,6 +3,7 @@
 #include <dirent.h>
 
 #include "mount/errno_error.h"
+#include "mount/orphan_copy.h"
 #include "scan/plausibility.h"
 
 namespace nsrebuild::mount {
@@ -77,6 +78,7 @@ std::optional<cephfs::Dentry> DirectoryReader::find_dentry(const Node& directory
     if (value->empty()) return std::nullopt;
     cephfs::Dentry dentry;
     if (!decode_valid_dentry(*value, dentry)) throw ErrnoError(EIO);
+    if (is_orphan_directory(directory.inode) && !try_decode_orphan(*value)) throw ErrnoError(EIO);
     return dentry;
   }
 }
@@ -171,6 +173,28 @@ cephfs::Time DirectoryReader::read_unaccounted_mtime(const Node& directory) {
   }
   cache_->insert_dentry(stamp, view.directory, kCacheName, serialize(mtime));
   return mtime;
+}
+
+std::optional<cephfs::Inode> DirectoryReader::find_planned_inode(const Node& node) {
+  if (!node.parent) {
+    const auto planned = views_.find_prior_values(
+        ViewKind::kPlanned, get_base_inode_object(metadata_pool_, node.inode), node.inode, 0);
+    if (!planned || !planned->data) return std::nullopt;
+    return cephfs::decode_base_inode(*planned->data).inode;
+  }
+  const InodeNumber parent = node.parent->inode;
+  if (is_orphan_directory(parent)) return std::nullopt;
+  const cephfs::Frag frag = views_.get_view(*node.parent).find_frag(node.name);
+  const auto planned =
+      views_.find_prior_values(ViewKind::kPlanned, views_.get_object(parent, frag), parent, frag.value);
+  if (!planned) return std::nullopt;
+  const auto found = planned->omap.find(cephfs::format_dentry_key(node.name));
+  cephfs::Dentry dentry;
+  if (found == planned->omap.end() || !found->second || !decode_valid_dentry(*found->second, dentry) ||
+      !dentry.is_primary() || dentry.store.inode.number != node.inode) {
+    return std::nullopt;
+  }
+  return std::move(dentry.store.inode);
 }
 
 bool DirectoryReader::scan_directory(const View& view, const EntryConsumer& consume) {

@@ -28,6 +28,8 @@ class DirectoryReader {
   void require_empty(const Node& directory);
   // Returns the time of the latest change to the entries that the directory's inode does not include, or 0.
   cephfs::Time read_unaccounted_mtime(const Node& directory);
+  // Returns the inode that the plan writes at the location of `node`, if any. Requires a plan.
+  std::optional<cephfs::Inode> find_planned_inode(const Node& node);
   // A base inode that is lost or undecodable is replaced by one that only root can access.
   cephfs::InodeStore read_base_inode(InodeNumber inode);
 

@@ -10,14 +10,15 @@ NodePtr make_node(NodePtr parent, std::string name, const cephfs::InodeStore& st
   return node;
 }
 
-NodePtr make_orphan_directory_node(InodeNumber inode) {
-  const InodeNumber directory = kFirstOrphanDirectory + inode % kOrphanDirectoryCount;
+NodePtr make_orphan_directory_node(InodeNumber inode, size_t job_index) {
+  const InodeNumber directory =
+      kFirstOrphanDirectory + job_index * kOrphanDirectoryCount + inode % kOrphanDirectoryCount;
   return make_node(nullptr, "", {.inode = cephfs::make_inode(directory, S_IFDIR, {})});
 }
 
 store::ObjectId get_orphan_directory_object(const engine::JobLocation& location, InodeNumber directory) {
   return {location.pool, location.rados_namespace,
-          fmt::format("mount_orphans.{}", directory - kFirstOrphanDirectory)};
+          fmt::format("mount_orphans.{}", (directory - kFirstOrphanDirectory) % kOrphanDirectoryCount)};
 }
 
 store::ObjectId get_base_inode_object(store::PoolId metadata_pool, InodeNumber inode) {

@@ -32,8 +32,12 @@ constexpr uint32_t kOrphanDirectoryCount = 64;
 constexpr InodeNumber kFirstOrphanDirectory = InodeNumber{0xff} << 56;
 
 constexpr bool is_orphan_directory(InodeNumber inode) { return inode >= kFirstOrphanDirectory; }
-// Returns the orphan directory that holds `inode` once it is unlinked.
-NodePtr make_orphan_directory_node(InodeNumber inode);
+// Returns the orphan directory that holds `inode` once it is unlinked. `job_index` is 0 for the current job,
+// and counts the replaced ones from 1, newest first.
+NodePtr make_orphan_directory_node(InodeNumber inode, size_t job_index = 0);
+constexpr size_t get_orphan_job_index(InodeNumber directory) {
+  return (directory - kFirstOrphanDirectory) / kOrphanDirectoryCount;
+}
 
 // The stray directory that an orphan ends in.
 inline InodeNumber get_orphan_stray_directory(InodeNumber inode) {

@@ -1,5 +1,6 @@
 #include "mount/orphan_copy.h"
 
+#include "engine/envelope.h"
 #include "mount/node.h"
 #include "mount/outside_write.h"
 #include "scan/plausibility.h"
@@ -15,14 +16,14 @@ store::ObjectId get_orphan_copy_object(const store::ObjectId& orphan_directory) 
 }
 
 bool is_valid_orphan(const std::string& key, const std::string& value) {
-  cephfs::Dentry dentry;
-  return scan::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) && dentry.is_primary() &&
-         key == cephfs::format_dentry_key(cephfs::format_stray_dentry_name(dentry.store.inode.number),
+  const std::optional<cephfs::Dentry> dentry = try_decode_orphan(value);
+  return dentry &&
+         key == cephfs::format_dentry_key(cephfs::format_stray_dentry_name(dentry->store.inode.number),
                                           cephfs::kHeadSnapId);
 }
 
-// Both values are valid orphans. Each change raises the version, so values with equal versions differ only by
-// corruption. The higher link count is the safe one, because an MDS purges an inode without links.
+// For valid orphans without a checksum. Each change raises the version, so values with equal versions differ
+// only by corruption. The higher link count is the safe one, because an MDS purges an inode without links.
 bool has_lost_links(const std::string& value, const std::string& copy) {
   const cephfs::Inode inode = cephfs::decode_dentry(value).store.inode;
   const cephfs::Inode copied_inode = cephfs::decode_dentry(copy).store.inode;
@@ -48,9 +49,30 @@ void restore_orphan_directory(store::ObjectStore& store, const job::ControlObjec
                                if (copies.size() == kKeysPerRead) flush_copies();
                              });
   if (!copies.empty()) flush_copies();
+  bool is_intact = true;
+  store::for_each_omap_entry(
+      store, orphan_directory, "",
+      [&](const std::string& key, const std::string& value) { is_intact &= is_valid_orphan(key, value); });
+  if (!is_intact) record_lost_object(control_object, orphan_directory);
 }
 
 }  // namespace
+
+std::string encode_orphan(cephfs::Dentry dentry) {
+  dentry.trailing_bytes.clear();
+  const std::string value = cephfs::encode_dentry(dentry);
+  return value + engine::compute_checksum(value);
+}
+
+std::optional<cephfs::Dentry> try_decode_orphan(std::string_view value) {
+  cephfs::Dentry dentry;
+  if (!scan::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) || !dentry.is_primary())
+    return std::nullopt;
+  if (dentry.trailing_bytes.size() != engine::kChecksumBytes) return dentry;
+  value.remove_suffix(engine::kChecksumBytes);
+  if (std::exchange(dentry.trailing_bytes, {}) != engine::compute_checksum(value)) return std::nullopt;
+  return dentry;
+}
 
 std::vector<store::ObjectId> list_orphan_objects(const engine::JobLocation& location) {
   std::vector<store::ObjectId> objects;

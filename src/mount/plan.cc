@@ -1,21 +1,42 @@
 #include "mount/plan.h"
 
+#include <spdlog/spdlog.h>
+
+#include "engine/run.h"
 #include "merge/inode_key.h"
 #include "publish/view_switch.h"
 #include "scan/manifest.h"
 
 namespace nsrebuild::mount {
 
-Plan::Plan(job::RecoveryJob job, planner::PlanSummary summary)
+Plan::Plan(job::RecoveryJob job, planner::PlanSummary summary, bool is_replaced)
     : job_(std::move(job)),
       summary_(std::move(summary)),
+      is_replaced_(is_replaced),
       commits_(job_.get_store(), job_.get_location()),
-      datasets_(job_.get_engine_job().open_datasets()),
-      directories_(datasets_->open_table(planner::kPlannedDirectoriesDataset)),
-      changes_(datasets_->open_table(planner::kObjectChangesDataset)) {
-  for (auto cursor = datasets_->open_cursor(planner::kSnapshotsDataset, {}); cursor->is_valid();
-       cursor->advance()) {
-    snapshot_directories_.insert(deserialize<cephfs::SnapInfo>(cursor->get_payload()).inode);
+      datasets_(job_.get_engine_job().open_datasets()) {
+  read_runs([&] {
+    directories_ = datasets_->open_table(planner::kPlannedDirectoriesDataset);
+    changes_ = datasets_->open_table(planner::kObjectChangesDataset);
+    for (auto cursor = datasets_->open_cursor(planner::kSnapshotsDataset, {}); cursor->is_valid();
+         cursor->advance()) {
+      snapshot_directories_.insert(deserialize<cephfs::SnapInfo>(cursor->get_payload()).inode);
+    }
+  });
+}
+
+// No job can restore a replaced plan. As after damage before the retirement, the old view is then the stored
+// objects.
+void Plan::read_runs(const std::function<void()>& read) {
+  try {
+    read();
+  } catch (const engine::CorruptRunError& error) {
+    if (!is_replaced_) throw;
+    if (has_logged_damage_.exchange(true)) return;
+    spdlog::warn(
+        "the plan of replaced job {} is damaged, so an unpublished directory may show a part of its repairs: "
+        "{}",
+        job_.get_number(), error.what());
   }
 }
 
@@ -25,9 +46,13 @@ std::shared_ptr<const planner::PlannedDirectory> Plan::find_directory(InodeNumbe
   std::shared_ptr<const planner::PlannedDirectory> directory;
   size_t heap_bytes = 0;
   const std::lock_guard lock(directories_mutex_);
-  directories_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-    directory = std::make_shared<planner::PlannedDirectory>(deserialize<planner::PlannedDirectory>(payload));
-    heap_bytes = sizeof(*directory) + 2 * payload.size();
+  read_runs([&] {
+    if (!directories_) return;
+    directories_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
+      directory =
+          std::make_shared<planner::PlannedDirectory>(deserialize<planner::PlannedDirectory>(payload));
+      heap_bytes = sizeof(*directory) + 2 * payload.size();
+    });
   });
   cached_directories_.insert_value(inode, directory, heap_bytes);
   return directory;
@@ -37,9 +62,12 @@ void Plan::read_changes(InodeNumber inode, uint64_t index,
                         const std::function<void(planner::ObjectChange&)>& consume) {
   const uint64_t key = merge::get_object_key(inode, index);
   const std::lock_guard lock(changes_mutex_);
-  changes_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-    auto change = deserialize<planner::ObjectChange>(payload);
-    if (change.inode == inode && change.index == index) consume(change);
+  read_runs([&] {
+    if (!changes_) return;
+    changes_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
+      auto change = deserialize<planner::ObjectChange>(payload);
+      if (change.inode == inode && change.index == index) consume(change);
+    });
   });
 }
 
@@ -50,7 +78,8 @@ bool Plan::is_in_manifests(std::string_view dataset, const store::ObjectId& obje
 
 std::optional<publish::DentryPosition> Plan::find_move_source(InodeNumber inode) {
   if (auto cached = move_sources_.find_value(inode)) return std::move(*cached);
-  std::optional<publish::DentryPosition> source = publish::find_move_source(job_, inode);
+  std::optional<publish::DentryPosition> source;
+  read_runs([&] { source = publish::find_move_source(job_, inode); });
   move_sources_.insert_value(inode, source, source ? source->omap_key.size() : 0);
   return source;
 }

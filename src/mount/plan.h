@@ -1,6 +1,7 @@
 // Random access to a committed plan and to the progress of its publication. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -18,7 +19,8 @@ using cephfs::InodeNumber;
 
 class Plan {
  public:
-  Plan(job::RecoveryJob job, planner::PlanSummary summary);
+  // If `is_replaced`, the records of a lost or corrupt run read as absent.
+  Plan(job::RecoveryJob job, planner::PlanSummary summary, bool is_replaced = false);
 
   const job::RecoveryJob& get_job() const { return job_; }
   const planner::PlanSummary& get_summary() const { return summary_; }
@@ -48,8 +50,12 @@ class Plan {
   bool is_unswitched(InodeNumber directory);
 
  private:
+  void read_runs(const std::function<void()>& read);
+
   job::RecoveryJob job_;
   planner::PlanSummary summary_;
+  bool is_replaced_;
+  std::atomic<bool> has_logged_damage_ = false;
   publish::CommitTable commits_;
   std::unique_ptr<engine::DatasetReader> datasets_;
   std::mutex directories_mutex_;

@@ -37,7 +37,7 @@ Plans load_replaced_plans(const job::Backend& backend, const job::JobCounter& co
     if (control.phase >= job::Phase::kRepaired && control.phase <= job::Phase::kFinished) break;
     if (!control.has_partial_publication) continue;
     if (!describes_stored_objects(job, filesystem)) break;
-    plans.push_back(std::make_shared<Plan>(job, job.read_plan_summary().value()));
+    plans.push_back(std::make_shared<Plan>(job, job.read_plan_summary().value(), true));
   }
   return plans;
 }

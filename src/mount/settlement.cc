@@ -54,7 +54,7 @@ class Settlement {
   void move_orphans(const store::ObjectId& orphan_directory) {
     store::for_each_omap_entry(store_, orphan_directory, "",
                                [&](const std::string&, const std::string& value) {
-                                 move_to_stray_directory(cephfs::decode_dentry(value));
+                                 move_to_stray_directory(try_decode_orphan(value).value());
                                });
   }
 

@@ -199,7 +199,8 @@ uint64_t Transaction::set_dentry(const Node& directory, const std::string& name,
   }
   if (stored) {
     count_dentry(fnode, *stored, 1);
-    fragment.step.set_omap[key] = cephfs::encode_dentry(*stored);
+    fragment.step.set_omap[key] =
+        is_orphan_directory(directory.inode) ? encode_orphan(*stored) : cephfs::encode_dentry(*stored);
   } else {
     fragment.step.set_omap.erase(key);
     fragment.step.remove_omap_keys.push_back(key);
@@ -304,6 +305,10 @@ Transaction::Fragment& Transaction::load_fragment(const Node& directory, const s
   if (is_new && !is_orphan_directory(directory.inode)) prepare_object_(directory.inode, frag.value);
   const store::ReadResult result = read_target({.object = object, .omap_header = is_new, .omap_keys = {key}});
   if (!result.exists && !is_orphan_directory(directory.inode)) throw ErrnoError(EIO);
+  // The transaction would store a corrupt orphan with a valid checksum.
+  if (is_orphan_directory(directory.inode) && !result.omap.empty() &&
+      !try_decode_orphan(result.omap[0].second))
+    throw ErrnoError(EIO);
   if (is_new) {
     fragment.step = {.object = object, .require_absent = !result.exists};
     if (result.exists) {

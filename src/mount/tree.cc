@@ -101,9 +101,9 @@ std::optional<Entry> Tree::search_inode(InodeNumber inode, bool is_directory, An
     const Ancestors path = get_candidate_path(search, read_paths);
     std::optional<Entry> entry;
     if (path.empty()) {
-      if (views_.has_plan()) {
-        entry = find_primary(make_orphan_directory_node(search.inode),
-                             cephfs::format_stray_dentry_name(search.inode), search.inode);
+      for (const NodePtr& directory : views_.list_orphan_directories(search.inode)) {
+        entry = find_primary(directory, cephfs::format_stray_dentry_name(search.inode), search.inode);
+        if (entry) break;
       }
     } else if (const auto parent = located.find(path[0].parent); parent != located.end()) {
       if (parent->second->directory) entry = find_primary(parent->second, path[0].name, search.inode);

@@ -179,9 +179,10 @@ void TreeWriter::remove_entry(const NodePtr& parent, const std::string& name, bo
     const std::optional<Entry> target = prepare_unlink(directory, name, directories);
     if (!target) throw ErrnoError(ENOENT);
     require_replaceable(*target, is_directory);
+    const std::string path = read_current_path(directory, name);
     return run_transaction(directories, [&](Transaction& transaction) {
       const std::optional<cephfs::Dentry> dentry = transaction.find_dentry(*directory, name);
-      if (!dentry || !drop_link(transaction, *dentry, *target, now)) return false;
+      if (!dentry || !drop_link(transaction, *dentry, path, *target, now)) return false;
       transaction.set_dentry(*directory, name, std::nullopt, now);
       return true;
     });
@@ -202,11 +203,12 @@ void TreeWriter::rename_entry(const NodePtr& parent, const std::string& name, co
     if (target && !may_replace) throw ErrnoError(EEXIST);
     if (target && target->node->inode == source->node->inode) return true;
     if (target) require_replaceable(*target, source->store.inode.is_directory());
+    const std::string new_path = target ? read_current_path(directory, new_name) : "";
     return run_transaction(directories, [&](Transaction& transaction) {
       std::optional<cephfs::Dentry> dentry = transaction.find_dentry(*directory, name);
       const std::optional<cephfs::Dentry> replaced = transaction.find_dentry(*directory, new_name);
       if (!dentry || dentry->get_inode_number() != source->node->inode) return false;
-      if (replaced && !(target && drop_link(transaction, *replaced, *target, now))) return false;
+      if (replaced && !(target && drop_link(transaction, *replaced, new_path, *target, now))) return false;
       dentry->first = std::max(dentry->first, monitor_.get_plan()->get_summary().last_snap_id + 1);
       if (dentry->is_primary()) {
         if (source->node->directory) mark_directory_rename(lease_->get_job());
@@ -263,11 +265,19 @@ void TreeWriter::require_usable_layout(const cephfs::Inode& inode) {
 }
 
 void TreeWriter::apply_directory_mtime(const Node& directory, cephfs::Inode& inode) {
-  if (!inode.is_directory() || !directory.directory) return;
+  if (!inode.is_directory() || !directory.directory || !monitor_.get_plan()) return;
+  // The plan writes a directory's times with its statistics, as late as the reopening. A mount's change
+  // raises the version.
+  const std::optional<cephfs::Inode> planned = tree_.get_reader().find_planned_inode(directory);
+  if (planned && planned->version >= inode.version) {
+    inode.atime = planned->atime;
+    inode.mtime = planned->mtime;
+    inode.ctime = planned->ctime;
+    inode.dirstat.mtime = planned->dirstat.mtime;
+  }
   // This mount's changes are later than those of the mounts that held the lease before it.
   std::optional<cephfs::Time> mtime = directory_mtimes_.find_value(inode.number);
-  // The plan passes a dirfrag's mtime to the inode with the statistics, as late as the reopening.
-  if (!mtime && monitor_.get_plan()) mtime = tree_.get_reader().read_unaccounted_mtime(directory);
+  if (!mtime) mtime = tree_.get_reader().read_unaccounted_mtime(directory);
   if (mtime && *mtime > get_accounted_mtime(inode)) inode.mtime = inode.ctime = *mtime;
 }
 
@@ -333,12 +343,24 @@ std::optional<Entry> TreeWriter::prepare_unlink(const NodePtr& directory, const 
   return target;
 }
 
-bool TreeWriter::drop_link(Transaction& transaction, const cephfs::Dentry& dentry, const Entry& target,
-                           cephfs::Time now) {
+std::string TreeWriter::read_current_path(NodePtr directory, const std::string& name) {
+  std::string path = "/" + name;
+  for (; directory->parent; directory = directory->parent) {
+    // A rename keeps the parent, so only the names in the chain can be outdated.
+    const std::optional<Entry> entry = tree_.reload_entry(directory);
+    path.insert(0, "/" + (entry ? entry->node : directory)->name);
+  }
+  return path;
+}
+
+bool TreeWriter::drop_link(Transaction& transaction, const cephfs::Dentry& dentry, const std::string& path,
+                           const Entry& target, cephfs::Time now) {
   const InodeNumber inode = target.node->inode;
   if (dentry.get_inode_number() != inode) return false;
   const auto decrement_link_count = [&](cephfs::InodeStore& store) {
     store.inode.nlink = std::max(store.inode.nlink - 1, 0);
+    // An MDS checks a client's path restriction against it while the inode is in a stray directory.
+    store.inode.stray_prior_path = path;
     mark_changed(store.inode, now);
   };
   if (dentry.is_remote()) return transaction.update_inode(*target.node, decrement_link_count).has_value();

@@ -67,7 +67,7 @@ class TreeWriter {
   // Applies `update` to the stored inode, and returns the result.
   Entry update_inode(const NodePtr& node, const InodeUpdate& update);
 
-  // Shows the mounts' changes to the entries of `directory`, a node of the repaired tree, in the mtime of its
+  // Shows the plan's and the mounts' changes to `directory`, a node of the repaired tree, in the times of its
   // `inode`. The stored inode gets them at reopening.
   void apply_directory_mtime(const Node& directory, cephfs::Inode& inode);
 
@@ -84,9 +84,10 @@ class TreeWriter {
   // Returns the target of a name that is about to be unlinked, and appends the directories to lock for that.
   std::optional<Entry> prepare_unlink(const NodePtr& directory, const std::string& name,
                                       std::vector<InodeNumber>& directories);
-  // Lowers the link count of `target` for the removal of `dentry`, which the caller removes or replaces.
-  bool drop_link(Transaction& transaction, const cephfs::Dentry& dentry, const Entry& target,
-                 cephfs::Time now);
+  std::string read_current_path(NodePtr directory, const std::string& name);
+  // Lowers the link count of `target` for `dentry` at `path`, which the caller removes or replaces.
+  bool drop_link(Transaction& transaction, const cephfs::Dentry& dentry, const std::string& path,
+                 const Entry& target, cephfs::Time now);
 
   store::ObjectReader& store_;
   JobMonitor& monitor_;

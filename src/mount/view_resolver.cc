@@ -141,7 +141,20 @@ std::vector<std::string> ViewResolver::list_other_backtraces(InodeNumber inode) 
 
 store::ObjectId ViewResolver::get_object(InodeNumber directory, cephfs::Frag frag) {
   if (!is_orphan_directory(directory)) return planner::get_dirfrag_object(metadata_pool_, {directory, frag});
-  return get_orphan_directory_object(monitor_->get_plan()->get_job().get_location(), directory);
+  const size_t job_index = get_orphan_job_index(directory);
+  const std::shared_ptr<Plan> plan =
+      job_index == 0 ? monitor_->get_plan() : monitor_->get_replaced_plans().at(job_index - 1);
+  return get_orphan_directory_object(plan->get_job().get_location(), directory);
+}
+
+// A plan has the orphans of the jobs before it in its stray directories.
+std::vector<NodePtr> ViewResolver::list_orphan_directories(InodeNumber inode) {
+  if (monitor_ == nullptr) return {};
+  if (has_plan()) return {make_orphan_directory_node(inode)};
+  std::vector<NodePtr> directories;
+  for (size_t job_index = 1; job_index <= monitor_->get_replaced_plans().size(); ++job_index)
+    directories.push_back(make_orphan_directory_node(inode, job_index));
+  return directories;
 }
 
 std::optional<cephfs::FragTree> ViewResolver::find_overwritten_frag_tree(

@@ -60,6 +60,8 @@ class ViewResolver {
   // Whether a mount may have renamed or removed entries. It reads the job.
   bool has_client_writes() { return has_plan() && monitor_->read_plan() && monitor_->has_client_writes(); }
   store::ObjectId get_object(InodeNumber directory, cephfs::Frag frag);
+  // Those that may hold `inode`, newest first.
+  std::vector<NodePtr> list_orphan_directories(InodeNumber inode);
   engine::Runtime& get_runtime() const {
     return monitor_ != nullptr ? monitor_->get_runtime() : engine::get_system_runtime();
   }

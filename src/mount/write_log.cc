@@ -178,7 +178,7 @@ void WriteLog::commit_transaction(size_t slot, const TransactionRecord& record) 
     log_transaction(slot, record);
     is_logged = true;
     forget_truncation(record.extended_inode);
-    if (finish_transaction(slot, record)) return;
+    if (run_with_unknown_outcome([&] { return finish_transaction(slot, record); })) return;
   } catch (const store::StoreError& error) {
     if (!is_logged && is_refused_write(error)) throw;
     forget_truncation(record.extended_inode);

@@ -1,5 +1,7 @@
 """A corrupt orphan with an intact copy must not revert a mount's chmod and truncation."""
 
+import struct
+
 import pytest
 import rados
 
@@ -12,12 +14,7 @@ pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cann
 JOB_NAMESPACE = "fs1.job1"
 
 
-@pytest.mark.parametrize(
-    "prefix, arguments",
-    [("mount_orphans.", ["--restart"]), ("mount_orphans.", []), ("copy.mount_orphans.", ["--restart"])],
-    ids=["orphan", "orphan-without-restart", "control"],
-)
-def test_surviving_link_keeps_its_mode_and_content(cluster, prefix, arguments):
+def create_orphan(cluster):
     with cluster.mount_client() as client:
         client.make_directories("/project")
         client.write_file("/project/primary", b"public data " * 10)
@@ -29,12 +26,42 @@ def test_surviving_link_keeps_its_mode_and_content(cluster, prefix, arguments):
         (mount / "project/primary").unlink()
         (mount / "project/link").chmod(0o600)
         (mount / "project/link").write_bytes(b"a secret")
+
+
+def overwrite_value(value):
+    return b"\xff" * len(value)
+
+
+def flip_mode_bit(value):
+    assert struct.pack("<I", 0o100600) in value
+    return value.replace(struct.pack("<I", 0o100600), struct.pack("<I", 0o100604))
+
+
+def corrupt_orphan(cluster, prefix, transform_value):
     pool = cluster.open_pool(STATE_POOL, JOB_NAMESPACE)
     (name,) = (name for name in cluster.list_objects(STATE_POOL, JOB_NAMESPACE) if name.startswith(prefix))
     ((key, value),) = objects.read_omap(pool, name).items()
     with rados.WriteOpCtx() as operation:
-        pool.set_omap(operation, (key,), (b"\xff" * len(value),))
+        pool.set_omap(operation, (key,), (transform_value(value),))
         pool.operate_write_op(operation, name)
+
+
+@pytest.mark.parametrize(
+    "prefix, transform_value, arguments",
+    [
+        ("mount_orphans.", overwrite_value, ["--restart"]),
+        ("mount_orphans.", overwrite_value, []),
+        ("mount_orphans.", flip_mode_bit, []),
+        ("copy.mount_orphans.", overwrite_value, ["--restart"]),
+    ],
+    ids=["orphan", "orphan-without-restart", "plausible-mode", "control"],
+)
+def test_surviving_link_keeps_its_mode_and_content(cluster, prefix, transform_value, arguments):
+    create_orphan(cluster)
+    corrupt_orphan(cluster, prefix, transform_value)
+    if transform_value is flip_mode_bit:
+        with Mount(cluster) as mount, pytest.raises(OSError, match="Input/output error"):
+            (mount / "project/link").stat()
     cluster.recover_filesystem(*arguments)
     link = cluster.snapshot_tree()["/project/link"]
     findings = [(record["code"], record.get("path")) for record in cluster.read_audit_log()]

@@ -9,11 +9,11 @@ pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cann
 
 
 @pytest.mark.parametrize(
-    "removed_name, remaining_name",
-    [("primary", "remote"), ("remote", "primary")],
-    ids=["primary-removed", "control-remote-removed"],
+    "removed_name, remaining_name, is_replaced_twice",
+    [("primary", "remote", False), ("primary", "remote", True), ("remote", "primary", False)],
+    ids=["primary-removed", "replaced-twice", "control-remote-removed"],
 )
-def test_remaining_link_is_readable(cluster, removed_name, remaining_name):
+def test_remaining_link_is_readable(cluster, removed_name, remaining_name, is_replaced_twice):
     with cluster.mount_client() as client:
         client.make_directories("/project")
         client.write_file("/project/primary", b"content")
@@ -23,6 +23,10 @@ def test_remaining_link_is_readable(cluster, removed_name, remaining_name):
     with Mount(cluster, "--read-write") as mount:
         (mount / "project" / removed_name).unlink()
         assert (mount / "project" / remaining_name).read_bytes() == b"content"
+    if is_replaced_twice:
+        cluster.run_nsrebuild("plan", "--yes", "--restart")
+        with Mount(cluster, "--read-write") as mount:
+            (mount / "other").touch()
     faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["scan"], "plan", "--yes", "--restart")
 
     with Mount(cluster) as mount:

@@ -63,6 +63,19 @@ TEST_F(PendingTransactionTest, ALookupCompletesARename) {
   EXPECT_EQ(resolve_path(*writer_, "/directory/renamed"), file_);
 }
 
+TEST_F(PendingTransactionTest, ALoggedCreationNeverFailsWithErofs) {
+  store_.before_write = [this](const store::WriteRequest& request) {
+    if (request.object == get_dirfrag(directory_)) throw LeaseLostError("injected");
+  };
+  int error_number = 0;
+  try {
+    writer_->create_inode(directory_, "new", S_IFREG, {});
+  } catch (const std::exception& error) {
+    error_number = writer_->handle_exception(error, true);
+  }
+  EXPECT_EQ(error_number, EIO);
+}
+
 TEST_F(PendingTransactionTest, AListingCompletesACreation) {
   interrupt_operation([&] { writer_->create_inode(directory_, "new", S_IFREG, {}); });
   EXPECT_TRUE(list_names(*writer_, directory_).value().contains("new"));
