@@ -1,11 +1,11 @@
-# Ranks that resume after `down true` crash in a failover, or reject the root's dentries (open, in Ceph)
+# Ranks that resume after `down true` crash in a failover, or reject the root's dentries
 
 **Found by** a model, in the field case that stops two ranks with `down true`, loses a dirfrag and recovers. It passes on 0.2.0, in 2 of
-2 runs. Now the recovery succeeds, and in 3 of 4 runs an MDS asserted `auth >= 0` in `MDCache.cc` at the next failover. In the fourth, rank 0
+2 runs. Then the recovery succeeded, and in 3 of 4 runs an MDS asserted `auth >= 0` in `MDCache.cc` at the next failover. In the fourth, rank 0
 reported four dentries of the root as damaged.
 
 **Cause.** 0.2.0 refused such a filesystem and advised `ceph fs reset`, so its ranks replayed. That advice
-[damaged healthy filesystems](bug-clean-stop.md), and the ranks now resume from `stopped`.
+[damaged healthy filesystems](bug-clean-stop.md), and the ranks then resumed from `stopped`.
 
 Wrong guess: that the event in our reset journal is at fault. Stock Ceph 16.2.15, with `down true`, `down false` and no recovery, hit the same
 assertion in 2 of 2 runs. A flush of the journals after the recovery avoided it, in 1 of 1.
@@ -16,13 +16,26 @@ snapshot range `[2,head]` is the usual one. A shorter form of the case, which en
 
 With 32 clusters at once, `test_publish_refuses_after_a_clean_stop` failed that way in 4 of 32 runs. Probably the rank loads the root before
 it knows the last snapshot id. With `mds_go_bad_corrupt_dentry` off, 4 of 32 runs logged the same line, and all passed. The tests that
-resume a stopped rank now use that setting, so they cannot show this form of the fault.
+resume a stopped rank without a recovery use that setting.
 
 Failed attempt: lost renames in that test, to give the stale plan pending moves. The stock MDS that then served the damaged tree did not stop
 in 9 of 16 runs. In the one log that was read, it had asserted `!segments.empty()`.
 
-**Not fixed.** Both faults are Ceph's own. Reopening could flush the journals of resumed ranks, which needs a further capability, and
-would not help the ranks that `max_mds` adds later.
+Both faults are in Ceph's start of a stopped rank 0. By reading, it skips its journal, and begins a segment before it has opened the
+root, so that segment's subtree map is empty. A rank that replays has neither fault.
 
-**Test.** `test_failover_after_clean_stop.py` removes two directories and fails the rank over, which marks it damaged on Ceph 16. Its control
-flushes the journal first, and passes.
+**Fix.** Before it releases the interlock, the job makes rank 0 a failed rank. It blocklists the standby that the monitors will choose, and
+lets it take the rank. That daemon restarts at its first read, and its successor replays. If any other daemon takes the rank first, the
+interlock stops it, with the same result.
+
+| Also considered | Why not |
+|---|---|
+| Only the interlock | Built. The failover worked, but every such recovery marked rank 0 damaged and logged an error, which fails the field case |
+| `ceph fs reset` | It discards `max_file_size`, the flags and the mirror peers, and the runbook's keys lack it |
+| `flush journal` after the start | librados cannot send MDS commands, and the rejected dentries remain |
+| Patch the subtree map after the start | Clients could use the rank that has rejected dentries |
+
+**Cost.** One standby restarts. The key needs `mds fail`. After `undo` or `verify`, the operator's `down false` is stock Ceph's start, with its faults.
+
+**Tests.** `test_failover_after_clean_stop.py`, whose `unflushed` case failed before. It and `test_publish_refuses_after_a_clean_stop` now
+leave `mds_go_bad_corrupt_dentry` on. The field case passes again.

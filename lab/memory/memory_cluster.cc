@@ -26,6 +26,7 @@ MemoryClusterState make_failed_filesystem_state(int32_t rank_count, int32_t data
   for (store::Rank rank = 0; rank < rank_count; ++rank) filesystem.in_ranks.insert(rank);
   filesystem.failed_ranks = filesystem.in_ranks;
   filesystem.standby_count = rank_count;
+  filesystem.next_standby_address = "127.0.0.1:6800/1";
 
   MemoryClusterState state;
   state.pools.push_back({.id = filesystem.metadata_pool, .name = "cephfs_metadata", .pg_count = kPgCount});

@@ -14,6 +14,7 @@
 #include "recovery/outside_writes.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
+#include "recovery/stopped_rank.h"
 #include "recovery/system_objects.h"
 
 namespace nsrebuild::recovery {
@@ -107,10 +108,12 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
     current.phase = Phase::kActivating;
     current.has_reopened = true;
   });
-  publish::release_mds_interlock(job::FilesystemWriter(job, [&](const job::Control& current) {
+  const job::FilesystemWriter writer(job, [&](const job::Control& current) {
     coordinator.confirm_lease();
     job::require_phase(current, Phase::kActivating, Phase::kActivating);
-  }));
+  });
+  fail_stopped_root_rank(coordinator, writer);
+  publish::release_mds_interlock(writer);
   RankRegistration registration(coordinator, job);
   registration.limit_max_mds();
   const bool is_manager_restarting = restart_outdated_manager(job);

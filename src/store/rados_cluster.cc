@@ -61,6 +61,19 @@ FilesystemInfo parse_filesystem(const Json& filesystem) {
   return info;
 }
 
+// The monitors prefer the first standby whose mds_join_fs names the filesystem, then the last one without
+// that option, and then the first of another filesystem.
+std::string find_next_standby(const Json& standbys, int64_t filesystem_id) {
+  std::string address;
+  for (const Json& daemon : standbys) {
+    if (daemon.contains("laggy_since")) continue;
+    const int64_t preferred_id = daemon.at("join_fscid");
+    if (preferred_id == filesystem_id) return daemon.at("addr");
+    if (preferred_id < 0 || address.empty()) address = daemon.at("addr");
+  }
+  return address;
+}
+
 PoolInfo parse_pool(const Json& pool) {
   constexpr int kErasureCodedType = 3;
   const Json& applications = pool.at("application_metadata");
@@ -125,6 +138,7 @@ class RadosCluster : public Cluster {
     for (const Json& filesystem : dump.at("filesystems")) {
       filesystems.push_back(parse_filesystem(filesystem));
       filesystems.back().standby_count = dump.at("standbys").size();
+      filesystems.back().next_standby_address = find_next_standby(dump.at("standbys"), filesystems.back().id);
     }
     return filesystems;
   }
