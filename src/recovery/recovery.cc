@@ -61,7 +61,10 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
     coordinator.set_value(job::kScanTotalsValue, serialize(totals));
     fence_scanned_writers(coordinator, job);
     scan_predecessors(coordinator, job);
-    summary = planner::build_plan(coordinator, parameters.settings, parameters.last_failure_id,
+    const auto failure_id = deserialize<uint64_t>(coordinator.memoize_value("service_failure_id", [&] {
+      return serialize(job.get_backend().cluster.query_service_failure_id(job::require_not_stale(job)));
+    }));
+    summary = planner::build_plan(coordinator, parameters.settings, failure_id,
                                   query_pool_owners(job.get_backend().cluster, parameters.settings));
     detect_unrecorded_writers(coordinator, job);
     plan_system_objects(coordinator, job, summary);

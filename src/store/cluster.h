@@ -140,6 +140,11 @@ class Cluster {
   virtual std::vector<FilesystemInfo> list_filesystems() = 0;
   // Throws Error with ExitCode::kRefused, naming the existing filesystems, if there is none called `name`.
   virtual FilesystemInfo get_filesystem(const std::string& name);
+  // Returns the last_failure_id of the last failure of an MDS that could serve clients, or a later one if
+  // that is unknown. `filesystem` is stopped.
+  virtual uint64_t query_service_failure_id(const FilesystemInfo& filesystem) {
+    return filesystem.last_failure_id;
+  }
   // The MDS map's flag inline_data.
   virtual bool query_inline_data(const std::string& filesystem_name) = 0;
   // Making a filesystem joinable also reverts `fs set down true`, under which every rank would stop again.

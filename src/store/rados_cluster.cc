@@ -61,6 +61,13 @@ FilesystemInfo parse_filesystem(const Json& filesystem) {
   return info;
 }
 
+bool has_serving_rank(const FilesystemInfo& filesystem) {
+  return std::ranges::any_of(filesystem.up_ranks, [](const auto& entry) {
+    const std::string& state = entry.second.state;
+    return state == "up:clientreplay" || state == "up:active" || state == "up:stopping";
+  });
+}
+
 // The monitors prefer the first standby whose mds_join_fs names the filesystem, then the last one without
 // that option, and then the first of another filesystem.
 std::string find_next_standby(const Json& standbys, int64_t filesystem_id) {
@@ -155,6 +162,17 @@ class RadosCluster : public Cluster {
     const std::lock_guard lock(failure_epochs_mutex_);
     failure_epochs_[{info.id, info.epoch}] = {failure_epoch, is_history_start};
     return info;
+  }
+
+  uint64_t query_service_failure_id(const FilesystemInfo& filesystem) override {
+    uint64_t failure_id = filesystem.last_failure_id;
+    std::optional<FilesystemInfo> map = filesystem;
+    for (; map && !map->in_ranks.empty() && !has_serving_rank(*map);
+         map = query_past_filesystem(filesystem.id, map->epoch - 1)) {
+      if (map->last_failure_id != 0) failure_id = map->last_failure_id;
+    }
+    // A clean stop leaves the id of an earlier failure.
+    return map && map->last_failure_id == failure_id ? filesystem.last_failure_id : failure_id;
   }
 
   // The JSON form of an MDS map omits this flag.

@@ -10,6 +10,13 @@ from harness.process import wait_until
 from harness.tree import assert_trees_equal
 
 
+def start_mds_until_damaged(cluster):
+    cluster.start_replay()
+    wait_until(lambda: cluster.get_mds_map()["damaged"], "a rank is damaged")
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+
+
 @pytest.mark.parametrize("earlier_step", ["undo", "restart", "scan_extents", "failed-start", "control"])
 def test_backtrace_time_does_not_become_the_mtime(start_cluster, earlier_step):
     cluster = start_cluster(ranks=2)
@@ -32,9 +39,6 @@ def test_backtrace_time_does_not_become_the_mtime(start_cluster, earlier_step):
     if earlier_step in ("scan_extents", "failed-start"):
         cluster.run_tool("cephfs-data-scan", "scan_extents", cluster.data_pool)
     if earlier_step == "failed-start":
-        cluster.start_replay()
-        wait_until(lambda: cluster.get_mds_map()["damaged"], "rank 1 is damaged")
-        cluster.crash_mds_daemons()
-        cluster.fail_filesystem()
+        start_mds_until_damaged(cluster)
     cluster.recover_filesystem(*["--restart"] * (earlier_step == "restart"))
     assert_trees_equal({"/result": cluster.snapshot_tree()["/result"]}, expected, ("content", "mtime"))

@@ -7,10 +7,11 @@ import pytest
 
 from harness import damage
 from harness.tree import assert_trees_equal, exclude_subtree
+from test_mtime_after_xattr_write import start_mds_until_damaged
 
 
-@pytest.mark.parametrize("uses_second_client", [True, False], ids=["second-client", "control"])
-def test_overwrite_advances_the_mtime(cluster, uses_second_client):
+@pytest.mark.parametrize("case", ["second-client", "failed-start", "control"])
+def test_overwrite_advances_the_mtime(cluster, case):
     with cluster.mount_client() as first_client:
         first_client.write_file("/file", b"aaaa")
         descriptor = first_client.open("/file", os.O_WRONLY)
@@ -18,7 +19,7 @@ def test_overwrite_advances_the_mtime(cluster, uses_second_client):
         cluster.flush_journals()
         time.sleep(2)  # The tree's mtimes have whole seconds.
         with cluster.mount_client() as second_client:
-            writer = second_client if uses_second_client else first_client
+            writer = first_client if case == "control" else second_client
             writer.write_file("/file", b"bbbb")
             writer.sync_fs()
         first_client.close(descriptor)
@@ -26,5 +27,7 @@ def test_overwrite_advances_the_mtime(cluster, uses_second_client):
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
     damage.delete_journal(cluster, 0)
+    if case == "failed-start":
+        start_mds_until_damaged(cluster)
     cluster.recover_filesystem()
     assert_trees_equal(exclude_subtree(cluster.snapshot_tree()), expected, ("content", "mtime"))
