@@ -20,4 +20,6 @@ These histories still leave the same object 0, with a client as its last writer 
 1. A client overwrites the closed file, and the journal is lost.
 2. `cephfs-data-scan` ran in an earlier incident, nobody has touched the file since, and a journal is lost now.
 
+The recorded mtime stays, and the description of `journal-damaged`, which every such recovery has, says that it may be outdated.
+
 **Tests.** `test_file_overwritten_in_lost_journal_gets_new_mtime_or_finding`, which is expected to fail.

@@ -1,4 +1,4 @@
-# A read hides a lost object 0 in a RADOS namespace (open)
+# A read hides a lost object 0 in a RADOS namespace
 
 **Found by** a tester, a model, who compared the findings of two recoveries after a loss of data objects.
 
@@ -7,6 +7,8 @@
 **Cause.** libcephfs checks its permissions on a pool and namespace by creating object 0 of the first file that it uses there.
 `find_incomplete_file` counts an unwritten object as absent only if it can hold the backtrace, which an object in a RADOS namespace cannot.
 
-**Fix.** None yet.
+**Fix.** If the file has a loss marker, an empty object 0 in its namespace counts as absent, unless a truncation has emptied it.
 
-**Test.** `test_probed_object_in_namespace.py`. Its `read` case is expected to fail.
+**Cost.** None.
+
+**Test.** `test_probed_object_in_namespace.py`. Its `read` case failed before.

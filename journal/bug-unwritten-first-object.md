@@ -21,5 +21,6 @@ journal has the pending write.
 
 The inode's `backtrace_version` is set when the write is requested, so it is the same in both. Reporting `data-uncertain` for both was
 rejected: after the loss of a journal and of a data PG, the summary would count no lost bytes. The file's contents are right either way.
+So the finding assumes the loss, and its detail says that the objects may be holes. The loss marker keeps that for later recoveries.
 
 **Tests.** `AbsentBacktraceCopyTest`, and `test_unwritten_first_object.py`, which is expected to fail.

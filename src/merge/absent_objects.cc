@@ -20,13 +20,13 @@ constexpr uint64_t kSampledObjectCount = 4096;
 constexpr size_t kMaxListedIndexCount = 8;
 
 // The absent objects that a recovery has reported. Its text is "missing" or "uncertain", then the indexes,
-// then
-// "+" if it also covers every higher index.
+// then "+" if it also covers every higher index, then "unproven" if may_be_hole.
 struct LossMarker {
   static constexpr size_t kMaxIndexCount = 256;
   bool is_first_object_lost = false;
   std::set<uint64_t> indexes;
   bool covers_higher_indexes = false;
+  bool may_be_hole = false;  // Only its PG suggests that object 0 is lost.
 
   bool covers_index(uint64_t index) const {
     return indexes.contains(index) || (covers_higher_indexes && indexes.upper_bound(index) == indexes.end());
@@ -39,8 +39,9 @@ struct LossMarker {
 };
 
 std::string format_loss_marker(const LossMarker& marker) {
-  return fmt::format("{} {}{}", marker.is_first_object_lost ? "missing" : "uncertain",
-                     fmt::join(marker.indexes, " "), marker.covers_higher_indexes ? " +" : "");
+  return fmt::format("{} {}{}{}", marker.is_first_object_lost ? "missing" : "uncertain",
+                     fmt::join(marker.indexes, " "), marker.covers_higher_indexes ? " +" : "",
+                     marker.may_be_hole ? " unproven" : "");
 }
 
 // A corrupt `text` without an index covers every object.
@@ -49,6 +50,7 @@ LossMarker parse_loss_marker(const std::string& text) {
   for (const auto token : absl::StrSplit(text, ' ')) {
     marker.is_first_object_lost |= token == "missing";
     marker.covers_higher_indexes |= token == "+";
+    marker.may_be_hole |= token == "unproven";
     if (uint64_t index = 0; absl::SimpleAtoi(token, &index)) marker.indexes.insert(index);
   }
   marker.covers_higher_indexes |= marker.indexes.empty();
@@ -126,8 +128,11 @@ std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence
   const bool has_backtrace_object = file.backtrace_object == BacktraceObject::kPresent;
   const uint64_t object_count = file.size > 0 ? cephfs::get_object_count(layout, file.size) : 0;
   for (const DataObject& object : evidence.data_objects) {
-    const bool counts_as_absent = is_backtrace_object(object, layout.pool) && !was_written(object) &&
-                                  (file.has_loss_marker || !has_backtrace_object);
+    // In a RADOS namespace, a client's check of its permissions creates an empty object 0.
+    const bool counts_as_absent =
+        !was_written(object) &&
+        (can_hold_backtrace(object) ? file.has_loss_marker || !has_backtrace_object
+                                    : file.has_loss_marker && object.stat->truncate_sequence == 0);
     if (is_in_layout(object, layout) && object.index < object_count && !counts_as_absent)
       file.object_indexes.push_back(object.index);
   }
@@ -181,8 +186,10 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
                                    byte_count, fmt::join(listed_indexes, ", "));
   if (object_count > listed_indexes.size())
     detail += fmt::format(" and {} more", object_count - listed_indexes.size());
-  marker.is_first_object_lost = first == BacktraceObject::kLost ||
-                                (first == BacktraceObject::kAbsent && is_in_damaged_pg(0)) ||
+  marker.may_be_hole = (first == BacktraceObject::kAbsent && is_in_damaged_pg(0)) ||
+                       (stored.may_be_hole && marker.covers_index(0));
+  if (marker.may_be_hole) detail += "; these may be holes if a lost journal entry created the file";
+  marker.is_first_object_lost = first == BacktraceObject::kLost || marker.may_be_hole ||
                                 (stored.is_first_object_lost && marker.covers_index(0));
   std::string new_marker = has_unmarked_object ? format_loss_marker(marker) : "";
   // In a RADOS namespace, the data has an object 0 of its own, which a hole does not create.

@@ -1,5 +1,6 @@
 // What a plan keeps and reports where a lost journal entry or object may have changed a file.
 #include "finding_fixture.h"
+#include "merge/absent_objects.h"
 #include "merge/resolve.h"
 
 namespace nsrebuild::testing {
@@ -160,6 +161,23 @@ TEST_F(AbsentBacktraceCopyTest, IntactPgOfTheFirstPoolShowsThatObjectZeroMayBeAH
 
 TEST_F(AbsentBacktraceCopyTest, EmptyPgOfTheFirstPoolMayHaveLostTheCopy) {
   EXPECT_THAT(list_data_codes(false), Contains("data-missing"));
+}
+
+TEST(AbsentFirstObjectTest, DetailSaysThatAnUnprovenLossMayBeAHole) {
+  for (const auto state : {merge::BacktraceObject::kAbsent, merge::BacktraceObject::kLost}) {
+    merge::IncompleteFile file{.layout = {kDataPool}, .size = 100, .backtrace_object = state};
+    const auto first = merge::classify_absent_objects(file, [](uint64_t) { return true; }).value();
+    file.backtrace_object = merge::BacktraceObject::kPresent;
+    file.has_loss_marker = true;
+    const auto repeated = merge::classify_absent_objects(
+                              file, [](uint64_t) { return false; }, first.loss_marker)
+                              .value();
+    for (const merge::FindingNote& note : {first, repeated}) {
+      EXPECT_EQ(note.finding, audit::Finding::kDataMissing);
+      EXPECT_EQ(note.detail.find("may be holes") != std::string::npos,
+                state == merge::BacktraceObject::kAbsent);
+    }
+  }
 }
 
 TEST_F(LostFileUpdateTest, RepeatedDataFindingLeavesPendingStatistics) {
