@@ -32,7 +32,7 @@ a journal is damaged or holds a reset. A tail that a crash tore [counts too](bug
 
 **No fix is possible** if the loss leaves no trace. In one history a client mounts, is suspended, and the journal's objects return to their
 earlier contents. In the other no client mounts. The pools and the monitors' sessions are equal, and only the first needs a fence.
-Stopping in both would ask the question after every undamaged crash.
+Stopping in both would ask the question after every undamaged crash. See [the traces that remain](bug-suspended-client.md).
 
 **Cost.** After the loss of a session map or journal, `--yes` alone no longer reopens. With the runbook's keys, which cannot read other
 keys, more sessions are ambiguous. The harness notes each write of a test to a journal or session map, and fails a stop that blames a

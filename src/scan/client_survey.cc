@@ -186,8 +186,13 @@ class RankSurvey {
         stream_format, make_stream_reader(context_.get_store(), pool_, inode, object_size));
     for (const uint64_t index : indexes) {
       if (index < begin_position / object_size) continue;
-      const store::ReadRequest request{get_object(inode, index), store::ByteRange{0, object_size}};
-      parser.add_chunk(index * object_size, context_.get_store().read_object(request).data);
+      const store::ReadResult object =
+          context_.get_store().read_object({.object = get_object(inode, index),
+                                            .data = store::ByteRange{0, object_size},
+                                            .truncate_sequence = true});
+      // `mark_unfound_lost revert` removes whole entries, so the bytes show no loss.
+      is_journal_damaged_ |= object.is_trimmed_since_write && index >= live_begin / object_size;
+      parser.add_chunk(index * object_size, object.data);
     }
     for (const cephfs::ByteRange& range : parser.finish(live_end)) {
       if (range.end <= live_begin) continue;
