@@ -9,6 +9,7 @@
 
 **Wrong guess.** A kill just before the dirfrag's write does not show it, because that transaction is already logged.
 
-**Fix.** None yet.
+**Failed attempt.** Storing an mtime before the data passed the test of the mtime. But an interrupted write could then store its mtime alone,
+and `SimulationTest.NoEventBetweenCommandsDestroysData` failed. A write to several objects is atomic only if the log holds its data.
 
 **Tests.** The second and third test in `test_mount_killed_during_flush.py`.

@@ -1,4 +1,4 @@
-# A timed-out chmod of the root takes effect after the mount has shown the former mode (open)
+# A timed-out chmod of the root takes effect after the mount has shown the former mode
 
 **Found by** a tester, a model, who read [an earlier fix](bug-mount-pending-transaction.md).
 
@@ -7,6 +7,6 @@ reopening, the mode is 777. A subdirectory shows its final mode at once.
 
 **Cause,** by reading. `DirectoryReader::read_base_inode` does not complete pending transactions, as `find_dentry` does.
 
-**Fix.** None yet.
+**Fix.** It completes a pending change of the base inode before and after it reads. A pending change of the root's entries does not block it.
 
 **Test.** `test_mount_root_chmod_timeout.py`.

@@ -306,7 +306,11 @@ void DirectoryReader::queue_for_prefetch(const std::vector<InodeNumber>& directo
 
 cephfs::InodeStore DirectoryReader::read_base_inode(InodeNumber inode) {
   std::optional<std::string> data;
-  while (!data) data = read_base_inode_data(views_.get_view_kind(inode), inode);
+  while (!data) {
+    const uint64_t interruption_count = dentry_barrier_(inode, kBaseInodeName);
+    data = read_base_inode_data(views_.get_view_kind(inode), inode);
+    if (dentry_barrier_(inode, kBaseInodeName) != interruption_count) data.reset();
+  }
   try {
     cephfs::InodeStore store = cephfs::decode_base_inode(*data);
     if (store.inode.number == inode && store.inode.is_directory()) return store;

@@ -7,6 +7,9 @@
 
 namespace nsrebuild::mount {
 
+// Stands for a base inode in a call of a DentryBarrier. No entry has this name.
+constexpr std::string_view kBaseInodeName = ".";
+
 class DirectoryReader {
  public:
   // Completes the interrupted changes to a dentry, or with an empty name to any. Its result differs after
@@ -33,8 +36,8 @@ class DirectoryReader {
   // A base inode that is lost or undecodable is replaced by one that only root can access.
   cephfs::InodeStore read_base_inode(InodeNumber inode);
 
-  // find_dentry calls `barrier` before and after it reads, and list_directory before. Set it before other
-  // threads read.
+  // find_dentry and read_base_inode call `barrier` before and after they read, and list_directory before. Set
+  // it before other threads read.
   void set_dentry_barrier(DentryBarrier barrier) { dentry_barrier_ = std::move(barrier); }
 
   void invalidate_directory(InodeNumber directory) { cache_->invalidate_directory(directory); }

@@ -50,13 +50,18 @@ uint64_t get_first_set_index(const cephfs::FileLayout& layout, uint64_t file_off
 // The (offset, bytes) to write to one object.
 using ObjectExtents = std::vector<std::pair<uint64_t, std::string>>;
 
+uint64_t get_end_offset(const ObjectExtents& extents) {
+  uint64_t end_offset = 0;
+  for (const auto& [offset, bytes] : extents) end_offset = std::max(end_offset, offset + bytes.size());
+  return end_offset;
+}
+
 // An OSD silently drops the part of a write that lies beyond the end of an object whose truncate_seq exceeds
 // the write's, and librados sends 0. Extending the object first avoids that. An absent object may be a
 // whiteout, which keeps its truncate_seq for the next object of that name.
 std::optional<store::WriteRequest> make_extension(const store::ReadResult& object,
                                                   const ObjectExtents& extents) {
-  uint64_t end_offset = 0;
-  for (const auto& [offset, bytes] : extents) end_offset = std::max(end_offset, offset + bytes.size());
+  const uint64_t end_offset = get_end_offset(extents);
   if (object.exists && (object.truncate_sequence == 0 || object.size >= end_offset)) return std::nullopt;
   return store::WriteRequest{.truncate_size = end_offset};
 }
@@ -133,7 +138,7 @@ std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& ino
 }
 
 void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
-                        const std::vector<FileExtent>& extents) {
+                        const std::vector<FileExtent>& extents, bool clears_digests) {
   std::map<uint64_t, size_t> request_indexes;
   std::vector<store::ReadRequest> reads;
   std::vector<ObjectExtents> object_extents;
@@ -158,8 +163,11 @@ void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode
   writer.update_objects(sequence_reads, [&](size_t index, const store::ReadResult& object) {
     return make_extension(object, object_extents[index]);
   });
-  writer.update_objects(reads, [&](size_t index, const store::ReadResult& /*object*/) {
-    return store::WriteRequest{.write_data = object_extents[index]};
+  writer.update_objects(reads, [&](size_t index, const store::ReadResult& object) {
+    store::WriteRequest request{.write_data = object_extents[index]};
+    const uint64_t size = std::max(object.size, get_end_offset(request.write_data));
+    if (clears_digests && size < inode.layout.object_size) request.truncate_size = size;
+    return request;
   });
 }
 

@@ -21,9 +21,10 @@ store::ObjectId get_data_object(cephfs::InodeNumber inode, const cephfs::FileLay
 std::string read_file_range(store::ObjectReader& store, const cephfs::Inode& inode, uint64_t offset,
                             uint64_t length, std::vector<store::ObjectId>* short_objects = nullptr);
 
-// Later extents overwrite earlier ones. The layout must be valid.
+// Later extents overwrite earlier ones. The layout must be valid. With `clears_digests`, the write of a
+// partial object also does what clear_data_digests does.
 void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
-                        const std::vector<FileExtent>& extents);
+                        const std::vector<FileExtent>& extents, bool clears_digests = false);
 
 // Removes the bytes below `end_offset` that only inode.truncate_size hides. Reads return the same afterwards.
 // Throws EFBIG unless is_bounded_range holds for them.

@@ -235,9 +235,10 @@ void OpenFile::store_dirty_extents() {
     if (rollback) transaction.finish_extension(inode.number);
   };
   run_with_unknown_outcome([&] {
-    write_file_extents(filesystem_writer, inode, dirty_extents_);
-    if (raises_sequence || inode.truncate_size != UINT64_MAX)
-      clear_data_digests(filesystem_writer, inode, size);
+    const bool has_truncate_size = raises_sequence || inode.truncate_size != UINT64_MAX;
+    write_file_extents(filesystem_writer, inode, dirty_extents_,
+                       has_truncate_size && !writer_.is_erasure_coded(inode));
+    if (has_truncate_size) clear_data_digests(filesystem_writer, inode, size);
     set_entry(writer_.update_inode(entry_.node, update), true);
   });
 }

@@ -28,6 +28,7 @@ uint64_t PendingTransactions::complete_for_dentry(InodeNumber directory, std::st
     if (!pending.record.modified_directories.contains(directory)) return false;
     const std::string key = cephfs::format_dentry_key(name);
     return name.empty() || std::ranges::any_of(pending.record.steps, [&](const WriteStep& step) {
+             if (step.replace_data) return name == kBaseInodeName;
              return step.set_omap.contains(key) || std::ranges::count(step.remove_omap_keys, key) > 0;
            });
   });
