@@ -9,5 +9,4 @@ falls back only to the backup inode, which is the same absent journal.
 **Fix.** `locate_journal` falls back to the other of the rank's two inodes, unless the pointer has `back`. The mount's search for
 logged deletions had no fallback at all, and now uses the same function.
 
-**Tests.** `test_damaged_journal_pointer.py`, and `DefaultJournalIsReadOnlyIfThePointerNamesAnAbsentBackupJournal`. The mount's use has
-no test of its own.
+**Tests.** `test_damaged_journal_pointer.py`, and `DefaultJournalIsReadOnlyIfThePointerNamesAnAbsentBackupJournal`.

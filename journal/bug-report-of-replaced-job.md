@@ -17,6 +17,9 @@ confirmed by a lookup. Findings for snapshots are always kept, and a later findi
 differently, so a move must still have its target's parent. `mount::RenamedPaths` needs an open job, and covers only directories.
 
 **Cost.** One backtrace read for each ancestor of an inode that is not at its recorded path. A finding for a snapshot keeps the
-recorded path. A renamed inode is still omitted if it or an ancestor has no backtrace.
+recorded path.
+
+**Wrong guess.** That a renamed inode is omitted if it or an ancestor has no backtrace. The successor's plan writes every missing backtrace, and
+the path is traced through that plan: see `test_renamed_inodes_without_backtraces_are_reported`.
 
 **Tests.** `test_report_of_replaced_job.py`. It includes a deleted file and a superseded move, which must not be reported.

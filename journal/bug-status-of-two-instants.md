@@ -9,4 +9,4 @@ reviewer, a model, found the same order twice in the text output, so one functio
 
 **Cost.** None.
 
-**Test.** `test_fault_in_each_phase`, which shows it only by chance. There is no deterministic test.
+**Test.** `JobStateTest.EndedRequestHasItsLastPhase` runs a whole request between the two reads.

@@ -1,4 +1,4 @@
-# `report` and `explain` show findings that never took effect (open)
+# `report` and `explain` showed findings that never took effect
 
 **Found by** a tester, a model. Job 1 had `--infer-owners`, published another subtree, and its mount wrote. After `recover
 --restart` without the option, a file belonged to root, but `explain` said that it belongs to uid 1001, and `report` counted
@@ -8,6 +8,16 @@
 **Cause.** `for_each_inherited_record` (`src/cli/effective_findings.cc`) keeps every finding whose inode exists, and does not
 check whether the replaced job committed its directory.
 
-**Not fixed, and not yet tried.**
+**Fix.** A finding is inherited only if a [write intent](bug-uncommitted-move-target.md) of its job covers its directory or former directory,
+or that job's mount has modified it. A later `attributes-lost` also replaces `owner-inferred`.
 
-**Test.** `test_unpublished_findings.py`, which is expected to fail except for its control.
+**Rejected.** Requiring a commit would hide real losses: a killed publisher has written directories without committing them, and the successor
+finds those intact.
+
+**Limits.** Findings for journals, tables and whole snapshots are always inherited, as are all findings of a job without intents that has
+published. A finding in a subtree whose publication was interrupted is inherited even if its directory was not written.
+
+**Also.** `report` dropped or misplaced `link-removed`, whose path no longer leads to its inode. It did not add inherited missing entries and
+possible symlinks to a project, and counted a moved inode's other findings for its former project. A tester, a model, had noted these.
+
+**Tests.** `test_unpublished_findings.py`, and `test_project_rows_equal_those_of_a_kept_repair`.

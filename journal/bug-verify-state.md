@@ -1,4 +1,4 @@
-# `verify` ignores the state pointer, and `cleanup` ignores a verification's state (open)
+# `verify` ignored the state pointer and running jobs, and `cleanup` ignored a verification's state
 
 **Found by** a tester, a model. After a repair with `--state-pool spare`, `status` found the job without that option, but the `verify` that it
 advised created the default pool, or exited with 5 if that was full. After a killed `verify`, the last `cleanup` left its runs.
@@ -6,6 +6,13 @@ advised created the default pool, or exited with 5 if that was full. After a kil
 **Cause.** `verify_filesystem` (`src/recovery/verification.cc`) passes the default pool's name to `JobCounter::find` as an explicit choice.
 Only a later `verify`, which needs a stopped filesystem, deletes the verification's RADOS namespace.
 
-**Not fixed, and not yet tried.**
+By reading, a `verify` that overlapped `undo` or `recover` also reported a mix of both trees.
 
-**Test.** `test_verify_state.py`, which is expected to fail except for its controls.
+**Fix.** `verify` selects the pool as a new job does. `cleanup` deletes a verification while an MDS holds a rank, since none can succeed then.
+`verify` reads the phase and progress of the latest job before and after its scan. If that job has writes and they differ, it exits with 3.
+
+**Rejected.** Comparing PG versions would cover every writer, but their probe needs write access to the metadata pool.
+
+**Limit.** The writes of a mount or of another program during the check are not detected.
+
+**Test.** `test_verify_state.py`.

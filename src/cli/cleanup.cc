@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "job/job_owner.h"
 #include "recovery/lost_job_objects.h"
+#include "recovery/verification.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -16,8 +17,11 @@ void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
   const job::Backend& backend = connection.get_backend();
   // Deleting the last job removes the job::StatePointer, which may have selected the pool.
   job::JobSelector selector = options.selector;
-  if (const auto counter = job::JobCounter::find(backend, selector))
+  const std::optional<job::JobCounter> counter = job::JobCounter::find(backend, selector);
+  if (counter) {
     selector.state_pool_name = backend.cluster.get_pool(counter->get_series().state_pool).name;
+    recovery::salvage_superseded_jobs(backend, *counter);
+  }
   // A repeated command must not go on to the job before the partly deleted one.
   std::optional<uint64_t> number = job::RecoveryJob::finish_deletion(backend, selector);
   if (!number) {
@@ -26,6 +30,9 @@ void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
     recovery::clean_up_job(job, discards_audit_log);
     number = job.get_number();
   }
+  // No verification can succeed once an MDS holds a rank.
+  if (counter && !backend.cluster.get_filesystem(selector.filesystem_name).up_ranks.empty())
+    recovery::delete_verification(backend, *counter);
   const std::vector<uint64_t> remaining = job::RecoveryJob::list_numbers(backend, selector);
   if (options.is_json()) {
     print_json({{"deleted_job", *number}, {"remaining_jobs", remaining}});

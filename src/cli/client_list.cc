@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/advice.h"
 #include "recovery/fence.h"
 
 namespace nsrebuild::cli {
@@ -26,7 +27,7 @@ std::string format_clients(std::string_view heading, const Clients& clients) {
     text += "\n";
   }
   if (clients.size() > kMaxPrintedClientCount)
-    text += "  and more; `nsrebuild status --format json` lists all\n";
+    text += complete_advised_commands("  and more; `nsrebuild status --format json` lists all\n");
   return text;
 }
 

@@ -1,10 +1,11 @@
 #include "cli/effective_findings.h"
 
 #include <dirent.h>
-#include <spdlog/spdlog.h>
 
 #include <filesystem>
 
+#include "mount/write_log.h"
+#include "publish/write_intent.h"
 #include "recovery/inherited_evidence.h"
 #include "report/path_lookup.h"
 
@@ -22,12 +23,16 @@ std::string_view get_snapshot_suffix(std::string_view path) {
 
 // The findings of all snapshots of a directory have the directory's inode.
 bool is_repeated(const AuditRecord& record, const PlanReaders& later_plans) {
+  report::AuditFilter filter{{record.finding}, record.inode};
+  // A job that finds no attributes decides the owner anew.
+  if (record.finding == Finding::kOwnerInferred) filter.findings.insert(Finding::kAttributesLost);
   bool is_found = false;
   for (const auto& later_plan : later_plans) {
-    report::for_each_audit_record(
-        *later_plan, {{record.finding}, record.inode}, [&](const AuditRecord& later) {
-          is_found |= get_snapshot_suffix(later.path) == get_snapshot_suffix(record.path);
-        });
+    report::for_each_audit_record(*later_plan, filter, [&](const AuditRecord& later) {
+      is_found |= record.finding == Finding::kLinkRemoved
+                      ? later.path == record.path
+                      : get_snapshot_suffix(later.path) == get_snapshot_suffix(record.path);
+    });
   }
   return is_found;
 }
@@ -39,39 +44,69 @@ bool is_snapshot_record(const AuditRecord& record) {
 
 // Whether `record` describes a move, and the inode is not at its target. A later job can decide an
 // unpublished move differently, whereas a rename through the mount keeps the parent.
-bool is_move_superseded(const AuditRecord& record, const report::InodeLocation& location) {
-  using std::filesystem::path;
-  if (audit::get_finding_info(record.finding).severity == audit::Severity::kLostFound)
-    return path(location.path).parent_path() != path(record.path).parent_path();
+bool is_move_superseded(const AuditRecord& record, const report::InodeLocation& location,
+                        engine::DatasetReader& earlier_plan, const job::RecoveryJob& job) {
+  if (audit::get_finding_info(record.finding).severity == audit::Severity::kLostFound) {
+    const merge::Settings& settings = job.get_parameters().settings;
+    const store::PoolId pool =
+        record.file_type == DT_DIR ? settings.metadata_pool : settings.data_pools.front();
+    return location.parent !=
+           report::find_backtrace_parent(earlier_plan, job.get_backend().store, pool, record.inode);
+  }
   if (record.finding != Finding::kMoved) return false;
   return location.path == record.previous_path || !record.winner || record.winner->parent != location.parent;
 }
 
-// Returns nullopt if `record`, of an earlier job, does not apply to the repaired tree of `plan`.
-std::optional<std::string> find_effective_path(const AuditRecord& record, const CommittedPlan& plan) {
+// Returns nullopt if `record`, of `earlier_plan`, does not apply to the repaired tree of `plan`.
+std::optional<std::string> find_effective_path(const AuditRecord& record, engine::DatasetReader& earlier_plan,
+                                               const CommittedPlan& plan) {
   store::ObjectReader& reader = plan.job.get_backend().store;
   const merge::Settings& settings = plan.job.get_parameters().settings;
-  if (record.path.empty() || is_snapshot_record(record) ||
+  if (record.path.empty() || is_snapshot_record(record) || record.finding == Finding::kLinkRemoved ||
       report::find_path_inode(*plan.datasets, reader, settings.metadata_pool, record.path,
                               report::TreeVersion::kRepaired) == record.inode) {
     return record.path;
   }
   const std::optional<report::InodeLocation> location =
       report::find_inode_location(*plan.datasets, reader, settings, record.inode, record.file_type == DT_DIR);
-  if (!location || is_move_superseded(record, *location)) return std::nullopt;
+  if (!location || is_move_superseded(record, *location, earlier_plan, plan.job)) return std::nullopt;
   return location->path;
 }
 
-// Calls `read`. Damage to its state is a reason for replacing a job, so it causes only a warning.
-void read_replaced_state(std::string_view subject, const std::function<void()>& read) {
-  try {
-    read();
-  } catch (const store::StoreError&) {
-    throw;
-  } catch (const Error& error) {
-    spdlog::warn("the report may lack findings of {}: {}", subject, error.what());
+// The directories that a replaced job or its mount may have written. A later job has scanned all others as if
+// that job had not existed.
+class WrittenDirectories {
+ public:
+  explicit WrittenDirectories(const job::RecoveryJob& job) : intents_(publish::read_write_intents(job)) {
+    const job::ControlObject control_object = job.get_control_object();
+    is_unknown_ = intents_.empty() && control_object.read_control().has_started_publication;
+    bool has_orphans = false;
+    for (const cephfs::InodeNumber inode :
+         mount::read_modified_directories(job.get_store(), control_object.get_object_id(), has_orphans))
+      modified_inodes_.insert(inode);
   }
-}
+
+  bool may_have_applied(const AuditRecord& record) const {
+    // A finding for a journal, a table or a whole snapshot belongs to no single directory.
+    if (is_unknown_ || (record.path.empty() && record.previous_path.empty()) ||
+        !get_snapshot_suffix(record.path).empty())
+      return true;
+    const auto has_intent = [&](const std::filesystem::path& path) {
+      return publish::has_write_intent(intents_, path.native()) ||
+             publish::has_write_intent(intents_, path.parent_path().native());
+    };
+    const auto is_modified = [&](const merge::Claim& claim) {
+      return modified_inodes_.contains(claim.parent);
+    };
+    return has_intent(record.path) || has_intent(record.previous_path) ||
+           modified_inodes_.contains(record.inode) || std::ranges::any_of(record.claims, is_modified);
+  }
+
+ private:
+  std::vector<publish::Subtree> intents_;
+  bool is_unknown_ = false;
+  absl::flat_hash_set<cephfs::InodeNumber> modified_inodes_;
+};
 
 }  // namespace
 
@@ -79,22 +114,18 @@ void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFil
                                const report::RecordConsumer& consume) {
   PlanReaders later_plans;
   later_plans.push_back(plan.job.get_engine_job().open_datasets());
-  std::vector<job::RecoveryJob> predecessors;
-  read_replaced_state("replaced jobs",
-                      [&] { predecessors = recovery::list_required_predecessors(plan.job); });
-  for (const job::RecoveryJob& predecessor : predecessors) {
-    read_replaced_state(fmt::format("the replaced job {}", predecessor.get_number()), [&] {
-      std::unique_ptr<engine::DatasetReader> earlier_plan = predecessor.get_engine_job().open_datasets();
-      report::for_each_audit_record(*earlier_plan, filter, [&](AuditRecord record) {
-        if (is_repeated(record, later_plans)) return;
-        std::optional<std::string> path = find_effective_path(record, plan);
-        if (!path) return;
-        record.path = std::move(*path);
-        consume(record);
-      });
-      later_plans.push_back(std::move(earlier_plan));
+  recovery::for_each_readable_predecessor(plan.job, [&](const job::RecoveryJob& predecessor) {
+    const WrittenDirectories written(predecessor);
+    std::unique_ptr<engine::DatasetReader> earlier_plan = predecessor.get_engine_job().open_datasets();
+    report::for_each_audit_record(*earlier_plan, filter, [&](AuditRecord record) {
+      if (!written.may_have_applied(record) || is_repeated(record, later_plans)) return;
+      std::optional<std::string> path = find_effective_path(record, *earlier_plan, plan);
+      if (!path) return;
+      record.path = std::move(*path);
+      consume(record);
     });
-  }
+    later_plans.push_back(std::move(earlier_plan));
+  });
 }
 
 void for_each_effective_record(const CommittedPlan& plan, const report::AuditFilter& filter,

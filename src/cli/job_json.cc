@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/advice.h"
 #include "cli/client_list.h"
 #include "cli/summary.h"
 
@@ -101,7 +102,7 @@ Json make_job_json(const job::RecoveryJob& job) {
       {"phase", job::get_phase_name(control.phase)},
       {"request", escape_name(status.request)},
       {"state", get_state_name(status.state)},
-      {"outcome", status.outcome},
+      {"outcome", complete_advised_commands(status.outcome)},
       {"writing_mount_host", control.mount ? Json(control.mount->host) : Json()},
       {"clients", make_clients_json(job)},
       {"scan", scan_totals ? make_scan_json(deserialize<scan::ScanTotals>(*scan_totals)) : Json()},

@@ -53,6 +53,7 @@ void ProgressPrinter::print_progress(const engine::JobStatus& status, Clock::tim
   const bool is_overdue = now - update_time_ >= kCoordinatorTimeout;
   if (update_time_us_ == initial_update_time_us_ && !is_overdue) return;
   print_finished_phases(status);
+  last_report_time_ = now;
   if (status.state != engine::RequestState::kRunning) return clear_display();
 
   const std::string coverage = describe_agent_coverage(progress);
@@ -71,15 +72,21 @@ void ProgressPrinter::print_progress(const engine::JobStatus& status, Clock::tim
 // A phase is finished once a stage of another phase follows it, or the request has succeeded.
 void ProgressPrinter::print_finished_phases(const engine::JobStatus& status) {
   const std::vector<engine::StageStatus>& stages = status.progress.stages;
+  const std::optional<Clock::time_point> observed_start = phase_start_time_;
   while (reported_stage_count_ < stages.size()) {
     const auto first = stages.begin() + static_cast<ptrdiff_t>(reported_stage_count_);
     const auto end =
         std::find_if(first, stages.end(), [&](const auto& stage) { return stage.phase != first->phase; });
     if (end == stages.end() && status.state != engine::RequestState::kSucceeded) return;
     reported_stage_count_ = end - stages.begin();
-    const uint64_t end_time_us = std::max(std::prev(end)->end_time_us, first->start_time_us);
-    print_line(fmt::format("finished {} in {}", first->phase,
-                           format_duration(static_cast<double>(end_time_us - first->start_time_us) / 1e6)));
+    std::chrono::duration<double> duration =
+        std::chrono::microseconds(static_cast<int64_t>(std::prev(end)->end_time_us - first->start_time_us));
+    // After a takeover, the two times are from the clocks of different hosts.
+    if (observed_start && (duration.count() < 0 || duration > now_ - *observed_start + kCoordinatorTimeout))
+      duration = now_ - *observed_start;
+    print_line(
+        fmt::format("finished {} in {}", first->phase, format_duration(std::max(0.0, duration.count()))));
+    phase_start_time_ = last_report_time_;
   }
 }
 

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdio>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,9 @@ class ProgressPrinter {
   Clock::time_point now_;
   const uint64_t initial_update_time_us_;
   size_t reported_stage_count_ = 0;
+  std::optional<Clock::time_point> last_report_time_;
+  // The last poll before the running phase appeared. Unset if the first poll showed that phase.
+  std::optional<Clock::time_point> phase_start_time_;
   uint64_t update_time_us_;
   Clock::time_point update_time_ = start_time_;  // When update_time_us_ last changed.
 

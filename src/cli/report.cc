@@ -38,14 +38,18 @@ nlohmann::ordered_json make_effective_job_json(const CommittedPlan& plan) {
   planner::PlanSummary summary = plan.job.read_plan_summary().value();
   for_each_inherited_record(plan, {}, [&](const merge::AuditRecord& record) {
     ++summary.finding_counts[record.finding];
-    const std::string& path = record.previous_path.empty() || record.finding == audit::Finding::kMoved
-                                  ? record.path
-                                  : record.previous_path;
+    const bool is_lost = record.path.empty() || record.path.starts_with("/lost+found");
+    const std::string& path = is_lost && !record.previous_path.empty() ? record.previous_path : record.path;
     if (path.empty()) return;
     const std::string name = planner::get_project_name(path, record.file_type == DT_DIR);
     auto project = std::ranges::find(summary.projects, name, &planner::ProjectSummary::name);
     if (project == summary.projects.end()) project = summary.projects.insert(project, {name});
     ++project->finding_counts[record.finding];
+    if (record.finding == audit::Finding::kAttributesLost && record.file_type == DT_REG && record.size == 0)
+      ++project->possible_symlink_count;
+    // Only the start of the record's detail has that count.
+    if (record.finding == audit::Finding::kEntriesMissing)
+      project->missing_entry_count += std::strtoull(record.detail.c_str(), nullptr, 10);
   });
   nlohmann::ordered_json document = make_job_json(plan.job);
   document["plan"] = make_summary_json(summary);

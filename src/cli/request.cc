@@ -201,7 +201,7 @@ void print_outcome(const job::RecoveryJob& job, const std::string& outcome, cons
                    bool includes_summary) {
   if (options.is_json()) {
     nlohmann::ordered_json document = make_job_json(job);
-    document["outcome"] = outcome;
+    document["outcome"] = complete_advised_commands(outcome);
     print_json(document);
     fmt::print(stderr, "{}", describe_required_actions(job));
     return;

@@ -63,7 +63,7 @@ void print_state(const job::RecoveryJob& job, job::Phase phase, const engine::Jo
              awaits_publication ? "planned, not yet published" : job::get_phase_name(phase));
   if (status.state == engine::RequestState::kNone) return;
   fmt::print("Request '{}': {}{}{}\n", escape_name(status.request), get_state_name(status.state),
-             status.outcome.empty() ? "" : ": ", status.outcome);
+             status.outcome.empty() ? "" : ": ", complete_advised_commands(status.outcome));
 }
 
 void print_progress(const engine::Progress& progress, engine::Duration now) {

@@ -1,11 +1,11 @@
 #include "cli/summary.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/advice.h"
 #include "cli/loss_summary.h"
 #include "cli/units.h"
 #include "recovery/inherited_evidence.h"
@@ -141,17 +141,11 @@ std::string format_unrepaired_findings(const planner::PlanSummary& summary) {
 // By job number. A later plan does not find the damage that these have repaired.
 std::map<uint64_t, planner::PlanSummary> read_replaced_summaries(const job::RecoveryJob& job) {
   std::map<uint64_t, planner::PlanSummary> summaries;
-  try {
-    for (const job::RecoveryJob& predecessor : recovery::list_required_predecessors(job)) {
-      if (!predecessor.get_control_object().read_control().has_started_publication) continue;
-      if (auto summary = predecessor.read_plan_summary())
-        summaries[predecessor.get_number()] = std::move(*summary);
-    }
-  } catch (const store::StoreError&) {
-    throw;
-  } catch (const Error& error) {
-    spdlog::warn("the summary may lack findings of a replaced job: {}", error.what());
-  }
+  recovery::for_each_readable_predecessor(job, [&](const job::RecoveryJob& predecessor) {
+    if (!predecessor.get_control_object().read_control().has_started_publication) return;
+    if (auto summary = predecessor.read_plan_summary())
+      summaries[predecessor.get_number()] = std::move(*summary);
+  });
   return summaries;
 }
 
@@ -184,7 +178,8 @@ std::string format_summary(const job::RecoveryJob& job) {
   text += format_losses(summary);
   text += format_option_notes(summary.finding_counts, job.get_parameters().settings);
   const std::string replaced_text = format_replaced_summaries(job);
-  return summary.finding_counts.empty() && replaced_text.empty() ? text : text + replaced_text + "\n";
+  if (!summary.finding_counts.empty() || !replaced_text.empty()) text += replaced_text + "\n";
+  return complete_advised_commands(text);
 }
 
 nlohmann::ordered_json make_replaced_plans_json(const job::RecoveryJob& job) {

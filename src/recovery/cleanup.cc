@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "engine/job_salvage.h"
+#include "job/job_owner.h"
 #include "publish/mount_lease.h"
+#include "recovery/lost_job_objects.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
 
@@ -99,6 +102,25 @@ bool may_be_scanning(const job::RecoveryJob& job) {
 }
 
 }  // namespace
+
+void salvage_superseded_jobs(const job::Backend& backend, const job::JobCounter& counter) {
+  const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(counter.get_filesystem_name());
+  bool is_superseded = false;
+  for (uint64_t number = counter.read_number(); number > 0; --number) {
+    const engine::JobLocation location = counter.get_job_location(number);
+    const job::ControlObject control_object(counter.get_store(), location);
+    if (is_superseded) {
+      control_object.replace_corrupt_record({.phase = Phase::kRetired, .has_started_publication = true});
+      engine::salvage_job(
+          counter.get_store(), location, backend.runtime, /*checks_log=*/false,
+          [&] { return rebuild_job_parameters(backend, filesystem, location); }, [] {});
+    } else if (!control_object.is_record_corrupt() && control_object.read_control().has_ended_incident()) {
+      const auto job = job::RecoveryJob::find_by_number(backend, counter, number);
+      if (job) job::require_own_job(*job, filesystem);
+      is_superseded = job.has_value();
+    }
+  }
+}
 
 void clean_up_job(const job::RecoveryJob& job, bool discards_audit_log, const engine::WorkerOptions& worker) {
   if (may_be_scanning(job)) {

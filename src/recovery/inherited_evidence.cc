@@ -9,6 +9,7 @@
 #include "job/own_writes.h"
 #include "merge/attributes.h"
 #include "merge/dentry_builder.h"
+#include "merge/inherited_dentries.h"
 #include "merge/plain_file.h"
 #include "mount/node.h"
 #include "mount/write_log.h"
@@ -401,6 +402,7 @@ class InferredOwnerScanner {
     const uint64_t key = merge::get_inode_key(inode);
     evidence_->lookup_keys({&key, 1},
                            [&](uint64_t, std::string_view payload) { add_payload(payload, evidence); });
+    merge::adopt_inherited_dentries(evidence);
     const merge::AttributeChoice newest = merge::choose_attributes(evidence);
     if (newest.summary == nullptr || newest.summary->uid != inferred.uid) return;
     InheritedDentry record{.version = newest.summary->version + 1};
@@ -418,7 +420,9 @@ class InferredOwnerScanner {
       record.name = address.name;
       record.encoded_dentry = stored.omap.front().second;
     }
-    if (cephfs::is_stray_directory(record.parent)) return;
+    if (cephfs::is_stray_directory(record.parent) && evidence.stored_remotes.empty() &&
+        evidence.journal_remotes.empty())
+      return;
     // The inferred owner may have set the group or the mode, so they cannot stay.
     const cephfs::Inode stored_inode = cephfs::decode_dentry(record.encoded_dentry).store.inode;
     cephfs::Inode inferred_inode = stored_inode;
@@ -540,19 +544,42 @@ std::vector<engine::TaskSpec> make_name_tasks(const std::set<uint64_t>& director
   return tasks;
 }
 
+// Calls `consume` if `job` requires the job with `number`. Returns whether it may require an earlier one.
+bool visit_predecessor(const job::RecoveryJob& job, uint64_t number,
+                       const std::function<void(const job::RecoveryJob&)>& consume) {
+  const job::Control control =
+      job::ControlObject(job.get_store(), job.get_counter().get_job_location(number)).read_control();
+  if (!control.may_hold_evidence()) return !control.has_ended_incident();
+  if (const auto predecessor = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number))
+    consume(*predecessor);
+  return true;
+}
+
 }  // namespace
 
 std::vector<job::RecoveryJob> list_required_predecessors(const job::RecoveryJob& job) {
   std::vector<job::RecoveryJob> predecessors;
   for (uint64_t number = job.get_number() - 1; number > 0; --number) {
-    const std::optional<job::RecoveryJob> predecessor =
-        job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
-    if (!predecessor) continue;
-    const job::Control control = predecessor->get_control_object().read_control();
-    if (control.has_ended_incident()) break;
-    if (control.may_hold_evidence()) predecessors.push_back(*predecessor);
+    if (!visit_predecessor(job, number, [&](const auto& required) { predecessors.push_back(required); }))
+      break;
   }
   return predecessors;
+}
+
+void for_each_readable_predecessor(const job::RecoveryJob& job,
+                                   const std::function<void(const job::RecoveryJob&)>& read_findings) {
+  for (uint64_t number = job.get_number() - 1; number > 0; --number) {
+    try {
+      if (!visit_predecessor(job, number, read_findings)) break;
+    } catch (const store::StoreError&) {
+      throw;
+    } catch (const Error& error) {
+      // The message of `error` may advise --restart, although the job is already replaced.
+      spdlog::warn("the state of the replaced job {} is unreadable, so some of its findings may be omitted",
+                   number);
+      spdlog::debug("{}", error.what());
+    }
+  }
 }
 
 bool ignores_predecessors(const job::RecoveryJob& job) {
@@ -605,7 +632,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec names{.name = kNamesStage,
                           .side_inputs = {std::string(merge::kEvidenceDataset)},
                           .tasks = make_name_tasks(directory_keys)};
-  for (engine::StageSpec* stage : {&names, &owners, &moves, &orphans}) {
+  for (engine::StageSpec* stage : {&names, &orphans, &owners, &moves}) {
     stage->function = stage->name;
     stage->phase = "scan";
     stage->parameters = serialize(job.get_parameters().settings.metadata_pool);

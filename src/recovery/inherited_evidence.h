@@ -10,6 +10,10 @@ namespace nsrebuild::recovery {
 // Returns the jobs before `job`, newest first, without which the filesystem is incomplete. The list ends at a
 // complete repair that an MDS has served.
 std::vector<job::RecoveryJob> list_required_predecessors(const job::RecoveryJob& job);
+// Calls `read_findings` for each of them. Damage to its state is a reason for replacing a job, so it causes
+// only a warning, also if `read_findings` throws for it.
+void for_each_readable_predecessor(const job::RecoveryJob& job,
+                                   const std::function<void(const job::RecoveryJob&)>& read_findings);
 
 // Whether `job` has such predecessors, but was made by a release that did not read them.
 bool ignores_predecessors(const job::RecoveryJob& job);

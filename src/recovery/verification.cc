@@ -21,7 +21,31 @@ engine::Program make_verification_program(store::Cluster& cluster, const engine:
   return program;
 }
 
+// Returns bytes that change whenever a request of the latest job may have written to the filesystem.
+std::string read_publication_progress(const job::Backend& backend, const job::JobSelector& selector) {
+  try {
+    const std::optional<job::RecoveryJob> job = job::RecoveryJob::find(backend, selector);
+    if (!job) return "";
+    const job::Control control = job->get_control_object().read_control();
+    if (!control.has_writes()) return "";
+    const engine::JobStatus status = job->get_engine_job().get_status();
+    const bool is_running = status.state == engine::RequestState::kRunning;
+    return fmt::format("{} {} {} {}", job->get_number(), job::get_phase_name(control.phase),
+                       status.progress.stages.size(), is_running ? status.progress.update_time_us : 0);
+  } catch (const store::StoreError&) {
+    throw;
+  } catch (const Error&) {
+    return "";  // A corrupt job runs no request.
+  }
+}
+
 }  // namespace
+
+void delete_verification(const job::Backend& backend, const job::JobCounter& counter) {
+  if (const auto job = engine::Job::open_existing(counter.get_store(), counter.get_verification_location(),
+                                                  backend.runtime))
+    job->delete_job();
+}
 
 verify::Report verify_filesystem(const job::Backend& backend, const job::JobSelector& selector,
                                  const engine::WorkerOptions& options, const scan::ScanOptions& scan_options,
@@ -31,17 +55,19 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
     if (filesystem.uses_pool(pool.id)) require_no_cache_tier(pool);
   }
-  require_usable_state_pool(backend, filesystem, selector.get_state_pool_name());
-  const store::PoolId state_pool = create_state_pool(backend, filesystem, selector.get_state_pool_name());
-  // The agents follow the counter that the selector leads to.
+  // The agents follow the counter that a new job would use.
+  const std::optional<job::JobCounter> recorded =
+      job::JobCounter::find(backend, selector, /*is_for_new_job=*/true);
+  const std::string pool_name = recorded ? backend.cluster.get_pool(recorded->get_series().state_pool).name
+                                         : selector.get_state_pool_name();
+  require_usable_state_pool(backend, filesystem, pool_name);
+  const store::PoolId state_pool = create_state_pool(backend, filesystem, pool_name);
   const job::JobCounter counter =
-      job::JobCounter::find(backend, {filesystem.name, selector.get_state_pool_name()})
-          .value_or(job::JobCounter(backend, {state_pool, filesystem.id}, filesystem.name));
+      recorded.value_or(job::JobCounter(backend, {state_pool, filesystem.id}, filesystem.name));
   const engine::JobLocation location = counter.get_verification_location();
   // An interrupted verification is never resumed: the filesystem may have changed since.
-  if (const auto previous = engine::Job::open_existing(counter.get_store(), location, backend.runtime)) {
-    previous->delete_job();
-  }
+  delete_verification(backend, counter);
+  const std::string initial_progress = read_publication_progress(backend, selector);
   const merge::Settings settings = query_job_scope(backend, filesystem);
   const engine::Job job = engine::Job::create_or_join(
       counter.get_store(), location, serialize(std::pair(settings, scan_options)), backend.runtime);
@@ -59,6 +85,12 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   const store::FilesystemInfo current = backend.cluster.get_filesystem(filesystem.name);
   if (!current.up_ranks.empty() || current.last_failure_id != filesystem.last_failure_id) {
     throw Error(fmt::format("an MDS held a rank of filesystem '{}' during the check", filesystem.name),
+                ExitCode::kRefused);
+  }
+  if (read_publication_progress(backend, selector) != initial_progress) {
+    throw Error(fmt::format("a job may have written to filesystem '{}' during the check; repeat it after the "
+                            "other command has ended",
+                            filesystem.name),
                 ExitCode::kRefused);
   }
   return deserialize<verify::Report>(outcome);

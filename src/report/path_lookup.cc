@@ -102,4 +102,10 @@ std::optional<InodeLocation> find_inode_location(engine::DatasetReader& plan, st
   return std::nullopt;
 }
 
+cephfs::InodeNumber find_backtrace_parent(engine::DatasetReader& plan, store::ObjectReader& reader,
+                                          store::PoolId pool, cephfs::InodeNumber inode) {
+  planner::PlanOverlay tree(plan, reader, &planner::ValueChange::planned);
+  return read_backpointer(tree, pool, inode).value_or(cephfs::Backpointer{}).parent;
+}
+
 }  // namespace nsrebuild::report

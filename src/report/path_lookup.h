@@ -29,4 +29,8 @@ std::optional<InodeLocation> find_inode_location(engine::DatasetReader& plan, st
                                                  const merge::Settings& settings, cephfs::InodeNumber inode,
                                                  bool is_directory);
 
+// Returns the parent that the backtrace of `inode` names in the repaired tree, or 0 if it has none.
+cephfs::InodeNumber find_backtrace_parent(engine::DatasetReader& plan, store::ObjectReader& reader,
+                                          store::PoolId pool, cephfs::InodeNumber inode);
+
 }  // namespace nsrebuild::report

@@ -1,10 +1,11 @@
 """A command that a message advises runs as printed, with the options of the command that printed it."""
 
+import json
 import re
 import shlex
 import shutil
 
-from harness import faults
+from harness import damage, faults
 from harness.process import NSREBUILD
 
 
@@ -23,7 +24,9 @@ def test_advised_commands_have_the_original_options(cluster):
     assert find_advised_command(planned.stdout, "publish") == ["publish", *options]
     assert find_advised_command(planned.stderr, "status") == ["status", *options]  # A log message.
 
-    cluster.run_tool(NSREBUILD, "publish", "--yes", "--keep-offline", *options)
+    for command in (("publish", "--yes", "--keep-offline"), ("status",)):
+        document = json.loads(cluster.run_tool(NSREBUILD, *command, "--format=json", *options).stdout)
+        assert find_advised_command(document["outcome"], "publish") == ["publish", *options]
     refused = cluster.run_tool(NSREBUILD, "cleanup", "--job=1", *options, expected_code=faults.EXIT_REFUSED)
     arguments = find_advised_command(refused.stderr, "publish")
     assert arguments == ["publish", *options]
@@ -33,3 +36,12 @@ def test_advised_commands_have_the_original_options(cluster):
     refused = cluster.run_tool(NSREBUILD, "cleanup", *options, expected_code=faults.EXIT_REFUSED)
     arguments = find_advised_command(refused.stderr, "audit")
     assert [arguments.count(name) for name in options[::2]] == [1, 1, 1, 1]
+
+
+def test_commands_in_the_summary_have_the_original_options(cluster):
+    with cluster.mount_client() as client:
+        client.write_file("/file", b"data")
+    cluster.fail_flushed_filesystem()
+    damage.delete_dentry(cluster, 1, "file")
+    planned = cluster.run_nsrebuild("plan", "--id", "admin")
+    assert find_advised_command(planned.stdout, "report") == ["report", "--fs", "cephfs", "--id", "admin"]

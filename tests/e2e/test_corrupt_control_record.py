@@ -13,12 +13,14 @@ def corrupt_state(cluster, fault):
         cluster.open_pool(STATE_POOL).write_full("fs1", b"\x81")
         return
     pool = cluster.open_pool(STATE_POOL, "fs1.job1")
-    value = read_omap(pool, "recovery_control")["control"]
+    object_name, key = ("job", "parameters") if fault == "parameters" else ("recovery_control", "control")
+    value = read_omap(pool, object_name)[key]
     # The first byte is the phase. Bit 1 turns `publishing` into `repaired`.
     values = {"phase": bytes([value[0] ^ 2]) + value[1:], "record": b"\xff" * len(value), "control": value}
+    values["parameters"] = values["record"]
     with rados.WriteOpCtx() as operation:
-        pool.set_omap(operation, ("control",), (values[fault],))
-        pool.operate_write_op(operation, "recovery_control")
+        pool.set_omap(operation, (key,), (values[fault],))
+        pool.operate_write_op(operation, object_name)
 
 
 @pytest.mark.parametrize("fault", ["phase", "record", "counter", "control"])

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.faults import EXIT_FAILURE
 from harness.golden import STATE_POOL
 from test_corrupt_control_record import corrupt_state
 from test_report_of_replaced_job import read_report, requires_fuse
@@ -25,10 +26,24 @@ def test_findings_of_the_finished_job_are_shown(cluster, fault):
 
 
 @requires_fuse
-@pytest.mark.parametrize("fault", ["record", "control"])
+@pytest.mark.parametrize("fault", ["record", "parameters", "control"])
 def test_finished_job_is_deleted(cluster, fault):
     finish_and_corrupt_predecessor(cluster, fault)
 
     cluster.run_nsrebuild("cleanup", "--discard-audit-log")
 
     assert not cluster.list_objects(STATE_POOL, "fs1.job2")
+    assert cluster.query_nsrebuild("cleanup", "--discard-audit-log")["remaining_jobs"] == []
+
+
+@requires_fuse
+def test_corrupt_predecessor_of_an_unfinished_job_is_not_deleted(cluster):
+    lose_private_dentry(cluster)
+    publish_urgent_subtree(cluster, True)
+    cluster.run_nsrebuild("plan", "--restart")
+    corrupt_state(cluster, "record")
+
+    result = cluster.run_nsrebuild("cleanup", "--job=1", "--discard-audit-log", expected_code=EXIT_FAILURE)
+
+    assert "--restart" in result.stderr
+    assert "job" in cluster.list_objects(STATE_POOL, "fs1.job1")

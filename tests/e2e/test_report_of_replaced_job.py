@@ -8,6 +8,8 @@ import pytest
 from cases import create_files
 from cases.snapshots import snap_realm_lost
 from harness import damage, objects
+from harness.cluster import Cluster
+from harness.interrupted_jobs import create_lost_renames
 from harness.mount import Mount, is_fuse_accessible
 
 requires_fuse = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
@@ -117,3 +119,51 @@ def test_incomplete_snapshot_is_reported(cluster, is_stale):
     cluster.recover_filesystem()
 
     assert "snapshot-incomplete" in read_finding_counts(cluster)
+
+
+def test_project_rows_equal_those_of_a_kept_repair(cluster):
+    with cluster.mount_client() as client:
+        create_files(client, "/first/lost", 1)
+        create_files(client, "/second", 1)
+        client.write_file("/first/lost/empty", b"")
+        client.link("/second/f0", "/first/lost/missing_link")
+        client.link("/first/lost/f0", "/second/dangling_link")
+    tree = create_lost_renames(cluster, Cluster.fail_flushed_filesystem)
+    damage.delete_dirfrags(cluster, tree["/first/lost"].inode)
+    object_name = objects.format_object_name(tree["/first/lost/f0"].inode)
+    damage.delete_objects(cluster, [object_name], cluster.data_pool)
+    cluster.recover_filesystem("--keep-offline")
+
+    def read_projects():
+        return {project["name"]: project for project in read_report(cluster)["job"]["plan"]["projects"]}
+
+    expected = read_projects()
+    assert (expected["first"]["missing_entry_count"], expected["first"]["possible_symlink_count"]) == (2, 1)
+    assert expected["second"]["findings"]["link-removed"] == 1
+    cluster.open_pool(cluster.metadata_pool).set_xattr("1.00000000", "outside", b"write")
+
+    cluster.recover_filesystem()
+
+    assert cluster.query_nsrebuild("status")["job"] == 2
+    assert read_projects() == expected
+
+
+@requires_fuse
+def test_renamed_inodes_without_backtraces_are_reported(cluster):
+    with cluster.mount_client() as client:
+        create_files(client, "/project/run/lost", 1)
+        tree = client.snapshot_tree()
+    cluster.fail_flushed_filesystem()
+    damage.delete_dirfrags(cluster, tree["/project/run/lost"].inode)
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/project")
+    with Mount(cluster, "--read-write") as mount:
+        (mount / "/project/run/lost/f0").rename(mount / "/project/run/lost/new_name")
+        (mount / "/project/run").rename(mount / "/project/renamed")
+    damage.delete_backtrace(cluster, tree["/project/run/lost/f0"].inode)
+    damage.delete_backtrace(cluster, tree["/project/run"].inode, cluster.metadata_pool)
+
+    for command in (("plan", "--restart"), ("publish", "--yes")):
+        cluster.run_nsrebuild(*command)
+        rows = read_report(cluster)["lost_attributes"]["rows"]
+        assert [row[0] for row in rows] == ["/project/renamed/lost/new_name"]

@@ -3,7 +3,7 @@
 import pytest
 
 from cases import create_files
-from harness import damage, objects
+from harness import damage, faults, objects
 from harness.mount import Mount
 from test_report_of_replaced_job import read_report, requires_fuse
 
@@ -59,3 +59,16 @@ def test_restored_dentry_is_not_reported_as_lost(cluster, has_mount_write):
 
     assert cluster.snapshot_tree()["/home/file"].uid == UID
     assert [row[0] for row in read_report(cluster)["lost_attributes"]["rows"]] == ["/urgent/lost/f0"]
+
+
+def test_findings_of_a_written_and_uncommitted_directory_stay(cluster):
+    lose_private_dentry(cluster)
+    publish_urgent_subtree(cluster, True, "--infer-owners")
+    command = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["publish"], "publish", "--yes")
+    command.kill()
+    command.wait()
+
+    cluster.recover_filesystem("--restart")
+
+    assert cluster.snapshot_tree()["/home/file"].uid == UID
+    assert "owner-inferred" in cluster.run_nsrebuild("explain", "/home/file").stdout

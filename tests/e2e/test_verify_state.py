@@ -33,3 +33,11 @@ def test_cleanup_leaves_no_state_of_a_verification(cluster, is_killed):
     cluster.run_nsrebuild("publish", "--yes")
     assert cluster.query_nsrebuild("cleanup", "--discard-audit-log")["remaining_jobs"] == []
     assert cluster.list_objects(STATE_POOL, "fs1.verify") == []
+
+
+@pytest.mark.parametrize("other_command, exit_code", [("undo", faults.EXIT_REFUSED), ("audit", 0)])
+def test_verify_has_no_result_if_a_job_writes_meanwhile(cluster, other_command, exit_code):
+    repair_filesystem(cluster)
+    command = faults.start_until_logged(cluster, "accepts a commit", "verify")
+    cluster.run_nsrebuild(other_command)
+    faults.resume_until_exit(command, exit_code)

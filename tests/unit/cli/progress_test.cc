@@ -51,6 +51,23 @@ class ProgressTest : public ::testing::Test {
   bool is_coordinator_live_ = true;
 };
 
+TEST_F(ProgressTest, PhaseDurationIgnoresTheClockOffsetOfANewCoordinator) {
+  constexpr uint64_t kDayUs = 86'400'000'000;
+  const auto start_phase = [&](const std::string& phase, uint64_t time_us) {
+    progress_.stages.back().end_time_us = time_us;
+    progress_.stages.push_back({.name = phase, .phase = phase, .start_time_us = time_us});
+    run_for(120);
+  };
+  run_for(1);
+  start_phase("resolve", 1'000'000);
+  start_phase("connect", 800 * kDayUs);
+  start_phase("plan", kDayUs);
+  start_phase("publish", kDayUs + 119'000'000);
+  EXPECT_THAT(list_lines(), AllOf(Contains(EndsWith("finished resolve in 2 min 0 s")),
+                                  Contains(EndsWith("finished connect in 2 min 0 s")),
+                                  Contains(EndsWith("finished plan in 1 min 59 s"))));
+}
+
 TEST_F(ProgressTest, ShowsRateEtaHostsAndPhases) {
   progress_.stages[0] = {.name = "scan",
                          .phase = "scan",
