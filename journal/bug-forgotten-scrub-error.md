@@ -1,4 +1,4 @@
-# A replacing job reads a bad copy after Ceph has forgotten the scrub error (open)
+# A replacing job reads a bad copy after Ceph has forgotten the scrub error
 
 **Found by** the test suite, once, on Ceph 18 under load. A job had refused [an inconsistent PG](bug-inconsistent-pg.md). After a restart
 of the primary, `recover --restart` succeeded without an owner and a hard link that both replicas had.
@@ -6,12 +6,18 @@ of the primary, `recover --restart` succeeded without an owner and a hard link t
 **Cause.** While the primary is down, a replica takes over and reports no error. The test had usually restarted the primary before that
 happened. If it waits, the error is gone in 4 of 4 runs, on Ceph 16 and 18. The first job's record of the refusal binds only that job.
 
-**Not fixed.** The successor cannot keep the refusal, because it cannot tell a repair from a forgotten error. Considered, by reading:
+**Fix.** The replicas share a PG's history, and only a scrub without errors raises its `last_clean_scrub_stamp`. A PG whose last scrub
+is newer than that stamp is refused. That also covers an error that no job has seen.
 
-| Evidence of a repair | Problem |
-|---|---|
-| Empty scrub results on the primary | The runbook's last step changes the primary, which discards them. A shallow scrub gives them too |
-| A newer `last_deep_scrub_stamp` | Untried. It needs ceph-mgr and a further capability |
+**Still open.** A later shallow scrub compares no omap keys and raises the stamp. The stamps need ceph-mgr.
 
-**Test.** `test_scrub_error_is_not_forgotten_after_a_restart_of_the_primary`. The test of the monitors as the only source now restarts
-a replica, which also discards the primary's results.
+**Rejected.** Taking empty scrub results on the primary for a repair: any change of the primary empties them.
+
+**Wrong guess.** That the runbook's repair could be followed by a job at once. ceph-mgr had the old stamps for some seconds, so the
+procedure now waits for it.
+
+**Cost.** One `pg ls` for each pool in the preflight and before the first write, about 2.4 kB per PG. A PG whose bad OSD was replaced
+needs a scrub before a job starts.
+
+**Tests.** `test_scrub_error_is_not_forgotten_after_a_restart_of_the_primary` has the original history again, with the repair.
+`test_forgotten_scrub_error.py` has the others.

@@ -8,8 +8,10 @@ control object is lost too.
 **Cause.** For the latest job, `restore_job` (`src/recovery/lost_job_objects.cc`) stores the current `last_failure_id`, even if
 the interlock is absent. `has_mds_run` is then false, so `scan_unfinished_moves` trusts the whole move log.
 
-**Fix.** The restored job gets the current failure id only if every rank still has the interlock. The cost: if the interlock is gone
-too, the move log is treated as after an MDS, even if none has run. A tester showed that once: after an interrupted publication,
-the loss of the job object and of `mds0_sessionmap` gave moved files to root, where they had kept their owners.
+**Fix.** The restored job gets the current failure id only if every rank still has the interlock.
+
+**Second fix.** If the interlock was gone too, the move log was treated as after an MDS even if none had run, and moved files lost their
+attributes. The control record now has the job's failure id from its creation on, in `blocked_failure_id`. The test is
+`test_moves_keep_their_attributes_without_the_interlock_if_no_mds_has_run`.
 
 **Test.** `test_lost_job_object_after_mds.py` fails without the fix, except for its control.

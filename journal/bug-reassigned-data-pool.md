@@ -20,9 +20,10 @@ refuse either. No message advises a command for such a pool.
 **Rejected.** Ignoring every pool with another tag. A map that is recreated under a new name leaves its further pools with the old
 tag, and their files would lose their layouts.
 
-**Cost.** After a recreation under a new name, a pool that only empty directories use is not asked for, and those layouts are reset.
+**Regression.** See `bug-renamed-filesystem-pool.md`.
 
-**Limit.** With a recreated MDS map, a file that was left in a pool of another filesystem still refuses the plan. The tag and the
-backtraces are the same as after a recreation under a new name.
+**Second fix.** With a recreated MDS map, a file that was left in the pool refused every plan, with no step that worked. Now another
+MDS map that has the pool settles its owner there too, unless that map also has this filesystem's first data pool: a recovery into
+an alternate metadata pool needs all of the original's pools.
 
 **Tests.** `test_reassigned_data_pool.py`.

@@ -58,7 +58,7 @@ std::optional<Job> Job::open_existing(store::ObjectStore& store, const JobLocati
                                       Runtime& runtime) {
   OmapValues values = read_job_keys({store, runtime, location}, {kVersionKey, kParametersKey, kControlKey});
   if (values.empty()) return std::nullopt;
-  refuse_newer_format(values[kVersionKey]);
+  refuse_newer_format({store, runtime, location}, values[kVersionKey]);
   if (values[kVersionKey] != kEngineFormat) throw_corrupt_job_key(kVersionKey);
   const auto control = decode_job_key<Control>(values, kControlKey);
   const auto parameters = decode_job_key<std::string>(values, kParametersKey);
@@ -76,6 +76,7 @@ Job Job::create_or_join(store::ObjectStore& store, const JobLocation& location, 
       {.object = context.get_object_id(kJobObjectName),
        .require_absent = true,
        .set_omap = {{kVersionKey, std::string(kEngineFormat)},
+                    {kVersionCopyKey, std::string(kEngineFormat)},
                     {kParametersKey, encode_record(parameters)},
                     {kControlKey, encode_record(Control{.job_id = runtime.generate_random()})}}});
   std::optional<Job> job = open_existing(store, location, runtime);

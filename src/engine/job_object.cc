@@ -12,13 +12,14 @@ OmapValues read_job_keys(const JobContext& context, std::vector<std::string> key
   return {result.omap.begin(), result.omap.end()};
 }
 
-void refuse_newer_format(std::string_view version) {
+void refuse_newer_format(const JobContext& context, std::string_view version) {
   const std::string_view prefix = kEngineFormat.substr(0, kEngineFormat.rfind(' ') + 1);
   uint32_t number = 0;
   if (version == kEngineFormat || !version.starts_with(prefix) ||
       !absl::SimpleAtoi(std::string(version.substr(prefix.size())), &number) || number == 0) {
     return;
   }
+  if (read_job_keys(context, {kVersionCopyKey})[kVersionCopyKey] == kEngineFormat) return;
   throw Error(fmt::format("the job has '{}{}', but this nsrebuild reads '{}'; install a newer release",
                           prefix, number, kEngineFormat),
               ExitCode::kRefused);

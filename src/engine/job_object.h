@@ -43,6 +43,7 @@ constexpr std::string_view kEngineFormat = "engine format 1";
 
 inline const std::string kJobObjectName = "job";
 inline const std::string kVersionKey = "version";
+inline const std::string kVersionCopyKey = "version_copy";  // The jobs of earlier releases lack it.
 inline const std::string kParametersKey = "parameters";
 inline const std::string kControlKey = "control";
 inline const std::string kProgressKey = "progress";
@@ -56,8 +57,9 @@ inline std::string get_value_key(std::string_view name) { return fmt::format("va
 // Reads `keys` of the job object atomically. Absent keys are omitted.
 OmapValues read_job_keys(const JobContext& context, std::vector<std::string> keys);
 
-// Throws Error(kRefused) if `version`, the value of kVersionKey, is well-formed and above kEngineFormat.
-void refuse_newer_format(std::string_view version);
+// Throws Error(kRefused) if `version`, the value of kVersionKey, is well-formed and above kEngineFormat,
+// unless kVersionCopyKey shows it to be damaged.
+void refuse_newer_format(const JobContext& context, std::string_view version);
 
 [[noreturn]] void throw_corrupt_job_key(std::string_view key);
 

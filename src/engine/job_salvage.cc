@@ -40,7 +40,7 @@ bool salvage_keys(JobContext context, bool checks_log, const std::function<std::
                   const std::function<void()>& before_change) {
   OmapValues values = read_job_keys(context, {kVersionKey, kParametersKey, kControlKey});
   if (values.empty()) return false;
-  refuse_newer_format(values[kVersionKey]);
+  refuse_newer_format(context, values[kVersionKey]);
   std::optional<Control> control = decode_record<Control>(values[kControlKey]);
   store::WriteRequest request{.object = context.get_object_id(kJobObjectName),
                               .require_exists = true,

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "engine/job_object.h"
 #include "job/format_1.h"
 #include "job/format_2.h"
 #include "job/interlock_keys.h"
@@ -15,6 +16,10 @@ namespace {
 
 // Each new watch rewrites the list of all watchers of its object.
 constexpr uint64_t kWatchObjectCount = 32;
+// Deleted jobs leave gaps in the numbers. A listing would read every object of a shared pool.
+constexpr uint64_t kMaxDeletedJobCount = 64;
+// A copy of the job counter's data. The counters of earlier releases lack it.
+constexpr char kCounterCopyXattr[] = "copy";
 
 // Returns the leading format version of `bytes`, which holds `subject`.
 uint64_t read_format_version(std::string_view bytes, uint32_t max_version, std::string_view subject) {
@@ -34,8 +39,9 @@ JobParameters decode_parameters(std::string_view bytes) {
   return deserialize<JobParameters>(bytes);
 }
 
-// An undecodable counter equals a lost one: see recovery/lost_job_objects.h.
+// Returns 0 for an absent or damaged counter.
 uint64_t decode_job_number(const store::ReadResult& counter) {
+  if (store::find_xattr(counter, kCounterCopyXattr).value_or(counter.data) != counter.data) return 0;
   try {
     return counter.exists ? deserialize<uint64_t>(counter.data) : 0;
   } catch (const SerializationError&) {
@@ -80,7 +86,16 @@ bool has_unfinished_writes(const JobCounter& counter) {
 // A job that has not written leaves the StatePointer at the series of an earlier incident.
 bool has_later_job(const Backend& backend, const JobCounter& counter, const JobCounter& other_counter) {
   if (counter.get_series().filesystem_id != other_counter.get_series().filesystem_id) return false;
-  const auto job = RecoveryJob::find_by_number(backend, counter, counter.read_number());
+  std::optional<RecoveryJob> job;
+  try {
+    if (auto newest = RecoveryJob::find_by_number(backend, counter, counter.read_number()))
+      job.emplace(*newest);
+  } catch (const store::StoreError&) {
+    throw;
+  } catch (const Error& error) {
+    if (error.get_exit_code() != ExitCode::kFailure) throw;
+    // The job is corrupt. It has ended, and would have moved the StatePointer if it had written.
+  }
   if (!job) return false;
   const auto other_job = RecoveryJob::find_by_number(backend, other_counter, other_counter.read_number());
   return other_job && job->get_parameters().mds_map_epoch > other_job->get_parameters().mds_map_epoch;
@@ -147,15 +162,53 @@ bool JobCounter::has_open_job() const {
 }
 
 uint64_t JobCounter::read_number() const {
-  return decode_job_number(store_->read_object({.object = object_, .data = store::ByteRange{}}));
+  const uint64_t number = read_stored_number();
+  return number != 0 ? number : search_newest_number();
+}
+
+uint64_t JobCounter::read_stored_number() const {
+  return decode_job_number(
+      store_->read_object({.object = object_, .data = store::ByteRange{}, .xattrs = true}));
+}
+
+// A job object alone may belong to a creation that is under way, unless it has a plan.
+uint64_t JobCounter::search_newest_number() const {
+  uint64_t newest_number = 0;
+  for (uint64_t probed_number = 0; probed_number < newest_number + kMaxDeletedJobCount;) {
+    std::vector<store::ReadRequest> reads;
+    for (uint64_t index = 1; index <= kMaxDeletedJobCount; ++index) {
+      const engine::JobLocation location = get_job_location(probed_number + index);
+      reads.push_back({ControlObject(*store_, location).get_object_id()});
+      reads.push_back({.object = {location.pool, location.rados_namespace, engine::kJobObjectName},
+                       .omap_keys = {engine::get_value_key(kPlanValue)}});
+    }
+    const std::vector<store::ReadResult> results = store_->read_batch(reads);
+    for (size_t index = 0; index < results.size(); index += 2) {
+      ++probed_number;
+      if (results[index].exists || !results[index + 1].omap.empty()) newest_number = probed_number;
+    }
+  }
+  return newest_number;
+}
+
+// RADOS can revert the object. A job's control object is created before the counter covers it, so this may
+// also complete a creation.
+void JobCounter::restore_number() const {
+  uint64_t number = read_number();
+  while (store_->read_object({ControlObject(*store_, get_job_location(number + 1)).get_object_id()}).exists)
+    ++number;
+  if (number > read_stored_number()) raise_number(number);
 }
 
 void JobCounter::raise_number(uint64_t number) const {
   while (true) {
-    const store::ReadResult result = store_->read_object({.object = object_, .data = store::ByteRange{}});
+    const store::ReadResult result =
+        store_->read_object({.object = object_, .data = store::ByteRange{}, .xattrs = true});
     if (result.exists && decode_job_number(result) >= number) break;
-    store::WriteRequest request{
-        .object = object_, .require_absent = !result.exists, .replace_data = serialize(number)};
+    store::WriteRequest request{.object = object_,
+                                .require_absent = !result.exists,
+                                .replace_data = serialize(number),
+                                .set_xattrs = {{kCounterCopyXattr, serialize(number)}}};
     if (result.exists) request.require_version = result.version;
     if (store_->write_object(request).applied) break;
   }
@@ -232,7 +285,7 @@ RecoveryJob RecoveryJob::open(const Backend& backend, const JobSelector& selecto
 
 RecoveryJob RecoveryJob::create_or_join(const Backend& backend, const JobCounter& counter,
                                         const JobParameters& parameters, uint64_t previous_number) {
-  const uint64_t newest_number = counter.read_number();
+  const uint64_t newest_number = counter.read_stored_number();
   if (newest_number > previous_number) {
     if (std::optional<RecoveryJob> job = find_by_number(backend, counter, newest_number)) return *job;
   }
@@ -242,7 +295,7 @@ RecoveryJob RecoveryJob::create_or_join(const Backend& backend, const JobCounter
   RecoveryJob job(
       backend, counter, number,
       engine::Job::create_or_join(counter.get_store(), location, serialize(parameters), backend.runtime));
-  job.get_control_object().create_if_absent();
+  job.get_control_object().create_if_absent({.blocked_failure_id = job.get_parameters().last_failure_id});
   counter.raise_number(number);
   // This process was paused while a job with this number was created, replaced and deleted.
   if (!job.is_newest()) {

@@ -64,7 +64,10 @@ class JobCounter {
   static std::optional<JobCounter> find(const Backend& backend, const JobSelector& selector,
                                         bool is_for_new_job = false);
 
-  uint64_t read_number() const;  // 0 before the first job.
+  // 0 before the first job. If the object is absent or damaged, it searches for the newest job.
+  uint64_t read_number() const;
+  uint64_t read_stored_number() const;  // One read. 0 if the object is absent or damaged.
+  void restore_number() const;          // Rewrites an object that does not cover the newest job.
   void raise_number(uint64_t number) const;
   void notify_agents() const;  // Calls each watcher's `on_change`. raise_number includes it.
   // `on_change` may be missed or repeated. `random_number` spreads the watchers over several objects.
@@ -79,6 +82,7 @@ class JobCounter {
 
  private:
   store::ObjectId get_watch_object(uint64_t index) const;
+  uint64_t search_newest_number() const;
   bool has_open_job() const;
 
   store::ObjectStore* store_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "job/job_owner.h"
 #include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
@@ -17,6 +18,7 @@ JobMonitor::JobMonitor(const job::Backend& backend, job::JobSelector selector,
     : backend_(backend), selector_(std::move(selector)), filesystem_(std::move(filesystem)) {
   const std::optional<job::RecoveryJob> job = job::RecoveryJob::find(backend_, selector_);
   if (job) {
+    job::require_own_job(*job, filesystem_);
     series_ = job->get_counter().get_series();
     last_job_numbers_[*series_] = job->get_number();
   }

@@ -9,10 +9,15 @@ namespace nsrebuild::planner {
 
 void register_tasks(engine::TaskRegistry& registry);
 
+struct PoolOwner {
+  std::string filesystem_name;
+  bool may_be_former_name = false;  // Of the filesystem that is planned: only the pool's tag has the name.
+};
+// For each of merge::Settings::detached_pools that seems to belong to another filesystem.
+using PoolOwners = std::map<int64_t, PoolOwner>;
+
 // Runs after the scan. The caller commits the plan by sealing kPlanDatasets with the returned summary.
-// `pool_owners` has the name of the other filesystem for each of `settings.detached_pools` that belongs to
-// one.
 PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& settings, uint64_t last_failure_id,
-                       const std::map<int64_t, std::string>& pool_owners = {});
+                       const PoolOwners& pool_owners = {});
 
 }  // namespace nsrebuild::planner

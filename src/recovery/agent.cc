@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cerrno>
 
+#include "job/job_owner.h"
 #include "recovery/recovery.h"
 #include "recovery/verification.h"
 
@@ -44,7 +45,7 @@ class JobTracker {
         counter_(counter),
         on_read_(std::move(on_read)),
         watch_(counter.watch_number(backend.runtime.generate_random(), [this] { announcement_->notify(); })),
-        newest_number_(counter.read_number()),
+        newest_number_(counter.read_stored_number()),
         thread_(backend.runtime.start_thread([this] { track_counter(); })) {}
 
   ~JobTracker() {
@@ -63,7 +64,7 @@ class JobTracker {
       announcement_->wait_for(kCounterPollInterval);
       if (is_obsolete_) break;
       try {
-        newest_number_ = counter_.read_number();
+        newest_number_ = counter_.read_stored_number();
         on_read_();
         const Duration now = backend_.runtime.get_monotonic_time();
         if (now - query_time < kMonitorQueryInterval) continue;
@@ -91,7 +92,7 @@ class JobTracker {
 
 // Returns after options.should_stop, or if the state pool or the filesystem is deleted.
 void serve_state_pool(const job::Backend& backend, const job::JobSelector& selector,
-                      const engine::WorkerOptions& options) {
+                      const store::FilesystemInfo& filesystem, const engine::WorkerOptions& options) {
   const std::optional<job::JobCounter> counter = job::JobCounter::find(backend, selector);
   if (!counter) return;
   const auto job_wakeup = backend.runtime.create_event();
@@ -120,7 +121,10 @@ void serve_state_pool(const job::Backend& backend, const job::JobSelector& selec
     job_options.should_stop = [&] {
       return tracker.get_newest_number() != number || tracker.is_obsolete() || options.should_stop();
     };
-    if (const auto job = job::RecoveryJob::find_by_number(backend, *counter, number)) {
+    const auto job = job::RecoveryJob::find_by_number(backend, *counter, number);
+    if (const auto owner = job ? job::find_other_owner(*job, filesystem) : std::nullopt) {
+      spdlog::warn("job {} is that of filesystem '{}', and is not served", number, *owner);
+    } else if (job) {
       spdlog::info("serving job {} of filesystem '{}'", number, selector.filesystem_name);
       job->get_engine_job().run_agent(make_program(*job), job_options);
     }
@@ -132,7 +136,7 @@ void serve_state_pool(const job::Backend& backend, const job::JobSelector& selec
 
 void serve_jobs(const job::Backend& backend, const job::JobSelector& selector,
                 const engine::WorkerOptions& options) {
-  backend.cluster.get_filesystem(selector.filesystem_name);
+  const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(selector.filesystem_name);
   const Duration pool_poll_interval = std::clamp<Duration>(
       kPoolPollIntervalPerOsd * backend.cluster.count_up_osds(), kMinPoolPollInterval, kMaxPoolPollInterval);
   spdlog::info("agent on host '{}' is ready for jobs of filesystem '{}'", options.host,
@@ -142,7 +146,7 @@ void serve_jobs(const job::Backend& backend, const job::JobSelector& selector,
   while (!options.should_stop()) {
     try {
       if (backend.cluster.has_pool(selector.get_state_pool_name()))
-        serve_state_pool(backend, own_pool_selector, options);
+        serve_state_pool(backend, own_pool_selector, filesystem, options);
     } catch (const store::StoreError& error) {
       if (is_permanent(error)) throw;
       spdlog::warn("{}; retrying", error.what());

@@ -8,6 +8,7 @@
 
 #include "job/fence_check.h"
 #include "job/interlock_keys.h"
+#include "job/other_state_pools.h"
 #include "planner/records.h"
 #include "recovery/ambiguous_clients.h"
 #include "scan/client_survey.h"
@@ -116,6 +117,12 @@ bool has_later_failure(const job::RecoveryJob& earlier, const job::Control& cont
   return failure_id != earlier.get_parameters().last_failure_id && failure_id != control.blocked_failure_id;
 }
 
+// Such a client may have lost its monitor session since. classify_clients removes the duplicates.
+void inherit_ambiguous_clients(const ClientFence& earlier_fence, ClientFence& fence) {
+  if (earlier_fence.has_lost_records)
+    std::ranges::copy(earlier_fence.ambiguous, std::back_inserter(fence.ambiguous));
+}
+
 // A replaced job may have reset the journals and session maps, after which the records look complete.
 void inherit_lost_records(const job::RecoveryJob& job, ClientFence& fence) {
   const auto note_loss = [&](const std::string& reason) {
@@ -132,9 +139,7 @@ void inherit_lost_records(const job::RecoveryJob& job, ClientFence& fence) {
         has_later_failure(earlier, control, job))
       continue;
     const ClientFence earlier_fence = read_client_fence(earlier);
-    // Such a client may have lost its monitor session since. classify_clients removes the duplicates.
-    if (earlier_fence.has_lost_records)
-      std::ranges::copy(earlier_fence.ambiguous, std::back_inserter(fence.ambiguous));
+    inherit_ambiguous_clients(earlier_fence, fence);
     if (!control.has_writes()) continue;
     is_writer_known = true;
     if (earlier_fence.has_lost_records) note_loss(earlier_fence.unlisted_reason);
@@ -231,8 +236,12 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
                               ? fmt::format("the session map of rank {} is lost", *survey.lost_session_map)
                               : "";
   inherit_lost_records(job, fence);
+  const store::FilesystemInfo filesystem = job::require_not_stale(job);
+  job::visit_jobs_in_other_pools(
+      job.get_backend(), filesystem, job.get_location().pool,
+      [&](const job::RecoveryJob& earlier) { inherit_ambiguous_clients(read_client_fence(earlier), fence); });
   // Global ids start again in a rebuilt monitor store.
-  const bool are_ids_current = !job::require_not_stale(job).is_recreated;
+  const bool are_ids_current = !filesystem.is_recreated;
   const auto is_former_client = [&](const store::MonitorSession& session) {
     const auto record = recorded.find(session.client.global_id);
     return session.is_confined || (are_ids_current && record != recorded.end() && record->second.empty());

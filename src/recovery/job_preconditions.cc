@@ -138,7 +138,7 @@ void require_no_unfinished_job_elsewhere(const job::Backend& backend, const stor
   const std::optional<job::RecoveryJob> unfinished =
       require_capability(format_pool_capability(pool->name), [&] {
         const job::JobCounter counter(backend, *pointer.get_series(), filesystem.name);
-        restore_counter(counter);
+        restore_lost_job_objects(backend, counter, filesystem);
         return find_unfinished_job(backend, counter);
       });
   if (!unfinished) return;

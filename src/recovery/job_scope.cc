@@ -7,15 +7,16 @@
 #include <cerrno>
 
 #include "recovery/job_ranks.h"
+#include "store/pool_tags.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
-// Returns the name of a filesystem other than `filesystem_name` whose MDS map has `pool`.
-std::optional<std::string> find_other_filesystem(store::Cluster& cluster, store::PoolId pool,
-                                                 const std::string& filesystem_name) {
+// Returns a filesystem other than `filesystem_name` whose MDS map has `pool`.
+std::optional<store::FilesystemInfo> find_other_filesystem(store::Cluster& cluster, store::PoolId pool,
+                                                           const std::string& filesystem_name) {
   for (const store::FilesystemInfo& other : cluster.list_filesystems()) {
-    if (other.name != filesystem_name && other.uses_pool(pool)) return other.name;
+    if (other.name != filesystem_name && other.uses_pool(pool)) return other;
   }
   return std::nullopt;
 }
@@ -26,9 +27,11 @@ std::vector<store::PoolInfo> list_detached_pools(store::Cluster& cluster,
   std::vector<store::PoolInfo> pools = cluster.list_pools();
   std::erase_if(pools, [&](const store::PoolInfo& pool) {
     if (filesystem.uses_pool(pool.id) || !pool.may_hold_file_data) return true;
-    // A pool that was removed from an intact MDS map and given to another filesystem equals a deleted one.
-    return !filesystem.is_recreated && pool.data_filesystem_name != filesystem.name &&
-           find_other_filesystem(cluster, pool.id, filesystem.name).has_value();
+    if (pool.data_filesystem_name == filesystem.name) return false;
+    // A pool that was given to another filesystem equals a deleted one. A new MDS map that shares its first
+    // data pool with the other one is for the same files, in an alternate metadata pool.
+    const auto other = find_other_filesystem(cluster, pool.id, filesystem.name);
+    return other && !(filesystem.is_recreated && other->uses_pool(filesystem.data_pools.front()));
   });
   return pools;
 }
@@ -76,16 +79,22 @@ merge::Settings query_job_scope(const job::Backend& backend, const store::Filesy
   return settings;
 }
 
-std::map<store::PoolId, std::string> query_pool_owners(store::Cluster& cluster,
-                                                       const merge::Settings& settings) {
-  std::map<store::PoolId, std::string> owners;
+planner::PoolOwners query_pool_owners(store::Cluster& cluster, const merge::Settings& settings) {
+  planner::PoolOwners owners;
   if (settings.detached_pools.empty()) return owners;
-  for (const store::PoolInfo& pool : cluster.list_pools()) {
+  const std::vector<store::PoolInfo> pools = cluster.list_pools();
+  for (const store::PoolInfo& pool : pools) {
     if (!settings.detached_pools.contains(pool.id)) continue;
-    // The tag outlives an MDS map that has not been recreated yet.
-    const std::string owner =
-        find_other_filesystem(cluster, pool.id, settings.filesystem_name).value_or(pool.data_filesystem_name);
-    if (!owner.empty() && owner != settings.filesystem_name) owners.emplace(pool.id, owner);
+    const std::string& tag = pool.data_filesystem_name;
+    if (const auto other = find_other_filesystem(cluster, pool.id, settings.filesystem_name)) {
+      owners[pool.id] = {other->name};
+    } else if (!tag.empty() && tag != settings.filesystem_name) {
+      // A filesystem whose MDS map has not been recreated yet still has its metadata pool.
+      owners[pool.id] = {tag, absl::c_none_of(pools, [&](const store::PoolInfo& candidate) {
+                           return candidate.id != settings.metadata_pool &&
+                                  store::get_metadata_tag(candidate) == tag;
+                         })};
+    }
   }
   return owners;
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "job/recovery_job.h"
+#include "planner/planner.h"
 
 namespace nsrebuild::recovery {
 
@@ -11,7 +12,6 @@ merge::Settings query_job_scope(const job::Backend& backend, const store::Filesy
 
 // By pool id, the other filesystem whose MDS map has the pool or whose name is in its application tag. Covers
 // `settings.detached_pools`.
-std::map<store::PoolId, std::string> query_pool_owners(store::Cluster& cluster,
-                                                       const merge::Settings& settings);
+planner::PoolOwners query_pool_owners(store::Cluster& cluster, const merge::Settings& settings);
 
 }  // namespace nsrebuild::recovery

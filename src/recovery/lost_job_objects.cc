@@ -17,9 +17,6 @@ namespace {
 
 using job::Phase;
 
-// Deleted jobs leave gaps in the numbers. A listing would read every object of a shared pool.
-constexpr uint64_t kMaxDeletedJobCount = 64;
-
 // An operator can remove the interlock, and the pointer can be lost with the metadata pool's objects.
 bool is_repair_unfinished(const job::Backend& backend, const job::JobCounter& counter,
                           const merge::Settings& settings) {
@@ -107,28 +104,9 @@ void replace_corrupt_records(const job::Backend& backend, const job::JobCounter&
 
 }  // namespace
 
-// A job's control object is created before the counter covers it, so this may also complete a creation.
-void restore_counter(const job::JobCounter& counter) {
-  if (counter.read_number() != 0) return;
-  uint64_t newest_number = 0;
-  for (uint64_t probed_number = 0; probed_number < newest_number + kMaxDeletedJobCount;) {
-    std::vector<store::ReadRequest> reads;
-    for (uint64_t index = 1; index <= kMaxDeletedJobCount; ++index) {
-      reads.push_back(
-          {job::ControlObject(counter.get_store(), counter.get_job_location(probed_number + index))
-               .get_object_id()});
-    }
-    for (const store::ReadResult& result : counter.get_store().read_batch(reads)) {
-      ++probed_number;
-      if (result.exists) newest_number = probed_number;
-    }
-  }
-  if (newest_number > 0) counter.raise_number(newest_number);
-}
-
 void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter& counter,
                               const store::FilesystemInfo& filesystem) {
-  restore_counter(counter);
+  counter.restore_number();
   const uint64_t newest_number = counter.read_number();
   replace_corrupt_records(backend, counter, filesystem, newest_number);
   for (uint64_t number = newest_number; number > 0; --number) {

@@ -5,12 +5,9 @@
 
 namespace nsrebuild::recovery {
 
-// Raises an absent or undecodable job counter to the newest job.
-void restore_counter(const job::JobCounter& counter);
-
-// Calls restore_counter. A job of an unfinished repair that has lost its job object
-// or its control object cannot be resumed afterwards, and its writes and its move log stay. A corrupt
-// control record counts as lost.
+// Restores a lost or damaged job counter. A job of an unfinished repair that has lost its job object or its
+// control object cannot be resumed afterwards, and its writes and its move log stay. A corrupt control record
+// counts as lost.
 void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter& counter,
                               const store::FilesystemInfo& filesystem);
 

@@ -86,7 +86,8 @@ std::optional<std::string> describe_inconsistent_pgs(store::Cluster& cluster, co
   return fmt::format(
       "a scrub has found inconsistent PGs in pool '{}' ({}{}), and the scan reads only each primary's copy. "
       "Run "
-      "`rados list-inconsistent-obj {}`; if the primary has the bad copy, run `ceph osd primary-affinity OSD "
+      "`rados list-inconsistent-obj {}`, after `ceph pg deep-scrub` if it has no results; if the primary has "
+      "the bad copy, run `ceph osd primary-affinity OSD "
       "0` before "
       "`ceph pg repair`, which could otherwise overwrite the good copies (see \"After a scrub error\" in the "
       "runbook)",

@@ -11,12 +11,16 @@ namespace nsrebuild::store {
 // Ceph prints a float that is not finite as a bare word, such as a pool's read balance score since Ceph 18.
 // The result has null in its place. Ceph also copies bytes that are not UTF-8, such as those of a client's
 // host name. They become U+FFFD.
-inline nlohmann::json parse_ceph_json(const std::string& bytes) {
+inline nlohmann::json parse_ceph_json(const std::string& bytes,
+                                      const nlohmann::json::parser_callback_t& callback = nullptr) {
   const auto text = nlohmann::json::parse(
                         nlohmann::json(bytes).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace))
                         .get<std::string>();
-  return nlohmann::json::parse(absl::StrReplaceAll(
-      text, {{"\":inf", "\":null"}, {"\":-inf", "\":null"}, {"\":nan", "\":null"}, {"\":-nan", "\":null"}}));
+  return nlohmann::json::parse(
+      absl::StrReplaceAll(
+          text,
+          {{"\":inf", "\":null"}, {"\":-inf", "\":null"}, {"\":nan", "\":null"}, {"\":-nan", "\":null"}}),
+      callback);
 }
 
 }  // namespace nsrebuild::store

@@ -1,15 +1,16 @@
-// Neither source is complete. The monitors learn a PG's state from ceph-mgr, some seconds late. A primary
-// discards the results of its last scrub when the PG's OSDs change.
+// No source is complete. The monitors learn a PG's state from ceph-mgr, some seconds late. A primary
+// discards the results of its last scrub when the PG's OSDs change, and a new primary reports a clean state.
+// The scrub stamps show an error only until the next shallow scrub.
 #include "store/inconsistent_pgs.h"
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <fmt/ostream.h>
 
 #include <cerrno>
 #include <deque>
 
 #include "store/ceph_json.h"
+#include "store/pg_stats.h"
 #include "store/placement.h"
 #include "store/rados_operation.h"
 
@@ -27,6 +28,7 @@ struct PendingQuery {
   AsyncCompletion completion;
 };
 
+// The details end at mon_health_max_detail.
 std::set<std::string> query_monitors(RadosClient& client, PoolId pool) {
   const Json health = parse_ceph_json(
       client.run_monitor_command({{"prefix", "health"}, {"detail", "detail"}, {"format", "json"}}));
@@ -40,12 +42,6 @@ std::set<std::string> query_monitors(RadosClient& client, PoolId pool) {
     if (std::ranges::count(words, "inconsistent") > 0 && words.at(1).starts_with(fmt::format("{}.", pool)))
       pg_ids.insert(words[1]);
   }
-  // The details end at mon_health_max_detail. If ceph-mgr does not answer, only the primaries name the other
-  // PGs.
-  std::vector<librados::PlacementGroup> pgs;
-  if (check.at("summary").at("count") > check.at("detail").size())
-    client.get_rados().get_inconsistent_pgs(pool, &pgs);
-  for (const librados::PlacementGroup& pg : pgs) pg_ids.insert(fmt::to_string(fmt::streamed(pg)));
   return pg_ids;
 }
 
@@ -79,8 +75,16 @@ std::set<std::string> query_primaries(RadosClient& client, const PoolInfo& pool)
 
 }  // namespace
 
-std::set<std::string> list_inconsistent_pgs(RadosClient& client, const PoolInfo& pool) {
-  std::set<std::string> pg_ids = query_monitors(client, pool.id);
+std::set<std::string> list_inconsistent_pgs(RadosClient& client, const PoolInfo& pool,
+                                            std::set<std::string> pg_ids) {
+  for (const PgStats& pg : query_pg_stats(client, pool.id).value_or(std::vector<PgStats>())) {
+    if (pg.has_last_scrub_failed || pg.state.find("inconsistent") != std::string::npos) {
+      pg_ids.insert(pg.pg_id);
+    } else if (pg.is_last_scrub_deep) {
+      pg_ids.erase(pg.pg_id);
+    }
+  }
+  pg_ids.merge(query_monitors(client, pool.id));
   pg_ids.merge(query_primaries(client, pool));
   return pg_ids;
 }

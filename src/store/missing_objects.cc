@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "store/ceph_json.h"
+#include "store/pg_stats.h"
 
 namespace nsrebuild::store {
 namespace {
@@ -20,6 +21,12 @@ bool omits_unfound_pgs(const nlohmann::json& checks) {
   return !details.empty() && !details.back().at("message").get<std::string>().starts_with("pg ");
 }
 
+// This list has no such remark. The count includes a PG once for each of its states.
+bool may_omit_degraded_pgs(const nlohmann::json& checks) {
+  const auto check = checks.find("PG_DEGRADED");
+  return check != checks.end() && check->at("summary").at("count") > check->at("detail").size();
+}
+
 void add_pg_index(std::string_view pg_id, PoolId pool, std::set<uint32_t>& pg_indexes) {
   const std::string pg_prefix = fmt::format("{}.", pool);
   if (uint32_t index = 0; pg_id.starts_with(pg_prefix) &&
@@ -27,28 +34,11 @@ void add_pg_index(std::string_view pg_id, PoolId pool, std::set<uint32_t>& pg_in
     pg_indexes.insert(index);
 }
 
-// ceph-mgr lists every PG. Without a manager capability, the command fails or times out.
-MissingObjects query_manager(RadosClient& client, PoolId pool) {
-  librados::bufferlist output;
-  std::string status;
-  const nlohmann::json command{{"prefix", "pg ls"}, {"pool", pool}, {"format", "json"}};
-  const int result = client.get_rados().mgr_command(command.dump(), {}, &output, &status);
-  // The result of a timeout can be positive.
-  const nlohmann::json reply = result != 0 ? nlohmann::json::object() : parse_ceph_json(output.to_str());
-  if (!reply.value("pg_ready", false)) {
-    throw StoreError(
-        fmt::format("`ceph health detail` omits PGs with unfound objects, and ceph-mgr has not listed the "
-                    "PGs of pool {}; "
-                    "resolve the unfound objects, or check that {} has the capability mgr 'allow r'",
-                    pool, client.get_name()),
-        ETIMEDOUT);
-  }
+MissingObjects select_missing_objects(const std::vector<PgStats>& pgs, PoolId pool) {
   MissingObjects missing;
-  for (const nlohmann::json& pg : reply.value("pg_stats", nlohmann::json::array())) {
-    const std::string pg_id = pg.at("pgid");
-    if (pg.at("state").get<std::string>().find("recover") != std::string::npos)
-      add_pg_index(pg_id, pool, missing.recovering_pgs);
-    if (pg.at("stat_sum").at("num_objects_unfound") > 0) add_pg_index(pg_id, pool, missing.unfound_pgs);
+  for (const PgStats& pg : pgs) {
+    if (pg.state.find("recover") != std::string::npos) add_pg_index(pg.pg_id, pool, missing.recovering_pgs);
+    if (pg.unfound_object_count > 0) add_pg_index(pg.pg_id, pool, missing.unfound_pgs);
   }
   return missing;
 }
@@ -61,7 +51,17 @@ MissingObjects query_missing_objects(RadosClient& client, PoolId pool) {
           client.run_monitor_command({{"prefix", "health"}, {"detail", "detail"}, {"format", "json"}}))
           .at("checks");
   if (checks.contains("MGR_DOWN")) return {};  // The PG states are outdated.
-  if (omits_unfound_pgs(checks)) return query_manager(client, pool);
+  if (omits_unfound_pgs(checks) || may_omit_degraded_pgs(checks)) {
+    if (const auto pgs = query_pg_stats(client, pool)) return select_missing_objects(*pgs, pool);
+  }
+  if (omits_unfound_pgs(checks)) {
+    throw StoreError(
+        fmt::format("`ceph health detail` omits PGs with unfound objects, and ceph-mgr has not listed the "
+                    "PGs of pool {}; "
+                    "resolve the unfound objects, or check that {} has the capability mgr 'allow r'",
+                    pool, client.get_name()),
+        ETIMEDOUT);
+  }
   MissingObjects missing;
   const auto add_pgs = [&](const char* code, std::string_view keyword, std::set<uint32_t>& pg_indexes) {
     if (!checks.contains(code)) return;

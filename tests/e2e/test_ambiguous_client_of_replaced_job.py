@@ -34,10 +34,17 @@ def former_client(cluster):
     return old_client, descriptor, other_inode
 
 
-def assert_reopening_fences_client(cluster, old_client, descriptor):
+def disconnect_client(cluster, old_client):
+    old_client._process.send_signal(signal.SIGSTOP)
+    # The restart ends the client's monitor session, as mon_session_timeout would.
+    cluster.stop_daemons("mon")
+    cluster.start_daemons("mon")
+
+
+def assert_reopening_fences_client(cluster, old_client, descriptor, *options):
     cluster.ignores_ambiguous_clients = False
-    if cluster.recover_filesystem(expected_code=None).returncode == faults.EXIT_PAUSED:
-        cluster.recover_filesystem("--ambiguous-clients=blocklist")
+    if cluster.recover_filesystem(*options, expected_code=None).returncode == faults.EXIT_PAUSED:
+        cluster.recover_filesystem(*options, "--ambiguous-clients=blocklist")
     with cluster.mount_client() as client:
         client.write_file("/directory/file", b"fresh")
     old_client._process.send_signal(signal.SIGCONT)
@@ -52,10 +59,7 @@ def assert_reopening_fences_client(cluster, old_client, descriptor):
 def test_client_stays_ambiguous_after_it_disconnects(cluster, former_client, replacement):
     old_client, descriptor, _ = former_client
     cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED)
-    old_client._process.send_signal(signal.SIGSTOP)
-    # The restart ends the client's monitor session, as mon_session_timeout would.
-    cluster.stop_daemons("mon")
-    cluster.start_daemons("mon")
+    disconnect_client(cluster, old_client)
     assert old_client.address in list_ambiguous_addresses(cluster)
     if replacement == "restart":
         cluster.run_nsrebuild("plan", "--restart", "--infer-owners", "--ambiguous-clients=blocklist")
@@ -76,3 +80,14 @@ def test_cleanup_of_a_stale_repair_keeps_the_need_for_an_answer(cluster, former_
         cluster.run_nsrebuild("cleanup", "--job", "1", expected_code=None)
     cluster.run_nsrebuild("plan", "--restart")
     assert_reopening_fences_client(cluster, old_client, descriptor)
+
+
+@pytest.mark.parametrize(
+    "state_pools", [("nsrebuild.cephfs", "spare"), ("spare", "nsrebuild.cephfs")], ids="-".join
+)
+def test_client_stays_ambiguous_in_another_state_pool(cluster, former_client, state_pools):
+    old_client, descriptor, _ = former_client
+    cluster.run_nsrebuild("plan", "--state-pool", state_pools[0])
+    disconnect_client(cluster, old_client)
+    cluster.run_nsrebuild("plan", "--restart", "--state-pool", state_pools[1])
+    assert_reopening_fences_client(cluster, old_client, descriptor, "--state-pool", state_pools[1])

@@ -7,7 +7,9 @@ import pytest
 from harness import damage
 from harness.cluster import Cluster
 from harness.golden import STATE_POOL
-from harness.interrupted_jobs import create_lost_renames
+from harness.interlock import remove_interlock
+from harness.interrupted_jobs import create_lost_renames, publish_source
+from harness.tree import assert_trees_equal
 from test_outdated_move_log import SECRET, list_findings, publish_and_start_mds
 
 
@@ -31,3 +33,15 @@ def test_earlier_owner_and_mode_do_not_return(cluster, is_job_object_lost):
     findings = list_findings(cluster, entry.inode)
     assert entry.content == SECRET
     assert (entry.uid, stat.S_IMODE(entry.mode)) in ((0, 0o600), (3003, 0o600)), findings
+
+
+def test_moves_keep_their_attributes_without_the_interlock_if_no_mds_has_run(cluster):
+    expected = create_lost_renames(cluster, Cluster.fail_filesystem)
+    cluster.run_nsrebuild("plan")
+    publish_source(cluster, expected)
+    remove_interlock(cluster)
+    cluster.open_pool(STATE_POOL, "fs1.job1").remove_object("job")
+
+    cluster.recover_filesystem("--restart", "--ambiguous-clients=ignore")
+
+    assert_trees_equal(cluster.snapshot_tree(), expected)

@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+import test_unsafe_pools
 from cases import create_files
 from harness import damage
 from harness.client import Client
@@ -88,9 +89,12 @@ def test_advice_after_a_lost_monitor_store_keeps_the_tree(start_cluster, is_reas
     assert_trees_equal(cluster.snapshot_tree(), expected)
 
 
-def test_file_in_the_former_pool_does_not_prevent_recovery(start_cluster):
+@pytest.mark.parametrize("is_map_recreated", [False, True], ids=["original-map", "recreated-map"])
+def test_file_in_the_former_pool_does_not_prevent_recovery(start_cluster, is_map_recreated):
     cluster = start_cluster(standbys=2)
     expected = detach_layout_pool(cluster, is_reassigned=True, has_file=True)
+    if is_map_recreated:
+        recreate_mds_map(cluster)
     damage.delete_dirfrags(cluster, expected["/home"].inode)
 
     cluster.recover_filesystem()
@@ -111,3 +115,34 @@ def test_file_in_a_pool_with_another_tag_is_refused_after_a_lost_monitor_store(s
 
     assert f"1 files use pool '{FORMER_POOL}'" in message and f"filesystem '{OTHER_FILESYSTEM}'" in message
     assert "application rm" not in message
+
+
+def test_pool_of_a_removed_filesystem_is_refused_until_it_has_another_application(start_cluster):
+    """Its tag equals that of a pool whose filesystem was recreated under a new name."""
+    cluster = start_cluster(standbys=2)
+    expected = detach_layout_pool(cluster, is_reassigned=True)
+    lose_mds_maps(cluster)
+    cluster.run_tool("ceph", "osd", "pool", "rm", *["other_metadata"] * 2, "--yes-i-really-really-mean-it")
+    message = cluster.run_nsrebuild("plan", expected_code=3).stderr
+    assert f"1 directories use pool '{FORMER_POOL}'" in message and "application rm" not in message
+    command = ("ceph", "osd", "pool", "application")
+    cluster.run_tool(*command, "disable", FORMER_POOL, "cephfs", "--yes-i-really-mean-it")
+    cluster.run_tool(*command, "enable", FORMER_POOL, "unused")
+
+    cluster.recover_filesystem("--restart")
+
+    assert_trees_equal(cluster.snapshot_tree(), expected)
+
+
+def test_alternate_metadata_pool_requires_each_data_pool_of_the_original_filesystem(cluster):
+    attach_data_pool(cluster, "further")
+    with cluster.mount_client() as client:
+        client.setxattr("/", "ceph.dir.layout.pool", b"further", 0)
+        client.write_file("/file", b"data")
+    cluster.fail_flushed_filesystem()
+    test_unsafe_pools.create_other_filesystem(cluster, "--recover")
+    original_name, cluster.filesystem_name = cluster.filesystem_name, OTHER_FILESYSTEM
+
+    assert "1 files use pool 'further'" in cluster.run_nsrebuild("plan", expected_code=3).stderr
+
+    cluster.filesystem_name = original_name

@@ -7,6 +7,7 @@ from cases.data import create_directory
 from harness.objects import format_object_name, read_object
 from harness.process import wait_until
 from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD, query_pg, stop_osd
+from test_unsafe_pools import query_pg_stats
 
 OBJECT_SIZE = 65536
 OTHER_POOL = "block"
@@ -18,8 +19,13 @@ def list_unfound_details(cluster):
     return [entry["message"] for entry in checks.get("OBJECT_UNFOUND", {}).get("detail", [])]
 
 
-def create_unfound_objects(cluster):
-    """Object 1 of /files/large is unfound, as are objects in each PG of OTHER_POOL. Returns the file's PG."""
+def count_degraded_pgs(cluster):
+    checks = cluster.run_monitor_command("health")["checks"]
+    return checks["PG_DEGRADED"]["summary"]["count"] if "PG_DEGRADED" in checks else 0
+
+
+def create_missing_objects(cluster):
+    """OUTDATED_OSD lacks object 1 of /files/large, and all objects of OTHER_POOL. Returns the file's PG."""
     cluster.run_monitor_command("osd pool create", pool=OTHER_POOL, pg_num=OTHER_PG_COUNT)
     client = cluster.mount_client()
     create_directory(client, "/files", f"stripe_unit={OBJECT_SIZE} object_size={OBJECT_SIZE}")
@@ -45,6 +51,10 @@ def create_unfound_objects(cluster):
             lambda: len((pg := query_pg(cluster, peered_id))["acting"]) == 2 and "active" in pg["state"],
             "both OSDs have peered",
         )
+    return pg_id
+
+
+def lose_current_osd(cluster):
     stop_osd(cluster, CURRENT_OSD)
     cluster.run_monitor_command("osd lost", id=CURRENT_OSD, yes_i_really_mean_it=True)
     cluster.run_monitor_command("osd unset", key="norecover")
@@ -56,7 +66,17 @@ def create_unfound_objects(cluster):
         "the monitors count every unfound object",
         interval=0.5,
     )
+
+
+def create_unfound_objects(cluster):
+    pg_id = create_missing_objects(cluster)
+    lose_current_osd(cluster)
     return pg_id
+
+
+def assert_both_files_are_reported(cluster):
+    reported = {record["path"] for record in cluster.read_audit_log() if record["code"].startswith("data-")}
+    assert reported == {"/files/small", "/files/large"}
 
 
 @pytest.mark.parametrize("max_detail_count", [1, 50], ids=["omitted", "control"])
@@ -75,5 +95,21 @@ def test_deletion_of_an_unfound_object_has_a_finding(start_cluster, max_detail_c
     cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "delete", timeout=60)
     command.wait(timeout=120)
     cluster.recover_filesystem()
-    reported = {record["path"] for record in cluster.read_audit_log() if record["code"].startswith("data-")}
-    assert reported == {"/files/small", "/files/large"}
+    assert_both_files_are_reported(cluster)
+
+
+def test_recovering_pg_that_the_details_omit_is_compared(start_cluster):
+    conf = {"osd_pool_default_min_size": 1, "mgr_stats_period": 1, "mgr_tick_period": 1}
+    conf["mon_health_max_detail"] = 1
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, manager=True, conf=conf)
+    pg_id = create_missing_objects(cluster)
+    wait_until(lambda: "recover" in query_pg_stats(cluster, pg_id)["state"], "ceph-mgr knows the PG's state")
+    wait_until(
+        lambda: count_degraded_pgs(cluster) > OTHER_PG_COUNT,
+        "the monitors count the degraded PGs",
+    )
+    cluster.run_nsrebuild("plan")
+    lose_current_osd(cluster)
+    cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "delete", timeout=60)
+    cluster.recover_filesystem()
+    assert_both_files_are_reported(cluster)

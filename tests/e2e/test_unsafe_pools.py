@@ -140,11 +140,19 @@ def restart_osd(cluster, osd_id):
     wait_until(lambda: not has_health_check(cluster, "PG_DEGRADED"), "no PG is degraded")
 
 
+def query_pg_stats(cluster, pg_id):
+    """Returns those that ceph-mgr has."""
+    pgs = json.loads(cluster.run_tool("ceph", "pg", "ls", "--format", "json").stdout)["pg_stats"]
+    return next(pg for pg in pgs if pg["pgid"] == pg_id)
+
+
 def test_scrub_error_is_not_forgotten_after_a_restart_of_the_primary(start_cluster):
     cluster = start_cluster(osds=3, replicas=3, pgs=2, manager=True, conf=SCRUB_CONF)
-    _, pg_id, primary = plan_before_scrub_error(cluster)
+    expected, pg_id, primary = plan_before_scrub_error(cluster)
     restart_osd(cluster, primary)
-    assert pg_id in cluster.recover_filesystem("--restart", expected_code=EXIT_REFUSED).stderr
+    refusal = cluster.recover_filesystem("--restart", expected_code=EXIT_REFUSED).stderr
+    assert pg_id in refusal and "primary-affinity" in refusal
+    repair_and_recover(cluster, expected, pg_id, primary)
 
 
 def test_inconsistent_pg_is_refused_until_the_runbook_has_repaired_it(start_cluster):
@@ -157,7 +165,10 @@ def test_inconsistent_pg_is_refused_until_the_runbook_has_repaired_it(start_clus
     assert not list_inconsistent_objects(cluster, pg_id)
     refusal = cluster.recover_filesystem("--restart", expected_code=EXIT_REFUSED).stderr
     assert pg_id in refusal and "primary-affinity" in refusal
+    repair_and_recover(cluster, expected, pg_id, primary)
 
+
+def repair_and_recover(cluster, expected, pg_id, primary):
     cluster.environment.update(PG=pg_id, BAD_OSD=str(primary))
     run_section(cluster, "After a scrub error")
     wait_until(lambda: not has_health_check(cluster, "PG_DAMAGED"), "the monitors report no scrub error")

@@ -84,7 +84,8 @@ TEST_F(JobTest, SecondOperatorJoinsTheFirstJob) {
 }
 
 TEST_F(JobTest, NewerFormatIsRefused) {
-  store_.write_object({.object = {9, "job", "job"}, .set_omap = {{"version", "engine format 2"}}});
+  store_.write_object({.object = {9, "job", "job"},
+                       .set_omap = {{"version", "engine format 2"}, {"version_copy", "engine format 2"}}});
   EXPECT_THAT([&] { Job::open_existing(store_, location_); },
               testing::Throws<Error>(Property(&Error::get_exit_code, ExitCode::kRefused)));
 }

@@ -77,9 +77,16 @@ TEST_F(DamagedStateTest, RebuiltParametersHaveTheFormatOfThePlan) {
   }
 }
 
+TEST_F(DamagedStateTest, RestartReplacesAJobWhoseVersionDigitIsDamaged) {
+  interrupt_moves();
+  set_job_key("version", "engine format 3");
+  restart_and_compare();
+}
+
 TEST_F(DamagedStateTest, RestartDoesNotChangeAJobOfANewerEngineFormat) {
   interrupt_moves();
   set_job_key("version", "engine format 2");
+  set_job_key("version_copy", "engine format 2");
   set_job_key("control", "a record of that format");
   const PoolContents contents = dump_contents(store_, {kStatePool});
   expect_error(ExitCode::kRefused, "install a newer release", [&] { start_job({.restart = true}); });

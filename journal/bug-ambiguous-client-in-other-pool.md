@@ -1,0 +1,12 @@
+# A job in another state pool forgets the ambiguous clients
+
+**Found by** a reviewer, a model, by reading. A plan listed a client as ambiguous, and the client lost its monitor session. After
+`--restart` in another state pool, `--ambiguous-clients blocklist` missed it, and it overwrote newer data.
+
+**Cause.** A job inherited only from its own series. No state pointer names a job that has not written.
+
+**Fix.** It also reads the jobs since which no MDS has run in the default pool and in each pool with nsrebuild's application tag.
+
+**Cost.** Such a pool that is down delays the fence by one operation timeout.
+
+**Test.** `test_client_stays_ambiguous_in_another_state_pool`, in both directions.

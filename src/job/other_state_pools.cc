@@ -1,0 +1,29 @@
+#include "job/other_state_pools.h"
+
+#include <spdlog/spdlog.h>
+
+namespace nsrebuild::job {
+
+// A pool that is down, forbidden or corrupt is a reason for naming another one.
+void visit_jobs_in_other_pools(const Backend& backend, const store::FilesystemInfo& filesystem,
+                               store::PoolId state_pool,
+                               const std::function<void(const RecoveryJob&)>& visit) {
+  for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
+    const bool is_default_pool = pool.name == JobSelector{filesystem.name}.get_state_pool_name();
+    if (pool.id == state_pool || !(is_default_pool || pool.applications.contains(store::kPoolApplication)))
+      continue;
+    try {
+      for (const RecoveryJob& job :
+           RecoveryJob::list_jobs(backend, {backend, {pool.id, filesystem.id}, filesystem.name})) {
+        if (job.get_parameters().settings.metadata_pool == filesystem.metadata_pool &&
+            !job.has_mds_run(filesystem))
+          visit(job);
+      }
+    } catch (const Error& error) {
+      spdlog::log(is_default_pool ? spdlog::level::warn : spdlog::level::debug,
+                  "the jobs in pool '{}' are not read: {}", pool.name, error.what());
+    }
+  }
+}
+
+}  // namespace nsrebuild::job

@@ -1,0 +1,20 @@
+// The statistics of a pool's PGs, as their primaries have reported them to ceph-mgr some seconds ago.
+#pragma once
+
+#include "store/rados_client.h"
+
+namespace nsrebuild::store {
+
+struct PgStats {
+  std::string pg_id;
+  std::string state;  // For example "active+clean".
+  uint64_t unfound_object_count = 0;
+  // Unlike the state `inconsistent`, these two outlive a change of the primary.
+  bool has_last_scrub_failed = false;
+  bool is_last_scrub_deep = false;
+};
+
+// Returns nullopt if no ceph-mgr has listed the PGs. Without a manager capability, that can take a timeout.
+std::optional<std::vector<PgStats>> query_pg_stats(RadosClient& client, PoolId pool);
+
+}  // namespace nsrebuild::store

@@ -1,0 +1,53 @@
+"""Ceph drops the state `inconsistent` when a PG's primary changes, although the bad copy remains."""
+
+from harness.faults import EXIT_REFUSED
+from harness.process import wait_until
+from test_unsafe_pools import (
+    SCRUB_CONF,
+    create_tree,
+    has_health_check,
+    plan_before_scrub_error,
+    query_pg_stats,
+    remove_dentries_from_primary,
+    repair_and_recover,
+    restart_osd,
+)
+
+
+def run_shallow_scrub(cluster, pg_id):
+    wait_until(lambda: "active+clean" in query_pg_stats(cluster, pg_id)["state"], "the PG is clean")
+    old_stamp = query_pg_stats(cluster, pg_id)["last_scrub_stamp"]
+
+    # A request is dropped if it reaches an OSD that is no longer the primary.
+    def request_scrub():
+        if query_pg_stats(cluster, pg_id)["last_scrub_stamp"] > old_stamp:
+            return True
+        cluster.run_tool("ceph", "pg", "scrub", pg_id, expected_code=None)
+        return False
+
+    wait_until(request_scrub, "the scrub has ended", interval=5)
+
+
+def test_error_that_no_job_has_seen_is_refused(start_cluster):
+    cluster = start_cluster(osds=3, replicas=3, pgs=2, manager=True, conf=SCRUB_CONF)
+    pg_id, primary = remove_dentries_from_primary(cluster, create_tree(cluster)["/home"].inode, ["file1"])
+    # It compares no omap keys, and a PG without a known error needs no deep scrub.
+    run_shallow_scrub(cluster, pg_id)
+    cluster.run_nsrebuild("plan")
+    cluster.run_tool("ceph", "pg", "deep-scrub", pg_id)
+    wait_until(lambda: has_health_check(cluster, "PG_DAMAGED"), "the monitors report the scrub error")
+    restart_osd(cluster, primary)
+
+    assert pg_id in cluster.recover_filesystem("--restart", expected_code=EXIT_REFUSED).stderr
+    assert pg_id in cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
+
+
+def test_refusal_of_a_job_outlives_a_clean_shallow_scrub(start_cluster):
+    cluster = start_cluster(osds=3, replicas=3, pgs=2, manager=True, conf=SCRUB_CONF)
+    expected, pg_id, primary = plan_before_scrub_error(cluster)
+    restart_osd(cluster, primary)
+    run_shallow_scrub(cluster, pg_id)
+
+    for options in ((), ("--state-pool", "spare")):
+        assert pg_id in cluster.recover_filesystem("--restart", *options, expected_code=EXIT_REFUSED).stderr
+    repair_and_recover(cluster, expected, pg_id, primary)
