@@ -20,21 +20,21 @@ read a file of 300,000 bytes in a loop, on Ceph 16 and Linux 7.3, on a heavily l
 | Truncate by 100, and rewrite | 5 of 2,158 | 23 of 1,872 | 0 of 1,368 | 33,285 of 314,549 |
 | Append 10 bytes | 2 of 1,239 | Not run | 0 of 2,175 | Not run |
 
-**A third cause.** The kernel zeroes the end of the new last page while a reader that has seen the old size copies it, as on ext4.
-`LastPageGate` evicts that page before the truncation, and blocks requests for it until the kernel has applied the size. FUSE has no
-message for that, but the calling thread applies it before it next sleeps, which `/proc` shows. With three processes that read in
-a loop, at a load average of 60 to 75, 15 reads had zeros during 1,522 truncations before, and none during 1,291 afterwards.
+**What remains.** The kernel zeroes the end of the last page while a reader that has seen the old size copies it, as on ext4. A
+request for only that page is also the same before and after the kernel has applied the size, and afterwards it must get zeros.
 
-**What remains,** by reading; none of it was seen after the fix.
+**Rejected.** `direct_io` avoids the page cache, but then a shared `mmap` fails. Nothing tells the mount when the kernel has applied
+the size, so it cannot delay the reply until then.
 
-- A reader takes the page just after the truncation, and is preempted before it reads the size, until a write has extended the file.
-- A mount on another host learns the size from a `getattr`, which zeroes the page in the same way.
-- The mount cannot see the caller in `/proc`, or the page is dirty in a shared mapping.
+**An attempt that was reverted.** The mount evicted the new last page before a truncation, and blocked requests for it until `/proc` showed
+the calling thread asleep, which is after it has applied the size. With three processes that read in a loop, at a load average of 60 to 75,
+15 reads had zeros during 1,522 truncations before, and none during 1,291 afterwards.
 
-**Rejected.** `direct_io` avoids the page cache, but then a shared `mmap` fails with libfuse 3.14 or before Linux 6.6.
+A tester then found that it hung. An eviction waits in the kernel for the page's write or read, which only the mount can answer. With a
+dirty page of a shared mapping, the truncation took 2 s, and after a SIGTERM in that time, the mount and the caller stayed in state D.
+Skipping mapped files would not suffice: by reading, a pending read of the page does the same. A hang is worse than ext4's behavior.
 
-**Cost.** The space is freed up to 3 s later, and a read on another host gets the former bytes until it has the new size. The run above
-did 15% fewer truncations in the same time. A truncation within a dirty page of a shared mapping waits 2 s for an eviction that cannot end.
+**Cost.** The space is freed up to 3 s later, and a read on another host gets the former bytes until it has the new size.
 
-**Tests.** `test_mount_read_during_rewrite.py`, of which three cases may fail, `LastPageGateTest`, and in `FileSizeTest` the tests of the
-former bytes and of the kernel's pages.
+**Tests.** `test_mount_read_during_rewrite.py`, of which three cases may fail, and in `FileSizeTest` the tests of the former bytes
+and of the kernel's pages.

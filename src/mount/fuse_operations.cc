@@ -26,11 +26,9 @@ InodeNumber get_writable_inode(fuse_ino_t node_id) {
   return node_id;
 }
 
-SessionState& get_session_state(fuse_req_t request) {
-  return *static_cast<SessionState*>(fuse_req_userdata(request));
+Filesystem& get_filesystem(fuse_req_t request) {
+  return *static_cast<Filesystem*>(fuse_req_userdata(request));
 }
-
-Filesystem& get_filesystem(fuse_req_t request) { return get_session_state(request).filesystem; }
 
 template <class Handle>
 Handle& get_handle(const fuse_file_info* info) {
@@ -141,7 +139,7 @@ void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info*) {
   });
 }
 
-void change_attributes(fuse_req_t request, fuse_ino_t node_id, const struct stat* values, int mask) {
+void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask, fuse_file_info*) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
     AttributeChange change;
     if ((mask & FUSE_SET_ATTR_MODE) != 0) change.mode = values->st_mode;
@@ -153,22 +151,6 @@ void change_attributes(fuse_req_t request, fuse_ino_t node_id, const struct stat
     if ((mask & FUSE_SET_ATTR_ATIME_NOW) != 0) change.atime = get_current_time(engine::get_system_runtime());
     if ((mask & FUSE_SET_ATTR_MTIME_NOW) != 0) change.mtime = get_current_time(engine::get_system_runtime());
     reply_attributes(request, filesystem.set_attributes(get_writable_inode(node_id), change));
-  });
-}
-
-void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask, fuse_file_info*) {
-  SessionState& state = get_session_state(request);
-  const auto change_and_reply = [&] { change_attributes(request, node_id, values, mask); };
-  run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    const uint64_t size = values->st_size;
-    if ((mask & FUSE_SET_ATTR_SIZE) == 0 || size % getpagesize() == 0 ||
-        size >= filesystem.get_entry(get_writable_inode(node_id)).store.inode.size) {
-      return change_and_reply();
-    }
-    state.last_page_gate.run_truncation(
-        node_id, size, fuse_req_ctx(request)->pid,
-        [&] { fuse_lowlevel_notify_inval_inode(state.session, node_id, values->st_size, 1); },
-        change_and_reply);
   });
 }
 
@@ -238,8 +220,7 @@ void handle_create(fuse_req_t request, fuse_ino_t directory, const char* name, m
   });
 }
 
-void handle_read(fuse_req_t request, fuse_ino_t node_id, size_t length, off_t offset, fuse_file_info* info) {
-  get_session_state(request).last_page_gate.wait_until_readable(node_id, offset, length);
+void handle_read(fuse_req_t request, fuse_ino_t, size_t length, off_t offset, fuse_file_info* info) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
     const FileSlice slice =
         filesystem.read_file(get_handle<FileHandle>(info), offset, length, (info->flags & O_DIRECT) == 0);

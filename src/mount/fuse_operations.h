@@ -6,17 +6,10 @@
 #include <fuse_lowlevel.h>
 
 #include "mount/filesystem.h"
-#include "mount/last_page_gate.h"
 
 namespace nsrebuild::mount {
 
-struct SessionState {
-  Filesystem& filesystem;
-  fuse_session* session = nullptr;
-  LastPageGate last_page_gate{2 * kCacheTimeout};
-};
-
-// The session's user data must be a SessionState.
+// The session's user data must be a Filesystem.
 fuse_lowlevel_ops make_fuse_operations();
 
 }  // namespace nsrebuild::mount

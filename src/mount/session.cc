@@ -50,10 +50,8 @@ void run_session(Filesystem& filesystem, const MountOptions& options) {
   std::array argument_values{program_name.data(), mount_options.data()};
   fuse_args arguments = FUSE_ARGS_INIT(static_cast<int>(argument_values.size()), argument_values.data());
   const fuse_lowlevel_ops operations = make_fuse_operations();
-  SessionState state{filesystem};
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> session(
-      fuse_session_new(&arguments, &operations, sizeof(operations), &state), fuse_session_destroy);
-  state.session = session.get();
+      fuse_session_new(&arguments, &operations, sizeof(operations), &filesystem), fuse_session_destroy);
   fuse_opt_free_args(&arguments);
   if (!session || fuse_set_signal_handlers(session.get()) != 0) throw Error("cannot create a FUSE session");
   const absl::Cleanup remove_handlers = [&] { fuse_remove_signal_handlers(session.get()); };
