@@ -1,0 +1,30 @@
+"""A deep scrub becomes the last writer of object 0, which must not hide a client's synced append."""
+
+import time
+
+import pytest
+
+from harness.objects import format_object_name
+from test_deep_scrubbed_journal import DIGEST_SCRUB_CONF, deep_scrub_object
+
+
+@pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
+def test_append_is_restored_after_a_journal_reset(start_cluster, is_scrubbed):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
+    with cluster.mount_client() as client:
+        client.write_file("/log", b"one")
+        object_name = format_object_name(client.get_inode("/log"))
+    cluster.flush_journals()
+    time.sleep(2)  # The append must be in a later second than the stored ctime.
+    with cluster.mount_client() as client:
+        client.write_file("/log", b"two", 3)
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    cluster.reset_journal()
+    cluster.replay_journals()
+    cluster.fail_flushed_filesystem()
+    if is_scrubbed:
+        deep_scrub_object(cluster, cluster.data_pool, object_name)
+    cluster.recover_filesystem()
+    with cluster.mount_client() as client:
+        assert client.read_file("/log") == b"onetwo", [record["code"] for record in cluster.read_audit_log()]

@@ -1,0 +1,38 @@
+"""A deep scrub stores a journal object's data digest, which is no loss of session records."""
+
+import pytest
+
+from harness import damage
+from harness.process import wait_until
+from test_unfound_after_scan import query_pg
+from test_unsafe_pools import SCRUB_CONF
+
+# By default, a deep scrub stores the digest of each replicated object whose last write is 2 hours old.
+DIGEST_SCRUB_CONF = {**SCRUB_CONF, "osd_deep_scrub_update_digest_min_age": "0"}
+
+
+def deep_scrub_object(cluster, pool_name, object_name):
+    pg_id = cluster.run_monitor_command("osd map", pool=pool_name, object=object_name)["pgid"]
+
+    def get_scrub_stamp():
+        return query_pg(cluster, pg_id)["info"]["history"]["last_deep_scrub_stamp"]
+
+    previous_stamp = get_scrub_stamp()
+    for command in ("deep_scrub", "scrub"):
+        cluster.run_tool("ceph", "tell", pg_id, command)
+    wait_until(lambda: get_scrub_stamp() > previous_stamp, f"the deep scrub of PG {pg_id} has finished")
+
+
+@pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
+def test_recovery_with_an_intact_journal_reopens(start_cluster, is_scrubbed):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.write_file("/project/file", b"data")
+        directory_inode = client.get_inode("/project")
+    cluster.fail_flushed_filesystem()
+    if is_scrubbed:
+        deep_scrub_object(cluster, cluster.metadata_pool, "200.00000001")
+    damage.delete_dirfrags(cluster, directory_inode)
+    cluster.ignores_ambiguous_clients = False
+    cluster.recover_filesystem()
