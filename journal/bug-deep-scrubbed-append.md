@@ -7,6 +7,13 @@
 
 **Cause.** The scrub makes an OSD the last writer. `is_written_after_record` takes every daemon for an MDS that wrote a backtrace.
 
-**Fix.** None yet.
+**No fix, by reading.** Two histories leave an object 0 that is longer than the recorded size, has a later mtime than the record, and was last
+written by an OSD:
+
+1. A client appended, the size update was lost, and the object was scrubbed.
+2. The bytes are those of a former user of the inode number, an MDS wrote the new file's backtrace, and the object was scrubbed.
+
+Growing the file would give another user's data to its owner in the second, which needs no lost journal. So the size stays, and
+`data-unreferenced` names the bytes.
 
 **Test.** `test_deep_scrubbed_append.py`. Its `scrubbed` case is expected to fail.

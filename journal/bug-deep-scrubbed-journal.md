@@ -1,11 +1,15 @@
-# A deep scrub makes an intact journal count as reverted (open)
+# A deep scrub made an intact journal count as reverted, and hid a write after the plan
 
 **Found by** a tester, a model, who tested [the check for reverted journals](bug-suspended-client.md).
 
-**How it shows.** After a deep scrub of a replicated metadata pool, `recover --yes` says that the journal is damaged, and does not reopen.
+**How it showed.** After a deep scrub of a replicated metadata pool, `recover --yes` said that the journal was damaged, and did not reopen.
+After one of a data pool, `publish` accepted a plan although an object had grown since, so the file lacked the new bytes.
 
-**Cause.** The scrub stores a missing data digest, which raises the object's log version and not its user version, as a revert does.
+**Cause.** The scrub stores a missing data digest, which raises the object's log version and not its user version, as a revert or a
+trimming does. The lab's single replica had hidden that write.
 
-**Fix.** None yet.
+**Fix.** Of the three, only the scrub records an OSD as the last writer. `decode_object_info` then returns the object's prior version.
+It costs nothing.
 
-**Test.** `test_deep_scrubbed_journal.py`. Its `scrubbed` case is expected to fail. It passed with one replica.
+**Tests.** The `scrubbed` cases of `test_deep_scrubbed_journal.py` and of `test_write_after_the_plan_is_kept` failed before.
+`WriteOfAnOsdGivesThePriorVersion` covers the decoder.

@@ -48,11 +48,17 @@ bool names_head(FieldReader reader) {
   return reader.read_integer<uint64_t>() == kHeadSnapId;
 }
 
-// `reader` is at an osd_reqid_t. Returns 0 unless its entity is a client.
-uint64_t read_client_id(FieldReader reader) {
-  constexpr uint8_t kClientEntityType = 8;
+struct EntityName {
+  static constexpr uint8_t kOsdType = 4;
+  static constexpr uint8_t kClientType = 8;
+  uint8_t type = 0;
+  uint64_t id = 0;
+};
+
+// `reader` is at an osd_reqid_t.
+EntityName read_entity_name(FieldReader reader) {
   reader.skip_bytes(2 + sizeof(uint32_t));  // versions, payload length
-  return reader.read_integer<uint8_t>() == kClientEntityType ? reader.read_integer<uint64_t>() : 0;
+  return {reader.read_integer<uint8_t>(), reader.read_integer<uint64_t>()};
 }
 
 }  // namespace
@@ -69,15 +75,17 @@ std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
   reader.skip_structure();  // soid
   reader.skip_structure();  // locator
   reader.skip_string();     // category
-  const auto log_version = reader.read_integer<uint64_t>();
-  const auto write_epoch = reader.read_integer<uint32_t>();
-  reader.skip_bytes(kEversionSize);  // prior_version
-  const uint64_t writer_id = read_client_id(reader);
+  FieldReader version_reader = reader;
+  reader.skip_bytes(2 * kEversionSize);  // version, prior_version
+  const EntityName writer = read_entity_name(reader);
   reader.skip_structure();  // last_reqid
+  // A deep scrub stores a missing digest in a request of the OSD, which changes nothing else.
+  const bool is_scrub_write = writer.type == EntityName::kOsdType;
+  if (is_scrub_write) version_reader.skip_bytes(kEversionSize);
   ObjectInfo info{.size = reader.read_integer<uint64_t>(),
-                  .log_version = log_version,
-                  .write_epoch = write_epoch,
-                  .writer_id = writer_id};
+                  .log_version = version_reader.read_integer<uint64_t>(),
+                  .write_epoch = version_reader.read_integer<uint32_t>(),
+                  .writer_id = writer.type == EntityName::kClientType ? writer.id : 0};
   info.mtime_ns = uint64_t{reader.read_integer<uint32_t>()} * std::nano::den;
   info.mtime_ns += reader.read_integer<uint32_t>();
   if (is_head) {

@@ -12,7 +12,8 @@ struct ObjectInfo {
   uint64_t size = 0;
   uint64_t mtime_ns = 0;
   uint32_t truncate_sequence = 0;
-  uint64_t log_version = 0;  // Of the last change. A client's write gives the object at least this version.
+  // Of the last change other than a scrub's. A client's write gives the object at least this version.
+  uint64_t log_version = 0;
   uint32_t write_epoch = 0;
   uint64_t user_version = 0;  // The version that librados returns. 0 if `bytes` ends before it.
   uint64_t writer_id = 0;     // The global id of the last writer, or 0 if that was a daemon.

@@ -32,6 +32,18 @@ TEST(ObjectInfoTest, NamesTheLastWriterOnlyIfItIsAClient) {
   EXPECT_EQ(decode_object_info(record).value().writer_id, 0);
 }
 
+TEST(ObjectInfoTest, WriteOfAnOsdGivesThePriorVersion) {
+  std::string record = boost::algorithm::unhex(std::string(kRecordHex));
+  const std::string prior_version = boost::algorithm::unhex(std::string("070000000000000011000000"));
+  record.replace(record.find("\x2f\x19") + prior_version.size(), prior_version.size(), prior_version);
+  EXPECT_EQ(decode_object_info(record).value().log_version, 0x192f);
+  EXPECT_EQ(decode_object_info(record).value().write_epoch, 0x13);
+  constexpr char kOsdEntityType = 4;
+  record[record.find("\x08\xa3\x11")] = kOsdEntityType;
+  EXPECT_EQ(decode_object_info(record).value().log_version, 7);
+  EXPECT_EQ(decode_object_info(record).value().write_epoch, 0x11);
+}
+
 TEST(ObjectInfoTest, UserVersionFollowsTheWatchers) {
   const std::string truncate_size_and_lost_flag = "000000000000000000";
   for (const std::string watchers : {"00000000",
