@@ -27,11 +27,10 @@ that job. With no such job, the inode stays root's and is reported. By reading, 
 
 It costs the owner of an inode that a killed publisher left in transit, if an MDS has then written to one of its directories.
 
-**Open.** A purged file stays in lost+found, as `data-missing`. The MDS replayed the old journal, and purged the file although the job had linked
-it. RADOS losing the objects of that file leaves the same dentry, and there the finding is right. No data is lost in the first history.
+**A purged file** stayed in lost+found, as `data-missing`. The MDS had replayed the old journal, and purged the file although the job had linked
+it. RADOS losing the objects leaves the same dentry, but in both histories the file was deleted by its user. So once an MDS has run, a file
+with the earlier job's finding `deleted`, the planned version and no object counts as deleted. The empty directories in lost+found stay.
 
-By reading, a committed source is not enough if a publisher had also written the target without committing it, a client then changed the
-inode there, and that dentry is lost. Requiring an unwritten target as well would take the owners away after every `publish --subtree`
-whose targets clients have used.
+A committed source alone is not enough: see `bug-uncommitted-move-target.md`.
 
 **Tests.** `test_outdated_move_log.py`, `test_replaced_job_is_no_evidence_after_its_finished_successor_was_deleted`.

@@ -38,9 +38,12 @@ std::vector<cephfs::InodeNumber> find_snapshot_inodes(const CommittedPlan& plan,
   const std::string snapshot_path = path.substr(0, path.find('/', begin + kSnapDirectory.size()));
   const std::string head_path =
       normalize_path_argument(path.substr(0, begin) + path.substr(snapshot_path.size()));
+  // A finding for a file's clones is at PARENT/.snap/*/NAME.
+  const std::string clone_path = std::string(head_path).insert(head_path.rfind('/'), "/.snap/*");
   std::vector<cephfs::InodeNumber> inodes = find_head_inodes(plan, head_path);
   for_each_effective_record(plan, {}, [&](const AuditRecord& record) {
-    if ((record.path == snapshot_path || record.path == head_path || record.previous_path == head_path) &&
+    if ((record.path == snapshot_path || record.path == head_path || record.path == clone_path ||
+         record.previous_path == head_path) &&
         !absl::c_linear_search(inodes, record.inode))
       inodes.push_back(record.inode);
   });

@@ -1,5 +1,6 @@
 #include "recovery/inherited_evidence.h"
 
+#include <dirent.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -34,10 +35,12 @@ constexpr char kMovesStage[] = "scan_unfinished_moves";
 constexpr char kOrphansStage[] = "scan_mount_orphans";
 constexpr char kNamesStage[] = "scan_mount_names";
 constexpr char kOwnersStage[] = "scan_inferred_owners";
+constexpr char kPurgesStage[] = "scan_purged_files";
 // Its parameters are ModificationSearch. It is followed by the job's number, and also names its output.
 constexpr char kSearchStage[] = "find_mount_directories";
 constexpr size_t kDirectoriesPerTask = 1024;
 constexpr size_t kNamesPerRead = 1024;
+constexpr uint64_t kKeysPerTask = uint64_t{1} << 58;
 
 void write_inherited_dentry(engine::TaskContext& context, InodeNumber inode, const InheritedDentry& record) {
   scan::EvidenceWriter writer(context.get_output(merge::kEvidenceDataset));
@@ -329,6 +332,61 @@ class MountNameScanner {
   std::map<std::string, uint64_t> null_versions_;  // By omap key.
 };
 
+void add_payload(std::string_view payload, merge::InodeEvidence& evidence) {
+  merge::expand_payload(evidence.inode, payload,
+                        [&](merge::Evidence&& record) { evidence.add_record(std::move(record)); });
+}
+
+merge::InodeEvidence read_inode_evidence(engine::Table& table, InodeNumber inode) {
+  merge::InodeEvidence evidence;
+  evidence.reset(inode);
+  const uint64_t key = merge::get_inode_key(inode);
+  table.lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) { add_payload(payload, evidence); });
+  return evidence;
+}
+
+struct PurgeTask {
+  uint64_t job_number = 0;
+  uint64_t first_key = 0;
+  NSREBUILD_FIELDS(job_number, first_key)
+};
+
+// An MDS that replays the old journal or purge queue purges a deleted file, although the job has linked it in
+// lost+found. If a client has changed or renamed the file there, its absent objects are a loss.
+void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job) {
+  const auto task = deserialize<PurgeTask>(context.get_task_parameters());
+  std::map<InodeNumber, uint64_t> planned_versions;
+  EarlierPlan(job, task.job_number)
+      .read_records<merge::AuditRecord>(
+          merge::kAuditDataset, {task.first_key, task.first_key + (kKeysPerTask - 1)},
+          [&](const merge::AuditRecord& record) {
+            if (record.finding == audit::Finding::kDeleted && record.file_type == DT_REG &&
+                !record.claims.empty())
+              planned_versions[record.inode] =
+                  std::ranges::max(record.claims, {}, &merge::Claim::version).version + 1;
+          });
+  const std::unique_ptr<engine::Table> table = context.open_table(merge::kEvidenceDataset);
+  for (const auto& [inode, version] : planned_versions) {
+    const merge::InodeEvidence evidence = read_inode_evidence(*table, inode);
+    const merge::AttributeChoice newest = merge::choose_attributes(evidence);
+    if (newest.stored != nullptr && newest.summary->version == version && evidence.backtraces.empty() &&
+        evidence.data_objects.empty())
+      scan::EvidenceWriter(context.get_output(merge::kEvidenceDataset))
+          .write_record(inode, merge::Deletion{});
+  }
+}
+
+void add_purge_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks) {
+  const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
+  if (!summary || !summary->finding_counts.contains(audit::Finding::kDeleted)) return;
+  for (uint64_t index = 0; index <= UINT64_MAX / kKeysPerTask; ++index) {
+    tasks.push_back({serialize(PurgeTask{job.get_number(), index * kKeysPerTask}),
+                     {0, 0},
+                     "",
+                     fmt::format("job {}", job.get_number())});
+  }
+}
+
 struct OwnerTask {
   uint64_t job_number = 0;
   audit::Finding finding = audit::Finding::kOwnerInferred;
@@ -391,17 +449,8 @@ class InferredOwnerScanner {
            });
   }
 
-  static void add_payload(std::string_view payload, merge::InodeEvidence& evidence) {
-    merge::expand_payload(evidence.inode, payload,
-                          [&](merge::Evidence&& record) { evidence.add_record(std::move(record)); });
-  }
-
   void revoke_owner(InodeNumber inode, const merge::Ownership& inferred) {
-    merge::InodeEvidence evidence;
-    evidence.reset(inode);
-    const uint64_t key = merge::get_inode_key(inode);
-    evidence_->lookup_keys({&key, 1},
-                           [&](uint64_t, std::string_view payload) { add_payload(payload, evidence); });
+    merge::InodeEvidence evidence = read_inode_evidence(*evidence_, inode);
     merge::adopt_inherited_dentries(evidence);
     const merge::AttributeChoice newest = merge::choose_attributes(evidence);
     if (newest.summary == nullptr || newest.summary->uid != inferred.uid) return;
@@ -441,7 +490,6 @@ class InferredOwnerScanner {
 void add_owner_tasks(const job::RecoveryJob& job,
                      const std::map<uint64_t, std::vector<job::CommitBand>>& successors,
                      std::vector<engine::TaskSpec>& tasks) {
-  constexpr uint64_t kKeysPerTask = uint64_t{1} << 58;
   const job::JobParameters& parameters = job.get_parameters();
   if (parameters.format_version >= 3 || !parameters.settings.infer_owners) return;
   // Format 1 applied every likely owner.
@@ -591,6 +639,7 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
   registry[kOwnersStage] = [job](engine::TaskContext& context) {
     InferredOwnerScanner(context, job).scan_range();
   };
+  registry[kPurgesStage] = [job](engine::TaskContext& context) { scan_purged_files(context, job); };
   registry[kSearchStage] = find_mount_directories;
   registry[kOrphansStage] = scan_mount_orphans;
   registry[kNamesStage] = [](engine::TaskContext& context) { MountNameScanner(context).scan_directories(); };
@@ -600,6 +649,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec moves{.name = kMovesStage};
   engine::StageSpec orphans{.name = kOrphansStage};
   engine::StageSpec owners{.name = kOwnersStage, .side_inputs = {std::string(merge::kEvidenceDataset)}};
+  engine::StageSpec purges{.name = kPurgesStage, .side_inputs = {std::string(merge::kEvidenceDataset)}};
   std::set<uint64_t> directory_keys;
   std::map<uint64_t, std::vector<job::CommitBand>> successors;
   for (const job::RecoveryJob& predecessor : list_required_predecessors(job)) {
@@ -615,6 +665,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
     if (has_mds_run) {
       task.served_bands = bands;
       task.write_intents = publish::read_write_intents(predecessor);
+      add_purge_tasks(predecessor, purges.tasks);
     }
     for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor)) {
       task.shard = shard;
@@ -632,7 +683,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec names{.name = kNamesStage,
                           .side_inputs = {std::string(merge::kEvidenceDataset)},
                           .tasks = make_name_tasks(directory_keys)};
-  for (engine::StageSpec* stage : {&names, &orphans, &owners, &moves}) {
+  for (engine::StageSpec* stage : {&names, &orphans, &owners, &moves, &purges}) {
     stage->function = stage->name;
     stage->phase = "scan";
     stage->parameters = serialize(job.get_parameters().settings.metadata_pool);

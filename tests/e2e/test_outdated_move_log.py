@@ -9,6 +9,7 @@ from harness import damage
 from harness.cluster import Cluster
 from harness.interlock import remove_interlock
 from harness.interrupted_jobs import create_lost_renames
+from harness.mount import Mount, is_fuse_accessible
 from harness.tree import assert_trees_equal
 
 SECRET = b"written after chmod 600"
@@ -79,14 +80,20 @@ def test_file_that_a_client_deleted_does_not_return(cluster):
     assert_trees_equal(cluster.snapshot_tree(), expected)
 
 
-def test_purged_file_does_not_return_in_lost_and_found(cluster):
+def delete_without_purging(cluster):
     cluster.run_mds_command(0, "config set", var="mds_max_purge_files", val=["0"])
     client = cluster.mount_client()
     client.write_file("/deleted", b"content")
     client.sync_fs()
     client.unlink("/deleted")
     stop_unflushed(cluster, client)
+
+
+def test_purged_file_does_not_return_in_lost_and_found(cluster):
+    delete_without_purging(cluster)
     publish_and_start_mds(cluster)
+    records = cluster.read_audit_log()
+    created_inodes = {record["inode"] for record in records if record["code"] == "lost-found-created"}
     with cluster.mount_client() as client:
         if client.path_exists("/lost+found"):
             client.remove_tree("/lost+found")
@@ -94,4 +101,26 @@ def test_purged_file_does_not_return_in_lost_and_found(cluster):
     cluster.fail_flushed_filesystem()
 
     cluster.recover_filesystem()
-    assert list(cluster.snapshot_tree()) == ["/"]
+    # The MDS did not list the first job's lost+found, so the client has not removed its three directories.
+    tree = cluster.snapshot_tree()
+    assert [path for path, entry in tree.items() if not entry.is_directory] == []
+    assert {hex(entry.inode) for path, entry in tree.items() if path != "/"} <= created_inodes
+
+
+@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+def test_purge_of_a_file_that_the_mount_has_changed_is_reported(cluster):
+    delete_without_purging(cluster)
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/")
+    with Mount(cluster, "--read-write") as mount:
+        (path,) = (mount / "lost+found/deleted").glob("*/*")
+        inode = path.stat().st_ino
+        path.chmod(0o600)
+    remove_interlock(cluster)
+    cluster.start_replay()
+    cluster.wait_until_active()
+    cluster.wait_until_purged()
+    cluster.fail_flushed_filesystem()
+
+    cluster.recover_filesystem()
+    assert "data-missing" in list_findings(cluster, inode)
