@@ -5,13 +5,13 @@ advised `--restart --infer-owners`. That plan moved a renamed directory back, an
 drops the owners again.
 
 For a job of 0.2.0 in another state pool, `cleanup` advised `recover --restart` without `--state-pool`. The new job ignored the
-old one: a name that the mount had unlinked returned, and its hard link lost its mode. That case has no test yet.
+old one: a name that the mount had unlinked returned, and its hard link lost its mode.
 
 **Cause.** `--restart` takes only the options that it is given, and `format_option_notes` prints fixed text. So do the
 refusals for a partly undone job, a bad copy, a corrupt job object and missing ranks, and the runbook's review table.
 
 **Fix.** The summary and the refusals that have opened the job print its options. The runbook says to repeat them.
 
-**Limit.** The advice for a corrupt job object, and for a partly undone job in another state pool, still lacks them.
+**Limit.** The advice for a corrupt job object or control record lacks `--infer-owners` and `--prefer-dentries`.
 
 **Tests.** `test_advised_restart_options.py`.

@@ -145,12 +145,12 @@ void require_no_unfinished_job_elsewhere(const job::Backend& backend, const stor
   const bool is_partly_undone = unfinished->get_control_object().read_control().phase == Phase::kUndoing;
   // In one pool, the job of the current filesystem id hides the other one until it has ended.
   const bool is_hidden = series && series->state_pool == pool->id;
-  refuse(
-      fmt::format("filesystem '{}' has the unfinished job {} in pool '{}'; {}run `nsrebuild recover "
-                  "--state-pool {}{}`",
-                  filesystem.name, unfinished->get_number(), pool->name,
-                  is_hidden ? "abandon the newer job with `nsrebuild undo`, and then " : "", pool->name,
-                  is_partly_undone ? " --restart" : ""));
+  // The refused command has another --state-pool, so even the default one is named.
+  std::string options = is_partly_undone ? unfinished->format_options() + " --restart" : "";
+  if (!options.starts_with(" --state-pool")) options.insert(0, " --state-pool " + pool->name);
+  refuse(fmt::format("filesystem '{}' has the unfinished job {} in pool '{}'; {}run `nsrebuild recover{}`",
+                     filesystem.name, unfinished->get_number(), pool->name,
+                     is_hidden ? "abandon the newer job with `nsrebuild undo`, and then " : "", options));
 }
 
 store::FilesystemInfo require_preconditions(const job::RecoveryJob& job, Action action,

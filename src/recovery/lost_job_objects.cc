@@ -9,6 +9,7 @@
 #include "job/state_pointer.h"
 #include "mount/orphan_copy.h"
 #include "publish/move_log.h"
+#include "recovery/inherited_evidence.h"
 #include "recovery/job_scope.h"
 #include "recovery/preconditions.h"
 
@@ -16,6 +17,8 @@ namespace nsrebuild::recovery {
 namespace {
 
 using job::Phase;
+
+constexpr std::string_view kPredecessorsValue = "required_predecessors";
 
 // An operator can remove the interlock, and the pointer can be lost with the metadata pool's objects.
 bool is_repair_unfinished(const job::Backend& backend, const job::JobCounter& counter,
@@ -41,6 +44,18 @@ bool has_evidence_objects(store::ObjectReader& reader, const engine::JobLocation
   return std::ranges::any_of(reader.read_batch(requests), &store::ReadResult::exists);
 }
 
+// A successor may be corrupt too, so it is not opened.
+bool is_required_by_successor(const job::Backend& backend, const job::JobCounter& counter, uint64_t number) {
+  const std::string key = engine::get_value_key(kPredecessorsValue);
+  for (uint64_t later_number = counter.read_number(); later_number > number; --later_number) {
+    engine::OmapValues values = engine::read_job_keys(
+        {counter.get_store(), backend.runtime, counter.get_job_location(later_number)}, {key});
+    const auto bytes = engine::decode_record<std::string>(values[key]);
+    if (bytes && std::ranges::count(deserialize<std::vector<uint64_t>>(*bytes), number) > 0) return true;
+  }
+  return false;
+}
+
 // A deletion marks the job object, removes all other objects, and then removes the job object.
 void restore_job(const job::Backend& backend, const job::JobCounter& counter,
                  const store::FilesystemInfo& filesystem, uint64_t number, bool is_replaced) {
@@ -57,7 +72,9 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
     if (!control.has_writes() || (job::is_final_phase(control.phase) && !control.may_hold_evidence())) return;
   } else if (has_job) {
     const std::optional<job::RecoveryJob> job = job::RecoveryJob::find_by_number(backend, counter, number);
-    if (!job || (is_replaced && job->get_engine_job().get_status().request != "abandon")) return;
+    if (!job || (is_replaced && job->get_engine_job().get_status().request != "abandon" &&
+                 !is_required_by_successor(backend, counter, number)))
+      return;
   }
   const merge::Settings settings = query_job_scope(backend, filesystem);
   if (!is_repair_unfinished(backend, counter, settings)) return;
@@ -103,6 +120,13 @@ void replace_corrupt_records(const job::Backend& backend, const job::JobCounter&
 }
 
 }  // namespace
+
+void record_required_predecessors(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  std::vector<uint64_t> numbers;
+  for (const job::RecoveryJob& predecessor : list_required_predecessors(job))
+    numbers.push_back(predecessor.get_number());
+  if (!numbers.empty()) coordinator.memoize_value(kPredecessorsValue, [&] { return serialize(numbers); });
+}
 
 void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter& counter,
                               const store::FilesystemInfo& filesystem) {

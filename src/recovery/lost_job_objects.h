@@ -5,6 +5,10 @@
 
 namespace nsrebuild::recovery {
 
+// Stores which jobs `job` requires. For a stale repair that was kept, only its control record says so
+// otherwise.
+void record_required_predecessors(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+
 // Restores a lost or damaged job counter. A job of an unfinished repair that has lost its job object or its
 // control object cannot be resumed afterwards, and its writes and its move log stay. A corrupt control record
 // counts as lost.

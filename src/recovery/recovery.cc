@@ -19,6 +19,7 @@
 #include "recovery/job_preconditions.h"
 #include "recovery/job_scope.h"
 #include "recovery/log_reset.h"
+#include "recovery/lost_job_objects.h"
 #include "recovery/outside_writes.h"
 #include "recovery/reopen.h"
 #include "recovery/system_objects.h"
@@ -52,6 +53,7 @@ Request parse_request(std::string_view text) {
 // Phases 1 to 5. They only read the filesystem.
 void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::JobParameters& parameters = job.get_parameters();
+  record_required_predecessors(coordinator, job);
   fence_filesystem(coordinator, job);
   if (job.get_number() > 1) job::fence_registered_writers(job, job.get_number() - 1);
   planner::PlanSummary summary;

@@ -5,7 +5,12 @@ import re
 import pytest
 
 from cases import create_files
-from harness import damage
+from harness import damage, faults
+from harness.cluster import Cluster
+from harness.interrupted_jobs import create_lost_renames
+from test_advised_commands import find_advised_command
+from test_kept_writes_of_replaced_job import requires_previous_release
+from test_upgrade import run_previous_release
 from test_use_after_stock_repair import rebuild_with_stock_tools
 
 
@@ -34,3 +39,30 @@ def test_advice_to_infer_owners_keeps_prefer_dentries(cluster, added_options):
     cluster.recover_filesystem(*{*advised_options, *added_options})
 
     assert "/project/done/f0" in cluster.snapshot_tree()
+
+
+def test_advice_for_a_partly_undone_job_in_another_pool_has_its_options(cluster):
+    create_lost_renames(cluster, Cluster.fail_flushed_filesystem)
+    options = ["--state-pool", "first", "--prefer-dentries"]
+    cluster.recover_filesystem("--keep-offline", *options)
+    command = faults.start_until_logged(cluster, "stage undo.logs", "undo")
+    command.kill()
+    command.wait()
+
+    refused = cluster.run_nsrebuild("plan", "--state-pool", "second", expected_code=faults.EXIT_REFUSED)
+
+    expected = ["recover", *options, "--restart", "--fs", "cephfs"]
+    assert find_advised_command(refused.stderr, "recover") == expected
+
+
+@requires_previous_release
+@pytest.mark.timeout(1800)
+def test_advice_of_cleanup_for_a_job_of_an_earlier_release_has_its_options(cluster):
+    create_lost_renames(cluster, Cluster.fail_flushed_filesystem)
+    options = ["--state-pool", "first", "--prefer-dentries"]
+    run_previous_release(cluster, "recover", "--yes", "--keep-offline", *options)
+
+    refused = cluster.run_nsrebuild("cleanup", "--state-pool", "first", expected_code=faults.EXIT_REFUSED)
+
+    expected = ["recover", "--restart", *options, "--fs", "cephfs"]
+    assert find_advised_command(refused.stderr, "recover") == expected

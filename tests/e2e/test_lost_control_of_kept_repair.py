@@ -28,3 +28,17 @@ def test_deleted_file_does_not_return(cluster, is_lost):
     cluster.recover_filesystem("--restart")
 
     assert sorted(cluster.snapshot_tree()) == ["/", "/directory"]
+
+
+def test_served_repair_without_its_control_record_is_no_predecessor(cluster):
+    with cluster.mount_client() as client:
+        client.write_file("/file", b"data")
+    cluster.fail_flushed_filesystem()
+    cluster.recover_filesystem()
+    cluster.fail_flushed_filesystem()
+    cluster.recover_filesystem("--keep-offline")
+    cluster.open_pool(STATE_POOL, "fs1.job1").remove_object("recovery_control")
+
+    cluster.recover_filesystem("--restart")
+
+    assert cluster.query_nsrebuild("status")["replaced_plans"] == []
