@@ -11,6 +11,16 @@ inode's ctime for a later change.
 **Fixed for the mount.** A change to the entries replaces a directory's mtime only if it is also later than `dirstat.mtime`,
 which the mount [raises](bug-mount-explicit-directory-mtime.md) when it stores the inode.
 
-**The other rules are not fixed, and not yet tried.**
+**Fixed for a peer's rename.** Its rollback record has the mtime of the destination's dirfrag before the rename. A stored dirfrag with no later
+mtime precedes the rename, whatever the stamp says. Requiring an equal mtime failed, since the `rmdir` before the rename was not stored. If a second
+client with a slower clock replaces the renamed inode, that inode can now take the name back.
 
-**Tests.** `test_clock_offset.py`, whose rename is expected to fail.
+**Still open: a backtrace against a dentry.** These histories leave a dentry whose ctime is later than the mtime of another inode's backtrace,
+which has the same name and a higher version:
+
+1. A client whose clock is ahead creates the first file, and another replaces it. The dirfrag is stale, and the journal is lost.
+2. The clocks agree. The second file is the older one, its dirfrag is lost, and users reuse its name. The new file's object is lost.
+
+The dentry keeps the name, and the other inode goes to lost+found as `name-collision`.
+
+**Tests.** `test_clock_offset.py`, whose stale dentry is expected to fail, and `PeerUpdateTest.*ClockIsAhead*`.

@@ -7,8 +7,9 @@ event. Two replays restored the file's ctime. `recover` restored only its `nlink
 
 **Fix.** The rollback of a link or an unlink restores that ctime.
 
-**Not covered.** A hard link that a rolled-back rename would have replaced still leaves its file with the prepared ctime. Replay also
-keeps the ctime from a rename that it rolls back.
+**Not covered.** A hard link that a rolled-back rename would have replaced still leaves its file with the prepared ctime. That is no
+difference from replay: the MDS never sets the ctimes in a rename's rollback record. `test_ctime_of_rolled_back_rename.py` shows the same
+result for both.
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-# Updates that a stock journal reset has discarded are not reported, and can return (open)
+# Updates that a stock journal reset has discarded were not reported, and can return (open)
 
 **Found by** a tester, a model, and by reading the fix in `bug-leftovers-of-journal-reset.md`.
 
@@ -7,8 +7,17 @@ second incident deletes the header and the live objects, a discarded `chmod 666`
 
 **Cause.** A reset journal has no lost range. Without its header and its reset event, the leftovers are ordinary entries.
 
-**Not fixed; no code was tried.** A reset after `event recover_dentries`, or of a flushed journal, loses nothing and leaves the same header
-and event, so a `lost` finding for each reset would be false there. For the second case, a crash just after the `chmod` whose journal loses
-only its header leaves the same entries and the same dirfrag, and there the update must apply.
+**Fix for the report.** A reset leaves the old objects in place. If a journal starts with a reset, the scan reads them, and reports the range of the
+updates whose fnode version exceeds the stored one. A reset after `event recover_dentries`, or of a flushed journal, therefore gets no finding.
+Neither does one whose event is trimmed, or after which an MDS has raised the versions.
 
-**Tests.** Two cases of `test_erased_journal_entries.py`, expected to fail.
+**Cost.** One more pass over such a journal, and one read for each dirfrag that its old entries change.
+
+**Still open: the return.** These histories leave the same entries and the same dirfrag:
+
+1. A `chmod` is journaled, a reset discards it, and the journal then loses its header and its newer objects.
+2. A `chmod` is journaled, the MDS crashes, and the journal loses its header.
+
+The update applies, because a client was told that it had succeeded, and the journal gets `journal-damaged`.
+
+**Tests.** `test_erased_journal_entries.py`, whose `leftovers` case is expected to fail.

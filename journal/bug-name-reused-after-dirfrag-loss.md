@@ -1,4 +1,4 @@
-# A file that was created after its dirfrag's loss loses its name to an overwritten older file (open)
+# A file that was created after its dirfrag's loss loses its name to an overwritten older file
 
 **Found by** a model, as a limit of the fix in `bug-entries-created-after-loss.md`.
 
@@ -7,7 +7,16 @@ has the name, and the new one is in `lost+found/name-collision`.
 
 **Cause.** After a journal loss, an object's mtime dates its backtrace only if an MDS was its last writer.
 
-**Not fixed.** Dating every backtrace was tried for the earlier bug, and reverted renames. An old file that a lost entry renamed over the
-newer one, and whose backtrace a recovery then wrote, leaves the same records: a higher version, an earlier mtime and a client as the writer.
+**Fix.** The new file has a backtrace with the same name. Each backtrace records the version of the parent's inode, which the loss of a dirfrag does
+not restart. A backtrace is also outdated if an MDS has written the dentry's own with both a later mtime and a higher version of the parent.
 
-**Test.** `test_new_file_keeps_its_name_if_a_client_last_wrote_the_lost_one`, expected to fail.
+**Rejected.** Dating every backtrace by its mtime reverted renames, since a recovery writes backtraces without raising it. The parent's version
+alone is stale on a peer rank, and `cephfs-data-scan` restarts it.
+
+**Limit.** A name in the root directory has no such entry, and the new file's backtrace may be unwritten, or its object overwritten.
+The highest version then wins, with
+`name-collision`.
+
+**Cost.** One more read per pool for each such collision.
+
+**Tests.** `test_new_file_keeps_its_name_if_a_client_last_wrote_the_lost_one`, and `LaterBacktraceTest`.

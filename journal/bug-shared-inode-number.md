@@ -15,13 +15,19 @@ overwritten bytes are lost, and the smaller file still gets no data.
 
 **Tests.** `SharedNumberTest`, and `test_damaged_inode_number_does_not_take_another_users_file`.
 
-**Still open: only one dentry survives.** Its owner gets the other file's data. These histories leave the same evidence: a dentry in
-`/bob`, a backtrace that names `/alice/file`, a lost dirfrag of `/alice`, and no journal entry for the inode.
+**Only one dentry survives.** Its owner got the other file's data. The evidence is a dentry in `/bob`, a backtrace that names `/alice/file`,
+a lost dirfrag of `/alice`, and no record that links the inode there. If the journals are complete, no rename explains that backtrace. The file
+then becomes root's, with `inode-reused`, unless its owner may write to that directory: an earlier journal reset or a stale PG can also leave
+such a backtrace. It costs one record for each file whose backtrace names another directory. `ForeignBacktraceTest` has the neighbouring
+histories.
+
+**Still open: a journal is lost too.** These histories leave the same evidence:
 
 1. Bob's dentry has the number of Alice's file.
-2. Bob has renamed his own file from `/alice`, and a journal reset or loss has discarded the pending backtrace write.
+2. Root or Alice has renamed Bob's file from `/alice`, and the lost journal had the pending backtrace write.
 
 Versions do not tell them apart. One inode seemed unable to have a backtrace for another name with a version between its
 `backtrace_version` and its `version`, but a discarded rename that a `chmod` follows gives that too. Making each such file root's
-was rejected: the second history is the usual incident, with millions of renames, and the first needs two independent faults.
+was rejected: the second history is the usual incident, and the first needs another, independent fault. The dentry keeps its owner, and gets
+`inode-reused`. If Bob may write to `/alice`, its attributes are lost, or only her key is, there is no such finding. The `lost-journal` case of
 `test_shared_inode_number.py` is expected to fail.

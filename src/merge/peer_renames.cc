@@ -93,7 +93,9 @@ RenameChain follow_peer_renames(const InodeEvidence& evidence, const std::vector
     }
     // A rank that is no longer a peer does not journal the rename back.
     if (have_same_location(location, winner))
-      chain.may_be_reverted = !rename.is_source_authority && has_later_copy(evidence, winner, rename.stamp);
+      chain.may_be_reverted =
+          !rename.is_source_authority &&
+          has_later_copy(evidence, winner, std::max(rename.stamp, rename.destination_mtime));
     location = destination;
     chain.stamp = rename.stamp;
   }

@@ -2,6 +2,9 @@
 
 #include <absl/algorithm/container.h>
 
+#include "planner/dirfrag_reader.h"
+#include "planner/verify_claims.h"
+
 namespace nsrebuild::planner {
 namespace {
 
@@ -11,14 +14,75 @@ bool competes_with_peer_rename(const merge::NameContest& contest, const merge::C
                         [](const merge::Contender& other) { return other.rename_stamp.has_value(); });
 }
 
+cephfs::InodeNumber get_backtrace_owner(const merge::Contender& contender) {
+  return contender.claim.source == merge::Source::kDescendantBacktrace ? contender.claim.source_object
+                                                                       : contender.inode;
+}
+
+// What the objects with the backtrace of a contender say about its age.
+struct BacktraceAge {
+  cephfs::Time mtime;
+  bool has_client_write = false;
+  uint64_t parent_version =
+      0;  // Of the parent's inode, if a backtrace has the contender's link and a further entry.
+};
+
+class AgeReader {
+ public:
+  explicit AgeReader(const merge::Settings& settings) : pools_(settings.data_pools) {
+    pools_.push_back(settings.metadata_pool);
+  }
+
+  void request_age(const merge::Contender& contender) {
+    for (const store::PoolId pool : pools_) {
+      store::ReadRequest& request = reads_.get_request(get_object(pool, contender));
+      request.xattrs = request.truncate_sequence = true;
+    }
+  }
+  void read_ages(store::ObjectReader& reader) { reads_.execute(reader); }
+
+  BacktraceAge get_age(const merge::Contender& contender) const {
+    BacktraceAge age;
+    for (const store::PoolId pool : pools_) {
+      const store::ReadResult& object = reads_.get_result(get_object(pool, contender));
+      age.mtime = std::max(age.mtime, merge::make_time(object.mtime_ns));
+      age.has_client_write |= object.writer_id != 0;
+      const std::vector<cephfs::BackpointerView> links = decode_links(object, get_backtrace_owner(contender));
+      for (size_t index = 1; index < links.size(); ++index) {
+        if (links[index - 1].parent == contender.claim.parent &&
+            links[index - 1].name == contender.claim.name)
+          age.parent_version = std::max(age.parent_version, links[index].version);
+      }
+    }
+    return age;
+  }
+
+ private:
+  static store::ObjectId get_object(store::PoolId pool, const merge::Contender& contender) {
+    return {pool, "", cephfs::format_object_name(get_backtrace_owner(contender), 0)};
+  }
+
+  std::vector<store::PoolId> pools_;
+  ReadBatch reads_;
+};
+
+// Whether an MDS has written the backtrace of a contender with a dentry, at the same name, later than `age`
+// both by its mtime and by its version of the parent. The loss of a dirfrag does not restart that version.
+bool has_later_backtrace(const merge::NameContest& contest, const BacktraceAge& age, const AgeReader& ages) {
+  return age.parent_version != 0 && absl::c_any_of(contest.contenders, [&](const merge::Contender& other) {
+           if (other.ctime == cephfs::Time{}) return false;
+           const BacktraceAge other_age = ages.get_age(other);
+           return !other_age.has_client_write && other_age.parent_version > age.parent_version &&
+                  other_age.mtime > age.mtime;
+         });
+}
+
 }  // namespace
 
 void mark_outdated_backtraces(std::span<merge::NameContest* const> contests, const merge::Settings& settings,
                               store::ObjectReader& reader) {
-  std::vector<store::PoolId> pools = settings.data_pools;
-  pools.push_back(settings.metadata_pool);
+  AgeReader ages(settings);
   std::vector<std::pair<merge::NameContest*, merge::Contender*>> candidates;
-  std::vector<store::ReadRequest> requests;
   for (merge::NameContest* contest : contests) {
     for (merge::Contender& contender : contest->contenders) {
       if (merge::find_outdating_time(*contest, contender) == cephfs::Time{} &&
@@ -26,30 +90,26 @@ void mark_outdated_backtraces(std::span<merge::NameContest* const> contests, con
         continue;
       }
       candidates.emplace_back(contest, &contender);
-      const bool is_own = contender.claim.source == merge::Source::kOwnBacktrace;
-      const std::string name =
-          cephfs::format_object_name(is_own ? contender.inode : contender.claim.source_object, 0);
-      for (const store::PoolId pool : pools)
-        requests.push_back({.object = {pool, "", name}, .truncate_sequence = true});
+      ages.request_age(contender);
+    }
+    if (candidates.empty() || candidates.back().first != contest) continue;
+    for (const merge::Contender& other : contest->contenders) {
+      if (other.ctime != cephfs::Time{}) ages.request_age(other);
     }
   }
-  if (requests.empty()) return;
-  const std::vector<store::ReadResult> results = reader.read_batch(requests);
-  auto result = results.begin();
+  if (candidates.empty()) return;
+  ages.read_ages(reader);
   for (const auto& [contest, contender] : candidates) {
-    uint64_t mtime_ns = 0;
-    bool has_client_write = false;
-    for (size_t index = 0; index < pools.size(); ++index, ++result) {
-      mtime_ns = std::max(mtime_ns, result->mtime_ns);
-      has_client_write |= result->writer_id != 0;
-    }
-    const cephfs::Time mtime = merge::make_time(mtime_ns);
+    const BacktraceAge age = ages.get_age(*contender);
+    const cephfs::Time outdating_time = merge::find_outdating_time(*contest, *contender);
     // After a lost rename, a backtrace may be the only record of the newest name. A repair tool can write one
     // without raising the mtime.
-    const bool is_dated = mtime_ns != 0 && (settings.incomplete_journal_ranks.empty() || !has_client_write);
-    contender->is_outdated = is_dated && mtime < merge::find_outdating_time(*contest, *contender);
+    const bool is_dated =
+        age.mtime != cephfs::Time{} && (settings.incomplete_journal_ranks.empty() || !age.has_client_write);
+    contender->is_outdated = (is_dated && age.mtime < outdating_time) ||
+                             (outdating_time != cephfs::Time{} && has_later_backtrace(*contest, age, ages));
     if (competes_with_peer_rename(*contest, *contender))
-      contest->stored_mtime = std::max(contest->stored_mtime, mtime);
+      contest->stored_mtime = std::max(contest->stored_mtime, age.mtime);
   }
 }
 

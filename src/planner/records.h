@@ -60,6 +60,17 @@ struct FormerDentry {
   uint64_t version = 0;
   NSREBUILD_FIELDS(version)
 };
+// The backtrace of a regular file has this name, and no record of the metadata pool links the file here.
+struct UnconfirmedBacktrace {
+  InodeNumber inode = 0;
+  uint32_t uid = 0;
+  NSREBUILD_FIELDS(inode, uid)
+};
+// merge::PeerRename::destination_mtime of a contender's rename.
+struct MtimeBeforeRename {
+  cephfs::Time mtime;
+  NSREBUILD_FIELDS(mtime)
+};
 struct InspectFragments {
   NSREBUILD_FIELDS()
 };
@@ -73,7 +84,7 @@ struct Renumbering {
 struct NameRecord {
   std::string name;
   std::variant<VacatedDentry, merge::Contender, merge::JournalNull, merge::JournalSnapshotDentry,
-               InspectFragments, Renumbering, FormerDentry>
+               InspectFragments, Renumbering, FormerDentry, UnconfirmedBacktrace, MtimeBeforeRename>
       value;
   NSREBUILD_FIELDS(name, value)
 };

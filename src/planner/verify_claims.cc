@@ -19,19 +19,6 @@ using merge::Claim;
 
 constexpr size_t kClaimsPerRead = 256;
 
-// Returns the entries of the backtrace of `inode` that `object` has, or none if it is unreadable.
-std::vector<cephfs::BackpointerView> decode_links(const store::ReadResult& object, InodeNumber inode) {
-  const auto bytes = object.xattrs.find(cephfs::kBacktraceXattr);
-  cephfs::BacktraceView backtrace;
-  try {
-    if (bytes == object.xattrs.end() || !scan::try_decode_backtrace(bytes->second, inode, backtrace))
-      return {};
-  } catch (const cephfs::IncompatibleEncodingError&) {
-    return {};  // The scan has counted it as corrupt.
-  }
-  return std::move(backtrace.ancestors);
-}
-
 // Returns the inode of each stored primary dentry of `name` that ends at `last`. The fragtree of `parent` is
 // not known yet, so each frag that can hold the name is read.
 std::vector<cephfs::Inode> read_stored_inodes(InodeNumber parent, std::string_view name, cephfs::SnapId last,
@@ -250,6 +237,18 @@ class ClaimVerifier {
 };
 
 }  // namespace
+
+std::vector<cephfs::BackpointerView> decode_links(const store::ReadResult& object, InodeNumber inode) {
+  const auto bytes = object.xattrs.find(cephfs::kBacktraceXattr);
+  cephfs::BacktraceView backtrace;
+  try {
+    if (bytes == object.xattrs.end() || !scan::try_decode_backtrace(bytes->second, inode, backtrace))
+      return {};
+  } catch (const cephfs::IncompatibleEncodingError&) {
+    return {};  // The scan has counted it as corrupt.
+  }
+  return std::move(backtrace.ancestors);
+}
 
 void discard_untrusted_ancestor_claims(merge::InodeEvidence& evidence, const merge::Settings& settings,
                                        store::ObjectReader& reader) {

@@ -1,11 +1,15 @@
 // Reads the objects behind the claims that contradict complete metadata: see merge/untrusted_backtraces.h.
 #pragma once
 
+#include "cephfs/backtrace.h"
 #include "merge/inode_evidence.h"
 #include "merge/settings.h"
 #include "store/object_store.h"
 
 namespace nsrebuild::planner {
+
+// Returns the entries of the backtrace of `inode` that `object` has, or none if it is unreadable.
+std::vector<cephfs::BackpointerView> decode_links(const store::ReadResult& object, cephfs::InodeNumber inode);
 
 // For resolve_inodes: removes the untrusted claims that would move a directory, and sets has_ignored_claims.
 // It also removes descendants' claims about a file.

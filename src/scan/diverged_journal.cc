@@ -5,12 +5,29 @@
 #include <map>
 #include <utility>
 
+#include "scan/peer_update.h"
 #include "scan/plausibility.h"
 
 namespace nsrebuild::scan {
 namespace {
 
 constexpr size_t kChangesPerBatch = 1024;
+
+store::ObjectId get_object(store::PoolId pool, cephfs::DirfragId dirfrag) {
+  return {pool, "", cephfs::format_object_name(dirfrag.inode, dirfrag.frag.value)};
+}
+
+// Returns one result for each key of `dirfrags`, in order.
+template <class Value>
+std::vector<store::ReadResult> read_headers(const std::map<cephfs::DirfragId, Value>& dirfrags,
+                                            store::ObjectReader& reader, store::PoolId pool) {
+  if (dirfrags.empty()) return {};
+  std::vector<store::ReadRequest> requests;
+  requests.reserve(dirfrags.size());
+  for (const auto& [dirfrag, value] : dirfrags)
+    requests.push_back({.object = get_object(pool, dirfrag), .truncate_sequence = true, .omap_header = true});
+  return reader.read_batch(requests);
+}
 
 // The newest journaled versions of one dirfrag.
 struct JournaledDirfrag {
@@ -42,20 +59,11 @@ class DivergenceCheck {
   bool compare_batch() {
     change_count_ = 0;
     const std::map<cephfs::DirfragId, JournaledDirfrag> batch = std::exchange(dirfrags_, {});
-    std::vector<store::ReadRequest> requests;
-    requests.reserve(batch.size());
-    for (const auto& [dirfrag, journaled] : batch) {
-      requests.push_back(
-          {.object = {pool_, "", cephfs::format_object_name(dirfrag.inode, dirfrag.frag.value)},
-           .truncate_sequence = true,
-           .omap_header = true});
-    }
-    if (requests.empty()) return is_diverged_;
-    const std::vector<store::ReadResult> results = reader_.read_batch(requests);
+    const std::vector<store::ReadResult> results = read_headers(batch, reader_, pool_);
     size_t index = 0;
     for (const auto& [dirfrag, journaled] : batch) {
       is_diverged_ =
-          is_diverged_ || has_later_lower_version(requests[index].object, results[index], journaled);
+          is_diverged_ || has_later_lower_version(get_object(pool_, dirfrag), results[index], journaled);
       ++index;
     }
     return is_diverged_;
@@ -139,6 +147,39 @@ uint64_t find_diverged_end(const LogReader& journal, store::ObjectReader& reader
     ++range;
   });
   return diverged_end;
+}
+
+std::optional<cephfs::ByteRange> find_discarded_updates(const LogReader& journal, store::ObjectReader& reader,
+                                                        store::PoolId metadata_pool) {
+  struct Update {
+    uint64_t fnode_version = 0;
+    cephfs::ByteRange entry;
+  };
+  std::map<cephfs::DirfragId, Update> last_updates;
+  cephfs::ByteRange discarded{UINT64_MAX, 0};
+  const auto compare_updates = [&] {
+    const std::vector<store::ReadResult> results = read_headers(last_updates, reader, metadata_pool);
+    auto result = results.begin();
+    for (const auto& [dirfrag, update] : std::exchange(last_updates, {})) {
+      // An absent dirfrag may be purged or split. The parent's fnode shows a discarded mkdir.
+      const std::optional<cephfs::Fnode> fnode = try_decode_fnode((result++)->omap_header);
+      if (fnode && fnode->version < update.fnode_version)
+        discarded = {std::min(discarded.begin, update.entry.begin),
+                     std::max(discarded.end, update.entry.end)};
+    }
+  };
+  journal.read_earlier_entries([&](uint64_t position, std::string_view payload) {
+    const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+    const auto* update = std::get_if<cephfs::UpdateEvent>(&event.body);
+    if (update == nullptr) return;
+    for (const auto& [dirfrag, lump] : update->metablob.lumps) {
+      if (!cephfs::is_private_directory(dirfrag.inode) && find_changed_versions(lump, update->had_peers))
+        last_updates[dirfrag] = {lump.fnode.version, {position, journal.get_entry_end(position, payload)}};
+    }
+    if (last_updates.size() >= kChangesPerBatch) compare_updates();
+  });
+  compare_updates();
+  return discarded.end != 0 ? std::optional(discarded) : std::nullopt;
 }
 
 }  // namespace nsrebuild::scan

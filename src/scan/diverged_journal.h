@@ -11,4 +11,9 @@ namespace nsrebuild::scan {
 uint64_t find_diverged_end(const LogReader& journal, store::ObjectReader& reader,
                            store::PoolId metadata_pool);
 
+// For a journal that starts with a reset, returns the range of the earlier updates that are newer than their
+// stored dirfrags, or nothing if there is none.
+std::optional<cephfs::ByteRange> find_discarded_updates(const LogReader& journal, store::ObjectReader& reader,
+                                                        store::PoolId metadata_pool);
+
 }  // namespace nsrebuild::scan

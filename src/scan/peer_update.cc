@@ -161,7 +161,8 @@ std::optional<std::pair<InodeNumber, merge::PeerRename>> extract_peer_rename(
                                      ? prepare.metablob.lumps.at(source.dirfrag).fnode.fragstat.mtime
                                      : prepare.stamp,
                         .is_source_authority = removal != nullptr,
-                        .remote_type = is_remote ? source.remote_type : uint8_t{0}});
+                        .remote_type = is_remote ? source.remote_type : uint8_t{0},
+                        .destination_mtime = rollback->destination.dirfrag_mtime});
 }
 
 }  // namespace nsrebuild::scan

@@ -69,24 +69,23 @@ class SystemScanner {
     const cephfs::Time abandonment_time = find_abandonment_time(rank);
     bool is_reset = false;
     SnapTableReplay snap_table(rank == kTableServerRank ? read_snap_table() : std::nullopt);
-    const merge::JournalReport report =
-        journal.read_entries([&](uint64_t position, std::string_view payload) {
-          cephfs::JournalEvent event = decode_unerased_event(payload);
-          if (const auto* update = std::get_if<cephfs::TableServerEvent>(&event.body))
-            snap_table.apply_event(*update);
-          is_reset |= std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
-          const cephfs::MetaBlob* metablob = event.get_metablob();
-          if (metablob != nullptr) check_metablob(*metablob);
-          move_abandoned_deletions(event, abandonment_time);
-          const cephfs::ByteRange entry{position, journal.get_entry_end(position, payload)};
-          extractor.record_versions(event, entry);
-          const auto* update = std::get_if<cephfs::PeerUpdateEvent>(&event.body);
-          if (update != nullptr) track_peer_update(*update, position);
-          if (metablob != nullptr &&
-              (update == nullptr || update->operation != cephfs::PeerOperation::kPrepare)) {
-            extractor.extract_metablob(*metablob, entry);
-          }
-        });
+    merge::JournalReport report = journal.read_entries([&](uint64_t position, std::string_view payload) {
+      cephfs::JournalEvent event = decode_unerased_event(payload);
+      if (const auto* update = std::get_if<cephfs::TableServerEvent>(&event.body))
+        snap_table.apply_event(*update);
+      is_reset |= std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
+      const cephfs::MetaBlob* metablob = event.get_metablob();
+      if (metablob != nullptr) check_metablob(*metablob);
+      move_abandoned_deletions(event, abandonment_time);
+      const cephfs::ByteRange entry{position, journal.get_entry_end(position, payload)};
+      extractor.record_versions(event, entry);
+      const auto* update = std::get_if<cephfs::PeerUpdateEvent>(&event.body);
+      if (update != nullptr) track_peer_update(*update, position);
+      if (metablob != nullptr &&
+          (update == nullptr || update->operation != cephfs::PeerOperation::kPrepare)) {
+        extractor.extract_metablob(*metablob, entry);
+      }
+    });
     for (auto& [leader, requests] : undecided_) {
       if (requests.empty()) continue;
       const std::optional<cephfs::Time> complete_since = accept_committed_requests(leader);
@@ -117,6 +116,10 @@ class SystemScanner {
       snap_table.commit_pending_creations();
     }
     if (rank == kTableServerRank) write_snap_table(snap_table, !journal.has_loss_from(report, 0));
+    if (is_reset) {
+      if (const auto range = find_discarded_updates(journal, reader_, settings_.metadata_pool))
+        report.lost_ranges.emplace(report.lost_ranges.begin(), range->begin, range->end);
+    }
     write_log_report(report);
   }
 

@@ -7,10 +7,12 @@ import pytest
 
 from harness import damage
 from harness.mount import Mount, is_fuse_accessible
-from harness.process import BUILD_DIRECTORY, run_program
+from harness.objects import format_object_name, list_inode_objects, read_omap
+from harness.process import BUILD_DIRECTORY, run_program, wait_until
 
 with_offsets = pytest.mark.parametrize("offset_seconds", [3600, 0], ids=["ahead", "control-synchronized"])
 EXPLICIT_MTIME = 1_000_000_000
+PURGE_QUEUE_INODE = 0x500
 CLOCK_SHIM_SOURCE = """
 #include <sys/syscall.h>
 #include <time.h>
@@ -70,3 +72,25 @@ def test_peer_rename_replaces_a_deleted_directory(start_cluster, offset_seconds)
     cluster.recover_filesystem()
     with cluster.mount_client() as reader:
         assert reader.list_directory("/reference/current") == ["data"]
+
+
+@with_offsets
+def test_replaced_file_of_a_stale_dentry_loses_its_name(cluster, offset_seconds):
+    with mount_client_with_offset(cluster, offset_seconds) as client:
+        client.make_directories("/project")
+        client.write_file("/project/file", b"old")
+        directory = client.get_inode("/project")
+    cluster.flush_journals()
+    object_name = format_object_name(directory)
+    stale_dentry = read_omap(cluster.open_pool(cluster.metadata_pool), object_name)["file_head"]
+    with cluster.mount_client() as client:
+        client.write_file("/project/temporary", b"new")
+        client.rename("/project/temporary", "/project/file")
+        new_inode = client.get_inode("/project/file")
+    wait_until(lambda: len(cluster.list_objects(cluster.data_pool)) == 1, "the replaced file is purged")
+    cluster.fail_flushed_filesystem()
+    damage.delete_journal(cluster, 0)
+    damage.delete_objects(cluster, list_inode_objects(cluster, cluster.metadata_pool, PURGE_QUEUE_INODE))
+    damage.set_omap_value(cluster, object_name, "file_head", stale_dentry)
+    cluster.recover_filesystem()
+    assert cluster.snapshot_tree()["/project/file"].inode == new_inode

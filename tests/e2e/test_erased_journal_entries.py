@@ -19,11 +19,14 @@ def crash_after_chmod(cluster, mode):
     cluster.fail_filesystem()
 
 
-@pytest.mark.parametrize("command", ["splice", "reset", "control"])
+@pytest.mark.parametrize("command", ["splice", "reset", "recover-and-reset", "control"])
 def test_erased_update_is_reported(cluster, command):
     crash_after_chmod(cluster, 0o600)
-    if command == "splice":
-        rank_option = f"--rank={cluster.filesystem_name}:0"
+    rank_option = f"--rank={cluster.filesystem_name}:0"
+    if command == "recover-and-reset":
+        cluster.run_tool("cephfs-journal-tool", rank_option, "event", "recover_dentries", "summary")
+        cluster.reset_journal()
+    elif command == "splice":
         cluster.run_tool("cephfs-journal-tool", rank_option, "event", "splice", "--type=UPDATE", "summary")
     elif command == "reset":
         cluster.reset_journal()
@@ -31,6 +34,17 @@ def test_erased_update_is_reported(cluster, command):
     is_applied = stat.S_IMODE(cluster.snapshot_tree()["/project/file"].mode) == 0o600
     is_reported = "journal-damaged" in [record["code"] for record in cluster.read_audit_log()]
     assert is_applied != is_reported
+
+
+def test_reset_of_a_flushed_journal_is_not_reported(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/project/removed")
+        client.write_file("/project/removed/file", b"data")
+        client.remove_tree("/project/removed")
+    cluster.fail_flushed_filesystem()
+    cluster.reset_journal()
+    cluster.recover_filesystem()
+    assert "journal-damaged" not in [record["code"] for record in cluster.read_audit_log()]
 
 
 @pytest.mark.parametrize("keeps_leftovers", [True, False], ids=["leftovers", "control"])

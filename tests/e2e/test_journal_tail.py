@@ -7,11 +7,8 @@ from cases.journals import fill_journal
 from harness import damage, objects
 
 
-@pytest.mark.parametrize(
-    "tail, expected_code",
-    [("torn", "data-missing"), ("garbage", "data-uncertain"), ("zeros", "data-uncertain")],
-)
-def test_only_complete_journals_prove_that_an_absent_object_is_lost(cluster, tail, expected_code):
+def crash_with_tail(cluster, tail):
+    """Returns the inode number of /file, which is stored."""
     client = cluster.mount_client()
     client.write_file("/file", b"contents")
     inode = client.get_inode("/file")
@@ -31,9 +28,24 @@ def test_only_complete_journals_prove_that_an_absent_object_is_lost(cluster, tai
         for name in names:
             offset = flushed_size if name == first_name else 0
             pool.write(name, make_bytes(pool.stat(name)[0] - offset), offset)
+    return inode
+
+
+@pytest.mark.parametrize(
+    "tail, expected_code",
+    [("torn", "data-missing"), ("garbage", "data-uncertain"), ("zeros", "data-uncertain")],
+)
+def test_only_complete_journals_prove_that_an_absent_object_is_lost(cluster, tail, expected_code):
+    inode = crash_with_tail(cluster, tail)
     damage.delete_objects(cluster, [f"{inode:x}.00000000"], cluster.data_pool)
 
     cluster.recover_filesystem()
 
     codes = {record["code"] for record in cluster.read_audit_log() if record.get("path") == "/file"}
     assert codes & {"data-missing", "data-uncertain"} == {expected_code}
+
+
+def test_entry_that_a_crash_has_torn_is_not_reported_as_damage(cluster):
+    crash_with_tail(cluster, "torn")
+    cluster.recover_filesystem()
+    assert "journal-damaged" not in [record["code"] for record in cluster.read_audit_log()]

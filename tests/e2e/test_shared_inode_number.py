@@ -2,13 +2,16 @@
 
 import struct
 
+import pytest
+
 from harness import damage
 from harness.objects import format_object_name, read_omap
 
 DENTRY_INODE_OFFSET = 31
 
 
-def test_surviving_dentry_does_not_get_another_users_data(cluster):
+@pytest.mark.parametrize("loses_journal", [False, True], ids=["intact-journal", "lost-journal"])
+def test_surviving_dentry_does_not_get_another_users_data(cluster, loses_journal):
     """Bob's dentry gets the number of Alice's file, which is the state after a reset of the inode table."""
     with cluster.mount_client() as client:
         for user, uid, contents in (("alice", 1001, b"secret"), ("bob", 1002, b"public")):
@@ -24,6 +27,8 @@ def test_surviving_dentry_does_not_get_another_users_data(cluster):
     damage.set_omap_value(cluster, name, "file_head", bytes(value))
     damage.delete_objects(cluster, [format_object_name(tree["/bob/file"].inode)], cluster.data_pool)
     damage.delete_dirfrags(cluster, tree["/alice"].inode)
+    if loses_journal:
+        damage.delete_journal(cluster, 0)
 
     cluster.recover_filesystem()
 

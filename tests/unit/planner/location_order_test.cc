@@ -104,5 +104,35 @@ TEST_F(LocationOrderTest, OwnBacktraceDecidesBetweenDentriesOfOneVersion) {
   EXPECT_EQ(find_inode("/copy"), 0);
 }
 
+class LaterBacktraceTest : public LocationOrderTest {
+ protected:
+  // Returns whether /a/file keeps its name against a client-written rival with mtime 1900 and version 1 of
+  // /a.
+  bool recover_with_backtrace(const std::string& name, uint64_t parent_version, uint64_t mtime_seconds) {
+    fs.write_journal({});
+    write_rival_backtrace(1900);
+    fs.write_backtrace(kDataPool, file, {{directory_a, name, 1}, {kRoot, "a", parent_version}});
+    fs.write_object({.object = get_data_object(file),
+                     .replace_data = "content",
+                     .mtime_ns = mtime_seconds * 1'000'000'000});
+    fs.get_store().mark_written_by_mds(get_data_object(file));
+    recover_and_verify();
+    return find_inode("/a/file") == file;
+  }
+};
+
+TEST_F(LaterBacktraceTest, LaterMtimeAndParentVersionKeepTheName) {
+  EXPECT_TRUE(recover_with_backtrace("file", 2, 2000));
+}
+TEST_F(LaterBacktraceTest, EqualParentVersionProvesNothing) {
+  EXPECT_FALSE(recover_with_backtrace("file", 1, 2000));
+}
+TEST_F(LaterBacktraceTest, EarlierMtimeProvesNothing) {
+  EXPECT_FALSE(recover_with_backtrace("file", 2, 1800));
+}
+TEST_F(LaterBacktraceTest, BacktraceOfAnotherNameProvesNothing) {
+  EXPECT_FALSE(recover_with_backtrace("other", 2, 2000));
+}
+
 }  // namespace
 }  // namespace nsrebuild::testing

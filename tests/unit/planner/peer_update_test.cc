@@ -20,7 +20,7 @@ class PeerUpdateTest : public JournalHistoryTest {
   }
 
   // Prepares the rename of /a/`name` to /c/target.
-  void prepare_rename(const std::string& name) {
+  void prepare_rename(const std::string& name, cephfs::Time destination_mtime = {}) {
     const cephfs::Dentry dentry = fs.read_dentry(directory_a, name);
     cephfs::PeerUpdateEvent& update = journal_prepare(cephfs::PeerRequestType::kRename);
     cephfs::Dirlump& source = add_change(update.metablob, directory_a, 500);
@@ -31,13 +31,13 @@ class PeerUpdateTest : public JournalHistoryTest {
       update.metablob.add_lump({is_directory ? directory_c : directory_a}).full_bits = {
           {.name = is_directory ? "target" : name, .store = dentry.store}};
     }
-    update.rollback =
-        cephfs::encode_rename_rollback({.source = {.dirfrag = {directory_a},
-                                                   .primary_inode = dentry.store.inode.number,
-                                                   .remote_inode = dentry.remote_inode,
-                                                   .name = name,
-                                                   .remote_type = dentry.remote_type},
-                                        .destination = {.dirfrag = {directory_c}, .name = "target"}});
+    update.rollback = cephfs::encode_rename_rollback(
+        {.source = {.dirfrag = {directory_a},
+                    .primary_inode = dentry.store.inode.number,
+                    .remote_inode = dentry.remote_inode,
+                    .name = name,
+                    .remote_type = dentry.remote_type},
+         .destination = {.dirfrag = {directory_c}, .dirfrag_mtime = destination_mtime, .name = "target"}});
   }
 
   // Journals the rename of /a/b to /c/target as a rank that has only a subtree below it.
@@ -275,6 +275,20 @@ TEST_F(PeerUpdateTest, WitnessedRenameAfterTheDentryApplies) {
   fs.edit_dentry(directory_a, "b", [](cephfs::Dentry& dentry) { ++dentry.store.inode.version; });
   recover_without_leader_journal();
   EXPECT_EQ(find_inode("/c/target"), directory_b);
+}
+
+TEST_F(PeerUpdateTest, RenameReplacesATargetFromAClientWhoseClockIsAhead) {
+  store_target({5000, 0});
+  prepare_rename("file", {5000, 0});
+  recover_without_leader_journal();
+  EXPECT_EQ(find_inode("/c/target"), file);
+}
+
+TEST_F(PeerUpdateTest, LaterTargetFromAClientWhoseClockIsAheadStays) {
+  const InodeNumber target = store_target({5001, 0});
+  prepare_rename("file", {5000, 0});
+  recover_without_leader_journal();
+  EXPECT_EQ(find_inode("/c/target"), target);
 }
 
 }  // namespace

@@ -268,5 +268,42 @@ TEST_F(AncestorNumberTest, BacktraceBeforeTheDescendantsRenameMovesTheDirectory)
   EXPECT_EQ(find_inode("/a/b"), directory_c);
 }
 
+// The backtrace of /a/file, which belongs to uid 1001, names /c/secret.
+class ForeignBacktraceTest : public UntrustedBacktraceTest {
+ protected:
+  // Returns the uid of /a/file.
+  uint32_t recover_with_directory(uint32_t uid, uint32_t permissions, bool loses_dirfrag = true) {
+    fs.edit_dentry(kRoot, "c", [&](cephfs::Dentry& dentry) {
+      dentry.store.inode.uid = uid;
+      dentry.store.inode.mode = S_IFDIR | permissions;
+      dentry.store.inode.dirstat.file_count = loses_dirfrag ? 1 : 0;
+    });
+    write_backtrace(kDataPool, file, {{directory_c, "secret", 1}, {kRoot, "c", 1}});
+    if (loses_dirfrag) fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+    recover_and_verify();
+    return get_inode("/a/file").uid;
+  }
+};
+
+TEST_F(ForeignBacktraceTest, LostEntryOfAnotherUserMakesTheFileRootOnly) {
+  EXPECT_EQ(recover_with_directory(1002, 0755), 0);
+  EXPECT_EQ(get_inode("/a/file").mode, S_IFREG | 0600);
+  EXPECT_THAT(outcome.list_codes(file), Contains("inode-reused"));
+}
+TEST_F(ForeignBacktraceTest, OwnDirectoryKeepsTheOwner) {
+  EXPECT_EQ(recover_with_directory(1001, 0700), 1001);
+}
+TEST_F(ForeignBacktraceTest, SharedDirectoryKeepsTheOwner) {
+  EXPECT_EQ(recover_with_directory(1002, 0770), 1001);
+}
+TEST_F(ForeignBacktraceTest, IntactDirectoryKeepsTheOwner) {
+  EXPECT_EQ(recover_with_directory(1002, 0700, false), 1001);
+}
+TEST_F(ForeignBacktraceTest, JournalLossKeepsTheOwnerWithAFinding) {
+  fs.write_journal({});
+  EXPECT_EQ(recover_with_directory(1002, 0700), 1001);
+  EXPECT_THAT(outcome.list_codes(file), Contains("inode-reused"));
+}
+
 }  // namespace
 }  // namespace nsrebuild::testing
