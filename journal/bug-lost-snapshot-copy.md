@@ -1,4 +1,4 @@
-# A later event hides that a snapshot dentry is lost (open)
+# A later event hides that a snapshot dentry is lost
 
 **Found by** a tester, a model, who destroyed the journal entries of the first operation of short histories under a snapshot.
 
@@ -9,6 +9,7 @@
 a journaled removal has it, as for a [reused name](bug-snapshot-of-reused-name.md). `find_first_uncopied` assumes that a surviving
 snapshot dentry proves the copies for all lower ids.
 
-**Fix.** None yet.
+**Fix.** `restore_lost_copies` checks each snapshot of a removed stored dentry for a surviving copy, up to the bound that the fix for a reused name
+has added.
 
-**Test.** `test_snapshots_lost_copy.py`. All cases but `write` are expected to fail.
+**Test.** `test_snapshots_lost_copy.py`.

@@ -75,7 +75,7 @@ class SnapshotPlacer {
  private:
   bool may_have_lost_subvolume(const merge::Resolution& resolution);
   void load_realms(std::span<const PlacedInode> inodes);
-  std::map<InodeNumber, std::vector<merge::EntryLocation>> read_journaled_removals(
+  std::map<InodeNumber, std::vector<merge::JournaledRemoval>> read_journaled_removals(
       std::span<const PlacedInode> inodes);
   void discard_unknown_snapshots(merge::DataExtents& extents);
   void emit_views(merge::SnapshotViews views);

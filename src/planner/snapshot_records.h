@@ -9,7 +9,7 @@ namespace nsrebuild::planner {
 
 // Key: merge::get_inode_key() of the directory. merge::RealmRecord, unless its DirectoryRow implies it.
 constexpr std::string_view kRealmRecordsDataset = "realm_records";
-// Key: merge::get_inode_key() of the inode. merge::EntryLocation: see SnapshotContext::journaled_removals.
+// Key: merge::get_inode_key() of the inode. merge::JournaledRemoval.
 constexpr std::string_view kJournaledRemovalsDataset = "journaled_removals";
 
 // Key: the snapshot id. DirectorySnapshot, for each snapshot that a directory has or gets back.
