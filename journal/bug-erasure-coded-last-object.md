@@ -19,8 +19,6 @@ whose last object has the highest sequence needs none, which leaves only these k
 first write there. Later object sets are unchanged. The scan records the pools' types in a new dataset, so a job that 0.3.0 has
 scanned schedules no truncation unless it is restarted.
 
-**What remains, by reading.** If a pool's stripe width does not divide the object size, as with k=3, the same can happen in the last
-stripe of an earlier, full object. Stock Ceph has that for every file that was ever shortened, and no MDS operation avoids it. A recovery
-exposes a file that never was shortened only if it has a whiteout or foreign data.
+**What remained.** The same happened in [an earlier, full object](bug-erasure-coded-full-object.md).
 
 **Tests.** `test_erasure_coded_last_object.py`. `EmptiedObjectTest` has the three nearest cases that need no truncation.

@@ -97,6 +97,9 @@ struct ReadRequest {
   std::optional<uint64_t> snap_id;      // Reads the object as that snapshot sees it.
   bool snap_set = false;  // Exclusive with all of the above. The result then has only `exists`, `version`,
                           // `size` and this.
+  // Exclusive with all of the above. A whiteout then counts as existing, and the result has only `exists` and
+  // `truncate_sequence`.
+  bool whiteout_sequence = false;
 };
 
 struct ReadResult {

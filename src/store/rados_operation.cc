@@ -84,9 +84,16 @@ uint64_t ReadOperation::estimate_data_size(const ReadRequest& request) {
 ReadOperation::ReadOperation(librados::IoCtx& io_context, const ReadRequest& request) {
   librados::ObjectReadOperation operation;
   // An OSD checks each grant by itself, so `allow class NAME` permits a call only without a read beside it.
-  if (!request.class_call && !request.snap_set) operation.stat2(&size_, &mtime_, nullptr);
+  if (!request.class_call && !request.snap_set && !request.whiteout_sequence)
+    operation.stat2(&size_, &mtime_, nullptr);
   if (request.snap_set) operation.list_snaps(&snap_set_, nullptr);
-  if (request.truncate_sequence) operation.getxattr("", &object_info_, nullptr);
+  if (request.whiteout_sequence) {
+    // An OSD reads a whiteout only for a request that has a cache operation. It rejects this one, which lacks
+    // OPERATION_SKIPRWLOCKS, without any effect.
+    operation.cache_try_flush();
+    operation.set_op_flags2(LIBRADOS_OP_FLAG_FAILOK);
+  }
+  if (request.truncate_sequence || request.whiteout_sequence) operation.getxattr("", &object_info_, nullptr);
   if (request.data) operation.read(request.data->offset, request.data->length, &data_, nullptr);
   if (request.xattrs) operation.getxattrs(&xattrs_, nullptr);
   if (request.omap_header) operation.omap_get_header(&omap_header_, nullptr);
@@ -116,6 +123,9 @@ std::optional<ReadResult> ReadOperation::take_result(const ReadRequest& request,
   }
   if (error_number == ENOENT) return ReadResult{};
   if (error_number != 0) return std::nullopt;
+  const std::optional<ObjectInfo> info = decode_object_info({object_info_.c_str(), object_info_.length()});
+  if (request.whiteout_sequence)
+    return info ? ReadResult{.exists = true, .truncate_sequence = info->truncate_sequence} : ReadResult{};
   if (request.snap_set) return convert_snap_set(snap_set_, completion_.get_object_version());
   ReadResult result{.exists = true,
                     .version = completion_.get_object_version(),
@@ -126,7 +136,6 @@ std::optional<ReadResult> ReadOperation::take_result(const ReadRequest& request,
                     .has_more_omap = has_more_omap_,
                     .class_output = class_output_.to_str()};
   if (request.truncate_sequence) {
-    const std::optional<ObjectInfo> info = decode_object_info({object_info_.c_str(), object_info_.length()});
     if (!info || info->size != size_) {
       throw StoreError("cannot decode the OSD's object_info_t of " + escape_name(request.object.name),
                        EPROTO);

@@ -43,8 +43,8 @@ def create_projects(filesystem):
             filesystem.write_file(f"/{project}/lost/file-{index}", b"rebuilt")
 
 
-def add_erasure_coded_pool(cluster):
-    profile = ["k=2", "m=1", "crush-failure-domain=osd"]
+def add_erasure_coded_pool(cluster, data_chunk_count=2):
+    profile = [f"k={data_chunk_count}", "m=1", "crush-failure-domain=osd"]
     cluster.run_monitor_command("osd erasure-code-profile set", name="coded", profile=profile)
     cluster.run_monitor_command(
         "osd pool create", pool="coded", pg_num=4, pool_type="erasure", erasure_code_profile="coded"
