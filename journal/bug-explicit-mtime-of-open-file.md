@@ -1,4 +1,4 @@
-# An undamaged recovery replaces synced mtimes (open)
+# An undamaged recovery replaces synced mtimes
 
 **Found by** a tester, a model, who compared recovered trees with what the client had read before the crash.
 
@@ -11,6 +11,10 @@ the client, and then replay replaces the mtimes too.
 `resolve_file_state` takes the newest mtime of its objects, even that of a backtrace write, or of a write before the times were set.
 `resolve_open_file_mtime` excludes both, but applies only if a journal is incomplete: see [H12](bug-open-file-mtime.md).
 
-**Fix.** None yet.
+**Fix.** That rule applies to every open file that keeps its size.
 
-**Test.** `test_explicit_mtime_of_open_file.py`. Its `recover` case is expected to fail.
+**Cost.** An undamaged crash can give `mtime-uncertain`. An overwrite whose mtime only the client had keeps the earlier mtime, with that finding,
+if the MDS wrote the backtrace afterwards. One more read of object 0 for each such file.
+
+**Tests.** `test_explicit_mtime_of_open_file.py`, whose `recover` case failed before. A unit test, one test of `test_lost_file_updates.py` and the
+feature workload required the mtime that replay gives with a killed client. They now require the recorded one where no later write is proven.

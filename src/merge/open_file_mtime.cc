@@ -30,10 +30,6 @@ bool is_last_write_of_data(const DataObject& object, const OpenFileSummary& file
 
 }  // namespace
 
-bool may_have_lost_close(const InodeSummary* summary, const Settings& settings) {
-  return summary != nullptr && summary->open_file && !settings.incomplete_journal_ranks.empty();
-}
-
 std::optional<size_t> find_unknown_writer(const std::vector<DataObject>& objects,
                                           const InodeSummary& summary) {
   const auto found = absl::c_find_if(objects, [&](const DataObject& object) {

@@ -1,4 +1,4 @@
-// The mtime of a file whose newest record has client_ranges, if a lost journal entry may have closed it.
+// The mtime of a file whose newest record has client_ranges, which can outlast its close.
 //
 // The MDS's file recovery takes the newest mtime of all objects. That of object 0 is often the time of its
 // backtrace write, and a client may have set an earlier mtime since its writes. For a file that was closed,
@@ -9,12 +9,8 @@
 
 #include "merge/inode_evidence.h"
 #include "merge/resolution.h"
-#include "merge/settings.h"
 
 namespace nsrebuild::merge {
-
-// `summary` is null if the attributes are lost.
-bool may_have_lost_close(const InodeSummary* summary, const Settings& settings);
 
 // Returns the index in `objects` of the object whose writer_id resolve_open_file_mtime needs and lacks.
 std::optional<size_t> find_unknown_writer(const std::vector<DataObject>& objects,

@@ -41,7 +41,7 @@ def list_paths(cluster, code):
     return {record["path"] for record in cluster.read_audit_log() if record["code"] == code}
 
 
-def test_mtimes_of_open_files_equal_replay_unless_replay_invents_data(cluster):
+def test_mtimes_of_open_files_equal_replay_if_written_and_otherwise_the_clients(cluster):
     client = cluster.mount_client()
     histories = {}
     for name, layout in LAYOUTS.items():
@@ -70,9 +70,9 @@ def test_mtimes_of_open_files_equal_replay_unless_replay_invents_data(cluster):
     cluster.save_checkpoint()
     cluster.replay_journals()
     expected = read_stored_mtimes(cluster, histories)
-    # The MDS gives an empty striped file a size, and with it the mtime of its backtrace write.
-    for path, (start, change, write_count) in histories.items():
-        if path.startswith("/striped/") and not write_count and (start != "data" or change == "truncate"):
+    # The MDS gives a file without a later write the mtime of its backtrace write, or of an earlier write.
+    for path, (_, _, write_count) in histories.items():
+        if not write_count:
             expected[path] = client_mtimes[path]
     assert all(expected[path] > OLD_TIME * 10**9 for path, history in histories.items() if history[2])
 

@@ -140,6 +140,7 @@ class CrashedCluster:
 
     def check_without_damage(self):
         self.restore_checkpoint()
+        open_files = stock_defects.read_open_file_objects(self.cluster, self.replayed_views, self.original)
         self.recover_filesystem()
         self.recovered_baseline = read_baseline(self.cluster)
         views = self.recovered_baseline.views
@@ -161,7 +162,13 @@ class CrashedCluster:
         self.statistics["review_codes_without_damage"] = sorted(
             {finding["code"] for finding in self.findings if finding["severity"] == "review"}
         )
-        differences = list_view_differences(views, self.replayed_views)
+        reported_inodes = {
+            int(finding["inode"], 16) for finding in self.findings if finding["code"] == "mtime-uncertain"
+        }
+        expected_views = stock_defects.exclude_probed_mtimes(
+            self.replayed_views, views, self.original, open_files, reported_inodes
+        )
+        differences = list_view_differences(views, expected_views)
         assert_no_problems(differences + losses, "differences from replay and reported losses")
         self.assert_usable()
 

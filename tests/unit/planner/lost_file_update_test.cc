@@ -298,9 +298,10 @@ TEST_F(OpenFileTest, ObjectBetweenTheMtimeAndTheCtimeIsReportedIfTheTimesWereEve
   EXPECT_EQ(resolve_mtime(1100, kWriterId, 1100), Result(1100, false));
 }
 
-TEST_F(OpenFileTest, EveryObjectRaisesTheMtimeIfTheJournalsAreComplete) {
+TEST_F(OpenFileTest, OnlyAWriteOfDataRaisesTheMtimeIfTheJournalsAreComplete) {
   settings.incomplete_journal_ranks.clear();
-  EXPECT_EQ(resolve_mtime(1152, 0, 1000), Result(1152, false));
+  EXPECT_EQ(resolve_mtime(1152, 0, 1000), Result(1000, true));
+  EXPECT_EQ(resolve_mtime(1152, kWriterId, 1000), Result(1152, false));
 }
 
 }  // namespace
