@@ -12,7 +12,9 @@ newest copy lacks it at a higher sequence. The repaired table has the OSDs trim 
 
 **Not fixed.** The clones of a snapshot that is really lost stay, as its finding says. Trimming them would destroy the only
 copy of that data, which can still be read from RADOS by its id. Restoring the id as a snapshot of an empty directory in
-lost+found would let the operator free them with `rmdir`, but was not tried.
+lost+found would let the operator free them with `rmdir`, but was not tried. The operator can free them through librados, as
+`docs/snapshots.md` describes and `test_documented_commands_free_the_clones` does. The monitors refuse that with EOPNOTSUPP until the pool
+has had a snapshot removed, so the procedure removes a temporary one first.
 
 **Cost.** One small record for each snapshot of a realm, whenever a journal changes that realm.
 

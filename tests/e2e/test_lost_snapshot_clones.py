@@ -1,11 +1,15 @@
 """The clones of a snapshot whose creation was only in a lost journal."""
 
+import re
+
 from harness.losses import read_removed_snap_ids
+from harness.objects import format_object_name
+from harness.process import E2E_DIRECTORY, wait_until
 from test_snapshots import BACKUP, crash_and_delete_journal, write_files
 
 
-def test_clones_of_a_lost_snapshot_can_be_freed(cluster):
-    """They can be if the OSDs trim the id, or if it belongs to a snapshot that `rmdir` can remove."""
+def lose_snapshot(cluster):
+    """Returns its id."""
     write_files(cluster, {"/project/file": b"old data"})
     with cluster.mount_client() as client:
         client.mkdir(BACKUP, 0o755)
@@ -15,6 +19,35 @@ def test_clones_of_a_lost_snapshot_can_be_freed(cluster):
     crash_and_delete_journal(cluster)
 
     cluster.recover_filesystem()
+    return snap_id
 
+
+def test_clones_of_a_lost_snapshot_can_be_freed(cluster):
+    """They can be if the OSDs trim the id, or if it belongs to a snapshot that `rmdir` can remove."""
+    snap_id = lose_snapshot(cluster)
     listed_ids = {snapshot["snapid"] for snapshot in cluster.run_mds_command(0, "dump snaps")["snaps"]}
     assert snap_id in listed_ids | read_removed_snap_ids(cluster)
+
+
+def test_documented_commands_free_the_clones(cluster):
+    snap_id = lose_snapshot(cluster)
+    with cluster.mount_client() as client:
+        client.mkdir("/.snap/temporary", 0o755)
+        client.rmdir("/.snap/temporary")
+        name = format_object_name(client.get_inode("/project/file"))
+
+    def has_clone():
+        listing = cluster.run_tool("rados", "--pool", cluster.data_pool, "listsnaps", name).stdout
+        return re.search(rf"^{snap_id}\s", listing, re.MULTILINE)
+
+    wait_until(lambda: read_removed_snap_ids(cluster), "the monitors have the temporary snapshot's id")
+    assert has_clone()
+    page = (E2E_DIRECTORY.parents[1] / "docs/snapshots.md").read_text()
+    (command,) = re.findall(r"^python3 .*", page, re.MULTILINE)
+    cluster.run_tool("sh", "-c", f"POOL={cluster.data_pool}; ID={snap_id}; /usr/bin/{command}")
+    wait_until(lambda: not has_clone(), "the OSD trims the clone")
+    with cluster.mount_client() as client:
+        client.mkdir(BACKUP, 0o755)
+        client.write_file("/project/file", b"3rd data")
+    with cluster.mount_client() as client:
+        assert client.read_file(f"{BACKUP}/file") == b"new data"

@@ -98,6 +98,28 @@ def test_mtime_of_an_empty_first_object(backtrace_time, data_time, recovered_tim
 
 
 @pytest.mark.parametrize(
+    "index, recovered_time, reported_inodes, is_accepted",
+    [
+        (0, RECORDED_TIME, {ROOT_INODE}, True),
+        (0, RECORDED_TIME, set(), False),
+        (1, RECORDED_TIME, {ROOT_INODE}, False),
+        (0, RECORDED_TIME + 5000, {ROOT_INODE}, False),
+    ],
+    ids=["reported", "unreported", "later write ignored", "unrecorded"],
+)
+def test_mtime_of_an_open_file(index, recovered_time, reported_inodes, is_accepted):
+    open_files = {ROOT_INODE: {index: (1, START_TIME)}}
+    views = stock_defects.exclude_probed_mtimes(
+        make_views(START_TIME),
+        make_views(recovered_time),
+        make_evidence(ROOT_INODE),
+        open_files,
+        reported_inodes,
+    )
+    assert views[HEAD].tree["/"].mtime == (recovered_time if is_accepted else START_TIME)
+
+
+@pytest.mark.parametrize(
     "mtime, expected", [(START_TIME, "new"), (YEAR_2100, YEAR_2100)], ids=["now", "2100"]
 )
 def test_later_use_masks_no_future_time(mtime, expected):
