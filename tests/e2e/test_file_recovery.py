@@ -41,6 +41,7 @@ def test_times_of_open_files_and_pinned_directories_equal_replay(start_cluster):
         flush_changes(cluster, client)
     client = cluster.mount_client({"client_oc": "false"})
     descriptors = {path: client.open(path, os.O_WRONLY) for path in offsets}
+    unwritten_ctime = client.lstat("/unwritten").st_ctime.timestamp()
     wait_for_next_second()
     start_time = int(time.time())
     client.rename("/pinned/old", "/pinned/new")
@@ -54,6 +55,8 @@ def test_times_of_open_files_and_pinned_directories_equal_replay(start_cluster):
     cluster.replay_journals()
     expected = read_times(cluster)
     assert min(expected[path][1] for path in ("/first-object", "/middle-object", "/pinned")) >= start_time
+    # Replay replaces the synced mtime by the time of a write that preceded it.
+    expected["/unwritten"] = (9 * MIB, OLD_TIME, unwritten_ctime)
 
     cluster.restore_checkpoint()
     cluster.fail_filesystem()

@@ -1,4 +1,5 @@
 // The fresh journal holds the whole inode of each file whose truncation the MDS must finish.
+#include "cephfs/journal.h"
 #include "finding_fixture.h"
 
 namespace nsrebuild::testing {

@@ -156,6 +156,7 @@ TEST_F(PreconditionTest, CleanlyStoppedFilesystemIsRecovered) {
   });
   EXPECT_THAT(run_request(make_plan(), RequestKind::kUndo), HasSubstr("down false"));
   run_request(start_job(), RequestKind::kRecover);
+  EXPECT_TRUE(cluster_.list_blocklisted_addresses().contains("127.0.0.1:6800/1"));
   EXPECT_TRUE(cluster_.get_filesystem("cephfs").are_all_ranks_active());
 }
 
