@@ -49,6 +49,16 @@ std::string describe_return_to_service(const job::RecoveryJob& job) {
                           : "To return the filesystem to service without a repair:" + commands;
 }
 
+// A clean stop leaves an empty journal, which rank 0 rejects if it has to replay it.
+void require_usable_prior_journal(const job::RecoveryJob& job) {
+  if (!std::ranges::binary_search(job.get_parameters().settings.inactive_ranks, 0U) ||
+      job::require_not_stale(job).in_ranks.empty())
+    return;
+  refuse_undo(fmt::format(
+      "rank 0 is no longer stopped, and cannot replay its prior journal; run `nsrebuild recover{}`",
+      job.format_options()));
+}
+
 void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob& job, Phase initial_phase) {
   require_preconditions(job, Action::kUndo);
   if (job::is_final_phase(initial_phase)) {
@@ -61,6 +71,7 @@ void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob
     visit_planned_objects(coordinator, "check_undo", WriteMode::kCheckRevert, initial_phase);
   }
   job::enforce_fence(coordinator, job);
+  if (initial_phase != Phase::kUndoing) require_usable_prior_journal(job);
   const job::ControlObject control_object(coordinator.get_store(), job.get_location());
   control_object.update_control([&](job::Control& control) {
     require_no_client_writes(control);
