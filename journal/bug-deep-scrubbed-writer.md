@@ -1,13 +1,16 @@
-# A deep scrub hides a forged backtrace and a write after the plan (open)
+# After a deep scrub, a client's backtrace counted as an MDS's
 
 **Found by** a tester, a model, who looked for other effects of [a stored data digest](bug-deep-scrubbed-journal.md).
 
-**How it shows.** After a deep scrub, a backtrace that a client wrote in another data pool moves an intact directory into that client's.
-And `publish` accepts a plan although a data object has grown since, so the file lacks the new bytes.
+**How it showed.** After a deep scrub, a backtrace that a client had written in another data pool moved an intact directory into that client's.
 
-**Cause.** The scrub makes an OSD the last writer, which `OriginReader` takes for an MDS. It also raises the log version, and
-`is_written_since` then returns false.
+**Cause.** The scrub makes an OSD the last writer, and `OriginReader` took every daemon for an MDS.
 
-**Fix.** None yet.
+**Fix.** Such an object's writer is unknown, so its backtrace gets the trust of a client's.
 
-**Tests.** `test_deep_scrubbed_writer.py`. Its `scrubbed` cases are expected to fail. They were run only on Ceph 16.
+The rules for sizes, mtimes and diverged journals still take an OSD for an MDS. For the first two, that keeps the recorded value.
+
+**Cost.** If only such a scrubbed object records a true move of an intact directory, the directory stays, with `descendant-override`.
+
+**Tests.** The `scrubbed` case of `test_backtrace_of_a_client_moves_no_directory` failed before. In `test_secondary_pool_claims.py`, the
+backtrace of an MDS must still count.

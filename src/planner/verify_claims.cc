@@ -80,8 +80,9 @@ class OriginReader {
     std::vector<merge::BacktraceOrigin> origins;
     for (const int64_t pool : pools_) {
       const store::ReadResult& object = reads_.get_result(get_object(pool, inode, claim));
-      if (has_link(object, inode, claim))
-        origins.push_back({pool, object.mtime_ns, object.writer_id == 0 && object.truncate_sequence <= 1});
+      const bool is_written_by_mds =
+          object.writer_id == 0 && !object.is_writer_unknown && object.truncate_sequence <= 1;
+      if (has_link(object, inode, claim)) origins.push_back({pool, object.mtime_ns, is_written_by_mds});
     }
     return origins;
   }

@@ -85,7 +85,8 @@ std::optional<ObjectInfo> decode_object_info(std::string_view bytes) {
   ObjectInfo info{.size = reader.read_integer<uint64_t>(),
                   .log_version = version_reader.read_integer<uint64_t>(),
                   .write_epoch = version_reader.read_integer<uint32_t>(),
-                  .writer_id = writer.type == EntityName::kClientType ? writer.id : 0};
+                  .writer_id = writer.type == EntityName::kClientType ? writer.id : 0,
+                  .is_writer_unknown = is_scrub_write};
   info.mtime_ns = uint64_t{reader.read_integer<uint32_t>()} * std::nano::den;
   info.mtime_ns += reader.read_integer<uint32_t>();
   if (is_head) {

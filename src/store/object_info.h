@@ -15,8 +15,9 @@ struct ObjectInfo {
   // Of the last change other than a scrub's. A client's write gives the object at least this version.
   uint64_t log_version = 0;
   uint32_t write_epoch = 0;
-  uint64_t user_version = 0;  // The version that librados returns. 0 if `bytes` ends before it.
-  uint64_t writer_id = 0;     // The global id of the last writer, or 0 if that was a daemon.
+  uint64_t user_version = 0;       // The version that librados returns. 0 if `bytes` ends before it.
+  uint64_t writer_id = 0;          // The global id of the last writer, or 0 if that was a daemon.
+  bool is_writer_unknown = false;  // A deep scrub has replaced the last writer with an OSD.
 };
 
 // nullopt if `bytes` is truncated or has an incompatible encoding. Does not allocate or throw.

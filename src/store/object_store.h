@@ -110,7 +110,8 @@ struct ReadResult {
   uint32_t truncate_sequence = 0;  // The CephFS truncate_seq that the OSD recorded for the object, or 0.
   uint32_t write_epoch = 0;  // The OSD map epoch of the last write. Read together with truncate_sequence.
   bool is_trimmed_since_write = false;  // write_epoch is that of a trimming or a revert. Read likewise.
-  uint64_t writer_id = 0;  // Likewise. The global id of the last writer, or 0 if that was a daemon.
+  uint64_t writer_id = 0;          // Likewise. The global id of the last writer, or 0 if that was a daemon.
+  bool is_writer_unknown = false;  // Likewise. A deep scrub has replaced the last writer with an OSD.
   std::string data;
   std::map<std::string, std::string> xattrs;
   std::string omap_header;
