@@ -66,3 +66,35 @@ def test_surviving_link_keeps_its_mode_and_content(cluster, prefix, transform_va
     link = cluster.snapshot_tree()["/project/link"]
     findings = [(record["code"], record.get("path")) for record in cluster.read_audit_log()]
     assert (link.mode, link.content) == (0o600, b"a secret"), findings
+
+
+@pytest.mark.parametrize("transform_value", [overwrite_value, flip_mode_bit])
+def test_surviving_link_is_restricted_if_the_copy_is_corrupt_too(cluster, transform_value):
+    create_orphan(cluster)
+    for prefix in ("mount_orphans.", "copy.mount_orphans."):
+        corrupt_orphan(cluster, prefix, transform_value)
+    cluster.recover_filesystem("--restart")
+    tree = cluster.snapshot_tree()
+    assert "/project/primary" not in tree
+    assert tree["/project/link"].mode == 0o600
+    assert tree["/project/link"].content.startswith(b"a secret")
+    findings = [(record["code"], record.get("path")) for record in cluster.read_audit_log()]
+    assert ("attributes-lost", "/project/link") in findings
+
+
+@pytest.mark.parametrize("is_flushed", [False, True], ids=["journaled", "flushed"])
+def test_removed_name_does_not_return_if_the_copy_is_corrupt_too(cluster, is_flushed):
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.write_file("/project/removed", b"content")
+    if is_flushed:
+        cluster.flush_journals()
+    cluster.fail_filesystem()
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/")
+    with Mount(cluster, "--read-write") as mount:
+        (mount / "project/removed").unlink()
+    for prefix in ("mount_orphans.", "copy.mount_orphans."):
+        corrupt_orphan(cluster, prefix, overwrite_value)
+    cluster.recover_filesystem()
+    assert "/project/removed" not in cluster.snapshot_tree()

@@ -15,8 +15,12 @@ def count_reintegrations(cluster):
     return cluster.run_mds_command(0, "perf dump")["mds_cache"]["strays_reintegrated"]
 
 
-@pytest.mark.parametrize("is_journaled", [True, False], ids=["journaled", "control"])
-def test_deleted_file_stays_deleted_after_a_restart(cluster, is_journaled):
+@pytest.mark.parametrize(
+    "is_journaled, is_replaced_twice",
+    [(True, False), (True, True), (False, False)],
+    ids=["journaled", "replaced-twice", "control"],
+)
+def test_deleted_file_stays_deleted_after_a_restart(cluster, is_journaled, is_replaced_twice):
     indexes = range(FILE_COUNT)
     with cluster.mount_client() as client:
         client.make_directories("/source")
@@ -44,6 +48,11 @@ def test_deleted_file_stays_deleted_after_a_restart(cluster, is_journaled):
     with Mount(cluster, "--read-write") as mount:
         for index in indexes:
             (mount / f"links/{index}/file").unlink()
+    if is_replaced_twice:
+        cluster.run_nsrebuild("plan", "--yes", "--restart")
+        cluster.run_nsrebuild("publish", "--subtree", "/", "--yes")
+        with Mount(cluster, "--read-write") as mount:
+            (mount / "other").mkdir()
     cluster.recover_filesystem("--restart")
 
     assert [path for path, entry in cluster.snapshot_tree().items() if not entry.is_directory] == []

@@ -90,7 +90,10 @@ TEST_F(FileSizeTest, AnotherMountReadsNoZerosAtAnyStepOfAnAppend) {
 TEST_F(FileSizeTest, AnOpenFileOnAnotherMountReadsNoZerosAfterATruncation) {
   const std::unique_ptr<Filesystem> reader = start_mount();
   const std::unique_ptr<FileHandle> handle = reader->open_file(resolve_path(*reader, "/link"), false);
+  const std::unique_ptr<Filesystem> early_reader = start_mount();
+  const auto early_handle = early_reader->open_file(resolve_path(*early_reader, "/link"), false);
   writer_->set_attributes(file_, {.size = 2});
+  EXPECT_THAT(early_reader->read_file(*early_handle, 0, 100).bytes, ::testing::AnyOf("first", "fi"));
   writer_.reset();  // It cuts the objects.
   EXPECT_EQ(reader->read_file(*handle, 0, 100).bytes, "fi");
 }
@@ -113,7 +116,9 @@ TEST_F(FileSizeTest, AFileThatIsOpenedBeforeTheKernelAppliesATruncationGetsTheFo
   const InodeNumber inode = write_file(*writer_, directory_, "closed", content);
   writer_->set_attributes(inode, {.size = 2});
   EXPECT_EQ(writer_->read_file(*writer_->open_file(inode, false), 0, content.size(), true).bytes, content);
-  while (fs_.read_object(nsrebuild::testing::get_data_object(inode)).data == content) {
+  for (int poll_count = 0; fs_.read_object(nsrebuild::testing::get_data_object(inode)).data == content;
+       ++poll_count) {
+    ASSERT_LT(poll_count, 1200) << "the object was not truncated";
     engine::get_system_runtime().sleep_for(std::chrono::milliseconds(50));
     writer_->finish_truncations();
   }
