@@ -39,6 +39,11 @@ void remove_superseded_moves(std::vector<InheritedDentry>& records) {
 void adopt_inherited_dentries(InodeEvidence& evidence) {
   if (evidence.inherited_dentries.empty()) return;
   std::vector<InheritedDentry> records = std::exchange(evidence.inherited_dentries, {});
+  if (std::erase_if(records,
+                    [](const auto& record) { return record.kind == InheritedDentry::kCancelledPurge; }) > 0) {
+    evidence.is_deleted = false;
+    evidence.purge_context.reset();
+  }
   for (const InheritedDentry& record : records)
     evidence.is_unlinked_by_mount |= record.kind == InheritedDentry::kUnlinkedByMount;
   const AttributeChoice newest = choose_attributes(evidence);

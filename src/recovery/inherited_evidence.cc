@@ -348,11 +348,13 @@ merge::InodeEvidence read_inode_evidence(engine::Table& table, InodeNumber inode
 struct PurgeTask {
   uint64_t job_number = 0;
   uint64_t first_key = 0;
-  NSREBUILD_FIELDS(job_number, first_key)
+  bool has_mds_run = false;
+  NSREBUILD_FIELDS(job_number, first_key, has_mds_run)
 };
 
-// An MDS that replays the old journal or purge queue purges a deleted file, although the job has linked it in
-// lost+found. If a client has changed or renamed the file there, its absent objects are a loss.
+// The old journals and purge queues still delete the inodes that the job has linked in lost+found/deleted. An
+// MDS purges those, which is a loss only if one was changed there. Without an MDS, the mount's changes to
+// them stay.
 void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job) {
   const auto task = deserialize<PurgeTask>(context.get_task_parameters());
   std::map<InodeNumber, uint64_t> planned_versions;
@@ -360,30 +362,36 @@ void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job
       .read_records<merge::AuditRecord>(
           merge::kAuditDataset, {task.first_key, task.first_key + (kKeysPerTask - 1)},
           [&](const merge::AuditRecord& record) {
-            if (record.finding == audit::Finding::kDeleted && record.file_type == DT_REG &&
-                !record.claims.empty())
+            if (record.finding == audit::Finding::kDeleted && !record.claims.empty() &&
+                (record.file_type == DT_REG || !task.has_mds_run))
               planned_versions[record.inode] =
                   std::ranges::max(record.claims, {}, &merge::Claim::version).version + 1;
           });
   const std::unique_ptr<engine::Table> table = context.open_table(merge::kEvidenceDataset);
+  const auto write_record = [&](InodeNumber inode, const auto& record) {
+    scan::EvidenceWriter(context.get_output(merge::kEvidenceDataset)).write_record(inode, record);
+  };
   for (const auto& [inode, version] : planned_versions) {
-    const merge::InodeEvidence evidence = read_inode_evidence(*table, inode);
+    merge::InodeEvidence evidence = read_inode_evidence(*table, inode);
+    merge::adopt_inherited_dentries(evidence);
     const merge::AttributeChoice newest = merge::choose_attributes(evidence);
-    if (newest.stored != nullptr && newest.summary->version == version && evidence.backtraces.empty() &&
-        evidence.data_objects.empty())
-      scan::EvidenceWriter(context.get_output(merge::kEvidenceDataset))
-          .write_record(inode, merge::Deletion{});
+    const uint64_t stored_version = newest.stored != nullptr ? newest.summary->version : 0;
+    if (task.has_mds_run) {
+      if (stored_version == version && evidence.backtraces.empty() && evidence.data_objects.empty())
+        write_record(inode, merge::Deletion{});
+    } else if (evidence.is_deleted && (stored_version >= version || evidence.is_unlinked_by_mount)) {
+      write_record(inode, InheritedDentry{.kind = InheritedDentry::kCancelledPurge});
+    }
   }
 }
 
-void add_purge_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks) {
+void add_purge_tasks(const job::RecoveryJob& job, bool has_mds_run, std::vector<engine::TaskSpec>& tasks) {
+  if (!has_mds_run && !job.get_control_object().read_control().has_client_writes) return;
   const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
   if (!summary || !summary->finding_counts.contains(audit::Finding::kDeleted)) return;
   for (uint64_t index = 0; index <= UINT64_MAX / kKeysPerTask; ++index) {
-    tasks.push_back({serialize(PurgeTask{job.get_number(), index * kKeysPerTask}),
-                     {0, 0},
-                     "",
-                     fmt::format("job {}", job.get_number())});
+    const PurgeTask task{job.get_number(), index * kKeysPerTask, has_mds_run};
+    tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", job.get_number())});
   }
 }
 
@@ -442,10 +450,10 @@ class InferredOwnerScanner {
     const merge::InodeSummary* summary = merge::choose_attributes(evidence).summary;
     if (!is_complete || summary == nullptr) return false;
     return summary->uid != uid || std::ranges::any_of(evidence.inherited_dentries, [&](const auto& record) {
+             if (record.kind != InheritedDentry::kMoved) return false;
              const cephfs::Dentry dentry = cephfs::decode_dentry(record.encoded_dentry);
              return dentry.is_primary() && dentry.store.inode.uid != uid &&
-                    record.kind == InheritedDentry::kMoved && record.version > summary->version &&
-                    commits.is_committed(bands, record.parent);
+                    record.version > summary->version && commits.is_committed(bands, record.parent);
            });
   }
 
@@ -665,8 +673,8 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
     if (has_mds_run) {
       task.served_bands = bands;
       task.write_intents = publish::read_write_intents(predecessor);
-      add_purge_tasks(predecessor, purges.tasks);
     }
+    add_purge_tasks(predecessor, has_mds_run, purges.tasks);
     for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor)) {
       task.shard = shard;
       moves.tasks.push_back({serialize(task), {0, 0}, "", fmt::format("job {}", task.job_number)});

@@ -25,3 +25,18 @@ def test_rename_and_unlink_stay(cluster, options):
     cluster.recover_filesystem(*options)
 
     assert list_files(cluster.snapshot_tree()) == expected_paths
+
+
+@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+def test_unpublished_files_still_count_as_deleted(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/intact")
+    cluster.flush_journals()
+    queue_deleted_files(cluster)
+    cluster.run_nsrebuild("plan")
+    with Mount(cluster, "--read-write") as mount:
+        (mount / "intact/new_file").touch()
+
+    cluster.recover_filesystem("--restart")
+
+    assert [record["code"] for record in cluster.read_audit_log()].count("deleted") == 2
