@@ -7,6 +7,9 @@
 
 **Fix.** It also reads the jobs since which no MDS has run in the default pool and in each pool with nsrebuild's application tag.
 
-**Cost.** Such a pool that is down delays the fence by one operation timeout.
+**Regression.** A tester found that another filesystem's state pool with inactive PGs delayed `plan` by 30 s without a message. The
+default pools of other filesystems are now skipped, and each unreadable pool gets a warning (`test_unreadable_state_pool.py`).
+
+**Cost.** Each reading of any other such pool that is down takes one operation timeout.
 
 **Test.** `test_client_stays_ambiguous_in_another_state_pool`, in both directions.

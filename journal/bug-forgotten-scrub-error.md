@@ -23,5 +23,7 @@ procedure now waits for it.
 **Cost.** One `pg ls` for each pool in the preflight and before the first write, about 2.4 kB per PG. A PG whose bad OSD was replaced
 needs a scrub before a job starts. After a stored refusal, a new job needs ceph-mgr, or `cleanup` of the refused job.
 
+A ceph-mgr that has just died adds one monitor timeout to each query.
+
 **Tests.** `test_scrub_error_is_not_forgotten_after_a_restart_of_the_primary` has the original history again, with the repair.
 `test_forgotten_scrub_error.py` has the others.

@@ -8,7 +8,13 @@ namespace nsrebuild::job {
 void visit_jobs_in_other_pools(const Backend& backend, const store::FilesystemInfo& filesystem,
                                store::PoolId state_pool,
                                const std::function<void(const RecoveryJob&)>& visit) {
+  std::set<std::string> foreign_pool_names;
+  for (const store::FilesystemInfo& other : backend.cluster.list_filesystems()) {
+    if (other.name != filesystem.name)
+      foreign_pool_names.insert(JobSelector{other.name}.get_state_pool_name());
+  }
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
+    if (foreign_pool_names.contains(pool.name)) continue;
     const bool is_default_pool = pool.name == JobSelector{filesystem.name}.get_state_pool_name();
     if (pool.id == state_pool || !(is_default_pool || pool.applications.contains(store::kPoolApplication)))
       continue;
@@ -20,8 +26,7 @@ void visit_jobs_in_other_pools(const Backend& backend, const store::FilesystemIn
           visit(job);
       }
     } catch (const Error& error) {
-      spdlog::log(is_default_pool ? spdlog::level::warn : spdlog::level::debug,
-                  "the jobs in pool '{}' are not read: {}", pool.name, error.what());
+      spdlog::warn("the jobs in pool '{}' are not read: {}", pool.name, error.what());
     }
   }
 }
