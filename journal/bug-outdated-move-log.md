@@ -34,3 +34,5 @@ with the earlier job's finding `deleted`, the planned version and no object coun
 A committed source alone is not enough: see `bug-uncommitted-move-target.md`.
 
 **Tests.** `test_outdated_move_log.py`, `test_replaced_job_is_no_evidence_after_its_finished_successor_was_deleted`.
+
+On Ceph 18 the client's removal of lost+found ends with ENOTEMPTY, before the recovery under test. The test's set-up accepts that error.

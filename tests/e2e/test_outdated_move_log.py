@@ -1,5 +1,6 @@
 """A replaced job's move log must not outrank what clients did through an MDS after that job."""
 
+import errno
 import stat
 
 import pytest
@@ -95,13 +96,17 @@ def test_purged_file_does_not_return_in_lost_and_found(cluster):
     records = cluster.read_audit_log()
     created_inodes = {record["inode"] for record in records if record["code"] == "lost-found-created"}
     with cluster.mount_client() as client:
-        if client.path_exists("/lost+found"):
-            client.remove_tree("/lost+found")
+        try:
+            if client.path_exists("/lost+found"):
+                client.remove_tree("/lost+found")
+        except OSError as error:
+            # Ceph 18 lists lost+found, whose statistics still count the file that replay has made a stray.
+            assert error.errno == errno.ENOTEMPTY
     cluster.wait_until_purged()
     cluster.fail_flushed_filesystem()
 
     cluster.recover_filesystem()
-    # The MDS did not list the first job's lost+found, so the client has not removed its three directories.
+    # The client could not remove the three directories of the first job's lost+found.
     tree = cluster.snapshot_tree()
     assert [path for path, entry in tree.items() if not entry.is_directory] == []
     assert {hex(entry.inode) for path, entry in tree.items() if path != "/"} <= created_inodes
