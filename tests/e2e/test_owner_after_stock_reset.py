@@ -1,0 +1,36 @@
+"""A stock journal reset leaves a moved file's backtrace stale. Its former dirfrag is lost later."""
+
+import pytest
+
+from harness import damage
+
+OWNER_ID = 1000
+
+
+@pytest.mark.parametrize("first_recovery", ["reset", "replay"])
+def test_intact_dentry_keeps_its_owner(cluster, first_recovery):
+    with cluster.mount_client() as client:
+        client.mkdir("/staging", 0o755)
+        client.mkdir("/home", 0o755)
+        client.write_file("/staging/other", b"other")
+        client.write_file("/staging/file", b"data")
+        client.chown("/staging/file", OWNER_ID, OWNER_ID)
+        directory_inode = client.get_inode("/staging")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.rename("/staging/file", "/home/file")
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    if first_recovery == "reset":
+        rank_option = f"--rank={cluster.filesystem_name}:0"
+        cluster.run_tool("cephfs-journal-tool", rank_option, "event", "recover_dentries", "summary")
+        cluster.reset_journal()
+    cluster.replay_journals()
+    cluster.fail_flushed_filesystem()
+    damage.delete_dirfrags(cluster, directory_inode)
+
+    cluster.recover_filesystem()
+
+    with cluster.mount_client() as reader:
+        status = reader.lstat("/home/file")
+    assert (status.st_uid, status.st_gid, status.st_mode & 0o777) == (OWNER_ID, OWNER_ID, 0o644)
