@@ -11,6 +11,7 @@ from harness.cluster import Cluster
 from harness.interlock import remove_interlock
 from harness.interrupted_jobs import create_lost_renames
 from harness.mount import Mount, is_fuse_accessible
+from harness.process import get_ceph_major_version
 from harness.tree import assert_trees_equal
 
 SECRET = b"written after chmod 600"
@@ -101,7 +102,7 @@ def test_purged_file_does_not_return_in_lost_and_found(cluster):
                 client.remove_tree("/lost+found")
         except OSError as error:
             # Ceph 18 lists lost+found, whose statistics still count the file that replay has made a stray.
-            assert error.errno == errno.ENOTEMPTY
+            assert error.errno == errno.ENOTEMPTY and get_ceph_major_version() == 18
     cluster.wait_until_purged()
     cluster.fail_flushed_filesystem()
 
