@@ -13,3 +13,5 @@ that it is at the destination of the peer's rename.
 removed with `link-removed` instead of going to lost+found. The file keeps its other names.
 
 **Tests.** `test_peer_link_in_purged_directory.py`, and `test_hard_link_in_an_unknown_destination_is_kept` for the opposite case.
+While the test was expected to fail, that hid a failure of its set-up on Ceph 18, where the MDS did not purge the directory in 47 of 48
+runs. It now drops rank 0's cache there, and passed 16 of 16.

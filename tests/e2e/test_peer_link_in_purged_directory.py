@@ -4,7 +4,7 @@ import pytest
 
 from harness import damage
 from harness.objects import format_object_name, list_dirfrags
-from harness.process import wait_until
+from harness.process import get_ceph_major_version, wait_until
 from harness.tree import find_paths
 
 
@@ -29,6 +29,9 @@ def test_purged_directory_does_not_return(start_cluster, source_rank):
 
     def is_purged():
         cluster.flush_journals([0])
+        if get_ceph_major_version() >= 18:
+            # Ceph 18.2.7 keeps the stray directory while its dirfrag is cached.
+            cluster.run_mds_command(0, "cache drop")
         return format_object_name(staging) not in list_dirfrags(cluster)
 
     wait_until(is_purged, "/staging is purged")
