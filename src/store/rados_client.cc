@@ -77,6 +77,10 @@ std::map<std::string, std::string> build_config_overrides(const ConnectionOption
       // renewals.
       {"objecter_inflight_ops", "0"},
       {"objecter_inflight_op_bytes", "0"},
+      // A client that connects to a restarted OSD's former address requests newer OSD maps only once an
+      // operation is older than objecter_timeout, and one batch per tick. The defaults are 10 s and 5 s.
+      {"objecter_timeout", "0.5"},
+      {"objecter_tick_interval", "1"},
   });
   if (!options.keyring_path.empty()) overrides["keyring"] = options.keyring_path;
   return overrides;
