@@ -1,0 +1,47 @@
+"""`recover` must not ignore a half-published job in another state pool if the state pointer is absent."""
+
+import re
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.faults import EXIT_REFUSED
+from harness.interrupted_jobs import create_lost_renames, write_through_mount
+from harness.mount import is_fuse_accessible
+from harness.tree import assert_trees_equal
+
+
+def publish_source_from_spare_pool(cluster):
+    tree = create_lost_renames(cluster, Cluster.fail_filesystem)
+    cluster.run_nsrebuild("plan", "--state-pool", "spare")
+    cluster.run_nsrebuild("publish", "--state-pool", "spare", "--yes", "--subtree", "/source")
+    return tree
+
+
+def assert_recovery_restores_tree(cluster, expected_tree):
+    """`recover` may also refuse, if its message names the pool or the option."""
+    result = cluster.recover_filesystem("--ambiguous-clients=ignore", expected_code=None)
+    if result.returncode == EXIT_REFUSED and re.search("spare|--state-pool", result.stderr):
+        result = cluster.recover_filesystem("--ambiguous-clients=ignore", "--state-pool", "spare")
+    assert result.returncode == 0, result.stderr
+    assert_trees_equal(cluster.snapshot_tree(), expected_tree)
+
+
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
+def test_attributes_survive_a_lost_pointer(cluster, is_lost):
+    tree = publish_source_from_spare_pool(cluster)
+    if is_lost:
+        cluster.open_pool(cluster.metadata_pool, "nsrebuild").remove_object("state_pointer")
+    assert_recovery_restores_tree(cluster, tree)
+
+
+@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
+def test_attributes_survive_undo_after_a_lost_control_object(cluster, is_lost):
+    tree = publish_source_from_spare_pool(cluster)
+    write_through_mount(cluster, tree)
+    cluster.run_nsrebuild("plan", "--restart")
+    if is_lost:
+        cluster.open_pool("spare", "fs1.job1").remove_object("recovery_control")
+    cluster.run_nsrebuild("undo", "--yes", expected_code=None)
+    assert_recovery_restores_tree(cluster, tree)
