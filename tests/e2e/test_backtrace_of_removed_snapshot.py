@@ -1,0 +1,63 @@
+"""After journal replay, the MDS writes the backtrace of a snapshot's inode, which outlives its dentry."""
+
+import os
+
+import pytest
+
+from harness import damage
+from harness.tree import assert_trees_equal
+
+pytestmark = pytest.mark.parametrize("has_failover", [True, False], ids=["failover", "control"])
+
+
+def test_moved_file_keeps_its_path(cluster, has_failover):
+    with cluster.mount_client() as client:
+        client.make_directories("/project/staging")
+        client.make_directories("/project/results")
+        descriptor = client.open("/project/staging/partial", os.O_CREAT | os.O_WRONLY, 0o644)
+        client.write(descriptor, b"data", 0)
+        client.sync_fs()
+        cluster.flush_journals()
+        client.rename("/project/staging/partial", "/project/staging/file")
+        # The snapshot's inode gets a version of the source dirfrag when the client releases its caps.
+        for index in range(10):
+            client.symlink("file", f"/project/staging/link{index}")
+        client.mkdir("/project/.snap/daily", 0o755)
+        client.rename("/project/staging/file", "/project/results/file")
+        client.close(descriptor)
+    if has_failover:
+        cluster.replay_journals()
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.rmdir("/project/.snap/daily")
+        client.remove_tree("/project/staging")
+    cluster.wait_until_purged()
+    expected = cluster.snapshot_tree("/project")
+    cluster.fail_flushed_filesystem()
+
+    cluster.recover_filesystem()
+
+    assert_trees_equal(cluster.snapshot_tree("/project"), expected)
+
+
+def test_moved_file_keeps_its_owner(cluster, has_failover):
+    with cluster.mount_client() as client:
+        client.make_directories("/project/staging")
+        client.make_directories("/project/results")
+        client.write_file("/project/staging/other", b"other")
+        client.write_file("/project/staging/partial", b"data")
+        client.chown("/project/staging/partial", 1000, 1000)
+        directory_inode = client.get_inode("/project/staging")
+    with cluster.mount_client() as client:
+        client.rename("/project/staging/partial", "/project/staging/file")
+        client.mkdir("/project/.snap/daily", 0o755)
+        client.rename("/project/staging/file", "/project/results/file")
+    if has_failover:
+        cluster.replay_journals()
+    expected = cluster.snapshot_tree("/project/results")
+    cluster.fail_flushed_filesystem()
+    damage.delete_dirfrags(cluster, directory_inode)
+
+    cluster.recover_filesystem()
+
+    assert_trees_equal(cluster.snapshot_tree("/project/results"), expected)
