@@ -1,0 +1,32 @@
+"""A deep scrub hides that an MDS wrote the backtrace of a file that has left its pool's directory."""
+
+import pytest
+
+from harness import damage
+from harness.objects import format_object_name
+from harness.tree import find_paths
+from test_deep_scrubbed_journal import DIGEST_SCRUB_CONF, deep_scrub_object
+from test_secondary_pool_claims import create_tree
+
+
+@pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
+def test_rename_after_a_metadata_backup_is_restored(start_cluster, is_scrubbed):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
+    create_tree(cluster, uses_secondary_pool=True)
+    cluster.fail_flushed_filesystem()
+    backup_path = cluster.directory / "metadata.export"
+    cluster.run_tool("rados", "--pool", cluster.metadata_pool, "export", backup_path)
+    cluster.replay_journals()
+    with cluster.mount_client() as client:
+        client.write_file("/bulk/output", b"x", 1)  # A partial write clears the data digest.
+        client.rename("/bulk/output", "/results/output")
+        inode = client.get_inode("/results/output")
+    cluster.fail_flushed_filesystem()
+    if is_scrubbed:
+        deep_scrub_object(cluster, "bulk", format_object_name(inode))
+    damage.delete_objects(cluster, cluster.list_objects(cluster.metadata_pool))
+    cluster.run_tool("rados", "--pool", cluster.metadata_pool, "import", backup_path)
+
+    cluster.recover_filesystem()
+
+    assert find_paths(cluster.snapshot_tree(), inode) == ["/results/output"]
