@@ -6,7 +6,8 @@
 
 - If the file was open and the snapshot is removed, an undamaged `recover` moves the file back, where it can evict a newer file. If the former
   directory is removed, it goes to `lost+found/leaked`.
-- If the former dirfrag is lost, the file becomes root's, as [after a stock reset](bug-owner-after-stock-reset.md).
+- If the former dirfrag is lost, an open file moves back too, with no finding to review. A closed one becomes root's, as
+  [after a stock reset](bug-owner-after-stock-reset.md).
 
 **Cause.** After replay, the MDS writes the backtrace of the snapshot's inode. That of an open file has a later version of the source dirfrag: 32 against
 the head's 9. [The rule for it](bug-backtrace-of-snapshot-inode.md) and `emit_unconfirmed_backtrace` recognize it only by the snapshot dentry.
