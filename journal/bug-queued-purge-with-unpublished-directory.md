@@ -1,0 +1,14 @@
+# A deleted file regains a hard link after a replacement (open)
+
+**Found by** a tester, a model, with random histories, as a regression of [the fix for queued purges](bug-queued-purge-after-restart.md).
+
+**Steps.** A client removes both names of a file, the MDS queues its purge, and the journal is lost. The plan has `deleted` and `link-removed`.
+After `publish --subtree /lost+found`, the mount no longer shows the link, and writes to an unrelated directory. After `recover --restart`, the link
+is back, with the finding `link-count`. In the random history, a snapshot also gained five names that an uninterrupted recovery does not give it.
+
+**Cause.** `scan_purged_files` (`src/recovery/inherited_evidence.cc`) cancels the purge item once the dentry in lost+found is stored. That item is
+also the only evidence against the file's links in directories that the job has not written, and dates the deletion for snapshots.
+
+**Not fixed, and not yet tried.**
+
+**Test.** `test_queued_purge_with_unpublished_directory.py`, which is expected to fail except for its control.
