@@ -15,7 +15,11 @@ an intent covers it or a mount has claimed it. An inode that a journal had is tr
 **Cost.** One key in the control object for each published subtree. A journaled inode in transit becomes root's, with `attributes-lost`, if
 the journal is reset and an MDS then writes one of its directories.
 
-**Limits.** A publication by an earlier release has no intents. If the plan is unreadable, only an intent for the whole tree counts.
+**Second fix.** A publication by an earlier release has no intents, so the mode 644 still returned. `read_write_intents` now gives the whole
+tree for such a job, which only `report` had assumed. It costs the owner of an inode in transit whose target only an MDS has written. The
+test's case `no-intents` removes the intents of a current job.
+
+**Limit.** If the plan is unreadable, only an intent for the whole tree counts.
 
 **Tests.** `test_uncommitted_move_target.py`. It includes a target that only an MDS has written, where the owner must stay. The mount's claim
 has no test.

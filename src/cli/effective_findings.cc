@@ -79,7 +79,6 @@ class WrittenDirectories {
  public:
   explicit WrittenDirectories(const job::RecoveryJob& job) : intents_(publish::read_write_intents(job)) {
     const job::ControlObject control_object = job.get_control_object();
-    is_unknown_ = intents_.empty() && control_object.read_control().has_started_publication;
     bool has_orphans = false;
     for (const cephfs::InodeNumber inode :
          mount::read_modified_directories(job.get_store(), control_object.get_object_id(), has_orphans))
@@ -88,8 +87,7 @@ class WrittenDirectories {
 
   bool may_have_applied(const AuditRecord& record) const {
     // A finding for a journal, a table or a whole snapshot belongs to no single directory.
-    if (is_unknown_ || (record.path.empty() && record.previous_path.empty()) ||
-        !get_snapshot_suffix(record.path).empty())
+    if ((record.path.empty() && record.previous_path.empty()) || !get_snapshot_suffix(record.path).empty())
       return true;
     const auto has_intent = [&](const std::filesystem::path& path) {
       return publish::has_write_intent(intents_, path.native()) ||
@@ -104,7 +102,6 @@ class WrittenDirectories {
 
  private:
   std::vector<publish::Subtree> intents_;
-  bool is_unknown_ = false;
   absl::flat_hash_set<cephfs::InodeNumber> modified_inodes_;
 };
 

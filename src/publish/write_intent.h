@@ -13,7 +13,7 @@ namespace nsrebuild::publish {
 // before the first object of `subtree` is written. Idempotent.
 void store_write_intent(const job::RecoveryJob& job, std::optional<Subtree> subtree);
 
-// Returns none for a job that an earlier release has published.
+// Returns the whole tree for a job that an earlier release has published.
 std::vector<Subtree> read_write_intents(const job::RecoveryJob& job);
 
 // `directory_path` is as in planner::PlannedDirectory.

@@ -6,7 +6,7 @@ import pytest
 import rados
 
 from cases import stop_unflushed
-from harness import damage, faults
+from harness import damage, faults, objects
 from harness.cluster import Cluster
 from harness.interlock import remove_interlock
 from harness.interrupted_jobs import create_lost_renames
@@ -62,11 +62,24 @@ def create_moves_from_nonempty_directories(cluster):
     return tree
 
 
-def test_earlier_mode_does_not_return_after_a_killed_publisher(cluster):
+def remove_write_intents(cluster):
+    """Leaves the control object of a job that an earlier release has published."""
+    pool = cluster.open_pool(STATE_POOL, "fs1.job1")
+    keys = tuple(key for key in objects.read_omap(pool, "recovery_control") if key.startswith("intent/"))
+    assert keys
+    with rados.WriteOpCtx() as operation:
+        pool.remove_omap_keys(operation, keys)
+        pool.operate_write_op(operation, "recovery_control")
+
+
+@pytest.mark.parametrize("has_intents", [True, False], ids=["intents", "no-intents"])
+def test_earlier_mode_does_not_return_after_a_killed_publisher(cluster, has_intents):
     tree = create_moves_from_nonempty_directories(cluster)
     command = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["publish"], "publish", "--yes")
     command.kill()
     command.wait()
+    if not has_intents:
+        remove_write_intents(cluster)
     assert_lost_chmod_is_not_reverted(cluster, tree["/target"].inode)
 
 
