@@ -5,9 +5,11 @@
 namespace nsrebuild::job {
 
 // A pool that is down, forbidden or corrupt is a reason for naming another one.
-void visit_jobs_in_other_pools(const Backend& backend, const store::FilesystemInfo& filesystem,
-                               store::PoolId state_pool,
-                               const std::function<void(const RecoveryJob&)>& visit) {
+std::vector<std::string> visit_jobs_in_other_pools(const Backend& backend,
+                                                   const store::FilesystemInfo& filesystem,
+                                                   store::PoolId state_pool,
+                                                   const std::function<void(const RecoveryJob&)>& visit) {
+  std::vector<std::string> skipped_pool_names;
   std::set<std::string> foreign_pool_names;
   for (const store::FilesystemInfo& other : backend.cluster.list_filesystems()) {
     if (other.name != filesystem.name)
@@ -27,8 +29,10 @@ void visit_jobs_in_other_pools(const Backend& backend, const store::FilesystemIn
       }
     } catch (const Error& error) {
       spdlog::warn("the jobs in pool '{}' are not read: {}", pool.name, error.what());
+      skipped_pool_names.push_back(pool.name);
     }
   }
+  return skipped_pool_names;
 }
 
 }  // namespace nsrebuild::job

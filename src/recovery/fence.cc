@@ -237,7 +237,7 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
                               : "";
   inherit_lost_records(job, fence);
   const store::FilesystemInfo filesystem = job::require_not_stale(job);
-  job::visit_jobs_in_other_pools(
+  const std::vector<std::string> unreadable_pool_names = job::visit_jobs_in_other_pools(
       job.get_backend(), filesystem, job.get_location().pool,
       [&](const job::RecoveryJob& earlier) { inherit_ambiguous_clients(read_client_fence(earlier), fence); });
   // Global ids start again in a rebuilt monitor store.
@@ -258,6 +258,9 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
     fence.unlisted_reason =
         fmt::format("the journal of rank {} ends inside an entry, and may have lost its newest object",
                     *survey.torn_journal);
+  if (!unreadable_pool_names.empty() && fence.unlisted_reason.empty())
+    fence.unlisted_reason = fmt::format("an earlier job may have listed it in pool '{}', which is unreadable",
+                                        unreadable_pool_names.front());
   fence.manager_id = cluster.query_active_manager();
   coordinator.set_value(kClientFenceValue, serialize(fence));
 }

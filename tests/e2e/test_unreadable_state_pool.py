@@ -1,5 +1,9 @@
 """A job warns of each state pool that it cannot read, and does not access that of another filesystem."""
 
+import pytest
+
+from harness import faults
+from harness.golden import STATE_POOL
 from test_job_of_other_filesystem import create_mds_map
 
 
@@ -19,3 +23,21 @@ def test_default_state_pool_of_another_filesystem_is_not_read(start_cluster):
 
     assert "the jobs in pool 'spare' are not read" in messages
     assert "nsrebuild.other" not in messages
+
+
+@pytest.mark.parametrize("is_readable", [False, True], ids=["unreadable", "control"])
+def test_job_stops_for_the_clients_of_a_plan_that_it_cannot_read(start_cluster, is_readable):
+    cluster = start_cluster(cephx=True)
+    cluster.fail_flushed_filesystem()
+    cluster.run_nsrebuild("plan")
+    pools = [cluster.metadata_pool, cluster.data_pool, "spare", *[STATE_POOL] * is_readable]
+    key = cluster.create_key("own", "allow *", ", ".join(f"allow rwx pool={pool}" for pool in pools))
+    options = ("--state-pool", "spare", *key)
+
+    exit_code = 0 if is_readable else faults.EXIT_PAUSED
+    result = cluster.recover_filesystem("--restart", *options, expected_code=exit_code)
+
+    if not is_readable:
+        assert f"pool '{STATE_POOL}'" in result.stderr.splitlines()[-1]
+        cluster.recover_filesystem(*options, "--ambiguous-clients=blocklist")
+    assert cluster.get_active_daemons()
