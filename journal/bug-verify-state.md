@@ -13,6 +13,9 @@ By reading, a `verify` that overlapped `undo` or `recover` also reported a mix o
 
 **Rejected.** Comparing PG versions would cover every writer, but their probe needs write access to the metadata pool.
 
-**Limit.** The writes of a mount or of another program during the check are not detected.
+**Second fix.** A mount's writes during the check were not detected. Each of its transactions writes the job's control object, so `verify` also
+compares that object's version while a mount can write. The lease's renewals raise it too, so an idle mount that has written can refuse a result.
+
+**Limit.** The writes of another program during the check are not detected.
 
 **Test.** `test_verify_state.py`.

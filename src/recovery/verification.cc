@@ -21,7 +21,8 @@ engine::Program make_verification_program(store::Cluster& cluster, const engine:
   return program;
 }
 
-// Returns bytes that change whenever a request of the latest job may have written to the filesystem.
+// Returns bytes that change whenever a request or a mount of the latest job may have written to the
+// filesystem.
 std::string read_publication_progress(const job::Backend& backend, const job::JobSelector& selector) {
   try {
     const std::optional<job::RecoveryJob> job = job::RecoveryJob::find(backend, selector);
@@ -30,8 +31,14 @@ std::string read_publication_progress(const job::Backend& backend, const job::Jo
     if (!control.has_writes()) return "";
     const engine::JobStatus status = job->get_engine_job().get_status();
     const bool is_running = status.state == engine::RequestState::kRunning;
-    return fmt::format("{} {} {} {}", job->get_number(), job::get_phase_name(control.phase),
-                       status.progress.stages.size(), is_running ? status.progress.update_time_us : 0);
+    // A mount logs each transaction in the control object, and clears it there after the writes.
+    const uint64_t write_log_version =
+        control.has_client_writes && control.phase <= job::Phase::kPublishing
+            ? job->get_store().read_object({job->get_control_object().get_object_id()}).version
+            : 0;
+    return fmt::format("{} {} {} {} {}", job->get_number(), job::get_phase_name(control.phase),
+                       status.progress.stages.size(), is_running ? status.progress.update_time_us : 0,
+                       write_log_version);
   } catch (const store::StoreError&) {
     throw;
   } catch (const Error&) {
@@ -88,8 +95,8 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
                 ExitCode::kRefused);
   }
   if (read_publication_progress(backend, selector) != initial_progress) {
-    throw Error(fmt::format("a job may have written to filesystem '{}' during the check; repeat it after the "
-                            "other command has ended",
+    throw Error(fmt::format("a job or a mount may have written to filesystem '{}' during the check; repeat "
+                            "it after the other command has ended",
                             filesystem.name),
                 ExitCode::kRefused);
   }

@@ -4,6 +4,7 @@ import pytest
 
 from harness import faults
 from harness.golden import STATE_POOL
+from harness.mount import Mount, is_fuse_accessible
 
 
 def repair_filesystem(cluster, *options):
@@ -41,3 +42,20 @@ def test_verify_has_no_result_if_a_job_writes_meanwhile(cluster, other_command, 
     command = faults.start_until_logged(cluster, "accepts a commit", "verify")
     cluster.run_nsrebuild(other_command)
     faults.resume_until_exit(command, exit_code)
+
+
+@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+def test_verify_has_no_result_if_a_mount_writes_meanwhile(cluster):
+    cluster.fail_filesystem()
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/")
+    with Mount(cluster, "--read-write") as mount:
+        (mount / "first").write_bytes(b"data")
+        command = faults.start_until_logged(cluster, "accepts a commit", "verify")
+        (mount / "second").write_bytes(b"data")
+    faults.resume_until_exit(command, faults.EXIT_REFUSED)
+
+    command = faults.start_until_logged(cluster, "accepts a commit", "verify")
+    with Mount(cluster) as mount:
+        assert (mount / "second").read_bytes() == b"data"
+    faults.resume_until_exit(command)
