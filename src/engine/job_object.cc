@@ -19,7 +19,12 @@ void refuse_newer_format(const JobContext& context, std::string_view version) {
       !absl::SimpleAtoi(std::string(version.substr(prefix.size())), &number) || number == 0) {
     return;
   }
-  if (read_job_keys(context, {kVersionCopyKey})[kVersionCopyKey] == kEngineFormat) return;
+  OmapValues values = read_job_keys(context, {kVersionCopyKey, kParametersKey});
+  // The releases up to 0.2.0 wrote no copy. Only their parameters begin with the job format 1 or 2.
+  const std::string parameters = decode_record<std::string>(values[kParametersKey]).value_or("");
+  const bool is_earlier_release = parameters.starts_with('\1') || parameters.starts_with('\2');
+  if (values.contains(kVersionCopyKey) ? values[kVersionCopyKey] == kEngineFormat : is_earlier_release)
+    return;
   throw Error(fmt::format("the job has '{}{}', but this nsrebuild reads '{}'; install a newer release",
                           prefix, number, kEngineFormat),
               ExitCode::kRefused);

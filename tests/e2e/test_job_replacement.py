@@ -94,9 +94,8 @@ def test_mount_operations_survive_with_no_damage_left(cluster, tree, starts_mds)
     assert actual["/healthy"].mtime >= actual["/healthy/reused"].mtime
 
 
-@pytest.mark.parametrize("state", ["publishing", "reopening", "rolling-back", "replaced"])
-@pytest.mark.parametrize("version", [1, 2, 3])
-def test_interrupted_job_of_an_earlier_format_is_replaced_without_loss(cluster, version, state):
+def import_interrupted_job(cluster, version, state):
+    """Returns the expected result of describe_tree."""
     golden.fail_at_fixed_epoch(cluster)
     cluster.run_monitor_command("osd pool create", pool=STATE_POOL, pg_num=8)
     archive_path = E2E_DIRECTORY.parent / f"data/golden-jobs/format-{version}-interrupted.tar.xz"
@@ -104,10 +103,17 @@ def test_interrupted_job_of_an_earlier_format_is_replaced_without_loss(cluster, 
         archive.extractall(cluster.directory / "states")
     directory = cluster.directory / "states" / state
     golden.import_state(cluster, directory)
+    return json.loads((directory / "answers.json").read_text())
+
+
+@pytest.mark.parametrize("state", ["publishing", "reopening", "rolling-back", "replaced"])
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_interrupted_job_of_an_earlier_format_is_replaced_without_loss(cluster, version, state):
+    expected = import_interrupted_job(cluster, version, state)
     # In the other states, the operator has already asked for a new job, which has no usable plan.
     has_plan = state in ("publishing", "reopening") or (version, state) == (2, "replaced")
     cluster.recover_filesystem(*(["--restart"] if has_plan else []))
-    assert describe_tree(assert_usable(cluster)) == json.loads((directory / "answers.json").read_text())
+    assert describe_tree(assert_usable(cluster)) == expected
 
 
 def test_agent_that_was_paused_in_a_write_serves_the_next_job(cluster, tree):
