@@ -20,4 +20,13 @@ next lower inode. If that entry's version lies between the dentry's `backtrace_v
 the backtrace was written, so the claim is ignored. This costs up to 50 reads for each such claim. A dentry that is lost or older than the
 backtrace proves nothing, and the newest version wins with `descendant-override`.
 
+**Still open.** If the dirfrag of `/bob` is lost, these histories leave the same claims for `/alice/thesis`:
+
+1. The backtrace of `/bob/results/table` has the number of `thesis` by a flipped bit.
+2. `table` was moved into `thesis`, which was renamed to `/bob/results`. The metadata pool was then rolled back.
+
+A search of all dirfrags for a dentry of `table` at the backtrace's version could separate them, unless that dentry is lost too. It needs another
+planner stage, and was not built. `test_intact_directory_keeps_its_path_if_the_ancestors_dentry_is_lost[directory_number]` has the first
+history, and is expected to fail: `thesis` goes to `lost+found/name-collision`.
+
 **Tests.** `test_damaged_ancestor_entry.py`, and `AncestorNumberTest`.

@@ -13,9 +13,15 @@ not restart. A backtrace is also outdated if an MDS has written the dentry's own
 **Rejected.** Dating every backtrace by its mtime reverted renames, since a recovery writes backtraces without raising it. The parent's version
 alone is stale on a peer rank, and `cephfs-data-scan` restarts it.
 
-**Limit.** A name in the root directory has no such entry, and the new file's backtrace may be unwritten, or its object overwritten.
-The highest version then wins, with
-`name-collision`.
+**Still open.** A name in the root directory has no such entry, and the new file's backtrace may be unwritten, or its object overwritten.
+The highest version then wins, with `name-collision`. These histories leave a dentry, and another file's backtrace with a higher version and an
+earlier mtime that a client has set:
+
+1. The dirfrag was lost, and the dentry's file was created afterwards.
+2. The other file replaced the dentry's file by a rename whose journal entry is lost. A client with a slower clock then overwrote it.
+
+With two backtraces below the root, the parent's versions usually differ, but they alone prove nothing, as above.
+`test_new_file_keeps_its_name_if_a_client_last_wrote_both_files` has the first history, and is expected to fail.
 
 **Cost.** One more read per pool for each such collision.
 

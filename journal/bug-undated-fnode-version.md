@@ -13,7 +13,13 @@ has changed the dirfrag, and has not exported it or an ancestor since.
 
 **Rejected.** The object's mtime: a tool or a copy that damages the header also sets it.
 
-**Limit.** After an export or lost entries, both histories leave the same fnode and journal, and the fnode is believed.
+**Still open.** After an export or lost entries, these histories leave the same fnode and journal, and the fnode is believed:
+
+1. The journaled entries exist, and a bit of the empty dirfrag's version has flipped.
+2. The lost entries or another rank removed them, and the dirfrag was split, merged and stored.
+
+`test_damaged_version_of_an_empty_dirfrag_after_lost_journal_entries[damaged]` has the first, and is expected to fail.
+`CommittedVersionTest.FnodeWithoutAnMtimeApplies*` have the second.
 
 **Cost.** One evidence record and about 20 bytes of memory for each dirfrag that a journal changes.
 

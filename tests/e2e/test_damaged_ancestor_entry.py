@@ -4,6 +4,7 @@ import struct
 
 import pytest
 
+from harness import damage
 from harness.objects import format_object_name
 from harness.tree import assert_trees_equal
 
@@ -32,9 +33,7 @@ def create_filesystem(cluster, is_directory):
     return tree
 
 
-@pytest.mark.parametrize("field", ["inode_number", "directory_number", "name_length", "control"])
-def test_intact_inodes_keep_their_paths(cluster, field):
-    expected = create_filesystem(cluster, is_directory=field == "directory_number")
+def flip_backtrace_bit(cluster, expected, field):
     pool = cluster.open_pool(cluster.data_pool)
     object_name = format_object_name(expected[f"/bob/{ANCESTOR_NAME}/table"].inode)
     backtrace = bytearray(pool.get_xattr(object_name, "parent"))
@@ -43,5 +42,21 @@ def test_intact_inodes_keep_their_paths(cluster, field):
     elif field == "name_length":
         backtrace[backtrace.index(ANCESTOR_NAME.encode()) - 4] ^= 1
     pool.set_xattr(object_name, "parent", bytes(backtrace))
+
+
+@pytest.mark.parametrize("field", ["inode_number", "directory_number", "name_length", "control"])
+def test_intact_inodes_keep_their_paths(cluster, field):
+    expected = create_filesystem(cluster, is_directory=field == "directory_number")
+    flip_backtrace_bit(cluster, expected, field)
     print(cluster.recover_filesystem().stdout)
     assert_trees_equal(cluster.snapshot_tree(), expected)
+
+
+@pytest.mark.parametrize("field", ["directory_number", "control"])
+def test_intact_directory_keeps_its_path_if_the_ancestors_dentry_is_lost(cluster, field):
+    expected = create_filesystem(cluster, is_directory=True)
+    flip_backtrace_bit(cluster, expected, field)
+    damage.delete_dirfrags(cluster, expected["/bob"].inode)
+    cluster.recover_filesystem()
+    paths = {entry.inode: path for path, entry in cluster.snapshot_tree().items()}
+    assert paths[expected["/alice/thesis"].inode] == "/alice/thesis"

@@ -4,7 +4,8 @@ import struct
 
 import pytest
 
-from harness.objects import format_object_name
+from harness import damage
+from harness.objects import format_object_name, read_object
 from harness.tree import assert_trees_equal
 
 FNODE_VERSION_OFFSET = 6
@@ -61,3 +62,24 @@ def test_damaged_version_that_no_time_contradicts(cluster, history, mask):
     flip_fnode_version_bits(cluster, expected["/project"].inode, mask)
     cluster.recover_filesystem()
     assert_trees_equal(cluster.snapshot_tree(), expected)
+
+
+@pytest.mark.parametrize("mask", [1 << 20, 0], ids=["damaged", "control"])
+def test_damaged_version_of_an_empty_dirfrag_after_lost_journal_entries(cluster, mask):
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.make_directories("/other")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.write_file("/project/new", b"new")
+        client.symlink("new", "/project/latest")
+        client.symlink("unrelated-target", "/other/link")
+    expected = cluster.snapshot_tree("/project")
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    name = damage.list_journal_objects(cluster, 0)[1]
+    offset = read_object(cluster.open_pool(cluster.metadata_pool), name).index(b"unrelated-target")
+    damage.overwrite_object(cluster, name, offset, 64)
+    flip_fnode_version_bits(cluster, expected["/project"].inode, mask)
+    cluster.recover_filesystem()
+    assert_trees_equal(cluster.snapshot_tree("/project"), expected)
