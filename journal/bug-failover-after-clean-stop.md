@@ -35,7 +35,11 @@ interlock stops it, with the same result.
 | `flush journal` after the start | librados cannot send MDS commands, and the rejected dentries remain |
 | Patch the subtree map after the start | Clients could use the rank that has rejected dentries |
 
-**Cost.** One standby restarts. The key needs `mds fail`. After `undo` or `verify`, the operator's `down false` is stock Ceph's start, with its faults.
+**Cost.** One standby restarts. The key needs `mds fail`.
+
+**Still open.** After `undo` or `verify`, the operator's `down false` is stock Ceph's start, with its faults. The fix cannot apply there: a rank that
+replays the restored empty journal [is marked damaged](bug-undo-after-clean-stop.md), and neither command may leave another journal.
+`test_rank_that_the_operator_resumes_after_undo_survives_a_failover` is expected to fail.
 
 **Tests.** `test_failover_after_clean_stop.py`, whose `unflushed` case failed before. It and `test_publish_refuses_after_a_clean_stop` now
 leave `mds_go_bad_corrupt_dentry` on. The field case passes again.

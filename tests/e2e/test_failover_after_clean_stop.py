@@ -61,3 +61,13 @@ def test_operator_reverts_the_down_flag_after_a_killed_recovery(cluster, next_op
     wait_until(lambda: cluster.get_mds_map()["damaged"], "the interlock stops the first daemon")
     cluster.run_nsrebuild("recover", "--yes", *next_options)
     assert_rank_survives_failover(cluster)
+
+
+def test_rank_that_the_operator_resumes_after_undo_survives_a_failover(cluster):
+    create_and_stop_filesystem(cluster)
+    cluster.run_nsrebuild("plan")
+    for line in cluster.run_nsrebuild("undo").stdout.splitlines():
+        if line.startswith("  ceph "):
+            cluster.run_tool(*line.split())
+    cluster.wait_until_active()
+    assert_rank_survives_failover(cluster)

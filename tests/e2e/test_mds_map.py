@@ -272,3 +272,28 @@ def test_mds_map_with_another_first_data_pool_keeps_every_file(cluster):
     attach_data_pool(cluster, cluster.data_pool)
     cluster.recover_filesystem()
     assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
+
+
+def test_no_mds_aborts_if_a_registered_rank_gets_the_root_while_it_stops(start_cluster):
+    """After the removal of a snapshot, each fetch marks its dirfrag dirty, which needs a journal segment."""
+    cluster = start_cluster(standbys=2, conf={"mds_tick_interval": 5, "debug_mds": 7})
+    with cluster.mount_client() as client:
+        client.mkdir("/project", 0o755)
+        client.mkdir("/project/.snap/removed", 0o755)
+        client.rmdir("/project/.snap/removed")
+    set_rank_count(cluster, 2)
+    crash_and_recreate_mds_map(cluster)
+    command = faults.start_until_logged(cluster, "the MDS map lacks rank 1;", "recover", "--yes")
+    cluster.wait_until_active()
+    root_rank_pid = cluster.get_daemon_pid(cluster.get_active_daemons()[0])
+    faults.inject_fault(cluster, "pause", root_rank_pid)
+    faults.lift_fault(cluster, "pause", command.pid)
+
+    def is_logged(text):
+        return any(text in path.read_bytes() for path in cluster.directory.glob("log/mds.*.log"))
+
+    wait_until(lambda: is_logged(b"capping the mdlog"), "rank 1 has trimmed its last journal segment")
+    faults.lift_fault(cluster, "pause", root_rank_pid)
+    wait_until(lambda: command.poll() is not None or is_logged(b"FAILED ceph_assert"), "rank 1 has stopped")
+    assert not is_logged(b"FAILED ceph_assert")
+    faults.resume_until_exit(command)
