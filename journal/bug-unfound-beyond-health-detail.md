@@ -10,7 +10,7 @@ of them, from all pools and in no fixed order, and the line that says so is igno
 
 **Cost.** A key without `mgr 'allow r'` waits while other pools fill the list. The message names the capability.
 
-**Limit.** The list of `PG_DEGRADED` is cut too, and is still used as it is. A recovering PG that it omits is compared again only if
-its version or its primary changes.
+**Limit.** The list of `PG_DEGRADED` is cut too. Unless ceph-mgr lists it, a recovering PG that it omits is
+[compared again](bug-recovering-pg-without-manager.md) only if its version or its primary changes.
 
 **Tests.** `test_unfound_beyond_health_detail.py`. Without the fix, its `omitted` case passes only if the monitors happen to name the file's PG.

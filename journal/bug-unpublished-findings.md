@@ -15,7 +15,12 @@ or that job's mount has modified it. A later `attributes-lost` also replaces `ow
 finds those intact.
 
 **Limits.** Findings for journals, tables and whole snapshots are always inherited, as are all findings of a job without intents that has
-published. A finding in a subtree whose publication was interrupted is inherited even if its directory was not written.
+published.
+
+**Still open.** A finding in a subtree whose publication was interrupted is inherited even if its directory was not written. A publisher that is
+killed just before a write leaves the same intents and commits as one that is killed just after it, and a dentry that the operator then restores
+replaces either result. `test_restored_dentry_is_not_reported_as_lost_after_a_killed_publisher` is expected to fail. A check of each kind of finding
+against the stored inode could decide it, and was not built.
 
 **Also.** `report` dropped or misplaced `link-removed`, whose path no longer leads to its inode. It did not add inherited missing entries and
 possible symlinks to a project, and counted a moved inode's other findings for its former project. A tester, a model, had noted these.

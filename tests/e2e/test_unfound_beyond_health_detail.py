@@ -4,9 +4,10 @@ import pytest
 
 from cases import stop_flushed
 from cases.data import create_directory
+from harness import faults
 from harness.objects import format_object_name, read_object
 from harness.process import wait_until
-from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD, query_pg, stop_osd
+from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD, lose_dirfrag, query_pg, stop_osd
 from test_unsafe_pools import query_pg_stats
 
 OBJECT_SIZE = 65536
@@ -111,5 +112,19 @@ def test_recovering_pg_that_the_details_omit_is_compared(start_cluster):
     cluster.run_nsrebuild("plan")
     lose_current_osd(cluster)
     cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "delete", timeout=60)
+    cluster.recover_filesystem()
+    assert_both_files_are_reported(cluster)
+
+
+def test_recovering_pg_is_compared_without_a_manager(start_cluster):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf={"osd_pool_default_min_size": 1})
+    pg_id = create_missing_objects(cluster)
+    # OUTDATED_OSD becomes the primary after the preflight, whose sample of reads would recover the object.
+    command = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["fence"], "plan")
+    for osd, weight in ((OUTDATED_OSD, 1.0), (CURRENT_OSD, 0.0)):
+        cluster.run_monitor_command("osd primary-affinity", id=osd, weight=weight)
+    wait_until(lambda: query_pg(cluster, pg_id)["acting"][0] == OUTDATED_OSD, "the primary has changed")
+    faults.resume_until_exit(command)
+    lose_dirfrag(cluster, pg_id, "delete")
     cluster.recover_filesystem()
     assert_both_files_are_reported(cluster)

@@ -72,3 +72,18 @@ def test_findings_of_a_written_and_uncommitted_directory_stay(cluster):
 
     assert cluster.snapshot_tree()["/home/file"].uid == UID
     assert "owner-inferred" in cluster.run_nsrebuild("explain", "/home/file").stdout
+
+
+def test_restored_dentry_is_not_reported_as_lost_after_a_killed_publisher(cluster):
+    object_name, value = lose_private_dentry(cluster)
+    publish_urgent_subtree(cluster, True)
+    command = faults.start_until_logged(cluster, faults.WRITE_LOG_LINE, "publish", "--yes", "--subtree=/home")
+    command.kill()
+    command.wait()
+    assert not objects.read_omap(cluster.open_pool(cluster.metadata_pool), object_name)
+    damage.set_omap_value(cluster, object_name, "file_head", value)
+
+    cluster.recover_filesystem("--restart")
+
+    assert cluster.snapshot_tree()["/home/file"].uid == UID
+    assert [row[0] for row in read_report(cluster)["lost_attributes"]["rows"]] == ["/urgent/lost/f0"]

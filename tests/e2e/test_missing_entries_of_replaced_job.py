@@ -1,0 +1,47 @@
+"""A replacing job must not count an entry that its predecessor has found elsewhere as missing."""
+
+import pytest
+
+from harness import damage, objects
+from harness.mount import Mount, is_fuse_accessible
+
+pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+
+
+def create_lost_rename(cluster):
+    """Only the backtrace records the move of a file from /project/source, whose dirfrag is lost."""
+    with cluster.mount_client() as client:
+        for path in ("/project/source", "/target", "/other"):
+            client.make_directories(path)
+        for name in ("kept", "moved"):
+            client.write_file(f"/project/source/{name}", b"data")
+        tree = client.snapshot_tree()
+    cluster.flush_journals()
+    names = [objects.format_object_name(tree[path].inode) for path in ("/", "/project")]
+    dirfrags = {name: objects.read_omap(cluster.open_pool(cluster.metadata_pool), name) for name in names}
+    with cluster.mount_client() as client:
+        client.rename("/project/source/moved", "/target/moved")
+    cluster.fail_flushed_filesystem()
+    for name, entries in dirfrags.items():
+        for key, value in entries.items():
+            damage.set_omap_value(cluster, name, key, value)
+    damage.delete_dirfrags(cluster, tree["/project/source"].inode, tree["/target"].inode)
+    damage.delete_journal(cluster, 0)
+
+
+def list_paths_with_missing_entries(cluster):
+    return [record["path"] for record in cluster.read_audit_log() if record["code"] == "entries-missing"]
+
+
+@pytest.mark.parametrize("subtree", ["/", "/target", "/other"], ids=["both", "target", "control"])
+def test_moved_entry_is_not_missing(cluster, subtree):
+    create_lost_rename(cluster)
+    cluster.run_nsrebuild("plan")
+    assert list_paths_with_missing_entries(cluster) == []
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", subtree)
+    with Mount(cluster, "--read-write") as mount:
+        (mount / subtree.lstrip("/") / "new_file").touch()
+
+    cluster.run_nsrebuild("plan", "--restart")
+
+    assert list_paths_with_missing_entries(cluster) == []
