@@ -8,7 +8,7 @@
 
 **Fix.** Such an object's writer is unknown, so its backtrace gets the trust of a client's.
 
-The rules for sizes, mtimes and diverged journals still take an OSD for an MDS. For the first two, that keeps the recorded value.
+The other rules that use the last writer have [their own entry](bug-deep-scrubbed-append.md).
 
 **Cost.** If only such a scrubbed object records a true move of an intact directory, the directory stays, with `descendant-override`.
 

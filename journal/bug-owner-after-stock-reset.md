@@ -1,4 +1,4 @@
-# An intact file becomes root's after a stock journal reset and a later dirfrag loss (open)
+# An intact file becomes root's after a stock journal reset and a later dirfrag loss
 
 **Found by** a tester, a model, who tried stale backtraces against [a fix](bug-shared-inode-number.md). That fix introduced it.
 
@@ -8,6 +8,15 @@ serves again. After the loss of that directory's dirfrag, the file gets uid 0, g
 **Cause.** `check_backtrace_owner` takes complete journals as proof that no rename explains the backtrace. A journal counts as complete
 once its reset event is trimmed.
 
-**Fix.** None yet.
+**Fix.** A rename sets the inode's `backtrace_version` and ctime. If the backtrace has a lower version than that, and its object an mtime
+between the btime and the ctime, the file keeps its owner, as after the loss of a journal. It still gets `inode-reused`.
 
-**Test.** `test_owner_after_stock_reset.py`. Its `reset` case is expected to fail.
+**Rejected.** Undoing the rule gives one user's data to another. The version alone would do so whenever the other file's is the lower one.
+The size is no evidence: a later file that writes fewer bytes leaves it as it is.
+
+**Limits.** If a tool such as `cephfs-data-scan` has written the object since the ctime, it looks like that of a later file with the same number,
+and the file becomes root's. Another user's file whose version and mtime both fit is only reported.
+
+**Cost.** One read of the dentry for each file whose backtrace names a directory that no other record has, if the journals are complete.
+
+**Tests.** The `reset` case of `test_owner_after_stock_reset.py` failed before. `ForeignBacktraceTest` has each condition.

@@ -71,10 +71,8 @@ void summarize_snap_realm(const cephfs::InodeStore& store, InodeSummary& summary
 }
 
 OpenFileSummary summarize_open_file(const cephfs::Inode& inode) {
-  const auto to_nanoseconds = [](cephfs::Time time) {
-    return uint64_t{time.seconds} * std::nano::den + time.nanoseconds;
-  };
-  OpenFileSummary file{to_nanoseconds(inode.mtime), to_nanoseconds(inode.ctime), inode.time_warp_seq != 0};
+  OpenFileSummary file{count_nanoseconds(inode.mtime), count_nanoseconds(inode.ctime),
+                       inode.time_warp_seq != 0};
   for (const auto& [id, range] : inode.client_ranges) file.writer_ids.push_back(id);
   return file;
 }
@@ -134,6 +132,10 @@ Usage& Usage::operator-=(const Usage& other) {
 cephfs::Time make_time(uint64_t nanoseconds) {
   constexpr uint64_t kSecond = 1'000'000'000;
   return {static_cast<uint32_t>(nanoseconds / kSecond), static_cast<uint32_t>(nanoseconds % kSecond)};
+}
+
+uint64_t count_nanoseconds(cephfs::Time time) {
+  return uint64_t{time.seconds} * std::nano::den + time.nanoseconds;
 }
 
 uint32_t round_up_seconds(cephfs::Time time) {

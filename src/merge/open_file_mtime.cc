@@ -12,10 +12,16 @@ bool holds_file_data(const DataObject& object, const InodeSummary& summary) {
   return object.stat && object.stat->size > 0 && is_in_layout(object, expand_layout(summary.layout));
 }
 
-// Setting the times also sets the ctime, so only a write after the ctime is known to follow it.
+// Without data, object 0 may be that of a client's permission check, so the MDS keeps the mtime too.
+bool has_any_data(const std::vector<DataObject>& objects, const InodeSummary& summary) {
+  return absl::c_any_of(objects, [&](const DataObject& object) { return holds_file_data(object, summary); });
+}
+
+// Setting the times also sets the ctime, so only a write after the ctime is known to follow it. A punched
+// hole can leave the object empty.
 bool has_unrecorded_mtime(const DataObject& object, const InodeSummary& summary) {
   const OpenFileSummary& file = *summary.open_file;
-  return holds_file_data(object, summary) &&
+  return object.stat && is_in_layout(object, expand_layout(summary.layout)) &&
          object.stat->mtime_ns > (file.has_explicit_mtime ? file.ctime_ns : file.mtime_ns);
 }
 
@@ -30,8 +36,26 @@ bool is_last_write_of_data(const DataObject& object, const OpenFileSummary& file
 
 }  // namespace
 
+bool have_same_time_warp(const cephfs::Inode& left, const cephfs::Inode& right) {
+  return left.time_warp_seq == right.time_warp_seq && left.btime == right.btime;
+}
+
+void lower_time_warp_ctime(cephfs::Time ctime, InodeSummary& summary) {
+  if (summary.open_file && ctime < make_time(summary.open_file->ctime_ns))
+    summary.open_file->ctime_ns = count_nanoseconds(ctime);
+}
+
+void inherit_time_warp_ctime(const cephfs::Inode& earlier, const InodeSummary& earlier_summary,
+                             JournalPrimary& newest) {
+  if (!have_same_time_warp(earlier, cephfs::decode_dentry(newest.encoded_dentry).store.inode)) return;
+  lower_time_warp_ctime(
+      earlier_summary.open_file ? make_time(earlier_summary.open_file->ctime_ns) : earlier.ctime,
+      newest.summary);
+}
+
 std::optional<size_t> find_unknown_writer(const std::vector<DataObject>& objects,
                                           const InodeSummary& summary) {
+  if (!has_any_data(objects, summary)) return std::nullopt;
   const auto found = absl::c_find_if(objects, [&](const DataObject& object) {
     return can_hold_backtrace(object) && has_unrecorded_mtime(object, summary) && !object.stat->writer_id;
   });
@@ -40,11 +64,11 @@ std::optional<size_t> find_unknown_writer(const std::vector<DataObject>& objects
 
 void resolve_open_file_mtime(const std::vector<DataObject>& objects, Resolution& resolution) {
   const InodeSummary& summary = *resolution.summary;
+  if (!has_any_data(objects, summary)) return;
   uint64_t& write_mtime_ns = resolution.file.mtime_ns;
   uint64_t newest_mtime_ns = 0;
   for (const DataObject& object : objects) {
-    if (!holds_file_data(object, summary)) continue;
-    newest_mtime_ns = std::max(newest_mtime_ns, object.stat->mtime_ns);
+    if (holds_file_data(object, summary)) newest_mtime_ns = std::max(newest_mtime_ns, object.stat->mtime_ns);
     if (has_unrecorded_mtime(object, summary) && is_last_write_of_data(object, *summary.open_file))
       write_mtime_ns = std::max(write_mtime_ns, object.stat->mtime_ns);
   }

@@ -46,15 +46,26 @@ std::set<int64_t> list_own_pools(const InodeEvidence& evidence, const Settings& 
   return pools;
 }
 
-void discard_foreign_backtraces(InodeEvidence& evidence, const Settings& settings) {
+void discard_foreign_backtraces(InodeEvidence& evidence, const Settings& settings,
+                                const OldPoolReader& read_old_pools) {
   if (settings.data_pools.size() == 1) return;
   const std::set<int64_t> pools = list_own_pools(evidence, settings);
   if (pools.empty()) return;
+  std::set<int64_t> discarded_pools;
   std::erase_if(evidence.backtraces, [&](const OwnBacktrace& backtrace) {
     if (pools.contains(backtrace.object_pool)) return false;
     remove_own_claim(backtrace.object_pool, evidence);
+    discarded_pools.insert(backtrace.object_pool);
     return true;
   });
+  if (discarded_pools.empty() || !evidence.backtraces.empty() ||
+      choose_attributes(evidence).summary == nullptr)
+    return;
+  // The users of a former pool may have no access to the file, so its backtrace only shows that an object
+  // remains.
+  for (const int64_t pool : read_old_pools()) {
+    if (discarded_pools.contains(pool)) evidence.backtraces.push_back({.object_pool = pool});
+  }
 }
 
 // Whether `backtrace` is that of an earlier file with the same number. The file's own writes keep it until
@@ -130,10 +141,27 @@ bool is_from_metadata_pool(const Claim& claim, const Settings& settings) {
           claim.source_object == static_cast<uint64_t>(settings.metadata_pool));
 }
 
-void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings) {
-  discard_foreign_backtraces(evidence, settings);
+void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings,
+                                  const OldPoolReader& read_old_pools) {
+  discard_foreign_backtraces(evidence, settings, read_old_pools);
   disarm_earlier_backtraces(evidence, settings);
   limit_versions(evidence, settings);
+}
+
+// A rename sets backtrace_version and the ctime. The ctime of an open file may lack its last write.
+bool has_backtrace_before_rename(const InodeEvidence& evidence, const cephfs::Inode& file) {
+  const auto has_earlier_version = [&](const OwnBacktrace& backtrace) {
+    return backtrace.object_pool == file.layout.pool && backtrace.version != 0 &&
+           backtrace.version < file.backtrace_version;
+  };
+  const auto has_earlier_mtime = [&](const DataObject& object) {
+    if (!can_hold_backtrace(object) || object.pool != file.layout.pool || !object.stat) return false;
+    const uint32_t seconds = make_time(object.stat->mtime_ns).seconds;
+    return seconds >= file.btime.seconds &&
+           (seconds <= round_up_seconds(file.ctime) || !file.client_ranges.empty());
+  };
+  return absl::c_any_of(evidence.backtraces, has_earlier_version) &&
+         absl::c_any_of(evidence.data_objects, has_earlier_mtime);
 }
 
 bool overrules_mds_records(const InodeEvidence& evidence, const Claim& claim, const Settings& settings) {

@@ -5,6 +5,7 @@
 // so a backtrace is distrusted only for its pool, its age or an impossible version.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "merge/inode_evidence.h"
@@ -23,8 +24,16 @@ struct BacktraceOrigin {
 // Only an MDS writes to the metadata pool.
 bool is_from_metadata_pool(const Claim& claim, const Settings& settings);
 
+// Returns the old_pools of the inode's newest attributes.
+using OldPoolReader = std::function<std::vector<int64_t>()>;
+
 // Removes from `evidence` the backtraces and claims that its other records disprove.
-void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings);
+void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings,
+                                  const OldPoolReader& read_old_pools);
+
+// Whether the version and the mtime of the backtrace in the pool of `file` lie between its creation and its
+// last rename. A journal reset leaves such a backtrace, since it discards the rename's pending write.
+bool has_backtrace_before_rename(const InodeEvidence& evidence, const cephfs::Inode& file);
 
 // Whether `claim` is that of a descendant, and would overrule the MDS's own records.
 bool overrules_mds_records(const InodeEvidence& evidence, const Claim& claim, const Settings& settings);

@@ -37,6 +37,17 @@ std::string format_listing_counter(cephfs::Rank rank) { return fmt::format("need
 std::string format_lost_map_counter(cephfs::Rank rank) { return fmt::format("lost_session_map.{}", rank); }
 std::string format_lost_journal_counter(cephfs::Rank rank) { return fmt::format("lost_journal.{}", rank); }
 std::string format_torn_journal_counter(cephfs::Rank rank) { return fmt::format("torn_journal.{}", rank); }
+// These two are set only if a deep scrub is the last writer of the journal's newest object.
+std::string format_write_epoch_maximum(cephfs::Rank rank) { return fmt::format("write_epoch.{}", rank); }
+std::string format_change_epoch_maximum(cephfs::Rank rank) { return fmt::format("change_epoch.{}", rank); }
+
+// A primary that reverts its own copy replaces only the object's version, so a revert to the version of a
+// scrub looks like a later scrub. But no object becomes unfound without peering.
+bool may_be_reverted(const engine::StageResult& located, cephfs::Rank rank, store::Cluster& cluster) {
+  const auto write_epoch = located.maxima.find(format_write_epoch_maximum(rank));
+  return write_epoch != located.maxima.end() &&
+         cluster.may_have_peered(write_epoch->second, located.maxima.at(format_change_epoch_maximum(rank)));
+}
 
 // The scan reports the bytes that are corrupt, and refuses those of a newer release.
 bool try_decoding(const std::function<void()>& decode) {
@@ -192,6 +203,10 @@ class RankSurvey {
                                             .truncate_sequence = true});
       // `mark_unfound_lost revert` removes whole entries, so the bytes show no loss.
       is_journal_damaged_ |= object.is_trimmed_since_write && index >= live_begin / object_size;
+      if (object.is_writer_unknown && header && index == *indexes.rbegin()) {
+        context_.raise_maximum(format_write_epoch_maximum(rank_), object.write_epoch);
+        context_.raise_maximum(format_change_epoch_maximum(rank_), object.change_epoch);
+      }
       parser.add_chunk(index * object_size, object.data);
     }
     for (const cephfs::ByteRange& range : parser.finish(live_end)) {
@@ -309,11 +324,13 @@ ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster
   for (const cephfs::Rank rank : settings.ranks) {
     if (!survey.lost_session_map && located.counters.contains(format_lost_map_counter(rank)))
       survey.lost_session_map = rank;
-    if (!survey.lost_journal && located.counters.contains(format_lost_journal_counter(rank)))
+    if (!survey.lost_journal && (located.counters.contains(format_lost_journal_counter(rank)) ||
+                                 may_be_reverted(located, rank, cluster)))
       survey.lost_journal = rank;
     if (!survey.torn_journal && located.counters.contains(format_torn_journal_counter(rank)))
       survey.torn_journal = rank;
   }
+  survey.has_lost_records |= survey.lost_journal.has_value();
   for (auto cursor = runner.open_cursor(kClientsDataset, {}); cursor->is_valid(); cursor->advance()) {
     std::set<std::string>& addresses = survey.clients[cursor->get_key()];
     if (!cursor->get_payload().empty()) addresses.emplace(cursor->get_payload());

@@ -36,6 +36,7 @@ class MetablobExtractor {
     bool has_pending_backtrace = false;
     bool is_creation = false;
     cephfs::Time dirfrag_mtime;
+    cephfs::Time time_warp_ctime;  // The lowest ctime of the records with the time_warp_seq of `bit`.
   };
   // Inode, parent, name and dirtiness.
   using PrimaryKey = std::tuple<cephfs::InodeNumber, cephfs::InodeNumber, std::string, bool>;

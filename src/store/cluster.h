@@ -187,6 +187,9 @@ class Cluster {
   // The ids of the PGs in which a scrub has found errors, as far as their primaries or the monitors know.
   virtual std::set<std::string> list_inconsistent_pgs(PoolId /*pool*/) { return {}; }
   virtual MissingObjects query_missing_objects(PoolId /*pool*/) { return {}; }
+  // Whether some PG may have become active in an interval that began after the OSD map `begin_epoch`, and no
+  // later than `end_epoch`.
+  virtual bool may_have_peered(uint32_t /*begin_epoch*/, uint32_t /*end_epoch*/) { return true; }
   virtual uint32_t count_up_osds() = 0;
   // The newest among the monitors and the MDS daemons. nullopt if that of one is unknown.
   virtual std::optional<Release> query_newest_release() { return std::nullopt; }

@@ -14,6 +14,7 @@
 #include "store/library_version.h"
 #include "store/missing_objects.h"
 #include "store/monitor_sessions.h"
+#include "store/osd_map_history.h"
 #include "store/pg_mapping.h"
 #include "store/pg_versions.h"
 #include "store/placement.h"
@@ -311,6 +312,10 @@ class RadosCluster : public Cluster {
 
   MissingObjects query_missing_objects(PoolId pool) override {
     return store::query_missing_objects(clients_->get_first_client(), pool);
+  }
+
+  bool may_have_peered(uint32_t begin_epoch, uint32_t end_epoch) override {
+    return store::may_have_peered(clients_->get_first_client(), begin_epoch, end_epoch);
   }
 
   uint32_t count_up_osds() override { return run_query({{"prefix", "osd stat"}}).at("num_up_osds"); }

@@ -4,27 +4,13 @@
 
 #include <absl/time/time.h>
 
-#include <cerrno>
-
-#include "store/ceph_json.h"
+#include "store/osd_map_history.h"
 
 namespace nsrebuild::store {
 namespace {
 
 // The monitors keep 500 maps of a healthy cluster, and a removal takes two.
 constexpr size_t kMaxRemovalEpochCount = 256;
-
-// Returns null if the monitors have trimmed the map.
-nlohmann::json read_osd_map(RadosClient& client, std::optional<uint64_t> epoch) {
-  nlohmann::json command = {{"prefix", "osd dump"}, {"format", "json"}};
-  if (epoch) command["epoch"] = *epoch;
-  try {
-    return parse_ceph_json(client.run_monitor_command(command));
-  } catch (const StoreError& error) {
-    if (error.get_error_number() != ENOENT) throw;
-    return nullptr;
-  }
-}
 
 // Returns the element about `pool` of the array osd_map[key], or an empty object.
 nlohmann::json find_pool_entry(const nlohmann::json& osd_map, const char* key, PoolId pool) {

@@ -76,6 +76,13 @@ TEST_F(DivergedJournalTest, AppliesIfARepairToolWroteTheDirfrag) {
   EXPECT_EQ(recover_without_header(), 0666);
 }
 
+TEST_F(DivergedJournalTest, IsDiscardedAfterADeepScrubOfTheDirfrag) {
+  journal_chmod(0);
+  store_dirfrag(400);
+  fs.get_store().mark_deep_scrubbed(get_dirfrag(directory_a));
+  EXPECT_EQ(recover_without_header(), 0640);
+}
+
 TEST_F(DivergedJournalTest, OfARankThatIsNotInNeedsNoProofFromRankZero) {
   journal_chmod(1);
   store_dirfrag(400);

@@ -85,6 +85,17 @@ TEST_F(FileExtentTest, OldObjectGrowsAFileThatIsOpenForWriting) {
   EXPECT_EQ(get_inode("/a/file").size, kObjectSize + 4);
 }
 
+TEST_F(FileExtentTest, ScrubbedObjectGrowsAClosedFileOnlyIfItHasNoBacktrace) {
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  for (const InodeNumber inode : {file, nested}) {
+    write_data(get_data_object(inode), "content and more", 2000);
+    fs.get_store().mark_deep_scrubbed(get_data_object(inode));
+  }
+  recover_and_verify();
+  EXPECT_EQ(get_inode("/a/file").size, 16);
+  EXPECT_EQ(get_inode("/a/b/nested").size, 7);
+}
+
 TEST(FileExtentRuleTest, BacktraceWriteShowsGrowthOnlyIfItsVersionIsNewer) {
   cephfs::Inode inode = cephfs::make_inode(cephfs::kFirstRegularInode, S_IFREG | 0600, {1000, 0},
                                            cephfs::make_default_layout(kDataPool));

@@ -50,6 +50,13 @@ TEST_F(LocationOrderTest, DentryBeatsAnEarlierBacktraceOfAnMdsAfterALostJournal)
   EXPECT_EQ(find_inode(format_lost_path("name-collision", rival, "file")), rival);
 }
 
+TEST_F(LocationOrderTest, DentryBeatsAnEarlierScrubbedBacktraceAfterALostJournal) {
+  fs.write_journal({});
+  fs.get_store().mark_deep_scrubbed(get_data_object(write_rival_backtrace(1900)));
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), file);
+}
+
 TEST_F(LocationOrderTest, BacktraceOfALostRenameBeatsAnEarlierDentry) {
   fs.write_journal({});
   const InodeNumber rival = write_rival_backtrace(2100);

@@ -37,7 +37,9 @@ std::vector<store::ReadResult> MdsWriterStore::read_batch(std::span<const store:
   std::vector<store::ReadResult> results = MemoryStore::read_batch(requests);
   for (size_t index = 0; index < results.size(); ++index) {
     const auto found = mds_versions_.find(requests[index].object);
-    if (found != mds_versions_.end() && found->second == results[index].version) results[index].writer_id = 0;
+    if (found == mds_versions_.end() || found->second != results[index].version) continue;
+    results[index].writer_id = 0;
+    results[index].is_writer_unknown = scrubbed_objects_.contains(found->first);
   }
   return results;
 }

@@ -32,17 +32,22 @@ struct RecoveryOutcome {
   const merge::AuditRecord& get_record(InodeNumber inode, audit::Finding finding) const;
 };
 
-// Reports an MDS as the last writer of chosen objects, until they are written again.
+// Reports an MDS or a deep scrub as the last writer of chosen objects, until they are written again.
 class MdsWriterStore : public lab::MemoryStore {
  public:
   using MemoryStore::operator=;
   void mark_written_by_mds(const store::ObjectId& object) {
     mds_versions_[object] = read_object({object}).version;
   }
+  void mark_deep_scrubbed(const store::ObjectId& object) {
+    mark_written_by_mds(object);
+    scrubbed_objects_.insert(object);
+  }
   std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override;
 
  private:
   std::map<store::ObjectId, uint64_t> mds_versions_;
+  std::set<store::ObjectId> scrubbed_objects_;
 };
 
 class SmallFilesystem {

@@ -268,9 +268,44 @@ TEST_F(AncestorNumberTest, BacktraceBeforeTheDescendantsRenameMovesTheDirectory)
   EXPECT_EQ(find_inode("/a/b"), directory_c);
 }
 
+// /a/file is deleted. Its only object is in the second pool, and has a backtrace that names /c/moved.
+class OldPoolTest : public UntrustedBacktraceTest {
+ protected:
+  std::vector<std::string> recover_paths(const std::vector<int64_t>& old_pools) {
+    cephfs::Dentry dentry = fs.read_dentry(directory_a, "file");
+    dentry.store.inode.nlink = 0;
+    dentry.store.inode.old_pools = old_pools;
+    fs.remove_dentry(directory_a, "file");
+    fs.write_dentry(kStray, fmt::format("{:x}", file), dentry);
+    fs.write_object({.object = get_data_object(file), .remove = true});
+    write_backtrace(kSecondDataPool, file, {{directory_c, "moved", kNewerVersion}, {kRoot, "c", 1}});
+    fs.recover();
+    std::vector<std::string> paths;
+    for (const auto& [path, entry] : fs.read_tree()) {
+      if (entry.get_inode_number() == file) paths.push_back(path);
+    }
+    return paths;
+  }
+};
+
+TEST_F(OldPoolTest, BacktraceKeepsTheInodeReachableAndDoesNotMoveIt) {
+  EXPECT_THAT(recover_paths({kSecondDataPool}),
+              ::testing::ElementsAre(::testing::StartsWith("/lost+found/deleted/")));
+}
+TEST_F(OldPoolTest, BacktraceInAnUnrecordedPoolKeepsNothing) { EXPECT_THAT(recover_paths({}), IsEmpty()); }
+
 // The backtrace of /a/file, which belongs to uid 1001, names /c/secret.
 class ForeignBacktraceTest : public UntrustedBacktraceTest {
  protected:
+  // The backtrace has the version 1 and the mtime 2000.
+  void store_history(uint64_t backtrace_version, uint32_t btime_seconds, uint32_t ctime_seconds) {
+    fs.edit_dentry(directory_a, "file", [&](cephfs::Dentry& dentry) {
+      dentry.store.inode.backtrace_version = backtrace_version;
+      dentry.store.inode.btime = {btime_seconds, 0};
+      dentry.store.inode.ctime = {ctime_seconds, 0};
+    });
+  }
+
   // Returns the uid of /a/file.
   uint32_t recover_with_directory(uint32_t uid, uint32_t permissions, bool loses_dirfrag = true) {
     fs.edit_dentry(kRoot, "c", [&](cephfs::Dentry& dentry) {
@@ -289,6 +324,23 @@ TEST_F(ForeignBacktraceTest, LostEntryOfAnotherUserMakesTheFileRootOnly) {
   EXPECT_EQ(recover_with_directory(1002, 0755), 0);
   EXPECT_EQ(get_inode("/a/file").mode, S_IFREG | 0600);
   EXPECT_THAT(outcome.list_codes(file), Contains("inode-reused"));
+}
+TEST_F(ForeignBacktraceTest, RenameAfterTheBacktraceKeepsTheOwnerWithAFinding) {
+  store_history(2, 1000, 3000);
+  EXPECT_EQ(recover_with_directory(1002, 0700), 1001);
+  EXPECT_THAT(outcome.list_codes(file), Contains("inode-reused"));
+}
+TEST_F(ForeignBacktraceTest, BacktraceVersionThatShowsNoRenameMakesTheFileRootOnly) {
+  store_history(1, 1000, 3000);
+  EXPECT_EQ(recover_with_directory(1002, 0700), 0);
+}
+TEST_F(ForeignBacktraceTest, BacktraceAfterTheCtimeMakesTheFileRootOnly) {
+  store_history(2, 1000, 1500);
+  EXPECT_EQ(recover_with_directory(1002, 0700), 0);
+}
+TEST_F(ForeignBacktraceTest, BacktraceBeforeTheBtimeMakesTheFileRootOnly) {
+  store_history(2, 2500, 3000);
+  EXPECT_EQ(recover_with_directory(1002, 0700), 0);
 }
 TEST_F(ForeignBacktraceTest, OwnDirectoryKeepsTheOwner) {
   EXPECT_EQ(recover_with_directory(1001, 0700), 1001);
