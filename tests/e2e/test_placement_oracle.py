@@ -7,6 +7,7 @@ import pytest
 
 from harness import decoding, objects
 from harness.evidence import STRAY_DIRECTORIES, Evidence, list_placement_problems
+from harness.losses import UNEXPECTED_NAME, Difference, LossChecker
 from harness.name_hash import list_covering_dirfrags
 from harness.views import HEAD, HEAD_SNAP_ID, ROOT_INODE, View
 
@@ -147,3 +148,22 @@ def test_link_that_a_peer_has_renamed(monkeypatch, dirfrag_mtime, surviving_dirf
     evidence.renamed_links = {(location, FILE): 10}
     evidence.exclude_superseded_links(None, original)
     assert bool(evidence.renamed_links) == may_return
+
+
+@pytest.mark.parametrize(
+    "dirfrag_mtime, surviving_dirfrags, may_return",
+    [(11, {ROOT_FRAG}, False), (10, {ROOT_FRAG}, True), (11, set(), True)],
+    ids=["later dirfrag", "journaled fnode", "lost dirfrag"],
+)
+def test_journaled_link(monkeypatch, dirfrag_mtime, surviving_dirfrags, may_return):
+    """The journal ends at time 10, and no surviving dirfrag has the name."""
+    monkeypatch.setattr(decoding, "read_fnode_mtime", lambda *_: dirfrag_mtime)
+    monkeypatch.setattr(objects, "read_fnode_version", lambda *_: 6)
+    location = DIRECTORY, "link"
+    evidence, original = make_evidence({FILE: location}, surviving_dirfrags), make_evidence({}, {ROOT_FRAG})
+    evidence.dentries[location] = {decoding.Dentry("journal 0", location, 2, HEAD_SNAP_ID, 5, FILE)}
+    evidence.fragment_mtimes, evidence.superseded_links = {DIRECTORY: {0: 10}}, set()
+    evidence.find_superseded_journal_links(None, original)
+    view = make_views({"/": DIRECTORY, "/link": FILE})[HEAD]
+    checker = LossChecker({}, {}, original, evidence, set(), 0)
+    assert checker.is_linked(Difference(UNEXPECTED_NAME, view, "/link")) == may_return

@@ -108,7 +108,7 @@ def test_mtime_of_an_empty_first_object(backtrace_time, data_time, recovered_tim
     ids=["reported", "unreported", "later write ignored", "unrecorded"],
 )
 def test_mtime_of_an_open_file(index, recovered_time, reported_inodes, is_accepted):
-    open_files = {ROOT_INODE: {index: (1, START_TIME)}}
+    open_files = {ROOT_INODE: {index: (1, START_TIME, False)}}
     views = stock_defects.exclude_probed_mtimes(
         make_views(START_TIME),
         make_views(recovered_time),
@@ -117,6 +117,18 @@ def test_mtime_of_an_open_file(index, recovered_time, reported_inodes, is_accept
         reported_inodes,
     )
     assert views[HEAD].tree["/"].mtime == (recovered_time if is_accepted else START_TIME)
+
+
+@pytest.mark.parametrize(
+    "index, ctime, time_warp_seq, is_accepted",
+    [(0, RECORDED_TIME, 1, False), (1, START_TIME + 1, 0, False), (1, START_TIME + 1, 1, True)],
+    ids=["object 0", "before the ctime", "before the times were set"],
+)
+def test_ignored_write_of_a_client(index, ctime, time_warp_seq, is_accepted):
+    copy = make_evidence(ROOT_INODE).get_copy(ROOT_INODE, HEAD_SNAP_ID)
+    copy = dataclasses.replace(copy, ctime=ctime, time_warp_seq=time_warp_seq)
+    mtimes = stock_defects.list_unprobed_mtimes(copy, {index: (1, START_TIME, True)}, is_reported=True)
+    assert (RECORDED_TIME in mtimes) == is_accepted
 
 
 @pytest.mark.parametrize(
@@ -199,7 +211,7 @@ def test_removed_hard_link_that_a_peer_has_renamed(renamed_link, surviving_versi
             }
         }
     surviving.renamed_links, surviving.journal_entry_counts = {renamed_link: START_TIME}, {}
-    original.journal_entry_counts = {}
+    original.journal_entry_counts, surviving.superseded_links = {}, set()
     checker = LossChecker({}, {}, original, surviving, set(), START_TIME)
     assert checker.find_traceless_kind(Difference(UNEXPECTED_NAME, view, "/link")) == expected_kind
 

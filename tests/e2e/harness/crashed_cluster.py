@@ -230,6 +230,7 @@ class CrashedCluster:
         evidence = self.read_evidence("after the damage", journal_ranks)
         evidence.exclude_superseded_inodes(cluster, self.original)
         evidence.exclude_superseded_links(cluster, self.original)
+        evidence.find_superseded_journal_links(cluster, self.original)
         removed_snap_ids = read_removed_snap_ids(cluster)
         if generator.random() < 0.3:
             self.lose_mds_map()
