@@ -11,6 +11,10 @@ once its reset event is trimmed.
 **Fix.** A rename sets the inode's `backtrace_version` and ctime. If the backtrace has a lower version than that, and its object an mtime
 between the btime and the ctime, the file keeps its owner, as after the loss of a journal. It still gets `inode-reused`.
 
+**Wrong guess.** That no MDS writes the former name after the rename. A second tester, a model, showed that it does
+[for a snapshot's inode](bug-backtrace-of-removed-snapshot.md), after an ordinary failover. So if the dentry's `first` shows an earlier snapshot, only an object that is
+older than the btime makes the file root's. On a filesystem with snapshots, most shared numbers are therefore only reported.
+
 **Rejected.** Undoing the rule gives one user's data to another. The version alone would do so whenever the other file's is the lower one.
 The size is no evidence: a later file that writes fewer bytes leaves it as it is.
 
@@ -19,4 +23,4 @@ and the file becomes root's. Another user's file whose version and mtime both fi
 
 **Cost.** One read of the dentry for each file whose backtrace names a directory that no other record has, if the journals are complete.
 
-**Tests.** The `reset` case of `test_owner_after_stock_reset.py` failed before. `ForeignBacktraceTest` has each condition.
+**Tests.** The `reset` case of `test_owner_after_stock_reset.py` and the `failover` case of `test_moved_file_keeps_its_owner` failed before. `ForeignBacktraceTest` has each condition.

@@ -148,20 +148,20 @@ void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& setti
   limit_versions(evidence, settings);
 }
 
-// A rename sets backtrace_version and the ctime. The ctime of an open file may lack its last write.
+// A rename sets backtrace_version and the ctime. The ctime of an open file may lack its last write. After
+// replay, an MDS can write the former name for a snapshot's inode, with a later version and mtime.
 bool has_backtrace_before_rename(const InodeEvidence& evidence, const cephfs::Inode& file) {
-  const auto has_earlier_version = [&](const OwnBacktrace& backtrace) {
-    return backtrace.object_pool == file.layout.pool && backtrace.version != 0 &&
-           backtrace.version < file.backtrace_version;
-  };
-  const auto has_earlier_mtime = [&](const DataObject& object) {
-    if (!can_hold_backtrace(object) || object.pool != file.layout.pool || !object.stat) return false;
-    const uint32_t seconds = make_time(object.stat->mtime_ns).seconds;
-    return seconds >= file.btime.seconds &&
-           (seconds <= round_up_seconds(file.ctime) || !file.client_ranges.empty());
-  };
-  return absl::c_any_of(evidence.backtraces, has_earlier_version) &&
-         absl::c_any_of(evidence.data_objects, has_earlier_mtime);
+  const auto object = absl::c_find_if(evidence.data_objects, [&](const DataObject& candidate) {
+    return can_hold_backtrace(candidate) && candidate.pool == file.layout.pool && candidate.stat;
+  });
+  const InodeSummary& summary = *choose_attributes(evidence).summary;
+  if (object == evidence.data_objects.end() || precedes_birth(object->stat->mtime_ns, summary)) return false;
+  if (summary.first > cephfs::kFirstSnapId) return true;
+  if (file.client_ranges.empty() && make_time(object->stat->mtime_ns).seconds > round_up_seconds(file.ctime))
+    return false;
+  return absl::c_any_of(evidence.backtraces, [&](const OwnBacktrace& backtrace) {
+    return backtrace.object_pool == file.layout.pool && backtrace.version < file.backtrace_version;
+  });
 }
 
 bool overrules_mds_records(const InodeEvidence& evidence, const Claim& claim, const Settings& settings) {

@@ -252,8 +252,8 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
     fence.unlisted_reason = describe_client_without_address(recorded, fence);
   // The MDS saves its session map lazily, so the lost entries may have been a client's only record.
   if (survey.lost_journal && fence.unlisted_reason.empty())
-    fence.unlisted_reason =
-        fmt::format("the journal of rank {} is damaged or was reset", *survey.lost_journal);
+    fence.unlisted_reason = fmt::format(
+        "the journal of rank {} is damaged or was reset, or may have been reverted", *survey.lost_journal);
   if (survey.torn_journal && fence.unlisted_reason.empty())
     fence.unlisted_reason =
         fmt::format("the journal of rank {} ends inside an entry, and may have lost its newest object",

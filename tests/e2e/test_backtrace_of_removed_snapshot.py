@@ -1,10 +1,12 @@
 """After journal replay, the MDS writes the backtrace of a snapshot's inode, which outlives its dentry."""
 
 import os
+import time
 
 import pytest
 
 from harness import damage
+from harness.process import wait_until
 from harness.tree import assert_trees_equal
 
 pytestmark = pytest.mark.parametrize("has_failover", [True, False], ids=["failover", "control"])
@@ -52,6 +54,8 @@ def test_moved_file_keeps_its_owner(cluster, has_failover):
         client.rename("/project/staging/partial", "/project/staging/file")
         client.mkdir("/project/.snap/daily", 0o755)
         client.rename("/project/staging/file", "/project/results/file")
+    rename_time = time.time()
+    wait_until(lambda: time.time() > rename_time + 2, "the clock exceeds the rounded ctime")
     if has_failover:
         cluster.replay_journals()
     expected = cluster.snapshot_tree("/project/results")

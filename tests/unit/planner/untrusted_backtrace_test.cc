@@ -342,6 +342,16 @@ TEST_F(ForeignBacktraceTest, BacktraceBeforeTheBtimeMakesTheFileRootOnly) {
   store_history(2, 2500, 3000);
   EXPECT_EQ(recover_with_directory(1002, 0700), 0);
 }
+TEST_F(ForeignBacktraceTest, BacktraceThatMayBeOfASnapshotKeepsTheOwner) {
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { ++dentry.first; });
+  store_history(1, 1000, 1500);
+  EXPECT_EQ(recover_with_directory(1002, 0700), 1001);
+}
+TEST_F(ForeignBacktraceTest, SnapshotDoesNotExplainABacktraceBeforeTheBtime) {
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { ++dentry.first; });
+  store_history(2, 2500, 3000);
+  EXPECT_EQ(recover_with_directory(1002, 0700), 0);
+}
 TEST_F(ForeignBacktraceTest, OwnDirectoryKeepsTheOwner) {
   EXPECT_EQ(recover_with_directory(1001, 0700), 1001);
 }
