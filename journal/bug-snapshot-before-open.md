@@ -1,4 +1,4 @@
-# An open file makes its earlier snapshots uncertain (open)
+# An open file made its earlier snapshots uncertain
 
 **Found by** a tester, a model, in the findings of undamaged crashes.
 
@@ -7,6 +7,10 @@
 
 **Cause.** `report_losses` passes each finding of severity `review` to all snapshots of the inode, even to those with a snapshot dentry.
 
-**Fix.** None yet.
+**Fix.** `mtime-uncertain` is about the head's attributes, not about the shared objects. It passes only to the snapshots from the head's
+`first` on that no stored old_inode serves.
 
-**Test.** `test_snapshot_before_open.py`. Its `writable` case is expected to fail.
+**Failed attempt.** Counting the old_inodes that the plan adds hid a true finding: they copy the head's mtime.
+
+**Tests.** `test_snapshot_before_open.py`. Its `writable` case failed before. So did the one with a hard link, whose later snapshot must
+stay uncertain.

@@ -156,7 +156,8 @@ std::optional<cephfs::ByteRange> find_discarded_updates(const LogReader& journal
     cephfs::ByteRange entry;
   };
   std::map<cephfs::DirfragId, Update> last_updates;
-  cephfs::ByteRange discarded{UINT64_MAX, 0};
+  std::multimap<cephfs::InodeNumber, cephfs::ByteRange> unstored_entries;  // By directory.
+  std::vector<cephfs::InodeNumber> removed_directories;
   const auto compare_updates = [&] {
     const std::vector<store::ReadResult> results = read_headers(last_updates, reader, metadata_pool);
     auto result = results.begin();
@@ -164,8 +165,7 @@ std::optional<cephfs::ByteRange> find_discarded_updates(const LogReader& journal
       // An absent dirfrag may be purged or split. The parent's fnode shows a discarded mkdir.
       const std::optional<cephfs::Fnode> fnode = try_decode_fnode((result++)->omap_header);
       if (fnode && fnode->version < update.fnode_version)
-        discarded = {std::min(discarded.begin, update.entry.begin),
-                     std::max(discarded.end, update.entry.end)};
+        unstored_entries.emplace(dirfrag.inode, update.entry);
     }
   };
   journal.read_earlier_entries([&](uint64_t position, std::string_view payload) {
@@ -175,10 +175,19 @@ std::optional<cephfs::ByteRange> find_discarded_updates(const LogReader& journal
     for (const auto& [dirfrag, lump] : update->metablob.lumps) {
       if (!cephfs::is_private_directory(dirfrag.inode) && find_changed_versions(lump, update->had_peers))
         last_updates[dirfrag] = {lump.fnode.version, {position, journal.get_entry_end(position, payload)}};
+      for (const cephfs::FullBit& bit : lump.full_bits) {
+        if (bit.store.inode.is_directory() && cephfs::is_stray_directory(dirfrag.inode))
+          removed_directories.push_back(bit.store.inode.number);
+      }
     }
     if (last_updates.size() >= kChangesPerBatch) compare_updates();
   });
   compare_updates();
+  // An MDS does not store the dirfrags of a removed directory. The parent's fnode shows a discarded rmdir.
+  for (const cephfs::InodeNumber directory : removed_directories) unstored_entries.erase(directory);
+  cephfs::ByteRange discarded{UINT64_MAX, 0};
+  for (const auto& [directory, entry] : unstored_entries)
+    discarded = {std::min(discarded.begin, entry.begin), std::max(discarded.end, entry.end)};
   return discarded.end != 0 ? std::optional(discarded) : std::nullopt;
 }
 

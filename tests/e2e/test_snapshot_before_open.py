@@ -22,3 +22,24 @@ def test_undamaged_crash_leaves_the_snapshot_certain(cluster, flags):
     cluster.run_nsrebuild("plan")
 
     assert "snapshot-uncertain" not in [record["code"] for record in cluster.read_audit_log()]
+
+
+def test_only_the_snapshot_with_the_head_attributes_is_uncertain(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.write_file("/project/file", b"data")
+        client.link("/project/file", "/project/link")  # Earlier snapshots then read an old_inode.
+    client = cluster.mount_client()
+    client.mkdir("/project/.snap/earlier", 0o755)
+    client.open("/project/file", os.O_WRONLY)
+    client.rename("/project/file", "/project/renamed")
+    client.sync_fs()
+    client.mkdir("/project/.snap/later", 0o755)
+    cluster.flush_journals()
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+
+    cluster.run_nsrebuild("plan")
+
+    paths = [record["path"] for record in cluster.read_audit_log() if record["code"] == "snapshot-uncertain"]
+    assert paths == ["/project/.snap/later"]
