@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace nsrebuild::job {
 
 // A pool that is down, forbidden or corrupt is a reason for naming another one.
@@ -16,11 +18,15 @@ std::vector<std::string> visit_jobs_in_other_pools(const Backend& backend,
       foreign_pool_names.insert(JobSelector{other.name}.get_state_pool_name());
   }
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
-    if (foreign_pool_names.contains(pool.name)) continue;
     const bool is_default_pool = pool.name == JobSelector{filesystem.name}.get_state_pool_name();
     if (pool.id == state_pool || !(is_default_pool || pool.applications.contains(store::kPoolApplication)))
       continue;
+    // Another filesystem's default pool rarely has a job of this one, so its failure must not affect a job.
+    const bool is_foreign_pool = foreign_pool_names.contains(pool.name);
     try {
+      if (is_foreign_pool &&
+          std::ranges::any_of(backend.cluster.list_pg_placements(pool.id), &store::PgPlacement::is_inactive))
+        continue;
       for (const RecoveryJob& job :
            RecoveryJob::list_jobs(backend, {backend, {pool.id, filesystem.id}, filesystem.name})) {
         if (job.get_parameters().settings.metadata_pool == filesystem.metadata_pool &&
@@ -28,6 +34,7 @@ std::vector<std::string> visit_jobs_in_other_pools(const Backend& backend,
           visit(job);
       }
     } catch (const Error& error) {
+      if (is_foreign_pool) continue;
       spdlog::warn("the jobs in pool '{}' are not read: {}", pool.name, error.what());
       skipped_pool_names.push_back(pool.name);
     }
