@@ -13,6 +13,7 @@
 #include "recovery/preconditions.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
+#include "recovery/stopped_rank.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -124,6 +125,8 @@ void require_usable_without_repair(const job::RecoveryJob& job, const store::Fil
     refuse("an earlier job has not finished registering ranks; run `nsrebuild recover`");
   if (job::count_interlocked_ranks(job.get_store(), job.get_parameters().settings) > 0)
     refuse("an earlier job has written to the filesystem and not reopened it; run `nsrebuild recover`");
+  if (!filesystem.in_ranks.empty() && filesystem.up_ranks.empty() && has_empty_root_journal(job))
+    refuse("rank 0 is no longer stopped, and cannot replay its empty journal; run `nsrebuild recover`");
 }
 
 }  // namespace

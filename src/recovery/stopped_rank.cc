@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "cephfs/journal.h"
 #include "publish/mds_interlock.h"
 #include "recovery/job_preconditions.h"
 #include "recovery/preconditions.h"
+#include "scan/plausibility.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -53,6 +55,22 @@ void fail_stopped_root_rank(engine::Coordinator& coordinator, const job::Filesys
         fmt::format("the stopped rank 0 to start{}", address.empty() ? "; start more MDS daemons" : ""),
         kPollInterval);
   }
+}
+
+// The header is saved lazily, so entries may follow its write_position.
+bool has_empty_root_journal(const job::RecoveryJob& job) {
+  const auto get_object = [&](uint64_t index) {
+    return store::ObjectId{job.get_parameters().settings.metadata_pool, "",
+                           cephfs::format_object_name(cephfs::get_journal_inode(0), index)};
+  };
+  const std::string bytes = job.get_store().read_object({get_object(0), store::ByteRange{}}).data;
+  cephfs::JournalHeader header;
+  if (!scan::try_decode([&] { header = cephfs::decode_journal_header(bytes); }) ||
+      header.expire_position != header.write_position)
+    return false;
+  const uint64_t object_size = header.layout.object_size;
+  return job.get_store().read_object({get_object(header.write_position / object_size)}).size <=
+         header.write_position % object_size;
 }
 
 }  // namespace nsrebuild::recovery

@@ -14,4 +14,7 @@ namespace nsrebuild::recovery {
 // Phase::kActivating, before the interlock is released. It may be interrupted and repeated.
 void fail_stopped_root_rank(engine::Coordinator& coordinator, const job::FilesystemWriter& writer);
 
+// Whether rank 0 has the empty journal of a clean stop, in which a replay finds no subtrees.
+bool has_empty_root_journal(const job::RecoveryJob& job);
+
 }  // namespace nsrebuild::recovery
