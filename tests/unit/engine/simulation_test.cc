@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "../publish/hooked_store.h"
 #include "lab/simulation/histogram_workload.h"
 #include "lab/simulation/recovery_workload.h"
 #include "lab/simulation/sequence/sequence.h"
@@ -10,10 +11,10 @@
 namespace nsrebuild::lab {
 namespace {
 
-using testing::Contains;
-using testing::Each;
-using testing::HasSubstr;
-using testing::IsEmpty;
+using ::testing::Contains;
+using ::testing::Each;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 
 constexpr uint64_t kSeedCount = 500;
 
@@ -23,19 +24,61 @@ CampaignResult run_seeds(const auto& workload) {
 
 void expect_violation(Defect defect, const std::string& message) {
   EXPECT_THAT(run_seeds(make_recovery_workload_factory(defect)).violations,
-              Contains(testing::Pair(testing::_, Contains(HasSubstr(message)))));
+              Contains(::testing::Pair(::testing::_, Contains(HasSubstr(message)))));
+}
+
+// A copy of every write arrives after the job has finished, as if each first attempt had timed out.
+class LateWriteWorkload : public Workload {
+ public:
+  explicit LateWriteWorkload(Workload& workload) : workload_(workload), store_(workload.get_store()) {
+    store_.after_write = [this](const store::WriteRequest& request) { requests_.push_back(request); };
+  }
+
+  store::ObjectStore& get_store() override { return store_; }
+  void run_command(SimulatedNode& node, const engine::WorkerOptions& options) override {
+    workload_.run_command(node, options);
+  }
+  void run_agent(SimulatedNode& node, const engine::WorkerOptions& options) override {
+    workload_.run_agent(node, options);
+  }
+  bool is_sealed() override { return workload_.is_sealed(); }
+  bool is_finished() override { return workload_.is_finished(); }
+  void check_result() override {
+    workload_.check_result();
+    for (const store::WriteRequest& request : requests_) workload_.get_store().write_object(request);
+  }
+  void check_final_state() override { workload_.check_final_state(); }
+
+ private:
+  Workload& workload_;
+  testing::HookedStore store_;
+  std::vector<store::WriteRequest> requests_;
+};
+
+// Returns the violations of each filesystem. The runs have no random faults.
+std::vector<std::vector<std::string>> run_with_late_writes(Defect defect) {
+  constexpr uint64_t kFilesystemCount = 8;
+  const WorkloadFactory factory = make_recovery_workload_factory(defect);
+  std::vector<std::vector<std::string>> violations;
+  for (uint64_t index = 0; index < kFilesystemCount; ++index) {
+    const std::unique_ptr<Workload> recovery = factory(index);
+    LateWriteWorkload workload(*recovery);
+    EXPECT_THAT(run_scenario(workload, 0).violations, IsEmpty());
+    violations.push_back(recovery->get_violations());
+  }
+  return violations;
 }
 
 TEST(SimulationTest, EngineCountsEachRecordOnceUnderFaults) {
   const CampaignResult campaign = run_seeds([](uint64_t) { return std::make_unique<HistogramWorkload>(); });
   EXPECT_THAT(campaign.violations, IsEmpty());
-  EXPECT_THAT(campaign.fault_counts, Each(testing::Gt(0)));
+  EXPECT_THAT(campaign.fault_counts, Each(::testing::Gt(0)));
 }
 
 TEST(SimulationTest, RecoveryUnderFaultsEqualsTheFaultFreeRun) {
   const CampaignResult campaign = run_seeds(make_recovery_workload_factory());
   EXPECT_THAT(campaign.violations, IsEmpty());
-  EXPECT_THAT(campaign.fault_counts, Each(testing::Gt(0)));
+  EXPECT_THAT(campaign.fault_counts, Each(::testing::Gt(0)));
 }
 
 TEST(SimulationTest, SeedDeterminesTheSchedule) {
@@ -48,7 +91,7 @@ TEST(SimulationTest, SeedDeterminesTheSchedule) {
 TEST(SimulationTest, NoSequenceOfCommandsDestroysData) {
   const CampaignResult campaign = run_seeds(run_sequence);
   EXPECT_THAT(campaign.violations, IsEmpty());
-  EXPECT_THAT(campaign.fault_counts, Each(testing::Gt(0)));
+  EXPECT_THAT(campaign.fault_counts, Each(::testing::Gt(0)));
   for (const char* event :
        {"plan --restart succeeded", "publish succeeded", "publish --subtree succeeded",
         "publish --keep-offline succeeded", "recover --restart succeeded", "undo succeeded",
@@ -56,7 +99,7 @@ TEST(SimulationTest, NoSequenceOfCommandsDestroysData) {
         "mount rename acknowledged", "mount write acknowledged", "mount truncate acknowledged",
         "mount setattr acknowledged", "mount operation interrupted", "MDS started on an incomplete repair",
         "file injected from outside"}) {
-    EXPECT_THAT(campaign.event_counts, Contains(testing::Pair(event, testing::Ge(20))));
+    EXPECT_THAT(campaign.event_counts, Contains(::testing::Pair(event, ::testing::Ge(20))));
   }
 }
 
@@ -68,7 +111,7 @@ TEST(SimulationTest, NoEventBetweenCommandsDestroysData) {
         "MDS stopped by the interlock", "blocklist cleared", "journal replayed",
         "MDS started after a killed undo", "MDS started after a killed replacement",
         "cleanup started during a scan", "recover --restart --keep-offline --infer-owners succeeded"}) {
-    EXPECT_THAT(campaign.event_counts, Contains(testing::Pair(event, testing::Ge(10))));
+    EXPECT_THAT(campaign.event_counts, Contains(::testing::Pair(event, ::testing::Ge(10))));
   }
 }
 
@@ -77,13 +120,18 @@ TEST(SimulationTest, SeedDeterminesTheSequence) {
     EXPECT_EQ(run_sequence(seed).schedule_digest, run_sequence(seed).schedule_digest) << seed;
 }
 
+TEST(SimulationTest, NoLateWriteChangesAServedFilesystem) {
+  EXPECT_THAT(run_with_late_writes(Defect::kNone), Each(IsEmpty()));
+}
+
 TEST(SimulationTest, CatchesUnguardedPublication) {
-  expect_violation(Defect::kUnguardedPublication, "changed while the MDS was serving");
+  EXPECT_THAT(run_with_late_writes(Defect::kUnguardedPublication),
+              Each(Contains(HasSubstr("changed while the MDS was serving"))));
 }
 
 TEST(SimulationTest, CatchesAnUnguardedLease) {
   EXPECT_THAT(run_seeds(make_recovery_workload_factory(Defect::kUnguardedLease)).violations,
-              testing::Not(IsEmpty()));
+              ::testing::Not(IsEmpty()));
 }
 
 TEST(SimulationTest, CatchesDoubleCounting) {
