@@ -86,8 +86,12 @@ TEST_F(JobTest, SecondOperatorJoinsTheFirstJob) {
 TEST_F(JobTest, NewerFormatIsRefused) {
   store_.write_object({.object = {9, "job", "job"},
                        .set_omap = {{"version", "engine format 2"}, {"version_copy", "engine format 2"}}});
-  EXPECT_THAT([&] { Job::open_existing(store_, location_); },
-              testing::Throws<Error>(Property(&Error::get_exit_code, ExitCode::kRefused)));
+  for (const bool has_copy : {true, false}) {
+    if (!has_copy) store_.write_object({.object = {9, "job", "job"}, .remove_omap_keys = {"version_copy"}});
+    EXPECT_THAT([&] { Job::open_existing(store_, location_); },
+                testing::Throws<Error>(Property(&Error::get_exit_code, ExitCode::kRefused)))
+        << has_copy;
+  }
 }
 
 TEST_F(JobTest, TaskErrorFailsTheRequestAndARepeatResumes) {

@@ -88,9 +88,13 @@ TEST_F(DamagedStateTest, RestartDoesNotChangeAJobOfANewerEngineFormat) {
   set_job_key("version", "engine format 2");
   set_job_key("version_copy", "engine format 2");
   set_job_key("control", "a record of that format");
-  const PoolContents contents = dump_contents(store_, {kStatePool});
-  expect_error(ExitCode::kRefused, "install a newer release", [&] { start_job({.restart = true}); });
-  EXPECT_TRUE(dump_contents(store_, {kStatePool}) == contents);
+  for (const bool has_copy : {true, false}) {
+    SCOPED_TRACE(has_copy);
+    if (!has_copy) store_.write_object({.object = get_job_object(), .remove_omap_keys = {"version_copy"}});
+    const PoolContents contents = dump_contents(store_, {kStatePool});
+    expect_error(ExitCode::kRefused, "install a newer release", [&] { start_job({.restart = true}); });
+    EXPECT_TRUE(dump_contents(store_, {kStatePool}) == contents);
+  }
 }
 
 }  // namespace

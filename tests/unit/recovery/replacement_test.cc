@@ -26,6 +26,32 @@ TEST_F(ReplacementTest, PublicationThatAnMdsInterruptsLosesNothing) {
                    });
 }
 
+TEST_F(ReplacementTest, PendingMovesAreNotPublishedAfterACleanStop) {
+  make_plan();
+  hooked_.before_write = [&](const store::WriteRequest& request) {
+    if (request.object == get_dirfrag(target_)) throw Error("injected failure");
+  };
+  expect_error(ExitCode::kFailure, "injected failure", [&] { run_request(RequestKind::kRecover); });
+  hooked_.before_write = [](const auto&) {};
+  ASSERT_FALSE(has_dentry(source_, "symlink") || has_dentry(target_, "symlink"));
+
+  lab::remove_interlock_keys(store_, 1);
+  cluster_.set_joinable("cephfs", true);
+  cluster_.update_state([](lab::MemoryClusterState& state) {
+    store::FilesystemInfo& filesystem = state.filesystems.front();
+    filesystem.stopped_ranks = std::exchange(filesystem.in_ranks, {});
+    filesystem.up_ranks.clear();
+    filesystem.max_mds = 0;
+    filesystem.last_failure_id = store::kMdsEpochFailureIdBase + ++filesystem.epoch;
+  });
+  const PoolContents contents = dump_contents(store_, {kMetadataPool, kDataPool});
+  for (const RequestKind kind : {RequestKind::kRecover, RequestKind::kUndo}) {
+    expect_error(ExitCode::kRefused, "an MDS has run", [&] { run_request(kind); });
+    EXPECT_TRUE(dump_contents(store_, {kMetadataPool, kDataPool}) == contents);
+  }
+  restart_and_compare();
+}
+
 // Both move logs have the inodes that the second job leaves in transit, with different buckets of lost+found.
 TEST_F(ReplacementTest, LaterJobsMoveSupersedesThatOfAnEarlierJob) {
   filesystem_.add_file(source_, "occupied");
