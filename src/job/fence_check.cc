@@ -21,9 +21,9 @@ store::FilesystemInfo require_not_stale(const RecoveryJob& job) {
 }
 
 void require_current_format(const RecoveryJob& job) {
-  if (job.get_parameters().format_version == kJobFormatVersion) return;
+  if (job.get_parameters().has_current_planner()) return;
   throw Error(
-      fmt::format("job {} was planned by an earlier release, whose rules could give a wrong tree; replace "
+      fmt::format("job {} was planned by another release, whose rules could give a wrong tree; replace "
                   "it with `nsrebuild recover --restart{}`",
                   job.get_number(), job.format_options()),
       ExitCode::kRefused);

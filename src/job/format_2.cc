@@ -4,6 +4,7 @@ namespace nsrebuild::job::format_2 {
 namespace {
 
 struct StoredParameters : JobParameters {
+  static constexpr size_t kRequiredFieldCount = SIZE_MAX;
   NSREBUILD_FIELDS(format_version, filesystem_name, filesystem_id, last_failure_id, settings.metadata_pool,
                    settings.data_pools, settings.ranks, settings.pool_snap_sequence, settings.prefer_dentries,
                    settings.infer_owners, settings.pool_snapshots.may_have_clones,

@@ -369,8 +369,8 @@ std::optional<std::string> RecoveryJob::find_stale_reason(const store::Filesyste
                      filesystem.in_ranks.end(), std::less<int64_t>())) {
     return "the filesystem's ranks have changed since the job was created";
   }
-  if (parameters_.format_version < kJobFormatVersion && !engine_job_.get_value(kPlanValue)) {
-    return "an earlier release of nsrebuild began its scan, and committed no plan";
+  if (!parameters_.has_current_planner() && !engine_job_.get_value(kPlanValue)) {
+    return "another release of nsrebuild began its scan, and committed no plan";
   }
   return std::nullopt;
 }

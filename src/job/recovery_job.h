@@ -21,6 +21,8 @@ namespace nsrebuild::job {
 
 // Covers JobParameters, Control, the directory commits and the object claims.
 constexpr uint32_t kJobFormatVersion = 3;
+// Raise it with each fix that changes the evidence or the plan of some filesystem.
+constexpr uint32_t kPlannerRevision = 1;
 // The engine value that holds the PlanSummary. Setting it commits the plan.
 constexpr std::string_view kPlanValue = "plan";
 // The engine value that holds the scan::ScanTotals. It is set before kPlanValue.
@@ -44,8 +46,14 @@ struct JobParameters {
   scan::ScanOptions scan_options;
   uint32_t format_version = kJobFormatVersion;
   uint64_t mds_map_epoch = 0;
+  uint32_t planner_revision = 0;  // The kPlannerRevision of the job's creator, or 0 if it had none.
+  static constexpr size_t kRequiredFieldCount = 7;
   NSREBUILD_FIELDS(format_version, filesystem_name, filesystem_id, last_failure_id, settings, scan_options,
-                   mds_map_epoch)
+                   mds_map_epoch, planner_revision)
+
+  bool has_current_planner() const {
+    return format_version == kJobFormatVersion && planner_revision == kPlannerRevision;
+  }
 };
 
 // Returns nullopt if the state pool of `series` no longer exists.

@@ -25,7 +25,7 @@ bool has_finished_successor(const job::RecoveryJob& job) {
 [[noreturn]] void refuse_required_job(const job::RecoveryJob& job, const job::Control& control,
                                       bool is_stale) {
   const bool is_resumable = !is_stale && !job::is_final_phase(control.phase);
-  const bool is_publishable = job.get_parameters().format_version == job::kJobFormatVersion;
+  const bool is_publishable = job.get_parameters().has_current_planner();
   const std::string remedy =
       !is_resumable
           ? "the partly repaired filesystem depends on it until `nsrebuild recover` has finished a later job"

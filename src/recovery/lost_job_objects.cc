@@ -29,10 +29,11 @@ bool is_repair_unfinished(const job::Backend& backend, const job::JobCounter& co
 }
 
 // Whether an MDS has run since the job is unknown. Failure id 0 says that one has, unless the job still holds
-// the interlock.
+// the interlock. The job is abandoned, so its plan is not published whatever its planner revision was.
 job::JobParameters make_substitute_parameters(const store::FilesystemInfo& filesystem,
                                               const merge::Settings& settings) {
-  return {filesystem.name, filesystem.id, 0, settings, {}, job::kJobFormatVersion, filesystem.epoch};
+  return {filesystem.name,  filesystem.id,        0, settings, {}, job::kJobFormatVersion,
+          filesystem.epoch, job::kPlannerRevision};
 }
 
 bool has_evidence_objects(store::ObjectReader& reader, const engine::JobLocation& location) {

@@ -80,6 +80,9 @@ std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const 
   previous.stale_reason = job.find_stale_reason(filesystem);
   // --restart replaces the job anyway. An outside write then decides only whether a complete repair is kept.
   if (options.restart && previous.phase != Phase::kRepaired) return previous;
+  // The repair of another planner may be faulty, so it is refused, and not kept without --restart.
+  if (!options.restart && previous.phase == Phase::kRepaired && !job.get_parameters().has_current_planner())
+    return previous;
   try {
     if (!previous.stale_reason) previous.stale_reason = find_outside_write(job, options.worker);
   } catch (const Error& error) {
@@ -266,8 +269,8 @@ job::JobParameters make_parameters(const job::Backend& backend, const store::Fil
     settings.pool_snap_sequence = std::max(settings.pool_snap_sequence, survey.pool.snap_seq);
   }
   settings.pool_snapshots = survey_pool_snapshots(backend, settings);
-  return {filesystem.name,        filesystem.id,   filesystem.last_failure_id, settings, options.scan_options,
-          job::kJobFormatVersion, filesystem.epoch};
+  return {filesystem.name,      filesystem.id,          filesystem.last_failure_id, settings,
+          options.scan_options, job::kJobFormatVersion, filesystem.epoch,           job::kPlannerRevision};
 }
 
 }  // namespace

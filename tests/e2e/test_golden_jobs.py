@@ -15,7 +15,6 @@ from harness.mount import Mount, is_fuse_accessible
 from harness.process import E2E_DIRECTORY
 
 ARCHIVE_NAMES = ["format-1", "format-2", "format-3"]
-CURRENT_ARCHIVE_NAME = "format-3"
 
 
 @pytest.fixture(params=ARCHIVE_NAMES)
@@ -60,25 +59,17 @@ def test_repaired_job_is_undone(cluster, states):
     cluster.run_nsrebuild("cleanup")
 
 
-def assert_refused(cluster, reason, *command):
+def assert_restart_required(cluster, *command):
     hashes = [hash_pool(cluster, pool) for pool in golden.FILESYSTEM_POOLS]
-    assert reason in cluster.run_nsrebuild(*command, expected_code=EXIT_REFUSED).stderr
-    assert [hash_pool(cluster, pool) for pool in golden.FILESYSTEM_POOLS] == hashes
-
-
-def assert_restart_required(cluster, states, *command):
-    """A job of the current format is refused only because the import has written every object."""
-    if states.name == CURRENT_ARCHIVE_NAME:
-        assert_refused(cluster, "is stale", "publish", "--yes")
-    else:
-        assert_refused(cluster, "--restart", "publish", "--yes")
-        assert_refused(cluster, "--restart", *command)
+    for arguments in (("publish", "--yes"), command):
+        assert "--restart" in cluster.run_nsrebuild(*arguments, expected_code=EXIT_REFUSED).stderr
+        assert [hash_pool(cluster, pool) for pool in golden.FILESYSTEM_POOLS] == hashes
 
 
 def test_new_job_keeps_the_earlier_audit_log(cluster, states):
     import_and_query_job(cluster, states / "repaired")
     audit_log = cluster.run_nsrebuild("audit").stdout
-    assert_restart_required(cluster, states, "recover", "--yes")
+    assert_restart_required(cluster, "recover", "--yes")
     # The import has changed the PG versions that the job recorded, which must not stop its replacement.
     cluster.recover_filesystem("--restart")
     assert cluster.query_nsrebuild("status")["job"] == 2
@@ -98,7 +89,7 @@ def test_successor_of_a_kept_repair_stops_for_the_client_check(cluster, states):
 def test_mount_writes_are_read_and_survive_the_required_restart(cluster, states):
     import_and_query_job(cluster, states / "mounted")
     (cluster.directory / "unused").mkdir()
-    assert_restart_required(cluster, states, "mount", "--read-write", cluster.directory / "unused")
+    assert_restart_required(cluster, "mount", "--read-write", cluster.directory / "unused")
     with Mount(cluster) as mount:
         assert (mount / "published/file").read_bytes() == b"data"
         assert (mount / "published/new").read_bytes() == b"new"
