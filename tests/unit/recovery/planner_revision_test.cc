@@ -8,7 +8,11 @@ namespace {
 class PlannerRevisionTest : public ReplacementTest, public ::testing::WithParamInterface<uint32_t> {
  protected:
   job::RecoveryJob open_job() { return job::RecoveryJob::open({store_, cluster_}, selector_); }
-  PoolContents dump_filesystem() const { return dump_contents(store_, {kMetadataPool, kDataPool}); }
+  PoolContents dump_filesystem() const {
+    PoolContents contents = dump_contents(store_, {kMetadataPool, kDataPool});
+    contents.erase({kMetadataPool, "nsrebuild", "state_pointer"});  // It is state of the job.
+    return contents;
+  }
 
   void change_stored_revision() {
     const job::RecoveryJob job = open_job();
