@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "merge/attributes.h"
+#include "merge/dentry_builder.h"
 
 namespace nsrebuild::merge {
 namespace {
@@ -34,7 +35,28 @@ void remove_superseded_moves(std::vector<InheritedDentry>& records) {
     record.proves_existence |= proves_existence && is_primary_move(record);
 }
 
+// The mount has removed the primary dentry, so a stored one is not older than the orphan. Every other claim
+// is, and so are the owner and mode in a journal or a move log.
+void adopt_corrupt_orphan(const InheritedDentry& orphan, InodeEvidence& evidence) {
+  if (choose_attributes(evidence).stored != nullptr || evidence.claims.empty()) return;
+  const uint64_t next_version = std::ranges::max(evidence.claims, {}, &Claim::version).version + 1;
+  evidence.claims.push_back({orphan.parent, orphan.name, next_version, Source::kJournal, kEarlierJobRank});
+  if (!evidence.journal_primary) return;
+  JournalPrimary& primary = *evidence.journal_primary;
+  restrict_to_root(primary.encoded_dentry);
+  const uint64_t version = primary.summary.version;
+  primary.summary = summarize_inode(cephfs::decode_dentry(primary.encoded_dentry));
+  primary.summary.version = version;
+  primary.summary.flags |= InodeSummary::kLostOwnership;
+}
+
 }  // namespace
+
+void restrict_to_root(std::string& encoded_dentry) {
+  cephfs::Dentry dentry = cephfs::decode_dentry(encoded_dentry);
+  apply_ownership({0, 0, dentry.store.inode.is_directory() ? 0700U : 0600U}, dentry.store.inode);
+  encoded_dentry = cephfs::encode_dentry(dentry);
+}
 
 void adopt_inherited_dentries(InodeEvidence& evidence) {
   if (evidence.inherited_dentries.empty()) return;
@@ -46,6 +68,11 @@ void adopt_inherited_dentries(InodeEvidence& evidence) {
   }
   for (const InheritedDentry& record : records)
     evidence.is_unlinked_by_mount |= record.kind == InheritedDentry::kUnlinkedByMount;
+  std::optional<InheritedDentry> corrupt_orphan;
+  std::erase_if(records, [&](const InheritedDentry& record) {
+    if (record.encoded_dentry.empty()) corrupt_orphan = record;
+    return record.encoded_dentry.empty();
+  });
   const AttributeChoice newest = choose_attributes(evidence);
   std::erase_if(records, [&](const InheritedDentry& record) { return is_outdated(record, newest); });
   if (records.size() > 1) remove_superseded_moves(records);
@@ -74,6 +101,7 @@ void adopt_inherited_dentries(InodeEvidence& evidence) {
     if (record.has_lost_ownership) primary.summary.flags |= InodeSummary::kLostOwnership;
     evidence.add_record(std::move(primary));
   }
+  if (corrupt_orphan) adopt_corrupt_orphan(*corrupt_orphan, evidence);
 }
 
 }  // namespace nsrebuild::merge

@@ -5,8 +5,11 @@
 
 namespace nsrebuild::merge {
 
+void restrict_to_root(std::string& encoded_dentry);
+
 // Turns those of evidence.inherited_dentries that no later change has outdated into journal evidence. Call it
-// once, after the inode's last record.
+// once, after the inode's last record. A kUnlinkedByMount without an encoded_dentry stands for a corrupt
+// orphan.
 void adopt_inherited_dentries(InodeEvidence& evidence);
 
 }  // namespace nsrebuild::merge

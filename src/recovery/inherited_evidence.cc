@@ -13,6 +13,7 @@
 #include "merge/inherited_dentries.h"
 #include "merge/plain_file.h"
 #include "mount/node.h"
+#include "mount/orphan_copy.h"
 #include "mount/write_log.h"
 #include "planner/dirfrag_reader.h"
 #include "publish/commit_table.h"
@@ -47,12 +48,6 @@ void write_inherited_dentry(engine::TaskContext& context, InodeNumber inode, con
   writer.write_record(inode, record);
   if (!cephfs::is_stray_directory(record.parent))
     writer.write_record(record.parent, merge::ParentReference{});
-}
-
-void restrict_to_root(InheritedDentry& record) {
-  cephfs::Dentry dentry = cephfs::decode_dentry(record.encoded_dentry);
-  merge::apply_ownership({0, 0, dentry.store.inode.is_directory() ? 0700U : 0600U}, dentry.store.inode);
-  record.encoded_dentry = cephfs::encode_dentry(dentry);
 }
 
 class EarlierPlan {
@@ -240,7 +235,7 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
                              .encoded_dentry = move.planned_dentry,
                              .job_number = task.job_number};
       if (dentry.is_primary() && may_be_outdated(inode, move) && !is_confirmed(inode, record)) {
-        restrict_to_root(record);
+        merge::restrict_to_root(record.encoded_dentry);
         record.has_lost_ownership = true;
       }
       write_inherited_dentry(context, inode, record);
@@ -251,21 +246,28 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
   });
 }
 
-// The task's parameters are orphan directories. Each orphan gets the location that reopening gives it.
+// The orphan gets the location that reopening gives it. If `value` is corrupt, `key` still names the inode.
+void inherit_orphan(engine::TaskContext& context, const std::string& key, const std::string& value) {
+  const std::optional<cephfs::Dentry> dentry = mount::try_decode_orphan(value);
+  const InodeNumber inode = dentry ? dentry->store.inode.number : std::strtoull(key.c_str(), nullptr, 16);
+  InheritedDentry record{.kind = InheritedDentry::kUnlinkedByMount,
+                         .parent = mount::get_orphan_stray_directory(inode),
+                         .name = cephfs::format_stray_dentry_name(inode)};
+  if (dentry) {
+    record.version = record.source_version = dentry->store.inode.version;
+    record.encoded_dentry = cephfs::encode_dentry(*dentry);
+  } else if (key != cephfs::format_dentry_key(record.name)) {
+    return;
+  }
+  write_inherited_dentry(context, inode, record);
+}
+
+// The task's parameters are orphan directories.
 void scan_mount_orphans(engine::TaskContext& context) {
   for (const auto& object : deserialize<std::vector<store::ObjectId>>(context.get_task_parameters())) {
-    store::for_each_omap_entry(context.get_store(), object, "", [&](const std::string&, std::string& value) {
-      cephfs::Dentry dentry;
-      if (!scan::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) || !dentry.is_primary()) return;
-      const cephfs::Inode& inode = dentry.store.inode;
-      write_inherited_dentry(context, inode.number,
-                             {.kind = InheritedDentry::kUnlinkedByMount,
-                              .parent = mount::get_orphan_stray_directory(inode.number),
-                              .name = cephfs::format_stray_dentry_name(inode.number),
-                              .version = inode.version,
-                              .source_version = inode.version,
-                              .encoded_dentry = std::move(value)});
-    });
+    store::for_each_omap_entry(
+        context.get_store(), object, "",
+        [&](const std::string& key, const std::string& value) { inherit_orphan(context, key, value); });
   }
 }
 
@@ -485,7 +487,7 @@ class InferredOwnerScanner {
     cephfs::Inode inferred_inode = stored_inode;
     merge::apply_ownership(inferred, inferred_inode);
     record.has_lost_ownership = stored_inode != inferred_inode;
-    restrict_to_root(record);
+    merge::restrict_to_root(record.encoded_dentry);
     write_inherited_dentry(context_, inode, record);
   }
 
