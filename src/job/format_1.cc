@@ -15,6 +15,7 @@ struct StoredProject : planner::ProjectSummary {
 };
 
 struct StoredSummary : planner::PlanSummary {
+  static constexpr size_t kRequiredFieldCount = SIZE_MAX;
   std::vector<StoredProject> stored_projects;
   NSREBUILD_FIELDS(format_version, object_change_count, planned_directory_count, file_count, directory_count,
                    finding_counts, stored_projects, journals, free_inodes, mount_inodes, last_snap_id)

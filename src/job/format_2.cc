@@ -18,6 +18,7 @@ struct StoredProject : planner::ProjectSummary {
 };
 
 struct StoredSummary : planner::PlanSummary {
+  static constexpr size_t kRequiredFieldCount = SIZE_MAX;
   std::vector<StoredProject> stored_projects;
   NSREBUILD_FIELDS(format_version, losses, object_change_count, planned_directory_count, file_count,
                    directory_count, finding_counts, stored_projects, journals, free_inodes, mount_inodes,

@@ -152,7 +152,7 @@ Entry TreeWriter::create_inode(const NodePtr& parent, const std::string& name, u
   cephfs::InodeStore child = make_child(directory, get_log().allocate_inode(), mode, caller,
                                         filesystem_.data_pools.front(), get_current_time(get_runtime()));
   if (!S_ISDIR(mode)) require_usable_layout(child.inode);
-  const cephfs::SnapId first = monitor_.get_plan()->get_summary().last_snap_id + 1;
+  const cephfs::SnapId first = monitor_.get_plan()->get_summary().mount_first_snap_id;
   run_transaction({directory.node->inode}, [&](Transaction& transaction) {
     // Its removal takes the same lock. Another mount, or an old view, may still have led to it.
     const std::optional<Entry> latest = tree_.reload_entry(directory.node);
@@ -209,7 +209,7 @@ void TreeWriter::rename_entry(const NodePtr& parent, const std::string& name, co
       const std::optional<cephfs::Dentry> replaced = transaction.find_dentry(*directory, new_name);
       if (!dentry || dentry->get_inode_number() != source->node->inode) return false;
       if (replaced && !(target && drop_link(transaction, *replaced, new_path, *target, now))) return false;
-      dentry->first = std::max(dentry->first, monitor_.get_plan()->get_summary().last_snap_id + 1);
+      dentry->first = std::max(dentry->first, monitor_.get_plan()->get_summary().mount_first_snap_id);
       if (dentry->is_primary()) {
         if (source->node->directory) mark_directory_rename(lease_->get_job());
         account_directory_mtime(*source->node, dentry->store.inode);

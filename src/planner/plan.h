@@ -136,9 +136,13 @@ struct PlanSummary {
   merge::SnapIds
       released_snap_ids;  // Those that are not in kSnapshotsDataset are to be removed from the pools.
   std::map<LossKind, LossSummary> losses;
+  // The `first` of the mount's dentries. It precedes the skipped ids, which a later job would take for used
+  // ones.
+  cephfs::SnapId mount_first_snap_id = cephfs::kFirstSnapId;
+  static constexpr size_t kRequiredFieldCount = 13;
   NSREBUILD_FIELDS(format_version, losses, object_change_count, planned_directory_count, file_count,
                    directory_count, finding_counts, projects, journals, free_inodes, mount_inodes,
-                   last_snap_id, released_snap_ids)
+                   last_snap_id, released_snap_ids, mount_first_snap_id)
 };
 
 }  // namespace nsrebuild::planner

@@ -107,8 +107,9 @@ void plan_snap_table(engine::DatasetReader& reader, const engine::StageResult& r
   history.last_snap_id = is_table_current
                              ? history.table_last_snap_id
                              : std::max({history.table_last_snap_id, confirmed_id, newest_snap_id});
-  summary.last_snap_id =
-      std::max(history.last_snap_id, newest_snap_id) + (is_table_current ? 0 : kSkippedSnapIdCount);
+  const SnapId last_known_id = std::max(history.last_snap_id, newest_snap_id);
+  summary.mount_first_snap_id = last_known_id + 1;
+  summary.last_snap_id = last_known_id + (is_table_current ? 0 : kSkippedSnapIdCount);
   summary.released_snap_ids = std::move(table.released_ids);
   for (auto cursor = reader.open_cursor(kSnapshotMarksDataset, {}); cursor->is_valid(); cursor->advance()) {
     const SnapId id = cursor->get_key();
