@@ -31,8 +31,8 @@ def count_clones(cluster, name):
     return len(json.loads(result.stdout)["clones"]) - 1
 
 
-@pytest.mark.parametrize("is_merged", [True, False], ids=["merged", "control"])
-def test_trimming_does_not_make_the_plan_stale(start_cluster, is_merged):
+@pytest.mark.parametrize("history", ["merged", "merged-and-written", "control"])
+def test_trimming_does_not_make_the_plan_stale(start_cluster, history):
     cluster = start_cluster(pgs=2, manager=True, conf={"mgr_stats_period": 1, "mgr_tick_period": 1})
     cluster.run_monitor_command("osd set", key="nosnaptrim")
     with cluster.mount_client() as client:
@@ -58,12 +58,14 @@ def test_trimming_does_not_make_the_plan_stale(start_cluster, is_merged):
     cluster.run_monitor_command("osd set", key="noout")
     cluster.connect_rados().wait_for_latest_osdmap()
     cluster.open_pool(cluster.data_pool).set_xattr(paths[0][1], "tag", b"value")
-    if is_merged:
+    if history != "control":
         merge_pgs(cluster)
     assert count_clones(cluster, name) == 1
     cluster.run_nsrebuild("plan")
     cluster.run_monitor_command("osd unset", key="nosnaptrim")
     wait_until(lambda: count_clones(cluster, name) == 0, "the clone is trimmed")
+    if history == "merged-and-written":
+        cluster.open_pool(cluster.data_pool).write_full("other_application", b"data")
     # The objects of a PG are compared once its primary has restarted.
     cluster.stop_daemons("osd.0")
     cluster.start_daemons("osd.0")
