@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <vector>
 
@@ -17,6 +18,16 @@ constexpr std::string_view kCommandPrefix = "`nsrebuild ";
 
 // By command, the name and the quoted value of each original option that it accepts.
 std::map<std::string, std::vector<std::pair<std::string, std::string>>> original_options;
+std::string original_command;
+
+// The runbook gives these commands keys that cannot run the others.
+bool accepts_restricted_key(std::string_view command) {
+  return std::ranges::count(std::array{"status", "audit", "explain", "report", "mount"}, command) > 0;
+}
+
+bool is_key_option(const std::pair<std::string, std::string>& option) {
+  return option.first == "--id" || option.first == "--keyring";
+}
 
 std::string quote_shell_word(const std::string& word) {
   const bool is_literal = !word.empty() && std::ranges::all_of(word, [](char character) {
@@ -51,6 +62,7 @@ class MessageFormatter : public spdlog::custom_flag_formatter {
 
 void record_original_options(const CLI::App& app) {
   const CLI::App& original = *app.get_subcommands().front();
+  original_command = original.get_name();
   for (const char* name : {"--fs", "--state-pool", "--job", "--conf", "--id", "--keyring"}) {
     const CLI::Option* option = original.get_option_no_throw(name);
     if (option == nullptr || option->results().empty()) continue;
@@ -58,6 +70,15 @@ void record_original_options(const CLI::App& app) {
       if (command->get_option_no_throw(name) != nullptr)
         original_options[command->get_name()].emplace_back(name, quote_shell_word(option->results().back()));
     }
+  }
+}
+
+void omit_restricted_key(const std::function<bool()>& is_key_restricted) {
+  if (!accepts_restricted_key(original_command) ||
+      std::ranges::none_of(original_options[original_command], is_key_option) || !is_key_restricted())
+    return;
+  for (auto& [command, options] : original_options) {
+    if (!accepts_restricted_key(command)) std::erase_if(options, is_key_option);
   }
 }
 

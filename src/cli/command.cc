@@ -9,6 +9,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cli/advice.h"
+
 namespace nsrebuild::cli {
 namespace {
 
@@ -22,6 +24,18 @@ void handle_stop_signal(int signal_number) {
 }
 
 }  // namespace
+
+store::RadosConnection Connection::probe_key(store::RadosConnection rados, const CommonOptions& options) {
+  omit_restricted_key([&] {
+    try {
+      rados.cluster->probe_monitor_commands(options.selector.filesystem_name);
+      return false;
+    } catch (const store::StoreError& error) {
+      return error.get_error_number() == EPERM;
+    }
+  });
+  return rados;
+}
 
 CLI::App& add_command(CLI::App& app, CommonOptions& options, const std::string& name,
                       const std::string& description) {

@@ -34,10 +34,14 @@ void add_worker_options(CLI::App& command, CommonOptions& options);
 
 class Connection {
  public:
-  explicit Connection(const CommonOptions& options) : rados_(store::connect_to_rados(options.connection)) {}
+  explicit Connection(const CommonOptions& options)
+      : rados_(probe_key(store::connect_to_rados(options.connection), options)) {}
   job::Backend get_backend() const { return {*rados_.store, *rados_.cluster}; }
 
  private:
+  // Calls omit_restricted_key, and returns `rados`.
+  static store::RadosConnection probe_key(store::RadosConnection rados, const CommonOptions& options);
+
   store::RadosConnection rados_;
   recovery::ReleaseCheck release_check_{*rados_.cluster};
 };

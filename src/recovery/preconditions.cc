@@ -27,6 +27,14 @@ void require_access_to_new_pool(store::Cluster& cluster, const std::string& pool
   }
 }
 
+void probe_write_capability(const job::Backend& backend, const store::ObjectId& object) {
+  try {
+    backend.probe_write_access(object);
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != ENOSPC && error.get_error_number() != EDQUOT) throw;
+  }
+}
+
 }  // namespace
 
 std::string format_pool_capability(const std::string& pool_name) {
@@ -67,12 +75,14 @@ void require_usable_pool(const job::Backend& backend, const store::PoolInfo& poo
   require_capability(format_pool_capability(pool.name), [&] {
     const store::ObjectId object{pool.id, "nsrebuild", "capability_probe"};
     backend.store.read_object({.object = object});
-    try {
-      backend.probe_write_access(object);
-    } catch (const store::StoreError& error) {
-      if (error.get_error_number() != ENOSPC && error.get_error_number() != EDQUOT) throw;
-    }
+    probe_write_capability(backend, object);
   });
+}
+
+void require_writable_job(const job::RecoveryJob& job) {
+  const job::Backend& backend = job.get_backend();
+  require_capability(format_pool_capability(backend.cluster.get_pool(job.get_location().pool).name),
+                     [&] { probe_write_capability(backend, job.get_control_object().get_object_id()); });
 }
 
 void require_usable_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,

@@ -32,6 +32,9 @@ void require_no_cache_tier(const store::PoolInfo& pool);
 void require_usable_pool(const job::Backend& backend, const store::PoolInfo& pool,
                          std::span<const store::PgPlacement> placements);
 
+// Refuses a client that may not write to the state pool of `job`.
+void require_writable_job(const job::RecoveryJob& job);
+
 // Refuses a state pool that is unsuitable, or that this client could not use after creating it.
 void require_usable_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                                const std::string& state_pool_name);

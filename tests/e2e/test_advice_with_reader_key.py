@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.faults import EXIT_REFUSED
 from harness.process import NSREBUILD
 from test_advised_commands import find_advised_command
 from test_runbook import configure_keyrings, run_section
@@ -19,4 +20,9 @@ def test_advised_publication_succeeds(start_cluster, key_name):
 
     status = cluster.run_nsrebuild("status", "--id", key_name)
 
-    cluster.run_tool(NSREBUILD, *find_advised_command(status.stdout, "publish"), stdin_text="y\n")
+    arguments = find_advised_command(status.stdout, "publish")
+    assert (key_name in arguments) == (key_name == "nsrebuild")
+    for command in (("publish", "--yes"), ("undo",), ("cleanup",)):
+        refusal = cluster.run_nsrebuild(*command, "--id", "nsrebuild-reader", expected_code=EXIT_REFUSED)
+        assert "lacks the capability" in refusal.stderr
+    cluster.run_tool(NSREBUILD, *arguments, stdin_text="y\n")
