@@ -3,10 +3,12 @@
 import re
 
 import pytest
+import rados
 
 from cases import create_files
 from harness import damage, faults
 from harness.cluster import Cluster
+from harness.golden import STATE_POOL
 from harness.interrupted_jobs import create_lost_renames
 from test_advised_commands import find_advised_command
 from test_kept_writes_of_replaced_job import requires_previous_release
@@ -66,3 +68,26 @@ def test_advice_of_cleanup_for_a_job_of_an_earlier_release_has_its_options(clust
 
     expected = ["recover", "--restart", *options, "--fs", "cephfs"]
     assert find_advised_command(refused.stderr, "recover") == expected
+
+
+def test_advice_for_a_corrupt_job_has_its_options(cluster):
+    cluster.fail_filesystem()
+    cluster.run_nsrebuild("plan", "--infer-owners")
+    cluster.run_nsrebuild("plan", "--restart", "--prefer-dentries")
+    pool = cluster.open_pool(STATE_POOL, "fs1.job2")
+
+    def corrupt_key_and_read_error(object_name, key):
+        with rados.WriteOpCtx() as operation:
+            pool.set_omap(operation, (key,), (b"\xff" * 32,))
+            pool.operate_write_op(operation, object_name)
+        return cluster.run_nsrebuild("status", expected_code=faults.EXIT_FAILURE).stderr
+
+    for object_name in ("recovery_control", "job"):
+        message = corrupt_key_and_read_error(object_name, "control")
+        assert f"object '{object_name}'" in message
+        expected = ["recover", "--restart", "--prefer-dentries", "--fs", "cephfs"]
+        assert find_advised_command(message, "recover") == expected
+
+    message = corrupt_key_and_read_error("job", "parameters")
+    assert find_advised_command(message, "recover") == ["recover", "--restart", "--fs", "cephfs"]
+    assert "--prefer-dentries" in message and "--infer-owners" in message

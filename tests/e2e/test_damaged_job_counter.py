@@ -54,3 +54,25 @@ def test_reverted_counter_does_not_hide_the_job_from_another_state_pool(cluster)
     cluster.open_pool(STATE_POOL).write_full("fs1", COUNTER_VALUES["lower"])
     result = cluster.recover_filesystem("--restart", "--state-pool", "spare", expected_code=EXIT_REFUSED)
     assert "unfinished job 2" in result.stderr
+
+
+@pytest.mark.parametrize("fault", ["lower", "higher"])
+def test_counter_of_an_earlier_release_does_not_hide_the_job(cluster, fault):
+    expected = create_half_published_job(cluster)
+    cluster.open_pool(STATE_POOL).rm_xattr("fs1", "copy")
+    cluster.open_pool(STATE_POOL).write_full("fs1", COUNTER_VALUES[fault])
+
+    assert cluster.query_nsrebuild("status")["job"] == 2
+    cluster.recover_filesystem("--restart")
+
+    assert cluster.query_nsrebuild("status")["job"] == 3
+    assert_trees_equal(cluster.snapshot_tree(), expected)
+
+
+def test_counter_of_an_earlier_release_covers_deleted_jobs(cluster):
+    create_half_published_job(cluster)
+    cluster.recover_filesystem()
+    cluster.run_nsrebuild("cleanup", "--discard-audit-log")
+    cluster.open_pool(STATE_POOL).rm_xattr("fs1", "copy")
+    cluster.fail_filesystem()
+    assert cluster.query_nsrebuild("plan")["job"] == 3
