@@ -90,23 +90,36 @@ bool is_name_of_earlier_snapshot(const OwnBacktrace& backtrace, const InodeEvide
   });
 }
 
+// The backtrace of a snapshot's inode outlives the snapshot and its dentry.
+bool may_be_of_removed_snapshot(const OwnBacktrace& backtrace, const InodeSummary& summary) {
+  return summary.first > cephfs::kFirstSnapId && !cephfs::is_stray_directory(backtrace.parent);
+}
+
 // With the version 0, such a backtrace decides nothing, and is rewritten.
-void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings) {
+void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings,
+                               const SupersededLinkPredicate& is_superseded) {
   const InodeSummary* summary = choose_attributes(evidence).summary;
   if (summary == nullptr || summary->directory) return;
-  const bool are_journals_complete = settings.incomplete_journal_ranks.empty();
-  for (OwnBacktrace& backtrace : evidence.backtraces) {
-    const bool is_at_dentry = absl::c_any_of(evidence.claims, [&](const Claim& claim) {
-      return claim.source <= Source::kDentry && claim.parent == backtrace.parent &&
-             claim.name == backtrace.name;
-    });
-    if (is_at_dentry || backtrace.version <= summary->version) continue;
+  const auto is_earlier = [&](const OwnBacktrace& backtrace) {
+    const auto has_dentry = [&](uint64_t min_version) {
+      return absl::c_any_of(evidence.claims, [&](const Claim& claim) {
+        return claim.source <= Source::kDentry && claim.parent == backtrace.parent &&
+               claim.name == backtrace.name && claim.version >= min_version;
+      });
+    };
+    if (backtrace.version <= summary->version || has_dentry(summary->version)) return false;
+    const bool has_snapshot_name = is_name_of_earlier_snapshot(backtrace, evidence, *summary);
     // A lost journal entry that has moved the file back has a version of its own.
-    const bool is_of_snapshot =
-        is_name_of_earlier_snapshot(backtrace, evidence, *summary) &&
-        (are_journals_complete || absl::c_linear_search(evidence.snapshot_inode_versions,
-                                                        std::pair(backtrace.parent, backtrace.version)));
-    if (!is_of_snapshot && !(are_journals_complete && precedes_file(backtrace, evidence, *summary))) continue;
+    if (!settings.incomplete_journal_ranks.empty()) {
+      return has_snapshot_name && !has_dentry(0) &&
+             absl::c_linear_search(evidence.snapshot_inode_versions,
+                                   std::pair(backtrace.parent, backtrace.version));
+    }
+    return has_snapshot_name || (!has_dentry(0) && precedes_file(backtrace, evidence, *summary)) ||
+           (may_be_of_removed_snapshot(backtrace, *summary) && is_superseded(backtrace));
+  };
+  for (OwnBacktrace& backtrace : evidence.backtraces) {
+    if (!is_earlier(backtrace)) continue;
     remove_own_claim(backtrace.object_pool, evidence);
     backtrace.version = 0;
   }
@@ -142,9 +155,10 @@ bool is_from_metadata_pool(const Claim& claim, const Settings& settings) {
 }
 
 void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings,
-                                  const OldPoolReader& read_old_pools) {
+                                  const OldPoolReader& read_old_pools,
+                                  const SupersededLinkPredicate& is_superseded) {
   discard_foreign_backtraces(evidence, settings, read_old_pools);
-  disarm_earlier_backtraces(evidence, settings);
+  disarm_earlier_backtraces(evidence, settings, is_superseded);
   limit_versions(evidence, settings);
 }
 

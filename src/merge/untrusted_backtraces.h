@@ -26,10 +26,13 @@ bool is_from_metadata_pool(const Claim& claim, const Settings& settings);
 
 // Returns the old_pools of the inode's newest attributes.
 using OldPoolReader = std::function<std::vector<int64_t>()>;
+// See planner/superseded_links.h.
+using SupersededLinkPredicate = std::function<bool(const OwnBacktrace&)>;
 
 // Removes from `evidence` the backtraces and claims that its other records disprove.
 void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings,
-                                  const OldPoolReader& read_old_pools);
+                                  const OldPoolReader& read_old_pools,
+                                  const SupersededLinkPredicate& is_superseded);
 
 // Whether the version and the mtime of the backtrace in the pool of `file` lie between its creation and its
 // last rename. A journal reset leaves such a backtrace, since it discards the rename's pending write.

@@ -12,7 +12,7 @@ from harness.tree import assert_trees_equal
 pytestmark = pytest.mark.parametrize("has_failover", [True, False], ids=["failover", "control"])
 
 
-def test_moved_file_keeps_its_path(cluster, has_failover):
+def move_open_file(cluster, has_failover):
     with cluster.mount_client() as client:
         client.make_directories("/project/staging")
         client.make_directories("/project/results")
@@ -30,6 +30,10 @@ def test_moved_file_keeps_its_path(cluster, has_failover):
     if has_failover:
         cluster.replay_journals()
     cluster.flush_journals()
+
+
+def test_moved_file_keeps_its_path(cluster, has_failover):
+    move_open_file(cluster, has_failover)
     with cluster.mount_client() as client:
         client.rmdir("/project/.snap/daily")
         client.remove_tree("/project/staging")
@@ -40,6 +44,18 @@ def test_moved_file_keeps_its_path(cluster, has_failover):
     cluster.recover_filesystem()
 
     assert_trees_equal(cluster.snapshot_tree("/project"), expected)
+
+
+def test_lost_former_dirfrag_moves_no_file(cluster, has_failover):
+    move_open_file(cluster, has_failover)
+    directory_inode = cluster.snapshot_tree("/project")["/project/staging"].inode
+    expected = cluster.snapshot_tree("/project/results")
+    cluster.fail_flushed_filesystem()
+    damage.delete_dirfrags(cluster, directory_inode)
+
+    cluster.recover_filesystem()
+
+    assert_trees_equal(cluster.snapshot_tree("/project/results"), expected)
 
 
 def test_moved_file_keeps_its_owner(cluster, has_failover):

@@ -39,6 +39,15 @@ TEST_F(SnapshotBacktraceTest, NameOfAnEarlierSnapshotDoesNotMoveAFile) {
   EXPECT_EQ(recover_and_find("/a/file"), file);
 }
 
+TEST_F(SnapshotBacktraceTest, JournaledDentryFromBeforeTheMoveDoesNotConfirmTheBacktrace) {
+  write_history("former", 3);
+  cephfs::MetaBlob metablob;
+  metablob.add_lump({directory_c}).full_bits = {
+      make_full_bit(directory_a, "file", "former", kInitialVersion - 2)};
+  write_intact_journal(metablob);
+  EXPECT_EQ(recover_and_find("/a/file"), file);
+}
+
 TEST_F(SnapshotBacktraceTest, DentryThatPrecedesTheSnapshotLosesAsAfterARollback) {
   write_history("former", 2);
   EXPECT_EQ(recover_and_find("/c/former"), file);
@@ -59,6 +68,103 @@ TEST_F(SnapshotBacktraceTest, LostJournalMayHaveMovedTheFileBack) {
   write_history("former", 3, kBacktraceVersion - 2);
   fs.write_journal({});
   EXPECT_EQ(recover_and_find("/c/former"), file);
+}
+
+// No snapshot dentry remains.
+class RemovedSnapshotBacktraceTest : public SnapshotBacktraceTest {
+ protected:
+  void write_backtrace(std::vector<cephfs::Backpointer> ancestors, cephfs::SnapId head_first = 3) {
+    table = {.last_snap = 3, .last_created = 2, .last_destroyed = 3};
+    write_table();
+    fs.edit_dentry(directory_a, "file", [&](cephfs::Dentry& dentry) { dentry.first = head_first; });
+    ancestors.push_back({kRoot, "c", 1});
+    const cephfs::Backtrace backtrace{file, std::move(ancestors), kDataPool};
+    fs.write_object({.object = get_data_object(file),
+                     .set_xattrs = {{cephfs::kBacktraceXattr, cephfs::encode_backtrace(backtrace)}}});
+  }
+
+  // Changes the fnode of /c.
+  void store_fnode(uint64_t version, int64_t lost_file_count = 0) {
+    cephfs::Fnode fnode = cephfs::decode_fnode(fs.read_object(get_dirfrag(directory_c)).omap_header);
+    fnode.version = version;
+    fnode.fragstat.file_count += lost_file_count;
+    fs.write_object({.object = get_dirfrag(directory_c), .omap_header = cephfs::encode_fnode(fnode)});
+  }
+
+  void write_nested_backtrace(InodeNumber directory) {
+    write_backtrace({{directory, "former", kBacktraceVersion}, {directory_c, "d", kDirectoryVersion}});
+  }
+
+  static constexpr uint64_t kDirectoryVersion = 1000;
+  const cephfs::Backpointer former_link{directory_c, "former", kBacktraceVersion};
+};
+
+TEST_F(RemovedSnapshotBacktraceTest, LaterDirfragWithoutTheNameKeepsTheDentry) {
+  write_backtrace({former_link});
+  store_fnode(kBacktraceVersion);
+  recover_and_verify();
+  EXPECT_EQ(find_inode("/a/file"), file);
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, LaterFileKeepsTheFormerName) {
+  const InodeNumber later = fs.add_file(directory_c, "former");
+  write_backtrace({former_link});
+  store_fnode(kBacktraceVersion);
+  EXPECT_EQ(recover_and_find("/a/file"), file);
+  EXPECT_EQ(find_inode("/c/former"), later);
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, PurgedDirectoryKeepsTheDentry) {
+  write_nested_backtrace(fs.allocate_inode());
+  store_fnode(kDirectoryVersion + 2);
+  EXPECT_EQ(recover_and_find("/a/file"), file);
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, JournaledRmdirKeepsTheDentry) {
+  write_backtrace({former_link});
+  cephfs::FullBit stray = make_full_bit(kRoot, "c", fmt::format("{:x}", directory_c), kDirectoryVersion);
+  stray.store.inode.nlink = 0;
+  cephfs::MetaBlob metablob;
+  metablob.add_lump({kStray}).full_bits = {stray};
+  write_intact_journal(metablob);
+  EXPECT_EQ(recover_and_find("/a/file"), file);
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, RolledBackDirfragLosesToTheBacktrace) {
+  write_backtrace({former_link});
+  store_fnode(kBacktraceVersion - 1);
+  EXPECT_EQ(recover_and_find("/c/former"), file);
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, DirectoryCreatedAfterABackupGetsTheFile) {
+  write_nested_backtrace(fs.allocate_inode());
+  store_fnode(kDirectoryVersion - 1);
+  EXPECT_EQ(recover_and_find("/c/d/former"), file);
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, DirfragWithALostKeyProvesNothing) {
+  write_backtrace({former_link});
+  store_fnode(kBacktraceVersion, 1);
+  EXPECT_EQ(recover_and_find("/c/former"), file);
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, LostDirfragIsNotTakenForAPurgedOne) {
+  write_backtrace({former_link});
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  EXPECT_EQ(recover_and_find("/c/former"), file);
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, DentryThatPrecedesEverySnapshotLoses) {
+  write_backtrace({former_link}, cephfs::kFirstSnapId);
+  store_fnode(kBacktraceVersion);
+  EXPECT_EQ(recover_and_find("/c/former"), file);
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, JournalLossLeavesTheLocationToReview) {
+  write_backtrace({former_link});
+  store_fnode(kBacktraceVersion);
+  fs.write_journal({});
+  EXPECT_THAT(fs.recover().list_codes(file), ::testing::Contains("possibly-deleted"));
 }
 
 }  // namespace
