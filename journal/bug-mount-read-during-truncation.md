@@ -38,3 +38,5 @@ Skipping mapped files would not suffice: by reading, a pending read of the page 
 
 **Tests.** `test_mount_read_during_rewrite.py`, of which three cases may fail, and in `FileSizeTest` the tests of the former bytes
 and of the kernel's pages.
+Those three race a reader against the kernel's truncation of the last page. In CI, `truncated-in-last-page` failed in 6 of 6 runs,
+`truncated-by-path` in 0 of 6, and the reader of cached pages in 1 of 2.
