@@ -7,6 +7,16 @@ metadata pool, it is in `lost+found/backtrace-untrusted`, with its attributes an
 
 **Cause.** The scrub hides that an MDS was the last writer, so `verify_contenders` evicts the file from its newest claim.
 
-**Fix.** None yet.
+**No fix.** Two histories leave the same evidence: an intact tree, and a newer backtrace on an object that an OSD wrote last.
+
+1. An MDS moved the file, and the metadata pool was rolled back.
+2. A client with access only to the further pool wrote that backtrace, to put its data into another user's directory.
+
+Undoing the earlier fix would accept the second, which is worse than a file in lost+found.
+
+**Rejected.** The backtrace in the first data pool is no witness: on Ceph 16, the move left it unchanged. Nor is a common owner of the file and the
+directory, since every client of the pool can write that file's objects.
+
+**Not tried.** Leaving the file at its stored dentry, as a directory is. `resolve_inodes` vacates that dentry before the destination's pool is known.
 
 **Test.** `test_deep_scrubbed_move.py`. Its `scrubbed` case is expected to fail.
