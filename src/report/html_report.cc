@@ -35,7 +35,7 @@ struct BoundedList {
 void write_report(const RecordSource& for_each_record, const Json& job, const std::string& csv_name,
                   std::ostream& html, std::ostream& csv) {
   using enum audit::Finding;
-  AuditFilter filter{{kAttributesLost, kMoved, kDataMissing, kDataUncertain}};
+  AuditFilter filter{{kAttributesLost, kMoved, kDataMissing, kDataUncertain, kEncryptionContextLost}};
   Json findings = Json::array();
   for (const audit::FindingInfo& info : audit::list_findings()) {
     if (info.severity == audit::Severity::kLostFound) filter.findings.insert(info.finding);
@@ -61,7 +61,8 @@ void write_report(const RecordSource& for_each_record, const Json& job, const st
     if (record.finding == kMoved)
       return moved.append_row(
           Json::array({escape_name(record.previous_path), escape_name(record.path), type}));
-    if (record.finding == kDataMissing || record.finding == kDataUncertain)
+    if (record.finding == kDataMissing || record.finding == kDataUncertain ||
+        record.finding == kEncryptionContextLost)
       return lost_data.append_row(
           Json::array({escape_name(record.path), escape_name(record.previous_path), code, record.detail}));
     // The audit log has no size for a subtree, and 0 would suggest that it is empty.
