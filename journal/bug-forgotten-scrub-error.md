@@ -9,7 +9,11 @@ happened. If it waits, the error is gone in 4 of 4 runs, on Ceph 16 and 18. The 
 **Fix.** The replicas share a PG's history, and only a scrub without errors raises its `last_clean_scrub_stamp`. A PG whose last scrub
 is newer than that stamp is refused. That also covers an error that no job has seen.
 
-**Still open.** A later shallow scrub compares no omap keys and raises the stamp. The stamps need ceph-mgr.
+A later shallow scrub compares no omap keys and raises the stamp, and the stamps need ceph-mgr. So a job also stores the PGs that it
+has refused. No successor starts until ceph-mgr reports that the last scrub of each was deep and clean.
+
+**Limit.** If no job has stored the error, a PG after a restart of its primary and a shallow scrub has the same state and the same
+order of stamps as one whose deep scrub was clean. The preflight stores nothing, since it may run before a state pool exists.
 
 **Rejected.** Taking empty scrub results on the primary for a repair: any change of the primary empties them.
 
@@ -17,7 +21,7 @@ is newer than that stamp is refused. That also covers an error that no job has s
 procedure now waits for it.
 
 **Cost.** One `pg ls` for each pool in the preflight and before the first write, about 2.4 kB per PG. A PG whose bad OSD was replaced
-needs a scrub before a job starts.
+needs a scrub before a job starts. After a stored refusal, a new job needs ceph-mgr, or `cleanup` of the refused job.
 
 A ceph-mgr that has just died adds one monitor timeout to each query.
 

@@ -6,8 +6,11 @@
 
 #include "cephfs/inode_table.h"
 #include "cephfs/journal.h"
+#include "job/other_state_pools.h"
 #include "recovery/preconditions.h"
 #include "scan/plausibility.h"
+#include "store/omap_paging.h"
+#include "store/placement.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -76,11 +79,19 @@ bool has_own_files(const job::Backend& backend, const store::FilesystemInfo& oth
   return has_allocated_inodes(backend.store, other.metadata_pool);
 }
 
-std::optional<std::string> describe_inconsistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool) {
+std::set<std::string> query_inconsistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool,
+                                             const std::set<std::string>& earlier_pg_ids = {}) {
+  return require_capability(format_pool_capability(pool.name),
+                            [&] { return cluster.list_inconsistent_pgs(pool.id, earlier_pg_ids); });
+}
+
+// Its data is the reason for the refusal, and its omap keys are the ids of the PGs.
+store::ObjectId get_refusal_object(const job::RecoveryJob& job) {
+  return {job.get_location().pool, job.get_location().rados_namespace, "inconsistent_pgs"};
+}
+
+std::string describe_inconsistent_pgs(const store::PoolInfo& pool, const std::set<std::string>& pg_ids) {
   constexpr size_t kMaxNamedPgCount = 10;
-  const std::set<std::string> pg_ids = require_capability(
-      format_pool_capability(pool.name), [&] { return cluster.list_inconsistent_pgs(pool.id); });
-  if (pg_ids.empty()) return std::nullopt;
   const auto named_end =
       std::next(pg_ids.begin(), static_cast<ptrdiff_t>(std::min(pg_ids.size(), kMaxNamedPgCount)));
   return fmt::format(
@@ -123,19 +134,49 @@ void require_exclusive_pools(const job::Backend& backend, const store::Filesyste
 }
 
 void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool) {
-  if (const auto problem = describe_inconsistent_pgs(cluster, pool))
-    throw Error(*problem, ExitCode::kRefused);
+  const std::set<std::string> pg_ids = query_inconsistent_pgs(cluster, pool);
+  if (!pg_ids.empty()) throw Error(describe_inconsistent_pgs(pool, pg_ids), ExitCode::kRefused);
+}
+
+void require_repaired_pgs(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                          const job::RecoveryJob* previous_job) {
+  std::set<std::string> refused_pg_ids;
+  const auto read_refusal = [&](const job::RecoveryJob& job) {
+    store::for_each_omap_entry(
+        job.get_store(), get_refusal_object(job), "",
+        [&](const std::string& pg_id, const std::string& /*value*/) { refused_pg_ids.insert(pg_id); });
+  };
+  if (previous_job != nullptr) read_refusal(*previous_job);
+  job::visit_jobs_in_other_pools(
+      backend, filesystem, previous_job != nullptr ? previous_job->get_location().pool : -1, read_refusal);
+  if (refused_pg_ids.empty()) return;
+  for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
+    std::set<std::string> pg_ids;  // Omits a PG that has merged into another.
+    for (uint32_t index = 0; index < pool.pg_count; ++index)
+      pg_ids.insert(refused_pg_ids.extract(store::format_pg_id(pool.id, index)));
+    if (pg_ids.empty() || !filesystem.uses_pool(pool.id)) continue;
+    pg_ids = query_inconsistent_pgs(backend.cluster, pool, pg_ids);
+    if (pg_ids.empty()) continue;
+    throw Error(
+        describe_inconsistent_pgs(pool, pg_ids) +
+            ". An earlier job has met the errors, so ceph-mgr must report a last scrub that is deep and "
+            "clean, which needs the capability mgr 'allow r'",
+        ExitCode::kRefused);
+  }
 }
 
 void require_consistent_pgs(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
-  const store::ObjectId record{job.get_location().pool, job.get_location().rados_namespace,
-                               "inconsistent_pgs"};
+  store::WriteRequest record{.object = get_refusal_object(job)};
   store::Cluster& cluster = job.get_backend().cluster;
-  std::string problem = job.get_store().read_object({record, store::ByteRange{}}).data;
+  std::string problem = job.get_store().read_object({record.object, store::ByteRange{}}).data;
   for (const store::PoolInfo& pool : cluster.list_pools()) {
-    if (!problem.empty() || !filesystem.uses_pool(pool.id)) continue;
-    problem = describe_inconsistent_pgs(cluster, pool).value_or("");
-    if (!problem.empty()) job.get_store().write_object({.object = record, .replace_data = problem});
+    if (!filesystem.uses_pool(pool.id)) continue;
+    const std::set<std::string> pg_ids = query_inconsistent_pgs(cluster, pool);
+    if (pg_ids.empty()) continue;
+    if (problem.empty()) problem = describe_inconsistent_pgs(pool, pg_ids);
+    record.replace_data = problem;
+    for (const std::string& pg_id : pg_ids) record.set_omap[pg_id] = "";
+    job.get_store().write_object(record);
   }
   if (problem.empty()) return;
   throw Error(

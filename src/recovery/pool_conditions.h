@@ -14,5 +14,9 @@ void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool
 // The same for all pools of `job`. The refusal is stored, because a PG's repair changes no object version and
 // would leave the plan valid.
 void require_consistent_pgs(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem);
+// Refuses a new job until a deep scrub has found no error in the PGs that `previous_job`, which may be null,
+// or a job in another state pool has refused. Ceph can forget an error without a repair.
+void require_repaired_pgs(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                          const job::RecoveryJob* previous_job);
 
 }  // namespace nsrebuild::recovery

@@ -14,6 +14,7 @@
 #include "recovery/job_scope.h"
 #include "recovery/lost_job_objects.h"
 #include "recovery/outside_writes.h"
+#include "recovery/pool_conditions.h"
 #include "recovery/pool_snapshots.h"
 #include "recovery/preconditions.h"
 #include "recovery/rank_registration.h"
@@ -307,6 +308,7 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
 
   if (previous && previous->phase == Phase::kFinished) require_stopped_after_job(previous->job, filesystem);
   const Preflight preflight = run_preflight(backend, filesystem, state_pool_name);
+  require_repaired_pgs(backend, filesystem, previous ? &previous->job : nullptr);
   const job::StatePointer pointer(backend, filesystem.metadata_pool);
   // Another command may have created the state pool, and the job that the pointer names.
   if (!counter && job::JobCounter::find(backend, selector, true))

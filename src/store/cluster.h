@@ -184,8 +184,12 @@ class Cluster {
   // By PG index, the version that the PG last gave to an object, or to its removal. Throws StoreError with
   // ETIMEDOUT, naming the PG, if one does not answer.
   virtual std::vector<uint64_t> query_pg_versions(PoolId pool) = 0;
-  // The ids of the PGs in which a scrub has found errors, as far as their primaries or the monitors know.
-  virtual std::set<std::string> list_inconsistent_pgs(PoolId /*pool*/) { return {}; }
+  // The ids of the PGs in which a scrub has found errors, as far as Ceph knows. Includes each of
+  // `earlier_pg_ids`, unless ceph-mgr reports that its last scrub was deep and found no error.
+  virtual std::set<std::string> list_inconsistent_pgs(PoolId /*pool*/,
+                                                      const std::set<std::string>& /*earlier_pg_ids*/) {
+    return {};
+  }
   virtual MissingObjects query_missing_objects(PoolId /*pool*/) { return {}; }
   // Whether some PG may have become active in an interval that began after the OSD map `begin_epoch`, and no
   // later than `end_epoch`.

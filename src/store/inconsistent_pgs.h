@@ -7,6 +7,6 @@
 namespace nsrebuild::store {
 
 std::set<std::string> list_inconsistent_pgs(RadosClient& client, const PoolInfo& pool,
-                                            std::set<std::string> pg_ids = {});
+                                            std::set<std::string> pg_ids);
 
 }  // namespace nsrebuild::store

@@ -306,8 +306,9 @@ class RadosCluster : public Cluster {
     return read_pg_versions(clients_->get_first_client(), pool, get_pool(pool).pg_count);
   }
 
-  std::set<std::string> list_inconsistent_pgs(PoolId pool) override {
-    return store::list_inconsistent_pgs(clients_->get_first_client(), get_pool(pool));
+  std::set<std::string> list_inconsistent_pgs(PoolId pool,
+                                              const std::set<std::string>& earlier_pg_ids) override {
+    return store::list_inconsistent_pgs(clients_->get_first_client(), get_pool(pool), earlier_pg_ids);
   }
 
   MissingObjects query_missing_objects(PoolId pool) override {
