@@ -12,8 +12,12 @@ is newer than that stamp is refused. That also covers an error that no job has s
 A later shallow scrub compares no omap keys and raises the stamp, and the stamps need ceph-mgr. So a job also stores the PGs that it
 has refused. No successor starts until ceph-mgr reports that the last scrub of each was deep and clean.
 
-**Limit.** If no job has stored the error, a PG after a restart of its primary and a shallow scrub has the same state and the same
-order of stamps as one whose deep scrub was clean. The preflight stores nothing, since it may run before a state pool exists.
+The preflight stores its refusal in the latest job too.
+
+**Still open.** An error that no job has stored, also one that the preflight has refused before the first job. Two histories were run on
+Ceph 16: a deep scrub, a restart of the primary and a shallow scrub, once with a bad copy and once without. The outputs of `pg query` differed
+only in times, epochs, versions and write statistics, and every error count was 0. Only the cluster log had the error, and the monitors
+returned just its last 50 lines. Requiring a last scrub that is deep would refuse most PGs of a healthy cluster.
 
 **Rejected.** Taking empty scrub results on the primary for a repair: any change of the primary empties them.
 
@@ -26,7 +30,7 @@ needs a scrub before a job starts. After a stored refusal, a new job needs ceph-
 A ceph-mgr that has just died adds one monitor timeout to each query.
 
 **Tests.** `test_scrub_error_is_not_forgotten_after_a_restart_of_the_primary` has the original history again, with the repair.
-`test_forgotten_scrub_error.py` has the others.
+`test_forgotten_scrub_error.py` and `inconsistent_pg_test.cc` have the others.
 
-**Reverted.** 2767f4d made a successor inherit the refusal, and passed the expected failure on Ceph 16 and 18. With it, no seed of
-`SimulationTest.CatchesUnguardedPublication` caught the injected defect. Probably its reads shift the schedules, and few seeds reach that race.
+**Reverted once.** With the inherited refusal, no seed of `SimulationTest.CatchesUnguardedPublication` caught the injected defect, because
+few random schedules reach that race. That test now applies every write again after the MDS has started.

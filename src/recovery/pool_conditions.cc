@@ -135,7 +135,16 @@ void require_exclusive_pools(const job::Backend& backend, const store::Filesyste
 
 void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool) {
   const std::set<std::string> pg_ids = query_inconsistent_pgs(cluster, pool);
-  if (!pg_ids.empty()) throw Error(describe_inconsistent_pgs(pool, pg_ids), ExitCode::kRefused);
+  if (!pg_ids.empty()) throw InconsistentPgsError(pool, pg_ids);
+}
+
+InconsistentPgsError::InconsistentPgsError(const store::PoolInfo& pool, const std::set<std::string>& pg_ids)
+    : Error(describe_inconsistent_pgs(pool, pg_ids), ExitCode::kRefused), pg_ids_(pg_ids) {}
+
+void InconsistentPgsError::store_refusal(const job::RecoveryJob& job) const {
+  store::WriteRequest request{.object = get_refusal_object(job), .replace_data = what()};
+  for (const std::string& pg_id : pg_ids_) request.set_omap[pg_id] = "";
+  job.get_store().write_object(request);
 }
 
 void require_repaired_pgs(const job::Backend& backend, const store::FilesystemInfo& filesystem,
@@ -166,18 +175,13 @@ void require_repaired_pgs(const job::Backend& backend, const store::FilesystemIn
 }
 
 void require_consistent_pgs(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
-  store::WriteRequest record{.object = get_refusal_object(job)};
   store::Cluster& cluster = job.get_backend().cluster;
-  std::string problem = job.get_store().read_object({record.object, store::ByteRange{}}).data;
   for (const store::PoolInfo& pool : cluster.list_pools()) {
     if (!filesystem.uses_pool(pool.id)) continue;
     const std::set<std::string> pg_ids = query_inconsistent_pgs(cluster, pool);
-    if (pg_ids.empty()) continue;
-    if (problem.empty()) problem = describe_inconsistent_pgs(pool, pg_ids);
-    record.replace_data = problem;
-    for (const std::string& pg_id : pg_ids) record.set_omap[pg_id] = "";
-    job.get_store().write_object(record);
+    if (!pg_ids.empty()) InconsistentPgsError(pool, pg_ids).store_refusal(job);
   }
+  const std::string problem = job.get_store().read_object({get_refusal_object(job), store::ByteRange{}}).data;
   if (problem.empty()) return;
   throw Error(
       fmt::format("job {} may have read a bad copy: {}. Afterwards, run `nsrebuild recover --restart{}`",

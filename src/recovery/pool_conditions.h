@@ -6,6 +6,16 @@
 
 namespace nsrebuild::recovery {
 
+class InconsistentPgsError : public Error {
+ public:
+  InconsistentPgsError(const store::PoolInfo& pool, const std::set<std::string>& pg_ids);
+  // Refuses the first write of `job`, and its successor until the PGs are repaired.
+  void store_refusal(const job::RecoveryJob& job) const;
+
+ private:
+  std::set<std::string> pg_ids_;
+};
+
 // Refuses if another filesystem uses a pool of `filesystem`, and is in service or has files of its own.
 void require_exclusive_pools(const job::Backend& backend, const store::FilesystemInfo& filesystem);
 

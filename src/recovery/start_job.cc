@@ -307,7 +307,13 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   }
 
   if (previous && previous->phase == Phase::kFinished) require_stopped_after_job(previous->job, filesystem);
-  const Preflight preflight = run_preflight(backend, filesystem, state_pool_name);
+  Preflight preflight;
+  try {
+    preflight = run_preflight(backend, filesystem, state_pool_name);
+  } catch (const InconsistentPgsError& error) {
+    if (previous) error.store_refusal(previous->job);
+    throw;
+  }
   require_repaired_pgs(backend, filesystem, previous ? &previous->job : nullptr);
   const job::StatePointer pointer(backend, filesystem.metadata_pool);
   // Another command may have created the state pool, and the job that the pointer names.

@@ -51,3 +51,14 @@ def test_refusal_of_a_job_outlives_a_clean_shallow_scrub(start_cluster):
     for options in ((), ("--state-pool", "spare")):
         assert pg_id in cluster.recover_filesystem("--restart", *options, expected_code=EXIT_REFUSED).stderr
     repair_and_recover(cluster, expected, pg_id, primary)
+
+
+def test_error_that_no_job_has_stored_outlives_a_clean_shallow_scrub(start_cluster):
+    cluster = start_cluster(osds=3, replicas=3, pgs=2, manager=True, conf=SCRUB_CONF)
+    pg_id, primary = remove_dentries_from_primary(cluster, create_tree(cluster)["/home"].inode, ["file1"])
+    cluster.run_tool("ceph", "pg", "deep-scrub", pg_id)
+    wait_until(lambda: has_health_check(cluster, "PG_DAMAGED"), "the monitors report the scrub error")
+    restart_osd(cluster, primary)
+    run_shallow_scrub(cluster, pg_id)
+
+    assert pg_id in cluster.run_nsrebuild("plan", expected_code=EXIT_REFUSED).stderr
