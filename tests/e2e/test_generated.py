@@ -4,9 +4,11 @@ import concurrent.futures
 import json
 
 import pytest
+import rados
 
 from harness.checks import assert_ranks_active, assert_recovery_changes_nothing, assert_scrub_clean
 from harness.objects import list_dirfrags, read_namespace_versions, read_omap
+from harness.process import wait_until
 
 AGENT_COUNT = 8
 
@@ -64,8 +66,18 @@ def test_stock_mds_serves_the_undamaged_namespace(start_cluster):
 
 
 def list_stored_dentry_keys(cluster):
+    """Reads again if a running MDS has merged or split fragments in the meantime."""
     pool = cluster.open_pool(cluster.metadata_pool)
-    return {key for name in list_dirfrags(cluster) for key in read_omap(pool, name)}
+
+    def read_keys():
+        names = set(list_dirfrags(cluster))
+        try:
+            keys = {key for name in names for key in read_omap(pool, name)}
+        except rados.ObjectNotFound:
+            return None
+        return names == set(list_dirfrags(cluster)) and keys
+
+    return wait_until(read_keys, "the same dirfrags exist before and after they are read")
 
 
 @pytest.mark.parametrize("rank_count", [1, 3])
