@@ -30,7 +30,8 @@ needs a scrub before a job starts. After a stored refusal, a new job needs ceph-
 A ceph-mgr that has just died adds one monitor timeout to each query.
 
 **Tests.** `test_scrub_error_is_not_forgotten_after_a_restart_of_the_primary` has the original history again, with the repair.
-`test_forgotten_scrub_error.py` and `inconsistent_pg_test.cc` have the others.
+`test_forgotten_scrub_error.py` and `inconsistent_pg_test.cc` have the others. The expected failure is marked as a race, because Ceph does
+not always forget the error: under load, the same steps were refused without any fix in one of two runs on Ceph 18.
 
 **Reverted once.** With the inherited refusal, no seed of `SimulationTest.CatchesUnguardedPublication` caught the injected defect, because
 few random schedules reach that race. That test now applies every write again after the MDS has started.
