@@ -1,4 +1,4 @@
-# A finished job's lost control object makes its predecessor evidence again (open)
+# A finished job's lost control object makes its predecessor evidence again
 
 **Found by** a tester, a model, by reading the fix in `bug-lost-control-of-kept-repair.md`.
 
@@ -10,6 +10,11 @@
 (`src/recovery/inherited_evidence.cc`) therefore continues to job 1, which holds evidence until `cleanup`. Its move is trusted as in
 `bug-move-published-by-successor.md`.
 
-**Not fixed, and not yet tried.**
+**Fix.** A job also stores `is_repair_finished` in its job object. With that value, a lost or corrupt control record is recreated as
+finished. For a job without the value, a successful `recover` as its latest request shows the same.
 
-**Test.** `test_lost_control_of_finished_job.py`, which is expected to fail except for its control.
+**Cost.** One write at the end of a job.
+
+**Limit.** Neither exists if the operator removed the interlock of a complete repair, or the reopening was interrupted and never resumed.
+
+**Test.** `test_lost_control_of_finished_job.py`.

@@ -1,4 +1,4 @@
-# A lost state pointer hides a half-published job (open)
+# A lost state pointer hides a half-published job
 
 **Found by** a tester, a model, who removed each object that identifies a job.
 
@@ -8,6 +8,14 @@
 **Cause.** `require_no_unfinished_job_elsewhere` (`src/recovery/job_preconditions.cc`) returns if there is no pointer, although the interlock
 shows an unfinished job, and `spare` has nsrebuild's application tag.
 
-**Not fixed, and not yet tried.**
+**Fix.** Before a job is created, `require_no_interlock_holder_elsewhere` reads the interlock. If no job of the selected pool explains it,
+and another pool has an unfinished repair, the command refuses and names that pool. An interlock that no readable pool explains does not
+refuse, because no step would resolve that.
 
-**Test.** `test_attributes_survive_a_lost_pointer` in `test_unfinished_job_without_pointer.py`, expected to fail except for its control.
+**Cost.** The other state pools are read once more, which takes one operation timeout for each that is down.
+
+**Limit.** The job is still missed if the interlock was removed too, the MDS map has a new id, or the pool lacks nsrebuild's application
+tag.
+
+**Tests.** `test_attributes_survive_a_lost_pointer` and `test_undone_job_in_another_pool_does_not_refuse` in
+`test_unfinished_job_without_pointer.py`.

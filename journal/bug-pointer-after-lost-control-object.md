@@ -1,4 +1,4 @@
-# `undo` removes the state pointer of a replaced job that has lost its control object (open)
+# `undo` removes the state pointer of a replaced job that has lost its control object
 
 **Found by** a tester, a model, who varied the case of `bug-pointer-after-lost-job-object.md`.
 
@@ -9,7 +9,9 @@ root's, and the symlink is an empty file. The names that the mount removed retur
 **Cause.** An absent control object reads as retired without evidence, so neither `release_state_pointer` nor `has_unfinished_writes`
 (`src/job/recovery_job.cc`) keeps the pointer. `require_control_object` checks only the selected job.
 
-**Not fixed, and not yet tried.**
+**Fix.** `undo` and `cleanup` first recreate the absent control objects of the replaced jobs, as `recover` does. That must precede the
+deletion of the successor, whose job object lists the required jobs. It stops at a job that has reopened the filesystem.
 
-**Test.** `test_attributes_survive_undo_after_a_lost_control_object` in `test_unfinished_job_without_pointer.py`, expected to fail except for its
-control.
+**Cost.** Up to four reads for each job number of the incident.
+
+**Test.** `test_attributes_survive_undo_after_a_lost_control_object` in `test_unfinished_job_without_pointer.py`.

@@ -72,17 +72,6 @@ bool is_failure_only_trimmed(const JobParameters& parameters, const store::Files
          filesystem.last_failure_id <= store::kMdsEpochFailureIdBase + parameters.mds_map_epoch + 1;
 }
 
-// Reads only control objects, so it includes a job that has lost its job object.
-bool has_unfinished_writes(const JobCounter& counter) {
-  for (uint64_t number = counter.read_number(); number > 0; --number) {
-    const Control control =
-        ControlObject(counter.get_store(), counter.get_job_location(number)).read_control();
-    if (control.has_ended_incident()) break;
-    if (control.may_hold_evidence() || (!is_final_phase(control.phase) && control.has_writes())) return true;
-  }
-  return false;
-}
-
 // A job that has not written leaves the StatePointer at the series of an earlier incident.
 bool has_later_job(const Backend& backend, const JobCounter& counter, const JobCounter& other_counter) {
   if (counter.get_series().filesystem_id != other_counter.get_series().filesystem_id) return false;
@@ -416,6 +405,16 @@ void RecoveryJob::remove_state_pointer_unless(
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != ENOENT) throw;  // The metadata pool has been deleted.
   }
+}
+
+bool has_unfinished_writes(const JobCounter& counter) {
+  for (uint64_t number = counter.read_number(); number > 0; --number) {
+    const Control control =
+        ControlObject(counter.get_store(), counter.get_job_location(number)).read_control();
+    if (control.has_ended_incident()) break;
+    if (control.may_hold_evidence() || (!is_final_phase(control.phase) && control.has_writes())) return true;
+  }
+  return false;
 }
 
 planner::PlanSummary decode_plan_summary(std::string_view bytes) {

@@ -169,6 +169,10 @@ class RecoveryJob {
   JobParameters parameters_;
 };
 
+// Whether a job of the current incident has left a write in the filesystem. It reads only control objects, so
+// it includes a job that has lost its job object.
+bool has_unfinished_writes(const JobCounter& counter);
+
 // Throws Error(kRefused) if `bytes` has a newer format version.
 planner::PlanSummary decode_plan_summary(std::string_view bytes);
 

@@ -4,9 +4,11 @@
 
 #include "job/fence_check.h"
 #include "job/interlock_keys.h"
+#include "job/other_state_pools.h"
 #include "recovery/ambiguous_clients.h"
 #include "recovery/blocklist_check.h"
 #include "recovery/inherited_evidence.h"
+#include "recovery/job_scope.h"
 #include "recovery/lost_job_objects.h"
 #include "recovery/outside_writes.h"
 #include "recovery/pool_conditions.h"
@@ -39,13 +41,39 @@ bool has_ended(const job::Control& control) {
   return job::is_final_phase(control.phase) && control.phase != Phase::kAbandoned;
 }
 
+void require_no_unfinished_job_at_pointer(const job::Backend& backend,
+                                          const store::FilesystemInfo& filesystem,
+                                          const job::StatePointer& pointer,
+                                          const std::optional<job::JobSeries>& series) {
+  if (!pointer.get_series() || pointer.get_series() == series || pointer.is_finished()) return;
+  const std::optional<store::PoolInfo> pool =
+      job::find_state_pool(backend, filesystem, *pointer.get_series());
+  if (!pool) return;
+  const std::optional<job::RecoveryJob> unfinished =
+      require_capability(format_pool_capability(pool->name), [&] {
+        const job::JobCounter counter(backend, *pointer.get_series(), filesystem.name);
+        restore_lost_job_objects(backend, counter, filesystem);
+        return find_unfinished_job(backend, counter);
+      });
+  if (!unfinished) return;
+  const bool is_partly_undone = unfinished->get_control_object().read_control().phase == Phase::kUndoing;
+  // In one pool, the job of the current filesystem id hides the other one until it has ended.
+  const bool is_hidden = series && series->state_pool == pool->id;
+  // The refused command has another --state-pool, so even the default one is named.
+  std::string options = is_partly_undone ? unfinished->format_options() + " --restart" : "";
+  if (!options.starts_with(" --state-pool")) options.insert(0, " --state-pool " + pool->name);
+  refuse(fmt::format("filesystem '{}' has the unfinished job {} in pool '{}'; {}run `nsrebuild recover{}`",
+                     filesystem.name, unfinished->get_number(), pool->name,
+                     is_hidden ? "abandon the newer job with `nsrebuild undo`, and then " : "", options));
+}
+
 // The pointer changes by compare-and-swap, so of two jobs in different series only one gets to write.
 void require_only_unfinished_job(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem,
                                  bool stores_pointer) {
   const job::JobSeries series = job.get_counter().get_series();
   while (true) {
     const job::StatePointer pointer(job.get_backend(), filesystem.metadata_pool);
-    require_no_unfinished_job_elsewhere(job.get_backend(), filesystem, pointer, series);
+    require_no_unfinished_job_at_pointer(job.get_backend(), filesystem, pointer, series);
     if (!stores_pointer) return;
     // It is read after the pointer's version, because another process may have finished the job meanwhile.
     const job::Control control = job.get_control_object().read_control();
@@ -129,31 +157,32 @@ void require_usable_without_repair(const job::RecoveryJob& job, const store::Fil
     refuse("rank 0 is no longer stopped, and cannot replay its empty journal; run `nsrebuild recover`");
 }
 
+// The StatePointer may be lost.
+void require_no_interlock_holder_elsewhere(const job::Backend& backend,
+                                           const store::FilesystemInfo& filesystem,
+                                           const std::optional<job::JobSeries>& series) {
+  std::optional<job::RecoveryJob> holder;
+  job::visit_jobs_in_other_pools(backend, filesystem, series ? series->state_pool : -1,
+                                 [&](const job::RecoveryJob& job) {
+                                   if (!holder && job::has_unfinished_writes(job.get_counter()))
+                                     holder.emplace(job);
+                                 });
+  if (!holder || (series && job::has_unfinished_writes({backend, *series, filesystem.name}))) return;
+  const merge::Settings settings{.metadata_pool = filesystem.metadata_pool,
+                                 .ranks = wait_for_job_ranks(backend, filesystem)};
+  if (job::count_interlocked_ranks(backend.store, settings) == 0) return;
+  refuse(fmt::format(
+      "filesystem '{0}' has an unfinished repair in pool '{1}'; run `nsrebuild recover --state-pool {1}`",
+      filesystem.name, backend.cluster.get_pool(holder->get_location().pool).name));
+}
+
 }  // namespace
 
 void require_no_unfinished_job_elsewhere(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                                          const job::StatePointer& pointer,
                                          const std::optional<job::JobSeries>& series) {
-  if (!pointer.get_series() || pointer.get_series() == series || pointer.is_finished()) return;
-  const std::optional<store::PoolInfo> pool =
-      job::find_state_pool(backend, filesystem, *pointer.get_series());
-  if (!pool) return;
-  const std::optional<job::RecoveryJob> unfinished =
-      require_capability(format_pool_capability(pool->name), [&] {
-        const job::JobCounter counter(backend, *pointer.get_series(), filesystem.name);
-        restore_lost_job_objects(backend, counter, filesystem);
-        return find_unfinished_job(backend, counter);
-      });
-  if (!unfinished) return;
-  const bool is_partly_undone = unfinished->get_control_object().read_control().phase == Phase::kUndoing;
-  // In one pool, the job of the current filesystem id hides the other one until it has ended.
-  const bool is_hidden = series && series->state_pool == pool->id;
-  // The refused command has another --state-pool, so even the default one is named.
-  std::string options = is_partly_undone ? unfinished->format_options() + " --restart" : "";
-  if (!options.starts_with(" --state-pool")) options.insert(0, " --state-pool " + pool->name);
-  refuse(fmt::format("filesystem '{}' has the unfinished job {} in pool '{}'; {}run `nsrebuild recover{}`",
-                     filesystem.name, unfinished->get_number(), pool->name,
-                     is_hidden ? "abandon the newer job with `nsrebuild undo`, and then " : "", options));
+  require_no_unfinished_job_at_pointer(backend, filesystem, pointer, series);
+  require_no_interlock_holder_elsewhere(backend, filesystem, series);
 }
 
 store::FilesystemInfo require_preconditions(const job::RecoveryJob& job, Action action,

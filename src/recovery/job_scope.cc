@@ -36,7 +36,8 @@ std::vector<store::PoolInfo> list_detached_pools(store::Cluster& cluster,
   return pools;
 }
 
-// Waits for PGs that do not answer, as the scan does, but not for the monitors.
+}  // namespace
+
 std::vector<uint32_t> wait_for_job_ranks(const job::Backend& backend,
                                          const store::FilesystemInfo& filesystem) {
   while (true) {
@@ -49,8 +50,6 @@ std::vector<uint32_t> wait_for_job_ranks(const job::Backend& backend,
     backend.cluster.wait_for_latest_osd_map();
   }
 }
-
-}  // namespace
 
 merge::Settings query_job_scope(const job::Backend& backend, const store::FilesystemInfo& filesystem) {
   merge::Settings settings{

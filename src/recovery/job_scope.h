@@ -7,6 +7,10 @@
 
 namespace nsrebuild::recovery {
 
+// Waits for PGs that do not answer, as the scan does, but not for the monitors.
+std::vector<uint32_t> wait_for_job_ranks(const job::Backend& backend,
+                                         const store::FilesystemInfo& filesystem);
+
 // Returns settings in which only the fields about the filesystem's name, pools and ranks are set.
 merge::Settings query_job_scope(const job::Backend& backend, const store::FilesystemInfo& filesystem);
 

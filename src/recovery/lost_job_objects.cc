@@ -19,6 +19,7 @@ namespace {
 using job::Phase;
 
 constexpr std::string_view kPredecessorsValue = "required_predecessors";
+constexpr std::string_view kFinishedValue = "is_repair_finished";
 
 // An operator can remove the interlock, and the pointer can be lost with the metadata pool's objects.
 bool is_repair_unfinished(const job::Backend& backend, const job::JobCounter& counter,
@@ -57,6 +58,24 @@ bool is_required_by_successor(const job::Backend& backend, const job::JobCounter
   return false;
 }
 
+void restore_control(const job::ControlObject& control_object, const job::Control& substitute) {
+  control_object.create_if_absent(substitute);
+  control_object.replace_corrupt_record(substitute);
+}
+
+// An earlier release stores no kFinishedValue, and a refused `undo` replaces the latest request.
+bool restore_finished_control(const job::RecoveryJob& job) {
+  const engine::JobStatus status = job.get_engine_job().get_status();
+  if ((status.request != "recover" || status.state != engine::RequestState::kSucceeded) &&
+      !job.get_engine_job().get_value(kFinishedValue))
+    return false;
+  restore_control(job.get_control_object(), {.phase = Phase::kFinished,
+                                             .has_started_publication = true,
+                                             .has_reopened = true,
+                                             .is_recreated = true});
+  return true;
+}
+
 // A deletion marks the job object, removes all other objects, and then removes the job object.
 void restore_job(const job::Backend& backend, const job::JobCounter& counter,
                  const store::FilesystemInfo& filesystem, uint64_t number, bool is_replaced) {
@@ -73,8 +92,9 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
     if (!control.has_writes() || (job::is_final_phase(control.phase) && !control.may_hold_evidence())) return;
   } else if (has_job) {
     const std::optional<job::RecoveryJob> job = job::RecoveryJob::find_by_number(backend, counter, number);
-    if (!job || (is_replaced && job->get_engine_job().get_status().request != "abandon" &&
-                 !is_required_by_successor(backend, counter, number)))
+    if (!job || restore_finished_control(*job) ||
+        (is_replaced && job->get_engine_job().get_status().request != "abandon" &&
+         !is_required_by_successor(backend, counter, number)))
       return;
   }
   const merge::Settings settings = query_job_scope(backend, filesystem);
@@ -92,8 +112,7 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
                                   .has_started_publication = true,
                                   .holds_evidence = is_replaced,
                                   .is_recreated = true};
-    control_object.create_if_absent(substitute);
-    control_object.replace_corrupt_record(substitute);
+    restore_control(control_object, substitute);
     if (has_job) return;
   }
   control_object.update_control([](job::Control& control) {
@@ -120,7 +139,28 @@ void replace_corrupt_records(const job::Backend& backend, const job::JobCounter&
   }
 }
 
+// Unlike restore_lost_job_objects, it abandons no job, and requires no stop after a reopening.
+void restore_absent_controls(const job::Backend& backend, const job::JobCounter& counter) {
+  const uint64_t newest_number = counter.read_number();
+  for (uint64_t number = newest_number; number > 0; --number) {
+    const job::ControlObject control_object(counter.get_store(), counter.get_job_location(number));
+    if (control_object.is_record_corrupt()) return;
+    if (!counter.get_store().read_object({control_object.get_object_id()}).exists) {
+      if (number < newest_number) {
+        restore_job(backend, counter, backend.cluster.get_filesystem(counter.get_filesystem_name()), number,
+                    true);
+      } else if (const auto job = job::RecoveryJob::find_by_number(backend, counter, number)) {
+        restore_finished_control(*job);
+      }
+    }
+    const Phase phase = control_object.read_control().phase;
+    if (phase == Phase::kActivating || phase == Phase::kFinished) return;
+  }
+}
+
 }  // namespace
+
+void record_finished_repair(engine::Coordinator& coordinator) { coordinator.set_value(kFinishedValue, "1"); }
 
 void record_required_predecessors(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   std::vector<uint64_t> numbers;
@@ -139,6 +179,7 @@ void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter
     if (control_object.read_control().phase == Phase::kFinished) break;
     restore_job(backend, counter, filesystem, number, number < newest_number);
     const job::Control control = control_object.read_control();
+    if (control.phase == Phase::kFinished) break;
     if (control.has_client_writes && (!job::is_final_phase(control.phase) || control.may_hold_evidence()))
       mount::restore_orphans(counter.get_store(), counter.get_job_location(number));
   }
@@ -162,6 +203,7 @@ std::string rebuild_job_parameters(const job::Backend& backend, const store::Fil
 }
 
 void require_control_object(const job::RecoveryJob& job) {
+  restore_absent_controls(job.get_backend(), job.get_counter());
   if (job.get_store().read_object({job.get_control_object().get_object_id()}).exists ||
       !is_repair_unfinished(job.get_backend(), job.get_counter(), job.get_parameters().settings)) {
     return;

@@ -9,6 +9,9 @@ namespace nsrebuild::recovery {
 // otherwise.
 void record_required_predecessors(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
+// Stores that the job has ended the incident, which only its control record says otherwise.
+void record_finished_repair(engine::Coordinator& coordinator);
+
 // Restores a lost or damaged job counter. A job of an unfinished repair that has lost its job object or its
 // control object cannot be resumed afterwards, and its writes and its move log stay. A corrupt control record
 // counts as lost.
@@ -20,6 +23,7 @@ std::string rebuild_job_parameters(const job::Backend& backend, const store::Fil
                                    const engine::JobLocation& location);
 
 // Throws Error(kRefused) if `job` only seems to have no writes, because it has lost its control object.
+// It first restores that object for a finished or a replaced job, which decides what `job` may release.
 void require_control_object(const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::recovery

@@ -11,6 +11,7 @@
 #include "recovery/fence.h"
 #include "recovery/job_preconditions.h"
 #include "recovery/log_reset.h"
+#include "recovery/lost_job_objects.h"
 #include "recovery/outside_writes.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
@@ -135,6 +136,7 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
   make_root_rank_writable(coordinator, job);
   if (is_manager_restarting) wait_for_manager(coordinator, job);
   finish_state_pointer(job, control);
+  record_finished_repair(coordinator);
   control.advance_phase(Phase::kActivating, Phase::kFinished);
   registration.require_no_allocation();
 }

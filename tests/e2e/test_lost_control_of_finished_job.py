@@ -5,6 +5,7 @@ import stat
 import pytest
 
 from harness import damage
+from harness.faults import EXIT_REFUSED
 from harness.golden import STATE_POOL
 from harness.interrupted_jobs import write_through_mount
 from harness.mount import is_fuse_accessible
@@ -13,13 +14,17 @@ from test_uncommitted_move_target import create_moves_from_nonempty_directories
 
 
 @pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
-@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
-def test_earlier_owner_and_mode_do_not_return(cluster, is_lost):
+@pytest.mark.parametrize("history", ["lost", "refused-undo-and-cleanup", "control"])
+def test_earlier_owner_and_mode_do_not_return(cluster, history):
     tree = create_moves_from_nonempty_directories(cluster)
     write_through_mount(cluster, tree)
     cluster.recover_filesystem("--restart")
-    if is_lost:
+    if history == "refused-undo-and-cleanup":
+        cluster.run_nsrebuild("undo", "--yes", expected_code=EXIT_REFUSED)
+    if history != "control":
         cluster.open_pool(STATE_POOL, "fs1.job2").remove_object("recovery_control")
+    if history == "refused-undo-and-cleanup":
+        cluster.run_nsrebuild("cleanup", "--discard-audit-log")
     with cluster.mount_client() as client:
         client.chown("/target/file", 3003, 3003)
         client.chmod("/target/file", 0o600)

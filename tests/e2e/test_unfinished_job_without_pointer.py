@@ -35,13 +35,33 @@ def test_attributes_survive_a_lost_pointer(cluster, is_lost):
     assert_recovery_restores_tree(cluster, tree)
 
 
+def test_earlier_plan_in_the_default_pool_does_not_hide_the_job(cluster):
+    tree = create_lost_renames(cluster, Cluster.fail_filesystem)
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("plan", "--state-pool", "spare")
+    cluster.run_nsrebuild("publish", "--state-pool", "spare", "--yes", "--subtree", "/source")
+    cluster.open_pool(cluster.metadata_pool, "nsrebuild").remove_object("state_pointer")
+    assert_recovery_restores_tree(cluster, tree)
+
+
+def test_undone_job_in_another_pool_does_not_refuse(cluster):
+    tree = publish_source_from_spare_pool(cluster)
+    cluster.run_nsrebuild("undo", "--yes")
+    cluster.recover_filesystem("--ambiguous-clients=ignore")
+    assert_trees_equal(cluster.snapshot_tree(), tree)
+
+
 @pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
-@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
-def test_attributes_survive_undo_after_a_lost_control_object(cluster, is_lost):
+@pytest.mark.parametrize(
+    "is_lost, command",
+    [(True, "undo --yes"), (True, "cleanup --discard-audit-log"), (False, "undo --yes")],
+    ids=["lost", "cleanup", "control"],
+)
+def test_attributes_survive_undo_after_a_lost_control_object(cluster, is_lost, command):
     tree = publish_source_from_spare_pool(cluster)
     write_through_mount(cluster, tree)
     cluster.run_nsrebuild("plan", "--restart")
     if is_lost:
         cluster.open_pool("spare", "fs1.job1").remove_object("recovery_control")
-    cluster.run_nsrebuild("undo", "--yes", expected_code=None)
+    cluster.run_nsrebuild(*command.split(), expected_code=None)
     assert_recovery_restores_tree(cluster, tree)
