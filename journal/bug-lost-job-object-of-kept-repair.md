@@ -1,4 +1,4 @@
-# A kept repair's evidence is lost with its job object (open)
+# A kept repair's evidence is lost with its job object
 
 **Found by** a tester, a model, who varied the case of `bug-lost-control-of-kept-repair.md`.
 
@@ -7,6 +7,6 @@ Its job object is then lost. `recover --restart` puts the file into lost+found/d
 
 **Cause.** `restore_lost_job_objects` (`src/recovery/lost_job_objects.cc`) stops at a job in `Phase::kFinished`, even one that holds evidence.
 
-**Not fixed, and not yet tried.**
+**Fix.** Each search for lost objects and corrupt records stops only at a job that has ended the incident, like the search for evidence.
 
-**Test.** `test_lost_job_object_of_kept_repair.py`, which is expected to fail except for its control.
+**Test.** `test_lost_job_object_of_kept_repair.py`.

@@ -135,7 +135,7 @@ void replace_corrupt_records(const job::Backend& backend, const job::JobCounter&
       if (!has_finished_successor) restore_job(backend, counter, filesystem, number, number < newest_number);
       control_object.replace_corrupt_record({.phase = Phase::kRetired});
     }
-    has_finished_successor |= control_object.read_control().phase == Phase::kFinished;
+    has_finished_successor |= control_object.read_control().has_ended_incident();
   }
 }
 
@@ -153,8 +153,8 @@ void restore_absent_controls(const job::Backend& backend, const job::JobCounter&
         restore_finished_control(*job);
       }
     }
-    const Phase phase = control_object.read_control().phase;
-    if (phase == Phase::kActivating || phase == Phase::kFinished) return;
+    const job::Control control = control_object.read_control();
+    if (control.phase == Phase::kActivating || control.has_ended_incident()) return;
   }
 }
 
@@ -176,10 +176,9 @@ void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter
   replace_corrupt_records(backend, counter, filesystem, newest_number);
   for (uint64_t number = newest_number; number > 0; --number) {
     const job::ControlObject control_object(counter.get_store(), counter.get_job_location(number));
-    if (control_object.read_control().phase == Phase::kFinished) break;
     restore_job(backend, counter, filesystem, number, number < newest_number);
     const job::Control control = control_object.read_control();
-    if (control.phase == Phase::kFinished) break;
+    if (control.has_ended_incident()) break;
     if (control.has_client_writes && (!job::is_final_phase(control.phase) || control.may_hold_evidence()))
       mount::restore_orphans(counter.get_store(), counter.get_job_location(number));
   }
