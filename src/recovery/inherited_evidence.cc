@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <list>
+#include <map>
 #include <set>
 
 #include "job/own_writes.h"
@@ -53,6 +53,8 @@ void write_inherited_dentry(engine::TaskContext& context, InodeNumber inode, con
 class EarlierPlan {
  public:
   EarlierPlan(const job::RecoveryJob& job, uint64_t job_number) : job_(job), job_number_(job_number) {}
+
+  engine::JobLocation get_location() const { return job_.get_counter().get_job_location(job_number_); }
 
   // Calls `consume` for each readable record in `range`. Damage to its plan is a reason for replacing a job.
   template <class Record>
@@ -103,6 +105,14 @@ uint64_t read_next_fnode_version(store::ObjectReader& reader, store::PoolId pool
   return version + 1;
 }
 
+// A later job whose writes an MDS may have served. It has no move of its own for a dentry that it inherited.
+struct ServedSuccessor {
+  uint64_t job_number = 0;
+  std::vector<job::CommitBand> commit_bands;
+  std::vector<publish::Subtree> write_intents;
+  NSREBUILD_FIELDS(job_number, commit_bands, write_intents)
+};
+
 struct MoveLogTask {
   uint64_t job_number = 0;
   store::ObjectId shard;
@@ -112,8 +122,10 @@ struct MoveLogTask {
   bool has_mds_run = false;
   std::vector<uint64_t> current_successors;  // The numbers of the later jobs since which no MDS has run.
   std::vector<publish::Subtree> write_intents;
+  std::vector<ServedSuccessor> served_successors;
   static constexpr size_t kRequiredFieldCount = 3;
-  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors, write_intents)
+  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors, write_intents,
+                   served_successors)
 };
 
 // Whether `plan` has a readable evidence record of `inode` for which `is_match` holds.
@@ -139,18 +151,17 @@ bool has_inherited_dentry(EarlierPlan& plan, InodeNumber inode, const InheritedD
 }
 
 // Whether a publisher or a mount may have applied the planned change to the dirfrag of `position`.
-bool may_be_written(store::ObjectReader& reader, store::PoolId pool, const MoveLogTask& task,
-                    EarlierPlan& plan, const publish::DentryPosition& position) {
+bool may_be_written(store::ObjectReader& reader, store::PoolId pool,
+                    std::span<const publish::Subtree> write_intents, EarlierPlan& plan,
+                    const publish::DentryPosition& position) {
   std::string path = "/";
   const uint64_t key = merge::get_inode_key(position.directory);
   plan.read_records<planner::PlannedDirectory>(planner::kPlannedDirectoriesDataset, {key, key},
                                                [&](const auto& directory) { path = directory.path; });
-  if (publish::has_write_intent(task.write_intents, path)) return true;
+  if (publish::has_write_intent(write_intents, path)) return true;
   const planner::ObjectChange change{
       .object = planner::get_dirfrag_object(pool, {position.directory, position.frag})};
-  return publish::read_object_claims(reader, {task.shard.pool, task.shard.rados_namespace},
-                                     std::array{&change})
-      .front();
+  return publish::read_object_claims(reader, plan.get_location(), std::array{&change}).front();
 }
 
 // Whether no MDS has written the dirfrag of `position` since `plan` was made. An MDS sets the mtime and
@@ -194,6 +205,17 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
     if (is_new) entry->second = is_dirfrag_as_planned(context.get_store(), pool, plan, position);
     return entry->second;
   };
+  std::map<uint64_t, EarlierPlan> later_plans;
+  const auto get_later_plan = [&](uint64_t number) -> EarlierPlan& {
+    return later_plans.try_emplace(number, job, number).first->second;
+  };
+  const auto may_be_served = [&](const publish::DentryPosition& target) {
+    return may_be_written(context.get_store(), pool, task.write_intents, plan, target) ||
+           std::ranges::any_of(task.served_successors, [&](const ServedSuccessor& successor) {
+             return may_be_written(context.get_store(), pool, successor.write_intents,
+                                   get_later_plan(successor.job_number), target);
+           });
+  };
   // A client's chmod is lost with the dentry through which an MDS has served the inode. Replay restores a
   // journaled dentry, whatever the job has written.
   const auto may_be_outdated = [&](InodeNumber inode, const publish::Move& move) {
@@ -201,14 +223,22 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
     if (!commits.is_committed(task.served_bands, move.source->directory) ||
         has_evidence<merge::JournalPrimary>(plan, inode, [](const auto& /*record*/) { return true; }))
       return !is_as_planned(*move.source) || !is_as_planned(move.target);
-    return !is_as_planned(move.target) && may_be_written(context.get_store(), pool, task, plan, move.target);
+    return !is_as_planned(move.target) && may_be_served(move.target);
   };
   // A successor may have compared the dirfrags with `plan` before that was lost.
-  std::list<EarlierPlan> later_plans;
-  for (const uint64_t number : task.current_successors) later_plans.emplace_back(job, number);
   const auto is_confirmed = [&](InodeNumber inode, const InheritedDentry& record) {
-    return std::ranges::any_of(later_plans, [&](EarlierPlan& later_plan) {
-      return has_inherited_dentry(later_plan, inode, record);
+    return std::ranges::any_of(task.current_successors, [&](uint64_t number) {
+      return has_inherited_dentry(get_later_plan(number), inode, record);
+    });
+  };
+  const auto is_committed_by_successor = [&](InodeNumber inode, InodeNumber directory) {
+    return std::ranges::any_of(task.served_successors, [&](const ServedSuccessor& successor) {
+      EarlierPlan& later_plan = get_later_plan(successor.job_number);
+      return publish::CommitTable(context.get_store(), later_plan.get_location())
+                 .is_committed(successor.commit_bands, directory) &&
+             has_evidence<InheritedDentry>(later_plan, inode, [&](const InheritedDentry& inherited) {
+               return inherited.job_number == task.job_number && inherited.parent == directory;
+             });
     });
   };
   const auto inherit_move = [&](const publish::Move& move) {
@@ -220,7 +250,7 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
       writer.write_record(move.target.directory, merge::JournalSnapshotDentry{std::string(key.name), key.last,
                                                                               0, move.planned_dentry});
       if (dentry.is_primary()) writer.write_record(inode, merge::SnapshotReference{});
-    } else if (inode != 0) {
+    } else if (inode != 0 && !is_committed_by_successor(inode, move.target.directory)) {
       const bool is_lost = publish::is_lost_without_backtrace(move);
       // A tied source that remains is no newer copy.
       const uint64_t outdating_version = move.source_version + (move.tied_sources.empty() ? 0 : 1);
@@ -565,17 +595,20 @@ void search_modified_directories(engine::StageRunner& runner, const job::Recover
     directory_keys.insert(cursor->get_key());
 }
 
-std::vector<uint64_t> list_current_successors(const job::RecoveryJob& predecessor,
-                                              const job::RecoveryJob& job) {
+void add_successors(const job::RecoveryJob& job, MoveLogTask& task) {
   const store::FilesystemInfo filesystem =
       job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
-  std::vector<uint64_t> numbers;
-  for (uint64_t number = predecessor.get_number() + 1; number < job.get_number(); ++number) {
+  for (uint64_t number = task.job_number + 1; number < job.get_number(); ++number) {
     const auto successor = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
-    if (successor && successor->get_parameters().format_version >= 3 && !successor->has_mds_run(filesystem))
-      numbers.push_back(number);
+    if (!successor) continue;
+    const job::Control control = successor->get_control_object().read_control();
+    if (!successor->has_mds_run(filesystem)) {
+      if (successor->get_parameters().format_version >= 3) task.current_successors.push_back(number);
+    } else if (task.has_mds_run && control.may_hold_evidence()) {
+      task.served_successors.push_back(
+          {number, control.commit_bands, publish::read_write_intents(*successor)});
+    }
   }
-  return numbers;
 }
 
 void add_orphan_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks) {
@@ -669,10 +702,12 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
     add_owner_tasks(predecessor, successors, owners.tasks);
     // The evidence of earlier formats has no uid.
     if (predecessor.get_parameters().format_version >= 3) successors[predecessor.get_number()] = bands;
-    MoveLogTask task{.job_number = predecessor.get_number(),
-                     .has_mds_run = has_mds_run,
-                     .current_successors = list_current_successors(predecessor, job)};
+    MoveLogTask task{.job_number = predecessor.get_number(), .has_mds_run = has_mds_run};
+    add_successors(job, task);
     if (has_mds_run) {
+      // The keys that this job stores must not hide that from its successors.
+      predecessor.get_control_object().update_control(
+          [](job::Control& control) { control.holds_interlock = false; });
       task.served_bands = bands;
       task.write_intents = publish::read_write_intents(predecessor);
     }
