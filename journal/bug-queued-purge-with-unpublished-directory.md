@@ -1,4 +1,4 @@
-# A deleted file regains a hard link after a replacement (open)
+# A deleted file regains a hard link after a replacement
 
 **Found by** a tester, a model, with random histories, as a regression of [the fix for queued purges](bug-queued-purge-after-restart.md).
 
@@ -9,6 +9,6 @@ is back, with the finding `link-count`. In the random history, a snapshot also g
 **Cause.** `scan_purged_files` (`src/recovery/inherited_evidence.cc`) cancels the purge item once the dentry in lost+found is stored. That item is
 also the only evidence against the file's links in directories that the job has not written, and dates the deletion for snapshots.
 
-**Not fixed, and not yet tried.**
+**Fix.** A cancelled item still removes every hard link, since the mount can create none, and its snapshot context still applies.
 
-**Test.** `test_queued_purge_with_unpublished_directory.py`, which is expected to fail except for its control.
+**Test.** `test_queued_purge_with_unpublished_directory.py`. The random history with the snapshot was not repeated.

@@ -64,7 +64,7 @@ void adopt_inherited_dentries(InodeEvidence& evidence) {
   if (std::erase_if(records,
                     [](const auto& record) { return record.kind == InheritedDentry::kCancelledPurge; }) > 0) {
     evidence.is_deleted = false;
-    evidence.purge_context.reset();
+    evidence.has_cancelled_purge = true;
   }
   for (const InheritedDentry& record : records)
     evidence.is_unlinked_by_mount |= record.kind == InheritedDentry::kUnlinkedByMount;
