@@ -1,4 +1,4 @@
-# A replacement reverts the mount's rename and unlink of a partly purged file (open)
+# A replacement reverts the mount's rename and unlink of a partly purged file
 
 **Found by** a tester, a model, as a gap of [the fix for queued purges](bug-queued-purge-after-restart.md).
 
@@ -8,6 +8,6 @@ renames one and unlinks the other. After `recover --restart`, both are in a new 
 **Cause.** `scan_purged_files` (`src/recovery/inherited_evidence.cc`) derives the planned version from the claims of the finding `deleted`, and
 skips a finding without claims. A file with no backtrace and no dentry has none, so its purge item applies again.
 
-**Not fixed, and not yet tried.**
+**Fix.** A finding without claims has the planned version 1, as in the planner.
 
-**Test.** `test_partial_purge_after_restart.py`, which is expected to fail except for its control.
+**Test.** `test_partial_purge_after_restart.py`.

@@ -391,14 +391,17 @@ void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job
   const auto task = deserialize<PurgeTask>(context.get_task_parameters());
   std::map<InodeNumber, uint64_t> planned_versions;
   EarlierPlan(job, task.job_number)
-      .read_records<merge::AuditRecord>(
-          merge::kAuditDataset, {task.first_key, task.first_key + (kKeysPerTask - 1)},
-          [&](const merge::AuditRecord& record) {
-            if (record.finding == audit::Finding::kDeleted && !record.claims.empty() &&
-                (record.file_type == DT_REG || !task.has_mds_run))
-              planned_versions[record.inode] =
-                  std::ranges::max(record.claims, {}, &merge::Claim::version).version + 1;
-          });
+      .read_records<merge::AuditRecord>(merge::kAuditDataset,
+                                        {task.first_key, task.first_key + (kKeysPerTask - 1)},
+                                        [&](const merge::AuditRecord& record) {
+                                          if (record.finding != audit::Finding::kDeleted ||
+                                              (record.file_type != DT_REG && task.has_mds_run))
+                                            return;
+                                          uint64_t max_version = 0;
+                                          for (const merge::Claim& claim : record.claims)
+                                            max_version = std::max(max_version, claim.version);
+                                          planned_versions[record.inode] = max_version + 1;
+                                        });
   const std::unique_ptr<engine::Table> table = context.open_table(merge::kEvidenceDataset);
   const auto write_record = [&](InodeNumber inode, const auto& record) {
     scan::EvidenceWriter(context.get_output(merge::kEvidenceDataset)).write_record(inode, record);
