@@ -15,6 +15,16 @@ bool is_outdated(const InheritedDentry& inherited, const AttributeChoice& newest
   return inherited.source_version > 0 && newest.summary->version >= inherited.source_version;
 }
 
+// A later job has stored the orphan as a stray. Only the orphan's claim outranks a journal's null dentry
+// there.
+void renew_stored_orphan(InheritedDentry& inherited, const AttributeChoice& newest) {
+  if (inherited.kind != InheritedDentry::kUnlinkedByMount || newest.stored == nullptr ||
+      newest.stored->address.parent != inherited.parent || !is_outdated(inherited, newest))
+    return;
+  inherited.version = newest.summary->version;
+  inherited.source_version = 0;
+}
+
 // Each job has its own directories in lost+found, and only the latest one may have begun the move.
 void remove_superseded_moves(std::vector<InheritedDentry>& records) {
   const auto is_primary_move = [](const InheritedDentry& record) {
@@ -74,6 +84,7 @@ void adopt_inherited_dentries(InodeEvidence& evidence) {
     return record.encoded_dentry.empty();
   });
   const AttributeChoice newest = choose_attributes(evidence);
+  for (InheritedDentry& record : records) renew_stored_orphan(record, newest);
   std::erase_if(records, [&](const InheritedDentry& record) { return is_outdated(record, newest); });
   if (records.size() > 1) remove_superseded_moves(records);
 
