@@ -10,4 +10,7 @@ that has lost its control object. The start of a job also looks for the number a
 
 **Cost.** 128 reads in place of one while a state pool has no counter. Idle agents poll only the stored number.
 
+**Open.** An earlier release's counter has no copy, so any valid number is believed. Comparing it with the search would probably fix that.
+That has not been tried.
+
 **Test.** `test_damaged_job_counter.py`.
