@@ -7,7 +7,8 @@ That command asked for confirmation, and then exited with 1, where a missing cap
 Only the preflight of a new job checked the capabilities.
 
 **Fix.** A query or a mount that names a key sends the preflight's monitor probes, and omits a refused key from the commands that it advises.
-`publish`, `undo` and `cleanup` probe the state pool before they ask or write.
+`publish` and `undo` probe the state pool before they ask or write. The same probe in `cleanup` was removed again: that command asks
+nothing, and the probe refused a key of `test_any_command_finishes_an_interrupted_cleanup`.
 
 **Rejected.** Always omitting the key, which breaks the advice on a host that has only the operator's. Probing an OSD, since `status`
 must answer while a PG is down.

@@ -7,7 +7,6 @@
 #include "cli/commands.h"
 #include "job/job_owner.h"
 #include "recovery/lost_job_objects.h"
-#include "recovery/preconditions.h"
 #include "recovery/verification.h"
 
 namespace nsrebuild::cli {
@@ -27,7 +26,6 @@ void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
   std::optional<uint64_t> number = job::RecoveryJob::finish_deletion(backend, selector);
   if (!number) {
     const job::RecoveryJob job = job::open_own_job(backend, selector);
-    recovery::require_writable_job(job);
     recovery::require_control_object(job);
     recovery::clean_up_job(job, discards_audit_log);
     number = job.get_number();

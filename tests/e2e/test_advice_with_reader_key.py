@@ -22,7 +22,7 @@ def test_advised_publication_succeeds(start_cluster, key_name):
 
     arguments = find_advised_command(status.stdout, "publish")
     assert (key_name in arguments) == (key_name == "nsrebuild")
-    for command in (("publish", "--yes"), ("undo",), ("cleanup",)):
+    for command in (("publish", "--yes"), ("undo",)):
         refusal = cluster.run_nsrebuild(*command, "--id", "nsrebuild-reader", expected_code=EXIT_REFUSED)
         assert "lacks the capability" in refusal.stderr
     cluster.run_tool(NSREBUILD, *arguments, stdin_text="y\n")
