@@ -54,4 +54,4 @@ def test_damaged_owner_of_an_orphan_is_not_applied(cluster, mask):
     for name, key, value in orphans:
         set_state_value(cluster, name, key, value.replace(owner_bytes, struct.pack("<II", 1001 ^ mask, 2002)))
     cluster.recover_filesystem("--restart", "--ambiguous-clients=ignore")
-    assert cluster.snapshot_tree()["/healthy/second"].uid in (0, 1001)
+    assert cluster.snapshot_tree()["/healthy/second"].uid in ((0, 1001) if mask else (1001,))
