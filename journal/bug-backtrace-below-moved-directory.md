@@ -7,6 +7,6 @@ former dirfrag is rolled back. The file stays at its outdated dentry, with only 
 
 **Cause.** `SupersededLinkFinder::is_superseded` finds the directory's former parent intact and newer, and concludes that it was purged.
 
-**Fix.** None yet.
+**Fix.** None has been tried. The earlier fix stays, because its bug moved files without any damage, whereas this one needs three damaged dirfrags.
 
-**Test.** `test_backtrace_below_moved_directory.py`. Its `snapshot` case is expected to fail. It was run only on Ceph 16.
+**Test.** `test_backtrace_below_moved_directory.py`. Its `snapshot` case is expected to fail.
