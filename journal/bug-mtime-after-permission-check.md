@@ -10,4 +10,4 @@ crash, its mtime is the time of the read, without `mtime-uncertain`. An MDS's re
 **Not fixed, and no code was tried.** By reading, a hole that this client punches before the first backtrace write leaves the same empty object 0,
 mtime and last writer. The rule stays: a backup skips a changed file with an old mtime, but only copies an unchanged one with a new mtime again.
 
-**Test.** `test_mtime_after_permission_check.py`. Its `sparse` case is expected to fail. It was run only on Ceph 16.
+**Test.** `test_mtime_after_permission_check.py`. Its `sparse` case is expected to fail.

@@ -17,6 +17,7 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
 constexpr uint64_t kSeedCount = 500;
+constexpr uint64_t kLateWriteSeedCount = 5;
 
 CampaignResult run_seeds(const auto& workload) {
   return run_campaign(workload, 1, kSeedCount, std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
@@ -55,15 +56,15 @@ class LateWriteWorkload : public Workload {
   std::vector<store::WriteRequest> requests_;
 };
 
-// Returns the violations of each filesystem. The runs have no random faults.
-std::vector<std::vector<std::string>> run_with_late_writes(Defect defect) {
+// Returns the violations of each filesystem. Seed 0 has no random faults.
+std::vector<std::vector<std::string>> run_with_late_writes(Defect defect, uint64_t seed) {
   constexpr uint64_t kFilesystemCount = 8;
   const WorkloadFactory factory = make_recovery_workload_factory(defect);
   std::vector<std::vector<std::string>> violations;
   for (uint64_t index = 0; index < kFilesystemCount; ++index) {
     const std::unique_ptr<Workload> recovery = factory(index);
     LateWriteWorkload workload(*recovery);
-    EXPECT_THAT(run_scenario(workload, 0).violations, IsEmpty());
+    EXPECT_THAT(run_scenario(workload, seed).violations, IsEmpty());
     violations.push_back(recovery->get_violations());
   }
   return violations;
@@ -121,12 +122,16 @@ TEST(SimulationTest, SeedDeterminesTheSequence) {
 }
 
 TEST(SimulationTest, NoLateWriteChangesAServedFilesystem) {
-  EXPECT_THAT(run_with_late_writes(Defect::kNone), Each(IsEmpty()));
+  for (uint64_t seed = 0; seed < kLateWriteSeedCount; ++seed)
+    EXPECT_THAT(run_with_late_writes(Defect::kNone, seed), Each(IsEmpty())) << seed;
 }
 
 TEST(SimulationTest, CatchesUnguardedPublication) {
-  EXPECT_THAT(run_with_late_writes(Defect::kUnguardedPublication),
-              Each(Contains(HasSubstr("changed while the MDS was serving"))));
+  for (uint64_t seed = 0; seed < kLateWriteSeedCount; ++seed) {
+    EXPECT_THAT(run_with_late_writes(Defect::kUnguardedPublication, seed),
+                Each(Contains(HasSubstr("changed while the MDS was serving"))))
+        << seed;
+  }
 }
 
 TEST(SimulationTest, CatchesAnUnguardedLease) {
