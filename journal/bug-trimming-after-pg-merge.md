@@ -1,4 +1,4 @@
-# Snapshot trimming in a merged PG makes a job stale (partly fixed)
+# Snapshot trimming in a merged PG makes a job stale (open)
 
 **Found by** a tester, a model, who read the comparison of the pools. The PGs had merged before the job. After `plan`, the OSDs
 trimmed a clone and the primary restarted. `publish` then exited with 3, and said that another program had written the object.
@@ -8,11 +8,10 @@ version to be the higher one. A merged PG continues the log with the latest epoc
 
 **Wrong guess.** Trimming alone does not show the bug, since it leaves the PG's `last_user_version` as it is.
 
-**Fix.** Each write raises the PG's `last_user_version`. If that is the recorded one and not 0, and the pool has no fewer PGs, the
-comparison takes no object of the PG for written. It still finds new, removed and reverted ones.
+**Failed attempt.** The comparison took no object for written in a PG that had its recorded `last_user_version`. That passed the first
+case, but [missed a write](bug-write-after-merge-and-backfill.md), and was undone.
 
-**Still open.** A PG that the job or another application has also written, or that was backfilled, and the mount's check of a single
-object. Take a later data object with user version 500 and a log version of 25 in a new epoch, in a PG whose version has gone from
+**Two histories.** Take a later data object with user version 500 and a log version of 25 in a new epoch, in a PG whose version has gone from
 20 to 601. Either it had 500 and was trimmed, or it had 499 and was written. Only its times and its last writer's id differ, and the
 job has recorded neither. Comparing the OSD's `local_mtime` with the start of the job would make the check depend on two clocks.
 
@@ -25,4 +24,4 @@ Two further rules were considered, and neither was built:
 
 A missed write can publish a wrong plan, whereas this bug costs a scan.
 
-**Tests.** `test_trimming_after_pg_merge.py`. Its `merged` case fails without the fix, and `merged-and-written` is expected to fail.
+**Tests.** `test_trimming_after_pg_merge.py`. Its cases `merged` and `merged-and-written` are expected to fail.

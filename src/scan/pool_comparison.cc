@@ -102,7 +102,7 @@ class PageComparator {
         continue;
       }
       const auto expected = expected_objects_.extract({compute_position(object), object});
-      if (!expected || is_written(object, result)) {
+      if (!expected || is_written_since(parameters_.baseline, object, result)) {
         add_change({object, ChangeKind::kWritten, result.mtime_ns});
       } else if (expected.mapped().version != 0 && expected.mapped().version != result.version) {
         add_change({object, ChangeKind::kReverted, result.mtime_ns});
@@ -120,13 +120,6 @@ class PageComparator {
   }
 
  private:
-  // In a PG that has ever merged, the object alone does not distinguish snapshot trimming from a write.
-  bool is_written(const store::ObjectId& object, const store::ReadResult& result) const {
-    return is_written_since(parameters_.baseline, object, result) &&
-           !has_same_pg_version(parameters_.baseline.states.at(task_.pool),
-                                parameters_.current.at(task_.pool), compute_position(object));
-  }
-
   // A later data object was only listed. If it was a whiteout, snapshot trimming may remove it at any time.
   bool may_have_been_whiteout(const store::ObjectId& object) const {
     return parameters_.may_have_clones && classify_object(task_, object).kind == ObjectKind::kLaterDataObject;

@@ -51,13 +51,6 @@ std::vector<std::string> list_changed_pgs(const PoolStates& recorded, const Pool
   return pg_ids;
 }
 
-// A merge discards the version of one PG, and a backfill resets the version to 0.
-bool has_same_pg_version(const PoolState& recorded, const PoolState& current, uint32_t position) {
-  const uint64_t version = recorded.get_pg_at(position).version;
-  return current.pgs.size() >= recorded.pgs.size() && version != 0 &&
-         current.get_pg_at(position).version == version;
-}
-
 // A backfill or a merge can lower a PG's version, so versions are comparable only within one OSD map epoch.
 bool is_written_since(const PoolBaseline& baseline, const store::ObjectId& object,
                       const store::ReadResult& result) {

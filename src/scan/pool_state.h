@@ -43,9 +43,6 @@ PoolState query_pool_state(store::Cluster& cluster, store::PoolId pool);
 // object since `recorded`.
 std::vector<std::string> list_changed_pgs(const PoolStates& recorded, const PoolStates& current);
 
-// Whether the PG of `position` still has its recorded version, so that no client has written to it.
-bool has_same_pg_version(const PoolState& recorded, const PoolState& current, uint32_t position);
-
 // Whether a client has written `object` since `baseline`. `result` was read with truncate_sequence.
 bool is_written_since(const PoolBaseline& baseline, const store::ObjectId& object,
                       const store::ReadResult& result);

@@ -35,18 +35,6 @@ TEST(PoolStateTest, PgThatMayHaveLostAnObjectIsChangedDespiteItsVersion) {
   EXPECT_THAT(list_changes({{974, 1, 5}, {974, 1, 5}}, {{974, 1, 5}}, kEpoch + 1), ElementsAre("2.0"));
 }
 
-TEST(PoolStateTest, EqualPgVersionsExcludeAWriteExceptAfterAMergeOrBackfill) {
-  const auto is_same = [](std::vector<PgState> recorded, std::vector<PgState> current) {
-    return has_same_pg_version({kEpoch, std::move(recorded)}, {kEpoch + 1, std::move(current)}, 0);
-  };
-  EXPECT_TRUE(is_same({{974, 1, 5}}, {{974, 1, kEpoch + 1}}));
-  EXPECT_TRUE(is_same({{974}}, {{974}, {975}}));
-  EXPECT_FALSE(is_same({{974}}, {{975}}));
-  EXPECT_FALSE(is_same({{974}}, {{12}}));
-  EXPECT_FALSE(is_same({{0}}, {{0}}));
-  EXPECT_FALSE(is_same({{974}, {974}}, {{974}}));
-}
-
 TEST(PoolStateTest, VersionsAreComparedOnlyWithinTheEpochOfTheBaseline) {
   EXPECT_FALSE(is_written(0, {.version = 974, .write_epoch = kEpoch - 1}));
   EXPECT_FALSE(is_written(974, {.version = 974, .write_epoch = kEpoch}));
