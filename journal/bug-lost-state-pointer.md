@@ -19,3 +19,6 @@ tag.
 
 **Tests.** `test_attributes_survive_a_lost_pointer` and `test_undone_job_in_another_pool_does_not_refuse` in
 `test_unfinished_job_without_pointer.py`.
+
+**Measured.** With an inactive, unused state pool, `plan` took 94 s, against 32 s on an earlier build (one run each). The search for stored
+scrub errors probably has a share in that.

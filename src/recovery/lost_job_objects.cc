@@ -97,9 +97,9 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
          !is_required_by_successor(backend, counter, number)))
       return;
   }
+  if (!has_control && !has_job && !has_evidence_objects(store, location)) return;
   const merge::Settings settings = query_job_scope(backend, filesystem);
   if (!is_repair_unfinished(backend, counter, settings)) return;
-  if (!has_control && !has_job && !has_evidence_objects(store, location)) return;
 
   require_stopped(filesystem);
   spdlog::warn(
