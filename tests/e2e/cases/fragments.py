@@ -9,8 +9,15 @@ LEAVES = [0x02000000 + (index << 22) for index in range(4)]
 
 
 def split_directory(cluster, path):
+    """Returns when the four leaves are stored. `dirfrag ls` lists them before the MDS has written them."""
+    previous_names = set(objects.list_dirfrags(cluster))
     cluster.run_mds_command(0, "dirfrag split", path=path, frag="0/0", bits=2)
-    wait_until(lambda: len(cluster.run_mds_command(0, "dirfrag ls", path=path)) == 4, f"{path} is split")
+
+    def list_stored_leaves():
+        new_names = set(objects.list_dirfrags(cluster)) - previous_names
+        return {int(name.partition(".")[2], 16) for name in new_names}
+
+    wait_until(lambda: list_stored_leaves().issuperset(LEAVES), f"the leaves of {path} are stored")
 
 
 def copy_object(cluster, source, destination):
