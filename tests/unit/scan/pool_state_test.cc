@@ -43,5 +43,12 @@ TEST(PoolStateTest, VersionsAreComparedOnlyWithinTheEpochOfTheBaseline) {
   EXPECT_FALSE(is_written(0, {.version = 12, .write_epoch = kEpoch + 1, .is_trimmed_since_write = true}));
 }
 
+TEST(PoolStateTest, TrimmedObjectIsWrittenOnlyIfItsVersionExceedsThatOfItsPg) {
+  EXPECT_TRUE(is_written(974, {.version = 975, .write_epoch = kEpoch, .is_trimmed_since_write = true}));
+  EXPECT_TRUE(is_written(974, {.version = 975, .write_epoch = kEpoch + 1, .is_trimmed_since_write = true}));
+  EXPECT_FALSE(is_written(974, {.version = 974, .write_epoch = kEpoch + 1, .is_trimmed_since_write = true}));
+  EXPECT_FALSE(is_written(974, {.version = 975, .write_epoch = kEpoch - 1, .is_trimmed_since_write = true}));
+}
+
 }  // namespace
 }  // namespace nsrebuild::scan
