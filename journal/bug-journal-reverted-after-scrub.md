@@ -20,3 +20,5 @@ would stop every job whose journal was scrubbed.
 a scrub writes only to an object that has been idle for two hours.
 
 **Tests.** The `scrubbed` case of `test_journal_reverted_after_scrub.py` failed before. In `test_deep_scrubbed_journal.py`, the job must not stop.
+
+Its `peered-and-scrubbed` case shows the cost, and is expected to fail.

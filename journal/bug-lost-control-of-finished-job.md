@@ -18,3 +18,5 @@ finished. For a job without the value, a successful `recover` as its latest requ
 **Limit.** Neither exists if the operator removed the interlock of a complete repair, or the reopening was interrupted and never resumed.
 
 **Test.** `test_lost_control_of_finished_job.py`.
+
+One attempt to show the limit, with `publish --keep-offline`, a removed interlock and the lost control object, gave the right owner.

@@ -15,3 +15,6 @@ attributes. The control record now has the job's failure id from its creation on
 `test_moves_keep_their_attributes_without_the_interlock_if_no_mds_has_run`.
 
 **Test.** `test_lost_job_object_after_mds.py` fails without the fix, except for its control.
+
+**Still open.** If an MDS has run, the restored job's move log is no longer trusted, so the inodes in transit become root's.
+`test_moves_keep_their_attributes_after_an_idle_mds[job-object]` is expected to fail. It passes if `publish --subtree` has written both ends.

@@ -22,3 +22,5 @@ tag.
 
 **Measured.** With an inactive, unused state pool, `plan` took 94 s, against 32 s on an earlier build (one run each). The search for stored
 scrub errors probably has a share in that.
+
+`test_attributes_survive_a_lost_pointer_and_interlock` shows the first limit, and is expected to fail.

@@ -22,3 +22,5 @@ The file keeps its mtime, with `mtime-uncertain`. A hole that removes all data, 
 
 **Tests.** The `overwrite_and_rename` and `punch_hole` cases of `test_mtime_of_synced_overwrite.py` failed before. `OpenFileHistoryTest` has
 them without the race against the client's flush, and their neighbours.
+
+The `trimmed_rename` case shows the first limit. It is expected to fail, unless the client flushes its mtime before the crash.

@@ -24,3 +24,5 @@ and the file becomes root's. Another user's file whose version and mtime both fi
 **Cost.** One read of the dentry for each file whose backtrace names a directory that no other record has, if the journals are complete.
 
 **Tests.** The `reset` case of `test_owner_after_stock_reset.py` and the `failover` case of `test_moved_file_keeps_its_owner` failed before. `ForeignBacktraceTest` has each condition.
+
+The `data-scan` case shows the first limit, and is expected to fail. It passed while the scan ran within a second of the rename.

@@ -23,15 +23,28 @@ def deep_scrub_object(cluster, pool_name, object_name):
     wait_until(lambda: get_scrub_stamp() > previous_stamp, f"the deep scrub of PG {pg_id} has finished")
 
 
-@pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
-def test_recovery_with_an_intact_journal_reopens(start_cluster, is_scrubbed):
+def repeer_pg(cluster, pool_name, object_name):
+    mapping = cluster.run_monitor_command("osd map", pool=pool_name, object=object_name)
+    cluster.run_monitor_command("pg repeer", pgid=mapping["pgid"])
+
+    def has_peered():
+        pg = query_pg(cluster, mapping["pgid"])
+        return pg["state"] == "active+clean" and pg["info"]["last_epoch_started"] > mapping["epoch"]
+
+    wait_until(has_peered, f"PG {mapping['pgid']} has peered")
+
+
+@pytest.mark.parametrize("history", ["scrubbed", "peered-and-scrubbed", "control"])
+def test_recovery_with_an_intact_journal_reopens(start_cluster, history):
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
     with cluster.mount_client() as client:
         client.make_directories("/project")
         client.write_file("/project/file", b"data")
         directory_inode = client.get_inode("/project")
     cluster.fail_flushed_filesystem()
-    if is_scrubbed:
+    if history == "peered-and-scrubbed":
+        repeer_pg(cluster, cluster.metadata_pool, "200.00000001")
+    if history != "control":
         deep_scrub_object(cluster, cluster.metadata_pool, "200.00000001")
     damage.delete_dirfrags(cluster, directory_inode)
     cluster.ignores_ambiguous_clients = False

@@ -45,3 +45,20 @@ def test_moves_keep_their_attributes_without_the_interlock_if_no_mds_has_run(clu
     cluster.recover_filesystem("--restart", "--ambiguous-clients=ignore")
 
     assert_trees_equal(cluster.snapshot_tree(), expected)
+
+
+@pytest.mark.parametrize("is_job_object_lost", [True, False], ids=["job-object", "control"])
+def test_moves_keep_their_attributes_after_an_idle_mds(cluster, is_job_object_lost):
+    expected = create_lost_renames(cluster, Cluster.fail_filesystem)
+    cluster.run_nsrebuild("plan")
+    publish_source(cluster, expected)
+    if is_job_object_lost:
+        cluster.open_pool(STATE_POOL, "fs1.job1").remove_object("job")
+    remove_interlock(cluster)
+    cluster.start_replay()
+    cluster.wait_until_active()
+    cluster.fail_flushed_filesystem()
+
+    cluster.recover_filesystem("--restart", "--ambiguous-clients=ignore")
+
+    assert cluster.snapshot_tree()["/target/file"] == expected["/target/file"]

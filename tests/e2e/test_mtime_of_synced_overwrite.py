@@ -12,7 +12,7 @@ EXPLICIT_MTIME = 1_000_000_000
 OBJECT_SIZE = 4 << 20
 
 
-@pytest.mark.parametrize("change", ["overwrite", "overwrite_and_rename", "punch_hole"])
+@pytest.mark.parametrize("change", ["overwrite", "overwrite_and_rename", "trimmed_rename", "punch_hole"])
 def test_synced_change_advances_the_mtime(cluster, change):
     client = cluster.mount_client()
     path = "/table"
@@ -29,9 +29,11 @@ def test_synced_change_advances_the_mtime(cluster, change):
     else:
         client.write(descriptor, b"\0", 0)
     client.fsync(descriptor, 1)
-    if change == "overwrite_and_rename":
+    if change.endswith("rename"):
         client.rename(path, "/renamed")
         path = "/renamed"
+    if change == "trimmed_rename":
+        cluster.flush_journals()
     assert client.lstat(path).st_mtime.timestamp() >= start_time
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()

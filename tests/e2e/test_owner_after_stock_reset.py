@@ -1,13 +1,16 @@
 """A stock journal reset leaves a moved file's backtrace stale. Its former dirfrag is lost later."""
 
+import time
+
 import pytest
 
 from harness import damage
+from harness.process import wait_until
 
 OWNER_ID = 1000
 
 
-@pytest.mark.parametrize("first_recovery", ["reset", "replay"])
+@pytest.mark.parametrize("first_recovery", ["reset", "data-scan", "replay"])
 def test_intact_dentry_keeps_its_owner(cluster, first_recovery):
     with cluster.mount_client() as client:
         client.mkdir("/staging", 0o755)
@@ -21,10 +24,15 @@ def test_intact_dentry_keeps_its_owner(cluster, first_recovery):
         client.rename("/staging/file", "/home/file")
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
-    if first_recovery == "reset":
+    if first_recovery != "replay":
         rank_option = f"--rank={cluster.filesystem_name}:0"
         cluster.run_tool("cephfs-journal-tool", rank_option, "event", "recover_dentries", "summary")
         cluster.reset_journal()
+    if first_recovery == "data-scan":
+        scan_time = time.time() + 2
+        wait_until(lambda: time.time() > scan_time, "the clock exceeds the ctime by more than a second")
+        for step in ("scan_extents", "cleanup"):
+            cluster.run_tool("cephfs-data-scan", step, cluster.data_pool)
     cluster.replay_journals()
     cluster.fail_flushed_filesystem()
     damage.delete_dirfrags(cluster, directory_inode)

@@ -6,6 +6,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.faults import EXIT_REFUSED
+from harness.interlock import remove_interlock
 from harness.interrupted_jobs import create_lost_renames, write_through_mount
 from harness.mount import is_fuse_accessible
 from harness.tree import assert_trees_equal
@@ -32,6 +33,13 @@ def test_attributes_survive_a_lost_pointer(cluster, is_lost):
     tree = publish_source_from_spare_pool(cluster)
     if is_lost:
         cluster.open_pool(cluster.metadata_pool, "nsrebuild").remove_object("state_pointer")
+    assert_recovery_restores_tree(cluster, tree)
+
+
+def test_attributes_survive_a_lost_pointer_and_interlock(cluster):
+    tree = publish_source_from_spare_pool(cluster)
+    cluster.open_pool(cluster.metadata_pool, "nsrebuild").remove_object("state_pointer")
+    remove_interlock(cluster)
     assert_recovery_restores_tree(cluster, tree)
 
 
