@@ -9,6 +9,15 @@ An MDS runs again. After `recover`, all three belong to root with mode 0600 or 0
 **Cause.** `is_committed_by_successor` (`src/recovery/inherited_evidence.cc`) discards a move if a successor had it as evidence and committed
 its target directory. It does not check that the successor placed the inode there.
 
-**Fix.** None yet. The check must also require that the move's target won in the successor's plan.
+`may_be_served` has the same mistake, and would make the inode root's.
 
-**Test.** `test_inherited_move_with_name_conflict.py`.
+**Fix.** Both use the directory in which the successor planned the inode. `find_planned_position` takes it from the planned backtrace.
+
+**Rejected.** Ignoring a successor in whose plan the move lost its name. If that successor has published lost+found, an earlier mode would
+return after a `chmod` there and the loss of the dentry.
+
+**Cost.** Up to four more lookups in the plan for each unfinished move and each successor that an MDS has served; not measured. If those records
+are unreadable, the move stays evidence.
+
+**Tests.** The `target` case of `test_inodes_survive_a_name_conflict` failed before. `test_earlier_mode_does_not_return_in_lost_found` has the
+history of the rejected fix.

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "cephfs/backtrace.h"
 #include "job/own_writes.h"
 #include "merge/attributes.h"
 #include "merge/dentry_builder.h"
@@ -194,6 +195,33 @@ bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, Earl
   return is_as_planned;
 }
 
+// Returns where a successor's `plan` has the dentry of `move`, or nullopt if that is unreadable. A primary
+// dentry that lost its name is where its planned backtrace says.
+std::optional<publish::DentryPosition> find_planned_position(EarlierPlan& plan, const publish::Move& move) {
+  const cephfs::Dentry dentry = cephfs::decode_dentry(move.planned_dentry);
+  if (!dentry.is_primary()) return move.target;
+  const InodeNumber inode = dentry.store.inode.number;
+  const uint64_t key = merge::get_object_key(inode, 0);
+  std::vector<cephfs::Backpointer> links;
+  const bool is_readable = plan.read_payloads(planner::kObjectChangesDataset, {key, key}, [&](auto payload) {
+    const auto change = deserialize<planner::ObjectChange>(payload);
+    const auto backtrace = change.xattrs.find(cephfs::kBacktraceXattr);
+    if (change.inode == inode && backtrace != change.xattrs.end() && backtrace->second.planned)
+      links = cephfs::decode_backtrace(*backtrace->second.planned).ancestors;
+  });
+  if (!is_readable) return std::nullopt;
+  if (links.empty() || links.front().parent == move.target.directory) return move.target;
+  const cephfs::Backpointer& link = links.front();
+  publish::DentryPosition position{link.parent, {}, cephfs::format_dentry_key(link.name)};
+  const uint64_t parent_key = merge::get_inode_key(link.parent);
+  plan.read_records<planner::PlannedDirectory>(
+      planner::kPlannedDirectoriesDataset, {parent_key, parent_key}, [&](const auto& directory) {
+        position.frag =
+            directory.frag_tree.find_leaf(cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, link.name));
+      });
+  return position;
+}
+
 void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob& job) {
   const auto task = deserialize<MoveLogTask>(context.get_task_parameters());
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
@@ -209,11 +237,12 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
   const auto get_later_plan = [&](uint64_t number) -> EarlierPlan& {
     return later_plans.try_emplace(number, job, number).first->second;
   };
-  const auto may_be_served = [&](const publish::DentryPosition& target) {
-    return may_be_written(context.get_store(), pool, task.write_intents, plan, target) ||
+  const auto may_be_served = [&](const publish::Move& move) {
+    return may_be_written(context.get_store(), pool, task.write_intents, plan, move.target) ||
            std::ranges::any_of(task.served_successors, [&](const ServedSuccessor& successor) {
-             return may_be_written(context.get_store(), pool, successor.write_intents,
-                                   get_later_plan(successor.job_number), target);
+             EarlierPlan& later_plan = get_later_plan(successor.job_number);
+             return may_be_written(context.get_store(), pool, successor.write_intents, later_plan,
+                                   find_planned_position(later_plan, move).value_or(move.target));
            });
   };
   // A client's chmod is lost with the dentry through which an MDS has served the inode. Replay restores a
@@ -223,7 +252,7 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
     if (!commits.is_committed(task.served_bands, move.source->directory) ||
         has_evidence<merge::JournalPrimary>(plan, inode, [](const auto& /*record*/) { return true; }))
       return !is_as_planned(*move.source) || !is_as_planned(move.target);
-    return !is_as_planned(move.target) && may_be_served(move.target);
+    return !is_as_planned(move.target) && may_be_served(move);
   };
   // A successor may have compared the dirfrags with `plan` before that was lost.
   const auto is_confirmed = [&](InodeNumber inode, const InheritedDentry& record) {
@@ -231,13 +260,15 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
       return has_inherited_dentry(get_later_plan(number), inode, record);
     });
   };
-  const auto is_committed_by_successor = [&](InodeNumber inode, InodeNumber directory) {
+  const auto is_committed_by_successor = [&](InodeNumber inode, const publish::Move& move) {
     return std::ranges::any_of(task.served_successors, [&](const ServedSuccessor& successor) {
       EarlierPlan& later_plan = get_later_plan(successor.job_number);
-      return publish::CommitTable(context.get_store(), later_plan.get_location())
-                 .is_committed(successor.commit_bands, directory) &&
+      const auto position = find_planned_position(later_plan, move);
+      return position &&
+             publish::CommitTable(context.get_store(), later_plan.get_location())
+                 .is_committed(successor.commit_bands, position->directory) &&
              has_evidence<InheritedDentry>(later_plan, inode, [&](const InheritedDentry& inherited) {
-               return inherited.job_number == task.job_number && inherited.parent == directory;
+               return inherited.job_number == task.job_number && inherited.parent == move.target.directory;
              });
     });
   };
@@ -250,7 +281,7 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
       writer.write_record(move.target.directory, merge::JournalSnapshotDentry{std::string(key.name), key.last,
                                                                               0, move.planned_dentry});
       if (dentry.is_primary()) writer.write_record(inode, merge::SnapshotReference{});
-    } else if (inode != 0 && !is_committed_by_successor(inode, move.target.directory)) {
+    } else if (inode != 0 && !is_committed_by_successor(inode, move)) {
       const bool is_lost = publish::is_lost_without_backtrace(move);
       // A tied source that remains is no newer copy.
       const uint64_t outdating_version = move.source_version + (move.tied_sources.empty() ? 0 : 1);
