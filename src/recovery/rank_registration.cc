@@ -14,6 +14,10 @@ namespace {
 
 constexpr std::string_view kProgressValue = "rank_registration";
 constexpr std::chrono::milliseconds kPollInterval{50};
+// A new rank requests the root inode from rank 0 only once it is active, and can abort if the reply arrives
+// while it stops. Neither the MDS map nor RADOS shows that reply. This covers three connection retries, which
+// Ceph makes after 0.2, 0.4 and 0.8 s.
+constexpr std::chrono::seconds kMinActiveDuration{2};
 
 // Returns `table` without the free numbers that are outside `free_ranges`.
 cephfs::InodeTable restrict_free_ranges(cephfs::InodeTable table,
@@ -87,7 +91,9 @@ bool RankRegistration::is_pending(const job::RecoveryJob& job) {
 void RankRegistration::limit_max_mds() {
   if (progress_.next_rank >= progress_.end_rank) return;
   const store::FilesystemInfo filesystem = read_mds_map();
-  set_max_mds(filesystem, std::clamp(filesystem.max_mds, 1, progress_.next_rank));
+  // create_and_stop_rank stops a next_rank that an earlier coordinator has started.
+  const int32_t limit = progress_.next_rank + (filesystem.in_ranks.contains(progress_.next_rank) ? 1 : 0);
+  set_max_mds(filesystem, std::clamp(filesystem.max_mds, 1, limit));
 }
 
 void RankRegistration::register_ranks() {
@@ -135,18 +141,25 @@ void RankRegistration::set_max_mds(const store::FilesystemInfo& filesystem, int3
   }
 }
 
-// A pin to a rank that is not below max_mds has no effect, so max_mds is lowered as soon as `rank` is in. It
-// is raised only if there are enough daemons, so that a command that is killed while it waits leaves it low.
+// max_mds is lowered once `rank` has been active for kMinActiveDuration. Rank 0 is read-only meanwhile, and
+// exports no subtree to it. max_mds is raised only if there are enough daemons, so that a command that is
+// killed while it waits leaves it low.
 void RankRegistration::create_and_stop_rank(store::Rank rank) {
+  engine::Duration stop_time = engine::Duration::max();
   while (true) {
     const store::FilesystemInfo filesystem = read_mds_map();
+    const engine::Duration now = job_.get_backend().runtime.get_monotonic_time();
+    const bool is_started = filesystem.in_ranks.contains(rank) && filesystem.max_mds > rank;
+    stop_time = is_started && filesystem.are_all_ranks_active()
+                    ? std::min(stop_time, now + kMinActiveDuration)
+                    : engine::Duration::max();
     const bool is_registered = filesystem.count_registered_ranks() > rank;
     const bool lacks_daemons =
         !is_registered && std::ssize(filesystem.up_ranks) + filesystem.standby_count <= rank;
     const bool is_next = std::ssize(filesystem.in_ranks) == rank && filesystem.are_all_ranks_active();
-    const int32_t max_mds = !is_registered && !lacks_daemons && is_next ? rank + 1 : rank;
+    const bool must_run = is_registered ? is_started && now < stop_time : !lacks_daemons && is_next;
     if (filesystem.stopped_ranks.contains(rank) && filesystem.max_mds <= rank) return;
-    set_max_mds(filesystem, max_mds);
+    set_max_mds(filesystem, must_run ? rank + 1 : rank);
     coordinator_.wait_with_reason(
         fmt::format("rank {}, which the MDS map lacked, to {}{}", rank, is_registered ? "stop" : "start",
                     lacks_daemons ? "; start more MDS daemons" : ""),

@@ -24,7 +24,7 @@ class RankRegistration {
   // Whether the job has begun a registration that has ranks left.
   static bool is_pending(const job::RecoveryJob& job);
 
-  // Lowers max_mds below the unregistered ranks. Call it before the filesystem becomes joinable.
+  // Lowers max_mds so that no unregistered rank starts. Call it before the filesystem becomes joinable.
   void limit_max_mds();
   // Registers the ranks, and restores max_mds. Call it when all ranks that are in are active.
   void register_ranks();
