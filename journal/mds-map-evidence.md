@@ -27,6 +27,9 @@ free list and empty stray directories. We found no monitor command that adds a r
 | Keep rank 0 read-only meanwhile, through an unreadable purge queue | Not built. It damages an object on purpose, and needs a restart of rank 0. |
 | One rank at a time: raise `max_mds`, lower it once the rank is in, write the table when it has stopped | Chosen. A pin to a rank that is not below `max_mds` has no effect. |
 
+Rank 0 has since become [read-only meanwhile](bug-interrupted-rank-registration.md), and `max_mds` is
+[lowered 2 s later](bug-abort-of-registered-rank.md).
+
 The remaining risk is a coordinator that dies between raising and lowering `max_mds` with no agent to take over, while
 a client creates files in a directory pinned to that rank. The resumed command detects such an allocation and fails.
 
