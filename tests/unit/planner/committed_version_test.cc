@@ -22,9 +22,10 @@ class CommittedVersionTest : public JournalHistoryTest {
 
   void journal_import() { journals[0].push_back({cephfs::ImportStartEvent{}}); }
 
-  // Journals /c/created at time 2000, and stores /c with a far higher version. Returns whether the file
-  // exists.
-  bool recover_creation(uint32_t stored_mtime_seconds, uint32_t stored_rctime_seconds) {
+  // Journals /c/created at time 2000 and then `later_event`, and stores /c with a far higher version. Returns
+  // whether the file exists.
+  bool recover_creation(uint32_t stored_mtime_seconds, uint32_t stored_rctime_seconds,
+                        std::optional<cephfs::JournalEvent> later_event = {}) {
     const auto set_times = [&](uint32_t mtime_seconds, uint32_t rctime_seconds) {
       edit_fnode(directory_c, [&](cephfs::Fnode& fnode) {
         fnode.fragstat.mtime = {mtime_seconds, 0};
@@ -33,6 +34,7 @@ class CommittedVersionTest : public JournalHistoryTest {
     };
     set_times(2000, 2000);
     journal_creation(directory_c, "created", 500);
+    if (later_event) journals[0].push_back(std::move(*later_event));
     set_times(stored_mtime_seconds, stored_rctime_seconds);
     recover_with_fnode(1 << 20);
     return find_inode("/c/created") != 0;
@@ -158,6 +160,16 @@ TEST_F(CommittedVersionTest, LaterUnlinkByAClientWithASlowClockApplies) {
   EXPECT_FALSE(recover_creation(1000, 2000));
 }
 TEST_F(CommittedVersionTest, LaterMergeOfAnotherRankApplies) { EXPECT_FALSE(recover_creation(0, 1000)); }
+TEST_F(CommittedVersionTest, FnodeWithEarlierTimesAppliesAfterAnExport) {
+  EXPECT_FALSE(
+      recover_creation(1000, 1000, cephfs::JournalEvent{cephfs::ExportEvent{.base = {directory_c}}}));
+}
+TEST_F(CommittedVersionTest, EarlierFnodeCancelsNothingAfterAnUnrelatedExport) {
+  EXPECT_TRUE(recover_creation(1000, 1000, cephfs::JournalEvent{cephfs::ExportEvent{.base = {directory_a}}}));
+}
+TEST_F(CommittedVersionTest, EarlierFnodeCancelsNothingAfterLostEntries) {
+  EXPECT_TRUE(recover_creation(1000, 1000, cephfs::JournalEvent{cephfs::NoOpEvent{}}));
+}
 
 TEST_F(CommittedVersionTest, FnodeWithoutAnMtimeCancelsNothingIfTheRankHasKeptIt) {
   EXPECT_TRUE(recover_first_creation({cephfs::ExportEvent{.base = {directory_c}}}));
