@@ -157,8 +157,11 @@ void DirectoryReader::require_empty(const Node& directory) {
 // It is cached as a dentry whose name no entry can have.
 cephfs::Time DirectoryReader::read_unaccounted_mtime(const Node& directory) {
   constexpr std::string_view kCacheName = "/";
-  const View view = views_.get_view(directory);
-  if (view.kind != ViewKind::kCurrent) return {};
+  View view = views_.get_view(directory);
+  while (view.kind != ViewKind::kCurrent) {
+    if (view.kind == ViewKind::kBeforePlan || views_.confirm_view(view.kind, view.directory)) return {};
+    view = views_.get_view(directory);
+  }
   if (const auto cached = cache_->find_dentry(view.kind, view.directory, kCacheName))
     return deserialize<cephfs::Time>(*cached);
   std::vector<store::ReadRequest> requests;

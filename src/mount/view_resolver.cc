@@ -46,8 +46,12 @@ View ViewResolver::get_view(const Node& directory) {
     included_plan = monitor_->get_plan();
   } else {
     const Plans omitted_plans = list_overlaid_plans(view.kind, directory.inode);
-    for (const std::shared_ptr<Plan>& plan : omitted_plans) {
-      if (auto prior = find_prior_frag_tree(plan, directory)) view.frag_tree = std::move(*prior);
+    if (directory.parent && !omitted_plans.empty()) {
+      const View parent_view = get_view(*directory.parent);
+      for (const std::shared_ptr<Plan>& plan : omitted_plans) {
+        if (auto prior = find_prior_frag_tree(plan, directory, parent_view))
+          view.frag_tree = std::move(*prior);
+      }
     }
     included_plan = find_included_plan(view.kind, omitted_plans);
   }
@@ -175,10 +179,9 @@ std::optional<cephfs::FragTree> ViewResolver::find_overwritten_frag_tree(
 // The repaired fragtree is in the parent's dirfrag, which is written early if the mount writes to a healthy
 // parent, or if the parent is published for the sake of another subtree.
 std::optional<cephfs::FragTree> ViewResolver::find_prior_frag_tree(const std::shared_ptr<Plan>& plan,
-                                                                   const Node& directory) {
+                                                                   const Node& directory,
+                                                                   const View& parent_view) {
   const Node* parent = directory.parent.get();
-  if (parent == nullptr) return std::nullopt;
-  const View parent_view = get_view(*parent);
   std::optional<cephfs::FragTree> prior = find_overwritten_frag_tree(
       plan, directory.inode,
       {parent->inode, parent_view.find_frag(directory.name), cephfs::format_dentry_key(directory.name)});

@@ -87,7 +87,7 @@ class ViewResolver {
                                                              InodeNumber directory,
                                                              const publish::DentryPosition& position);
   std::optional<cephfs::FragTree> find_prior_frag_tree(const std::shared_ptr<Plan>& plan,
-                                                       const Node& directory);
+                                                       const Node& directory, const View& parent_view);
 
   JobMonitor* monitor_;
   store::PoolId metadata_pool_;
