@@ -14,6 +14,7 @@ between the btime and the ctime, the file keeps its owner, as after the loss of 
 **Wrong guess.** That no MDS writes the former name after the rename. A second tester, a model, showed that it does
 [for a snapshot's inode](bug-backtrace-of-removed-snapshot.md), after an ordinary failover. So if the dentry's `first` shows an earlier snapshot, only an object that is
 older than the btime makes the file root's. On a filesystem with snapshots, most shared numbers are therefore only reported.
+Both conditions were [narrowed](bug-shared-inode-number-without-rename.md) later.
 
 **Rejected.** Undoing the rule gives one user's data to another. The version alone would do so whenever the other file's is the lower one.
 The size is no evidence: a later file that writes fewer bytes leaves it as it is.

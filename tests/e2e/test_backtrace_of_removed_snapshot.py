@@ -58,7 +58,8 @@ def test_lost_former_dirfrag_moves_no_file(cluster, has_failover):
     assert_trees_equal(cluster.snapshot_tree("/project/results"), expected)
 
 
-def test_moved_file_keeps_its_owner(cluster, has_failover):
+@pytest.mark.parametrize("is_directory_renamed", [False, True], ids=["snapshot", "renamed-directory"])
+def test_moved_file_keeps_its_owner(cluster, has_failover, is_directory_renamed):
     with cluster.mount_client() as client:
         client.make_directories("/project/staging")
         client.make_directories("/project/results")
@@ -74,6 +75,12 @@ def test_moved_file_keeps_its_owner(cluster, has_failover):
     wait_until(lambda: time.time() > rename_time + 2, "the clock exceeds the rounded ctime")
     if has_failover:
         cluster.replay_journals()
+    if is_directory_renamed:
+        cluster.flush_journals()
+        with cluster.mount_client() as client:
+            client.rmdir("/project/.snap/daily")
+            # The directory's dentry gets a higher `first` than the file's.
+            client.rename("/project/staging", "/project/renamed")
     expected = cluster.snapshot_tree("/project/results")
     cluster.fail_flushed_filesystem()
     damage.delete_dirfrags(cluster, directory_inode)

@@ -10,7 +10,13 @@ from harness.process import wait_until
 OWNER_ID = 1000
 
 
-@pytest.mark.parametrize("first_recovery", ["reset", "data-scan", "replay"])
+def wait_for_later_timestamp():
+    """The planner compares timestamps that are rounded to seconds."""
+    end_time = time.time() + 2
+    wait_until(lambda: time.time() > end_time, "the clock exceeds the rounded timestamps")
+
+
+@pytest.mark.parametrize("first_recovery", ["reset", "write-and-reset", "data-scan", "replay"])
 def test_intact_dentry_keeps_its_owner(cluster, first_recovery):
     with cluster.mount_client() as client:
         client.mkdir("/staging", 0o755)
@@ -19,9 +25,13 @@ def test_intact_dentry_keeps_its_owner(cluster, first_recovery):
         client.write_file("/staging/file", b"data")
         client.chown("/staging/file", OWNER_ID, OWNER_ID)
         directory_inode = client.get_inode("/staging")
+    wait_for_later_timestamp()
     cluster.flush_journals()
     with cluster.mount_client() as client:
         client.rename("/staging/file", "/home/file")
+        if first_recovery == "write-and-reset":
+            wait_for_later_timestamp()
+            client.write_file("/home/file", b"later data")
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
     if first_recovery != "replay":
@@ -29,8 +39,7 @@ def test_intact_dentry_keeps_its_owner(cluster, first_recovery):
         cluster.run_tool("cephfs-journal-tool", rank_option, "event", "recover_dentries", "summary")
         cluster.reset_journal()
     if first_recovery == "data-scan":
-        scan_time = time.time() + 2
-        wait_until(lambda: time.time() > scan_time, "the clock exceeds the ctime by more than a second")
+        wait_for_later_timestamp()
         for step in ("scan_extents", "cleanup"):
             cluster.run_tool("cephfs-data-scan", step, cluster.data_pool)
     cluster.replay_journals()

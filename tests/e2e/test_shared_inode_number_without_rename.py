@@ -11,13 +11,19 @@ from harness.process import wait_until
 from test_shared_inode_number import DENTRY_INODE_OFFSET
 
 
-@pytest.mark.parametrize("history", ["snapshot", "chmod", "control"])
+def create_and_remove_snapshot(client):
+    client.mkdir("/unrelated/.snap/daily", 0o755)
+    client.rmdir("/unrelated/.snap/daily")
+
+
+@pytest.mark.parametrize("history", ["snapshot", "later-snapshot", "chmod", "later-entry", "control"])
 def test_surviving_dentry_does_not_get_another_users_data(cluster, history):
     with cluster.mount_client() as client:
         client.make_directories("/unrelated")
-        if history == "snapshot":
-            client.mkdir("/unrelated/.snap/daily", 0o755)
-            client.rmdir("/unrelated/.snap/daily")
+        if history == "later-snapshot":
+            client.make_directories("/alice", 0o700)
+        if history in ("snapshot", "later-snapshot"):
+            create_and_remove_snapshot(client)
         for user, uid, contents in (("bob", 1002, b"public"), ("alice", 1001, b"secret")):
             client.make_directories(f"/{user}", 0o700)
             client.chown(f"/{user}", uid, uid)
@@ -29,7 +35,11 @@ def test_surviving_dentry_does_not_get_another_users_data(cluster, history):
         write_time = time.time() + 2
         wait_until(lambda: time.time() > write_time, "the clock exceeds the rounded ctime")
         client.write_file("/alice/file", b"secret")
-        if history == "chmod":
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        if history == "later-entry":
+            client.symlink("file", "/alice/link")
+        if history in ("chmod", "later-entry"):
             client.chmod("/bob/file", 0o400)
     tree = cluster.snapshot_tree()
     cluster.fail_flushed_filesystem()

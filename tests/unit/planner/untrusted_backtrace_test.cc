@@ -1,4 +1,5 @@
 // Backtraces and objects that a client or an earlier filesystem wrote, and the rollbacks that resemble them.
+#include "cephfs/journal.h"
 #include "finding_fixture.h"
 
 namespace nsrebuild::testing {
@@ -304,6 +305,23 @@ class ForeignBacktraceTest : public UntrustedBacktraceTest {
       dentry.store.inode.btime = {btime_seconds, 0};
       dentry.store.inode.ctime = {ctime_seconds, 0};
     });
+    store_directory_mtime(ctime_seconds);
+  }
+
+  void store_directory_mtime(uint32_t seconds) {
+    fs.edit_dentry(kRoot, "c", [&](cephfs::Dentry& dentry) {
+      dentry.store.inode.dirstat.mtime = {seconds, 0};
+    });
+  }
+
+  // The dentries of the file and of /c follow snapshot 2.
+  void store_later_dentries(cephfs::SnapId directory_oldest_snap) {
+    store_history(1, 1000, 1500);
+    fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { dentry.first = 3; });
+    fs.edit_dentry(kRoot, "c", [&](cephfs::Dentry& dentry) {
+      dentry.first = 3;
+      dentry.store.oldest_snap = directory_oldest_snap;
+    });
   }
 
   // Returns the uid of /a/file.
@@ -351,6 +369,41 @@ TEST_F(ForeignBacktraceTest, SnapshotDoesNotExplainABacktraceBeforeTheBtime) {
   fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { ++dentry.first; });
   store_history(2, 2500, 3000);
   EXPECT_EQ(recover_with_directory(1002, 0700), 0);
+}
+TEST_F(ForeignBacktraceTest, SnapshotBeforeTheDirectoryExplainsNoBacktrace) {
+  store_later_dentries(cephfs::kHeadSnapId);
+  EXPECT_EQ(recover_with_directory(1002, 0700), 0);
+}
+TEST_F(ForeignBacktraceTest, SnapshotBeforeARenameOfTheDirectoryKeepsTheOwner) {
+  store_later_dentries(2);
+  EXPECT_EQ(recover_with_directory(1002, 0700), 1001);
+}
+TEST_F(ForeignBacktraceTest, BacktraceAfterTheDirectorysLastChangeMakesTheFileRootOnly) {
+  store_history(2, 1000, 3000);
+  store_directory_mtime(1500);
+  EXPECT_EQ(recover_with_directory(1002, 0700), 0);
+}
+TEST_F(ForeignBacktraceTest, DirectoryMayLackTheRenameOfAnotherRank) {
+  store_history(2, 1000, 3000);
+  store_directory_mtime(1500);
+  const InodeNumber journal = cephfs::get_journal_inode(1);
+  fs.write_object({.object = {kMetadataPool, "", cephfs::format_journal_pointer_object_name(1)},
+                   .replace_data = cephfs::encode_journal_pointer({journal})});
+  fs.write_log(journal, {cephfs::encode_journal_event({cephfs::UpdateEvent{}})});
+  EXPECT_EQ(recover_with_directory(1002, 0700), 1001);
+  EXPECT_THAT(outcome.list_codes(0), Not(Contains("journal-damaged")));
+}
+TEST_F(ForeignBacktraceTest, WriteAfterTheRenameKeepsTheOwner) {
+  store_history(2, 1000, 3000);
+  store_directory_mtime(1500);
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { dentry.store.inode.mtime = {2000, 0}; });
+  EXPECT_EQ(recover_with_directory(1002, 0700), 1001);
+}
+TEST_F(ForeignBacktraceTest, ExplicitMtimeMayHideAWriteAfterTheRename) {
+  store_history(2, 1000, 3000);
+  store_directory_mtime(1500);
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { dentry.store.inode.time_warp_seq = 1; });
+  EXPECT_EQ(recover_with_directory(1002, 0700), 1001);
 }
 TEST_F(ForeignBacktraceTest, OwnDirectoryKeepsTheOwner) {
   EXPECT_EQ(recover_with_directory(1001, 0700), 1001);
