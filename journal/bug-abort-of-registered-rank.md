@@ -25,15 +25,18 @@ that clients could create files on the rank meanwhile, has been obsolete since [
 
 | Recoveries with this assertion | Before | After |
 |---|---|---|
-| Ceph 16, no injected delay | 1 of 200 | |
-| Ceph 18, injected delay | 9 of 19 | 0 of 32 |
+| Ceph 16, no injected delay | 1 of 200 | not run |
+| Ceph 18, no injected delay | not run | 0 of 56 |
+| Ceph 18, injected delay | 9 of the 19 that ended | 0 of 32 |
+
+The test that failed in CI passed in 9 of 9 runs on Ceph 18 before, and in 15 of 15 after.
 
 **Cost.** 2 s for each missing rank, during which the filesystem is read-only.
 
 **Still open.** The abort remains possible if rank 0 does not answer for those 2 s. The injected delay also showed a second stock abort on Ceph 18,
 in 6 of 19 recoveries before and 1 of 32 after. Rank 0 throws `std::out_of_range` in `is_stale_message` if it dispatches the stopping rank's
 `cache_expire` after the MDS map in which that rank has stopped. That needs a delay of one `mds_tick_interval`, 5 s by default, between two steps of the
-MDS, so the job cannot prevent it.
+MDS, so the job cannot prevent it. Without injected delay, `cache_expire` came first by at least 0.1 s in all of 647 stops.
 
 **Tests.** Both tests of `RankStartDelayTest` failed before. `test_no_mds_aborts_if_a_registered_rank_gets_the_root_while_it_stops` pauses rank 0
 until the trim, however long that takes, and is still expected to fail. It passes if the reply misses the 5 s until the next tick.
