@@ -8,6 +8,6 @@ state pointer. The runbook's keys are not affected.
 **Cause.** `restore_absent_controls` (`src/recovery/lost_job_objects.cc`) calls `restore_job` for the deleted job, which calls `query_job_scope`
 before it checks that the job has no objects.
 
-**Fix.** The check of `has_evidence_objects` precedes `query_job_scope`. That costs one batch of reads in the state pool for each deleted job.
+**Fix.** The check of `has_evidence_objects` precedes `query_job_scope`. That caused [a regression](bug-reads-for-deleted-job.md).
 
 **Test.** `test_cleanup_after_deleted_predecessor.py`.

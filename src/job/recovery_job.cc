@@ -21,6 +21,9 @@ constexpr uint64_t kMaxDeletedJobCount = 64;
 // A copy of the job counter's data. The counters of earlier releases lack it.
 constexpr char kCounterCopyXattr[] = "copy";
 
+// An omap key of the job counter.
+std::string format_deletion_key(uint64_t number) { return fmt::format("deleted/{}", number); }
+
 // Returns the leading format version of `bytes`, which holds `subject`.
 uint64_t read_format_version(std::string_view bytes, uint32_t max_version, std::string_view subject) {
   const uint64_t version = consume_varint(bytes);
@@ -197,11 +200,26 @@ void JobCounter::raise_number(uint64_t number) const {
     store::WriteRequest request{.object = object_,
                                 .require_absent = !result.exists,
                                 .replace_data = serialize(number),
-                                .set_xattrs = {{kCounterCopyXattr, serialize(number)}}};
+                                .set_xattrs = {{kCounterCopyXattr, serialize(number)}},
+                                // The search after a damaged counter does not find deleted jobs.
+                                .remove_omap_keys = {format_deletion_key(number)}};
     if (result.exists) request.require_version = result.version;
     if (store_->write_object(request).applied) break;
   }
   notify_agents();
+}
+
+void JobCounter::record_deletion(uint64_t number) const {
+  try {
+    store_->write_object(
+        {.object = object_, .require_exists = true, .set_omap = {{format_deletion_key(number), ""}}});
+  } catch (const store::StoreError& error) {
+    if (!is_permission_error(error)) throw;  // The record only saves reads.
+  }
+}
+
+bool JobCounter::has_deletion_record(uint64_t number) const {
+  return !store_->read_object({.object = object_, .omap_keys = {format_deletion_key(number)}}).omap.empty();
 }
 
 void JobCounter::notify_agents() const {
@@ -382,6 +400,7 @@ bool RecoveryJob::is_newest() const {
 }
 
 void RecoveryJob::delete_state() const {
+  counter_.record_deletion(number_);
   engine_job_.delete_job();
   fence_registered_writers(*this, number_);
   remove_state_pointer_unless([](const RecoveryJob& /*job*/) { return true; });

@@ -77,6 +77,10 @@ class JobCounter {
   uint64_t read_stored_number() const;  // One read. 0 if the object is absent or damaged.
   void restore_number() const;          // Rewrites an object that does not cover the newest job.
   void raise_number(uint64_t number) const;
+  // Tells a deleted job from one that has lost its objects. A deletion by an earlier release has no record,
+  // and the records are lost with the counter.
+  void record_deletion(uint64_t number) const;
+  bool has_deletion_record(uint64_t number) const;
   void notify_agents() const;  // Calls each watcher's `on_change`. raise_number includes it.
   // `on_change` may be missed or repeated. `random_number` spreads the watchers over several objects.
   std::unique_ptr<store::Watch> watch_number(uint64_t random_number,

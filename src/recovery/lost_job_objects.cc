@@ -96,8 +96,9 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
         (is_replaced && job->get_engine_job().get_status().request != "abandon" &&
          !is_required_by_successor(backend, counter, number)))
       return;
+  } else if (counter.has_deletion_record(number) || !has_evidence_objects(store, location)) {
+    return;
   }
-  if (!has_control && !has_job && !has_evidence_objects(store, location)) return;
   const merge::Settings settings = query_job_scope(backend, filesystem);
   if (!is_repair_unfinished(backend, counter, settings)) return;
 
