@@ -10,7 +10,9 @@ that has lost its control object. The start of a job also looks for the number a
 
 **Cost.** 128 reads in place of one while a state pool has no counter. Idle agents poll only the stored number.
 
-**Open.** An earlier release's counter has no copy, so any valid number is believed. Comparing it with the search would probably fix that.
-That has not been tried.
+**Second fix.** An earlier release's counter has no copy, so any valid number was believed. Unless it names an open job, `read_number` now compares
+it with the search. A higher job wins. So does a lower one that is open, because a job ends before its successor is created. Otherwise the
+stored number stays, since the jobs up to it may have been deleted: a number that is too high then only leaves a gap.
+That costs 256 reads for each read of such a counter, until the next job rewrites it.
 
 **Test.** `test_damaged_job_counter.py`.

@@ -52,6 +52,29 @@ uint64_t decode_job_number(const store::ReadResult& counter) {
   }
 }
 
+store::ReadResult read_counter(store::ObjectReader& reader, const store::ObjectId& object) {
+  return reader.read_object({.object = object, .data = store::ByteRange{}, .xattrs = true});
+}
+
+// Returns false if `object` has changed since the read that returned `stored`.
+bool replace_job_number(store::ObjectStore& store, const store::ObjectId& object,
+                        const store::ReadResult& stored, uint64_t number) {
+  store::WriteRequest request{.object = object,
+                              .require_absent = !stored.exists,
+                              .replace_data = serialize(number),
+                              .set_xattrs = {{kCounterCopyXattr, serialize(number)}},
+                              // The search after a damaged counter does not find deleted jobs.
+                              .remove_omap_keys = {format_deletion_key(number)}};
+  if (stored.exists) request.require_version = stored.version;
+  return store.write_object(request).applied;
+}
+
+bool is_job_open(const JobCounter& counter, uint64_t number) {
+  if (number == 0) return false;
+  const ControlObject control_object(counter.get_store(), counter.get_job_location(number));
+  return !control_object.is_record_corrupt() && !is_final_phase(control_object.read_control().phase);
+}
+
 bool is_permission_error(const store::StoreError& error) {
   return error.get_error_number() == EPERM || error.get_error_number() == EACCES;
 }
@@ -146,22 +169,20 @@ std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSele
   }
 }
 
-bool JobCounter::has_open_job() const {
-  const uint64_t number = read_number();
-  if (number == 0) return false;
-  const ControlObject control_object(*store_, get_job_location(number));
-  return !control_object.is_record_corrupt() && !is_final_phase(control_object.read_control().phase);
-}
+bool JobCounter::has_open_job() const { return is_job_open(*this, read_number()); }
 
+// A number without a copy is compared with the jobs. A job ends before its successor is created, so an open
+// job is the newest one. The numbers after an ended job may be those of deleted jobs.
 uint64_t JobCounter::read_number() const {
-  const uint64_t number = read_stored_number();
-  return number != 0 ? number : search_newest_number();
+  const store::ReadResult stored = read_counter(*store_, object_);
+  const uint64_t stored_number = decode_job_number(stored);
+  if (stored_number == 0) return search_newest_number();
+  if (store::find_xattr(stored, kCounterCopyXattr) || is_job_open(*this, stored_number)) return stored_number;
+  const uint64_t found_number = search_newest_number();
+  return found_number >= stored_number || is_job_open(*this, found_number) ? found_number : stored_number;
 }
 
-uint64_t JobCounter::read_stored_number() const {
-  return decode_job_number(
-      store_->read_object({.object = object_, .data = store::ByteRange{}, .xattrs = true}));
-}
+uint64_t JobCounter::read_stored_number() const { return decode_job_number(read_counter(*store_, object_)); }
 
 // A job object alone may belong to a creation that is under way, unless it has a plan.
 uint64_t JobCounter::search_newest_number() const {
@@ -186,25 +207,20 @@ uint64_t JobCounter::search_newest_number() const {
 // RADOS can revert the object. A job's control object is created before the counter covers it, so this may
 // also complete a creation.
 void JobCounter::restore_number() const {
+  const store::ReadResult stored = read_counter(*store_, object_);
   uint64_t number = read_number();
   while (store_->read_object({ControlObject(*store_, get_job_location(number + 1)).get_object_id()}).exists)
     ++number;
-  if (number > read_stored_number()) raise_number(number);
+  if (number > decode_job_number(stored)) raise_number(number);
+  if (number < decode_job_number(stored) && replace_job_number(*store_, object_, stored, number))
+    notify_agents();
 }
 
 void JobCounter::raise_number(uint64_t number) const {
   while (true) {
-    const store::ReadResult result =
-        store_->read_object({.object = object_, .data = store::ByteRange{}, .xattrs = true});
-    if (result.exists && decode_job_number(result) >= number) break;
-    store::WriteRequest request{.object = object_,
-                                .require_absent = !result.exists,
-                                .replace_data = serialize(number),
-                                .set_xattrs = {{kCounterCopyXattr, serialize(number)}},
-                                // The search after a damaged counter does not find deleted jobs.
-                                .remove_omap_keys = {format_deletion_key(number)}};
-    if (result.exists) request.require_version = result.version;
-    if (store_->write_object(request).applied) break;
+    const store::ReadResult stored = read_counter(*store_, object_);
+    if (stored.exists && decode_job_number(stored) >= number) break;
+    if (replace_job_number(*store_, object_, stored, number)) break;
   }
   notify_agents();
 }

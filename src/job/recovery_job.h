@@ -72,10 +72,10 @@ class JobCounter {
   static std::optional<JobCounter> find(const Backend& backend, const JobSelector& selector,
                                         bool is_for_new_job = false);
 
-  // 0 before the first job. If the object is absent or damaged, it searches for the newest job.
+  // 0 before the first job. It searches for the newest job if the object is absent or may be damaged.
   uint64_t read_number() const;
   uint64_t read_stored_number() const;  // One read. 0 if the object is absent or damaged.
-  void restore_number() const;          // Rewrites an object that does not cover the newest job.
+  void restore_number() const;          // Rewrites an object that differs from read_number.
   void raise_number(uint64_t number) const;
   // Tells a deleted job from one that has lost its objects. A deletion by an earlier release has no record,
   // and the records are lost with the counter.
