@@ -12,7 +12,7 @@ refusals for a partly undone job, a bad copy, a corrupt job object and missing r
 
 **Fix.** The summary and the refusals that have opened the job print its options. The runbook says to repeat them.
 
-**Open.** The advice for a corrupt job object or control record lacks `--infer-owners` and `--prefer-dentries`. Those errors come from
-layers that have no job. The command could read only the job's parameters and complete the advice. That has not been tried.
+**Second fix.** The errors for a corrupt job object or control record come from layers that have no job. Before the command prints one, it
+connects again, reads only the newest job's parameters, and adds their options. If those are corrupt too, the message names both options.
 
 **Tests.** `test_advised_restart_options.py`.

@@ -7,6 +7,7 @@
 #include "cli/advice.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
+#include "cli/restart_advice.h"
 #include "engine/failure.h"
 
 namespace nsrebuild::cli {
@@ -65,6 +66,12 @@ int run_command_line(int argc, char** argv) {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     if (app.exit(error) != 0) return static_cast<int>(ExitCode::kUsage);
+  } catch (const store::StoreError&) {
+    throw;
+  } catch (const Error& error) {
+    // Advice with another exit code comes from an opened job, and has its options.
+    if (error.get_exit_code() != ExitCode::kFailure) throw;
+    throw Error(complete_restart_advice(error.what(), options));
   }
   if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
     throw fmt::system_error(errno, "cannot write to stdout");

@@ -43,7 +43,7 @@ Control decode_control(const store::ObjectId& object, const std::optional<std::s
   if (is_corrupt_record(*bytes)) {
     throw Error(
         fmt::format("object '{}' in namespace '{}' of the state pool is corrupt; replace the job with "
-                    "`nsrebuild recover --restart` and the job's options",
+                    "`nsrebuild recover --restart`",
                     object.name, object.rados_namespace));
   }
   return deserialize<Control>(*bytes);

@@ -9,6 +9,7 @@
 #include "job/format_1.h"
 #include "job/format_2.h"
 #include "job/interlock_keys.h"
+#include "job/job_parameters.h"
 #include "job/writer_registry.h"
 
 namespace nsrebuild::job {
@@ -23,24 +24,6 @@ constexpr char kCounterCopyXattr[] = "copy";
 
 // An omap key of the job counter.
 std::string format_deletion_key(uint64_t number) { return fmt::format("deleted/{}", number); }
-
-// Returns the leading format version of `bytes`, which holds `subject`.
-uint64_t read_format_version(std::string_view bytes, uint32_t max_version, std::string_view subject) {
-  const uint64_t version = consume_varint(bytes);
-  if (version >= 1 && version <= max_version) return version;
-  throw Error(
-      fmt::format("the stored {} has format version {}, but this nsrebuild reads versions 1 to {}; use "
-                  "the nsrebuild that created it",
-                  subject, version, max_version),
-      ExitCode::kRefused);
-}
-
-JobParameters decode_parameters(std::string_view bytes) {
-  const uint64_t version = read_format_version(bytes, kJobFormatVersion, "job");
-  if (version == 1) return format_1::decode_parameters(bytes);
-  if (version == 2) return format_2::decode_parameters(bytes);
-  return deserialize<JobParameters>(bytes);
-}
 
 // Returns 0 for an absent or damaged counter.
 uint64_t decode_job_number(const store::ReadResult& counter) {
@@ -405,9 +388,7 @@ std::optional<std::string> RecoveryJob::query_stale_reason() const {
 std::string RecoveryJob::format_options() const {
   const std::string pool_name = backend_.cluster.get_pool(location_.pool).name;
   const bool is_default_pool = pool_name == JobSelector{parameters_.filesystem_name}.get_state_pool_name();
-  return fmt::format("{}{}{}", is_default_pool ? "" : " --state-pool " + pool_name,
-                     parameters_.settings.prefer_dentries ? " --prefer-dentries" : "",
-                     parameters_.settings.infer_owners ? " --infer-owners" : "");
+  return (is_default_pool ? "" : " --state-pool " + pool_name) + format_planner_options(parameters_.settings);
 }
 
 bool RecoveryJob::is_newest() const {
