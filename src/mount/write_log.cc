@@ -16,6 +16,7 @@ constexpr uint32_t kLogFormatVersion = 2;
 constexpr std::string_view kSlotPrefix = "log/";
 constexpr std::string_view kModifiedPrefix = "modified/";
 constexpr char kReservedInodeCountKey[] = "reserved_inode_count";
+constexpr char kLastWriteIdKey[] = "last_write_id";
 constexpr uint64_t kInodeReservationSize = 1024;
 
 std::string format_slot_key(size_t slot) { return fmt::format("{}{}", kSlotPrefix, slot); }
@@ -119,6 +120,12 @@ std::vector<std::string> read_logged_backtraces(const job::RecoveryJob& job, Ino
   return backtraces;
 }
 
+std::string read_last_write_id(const job::RecoveryJob& job) {
+  const store::ReadResult result = job.get_store().read_object(
+      {.object = job.get_control_object().get_object_id(), .omap_keys = {kLastWriteIdKey}});
+  return result.omap.empty() ? "" : result.omap.front().second;
+}
+
 WriteLog::WriteLog(std::shared_ptr<Plan> plan, publish::MountLease& lease)
     : store_(lease.get_job().get_store()),
       plan_(std::move(plan)),
@@ -203,6 +210,12 @@ void WriteLog::cut_file_objects(InodeNumber inode) {
   forget_truncation(inode);
 }
 
+store::WriteRequest WriteLog::make_log_write() {
+  store::WriteRequest request = lease_.make_guarded_write();
+  request.set_omap[kLastWriteIdKey] = fmt::format("{}.{}", lease_.get_lease_id(), ++log_write_count_);
+  return request;
+}
+
 void WriteLog::add_truncation(const Truncation& truncation) {
   const std::lock_guard lock(truncations_mutex_);
   truncations_.insert_or_assign(truncation.inode, truncation);
@@ -224,7 +237,7 @@ bool WriteLog::finish_transaction(size_t slot, TransactionRecord record) {
     throw InterruptedWriteError(LeaseLostError(error.what()));
   }
   // If the lease is lost by now, the next holder finds the transaction applied.
-  store::WriteRequest request = lease_.make_guarded_write();
+  store::WriteRequest request = make_log_write();
   request.remove_omap_keys = {format_slot_key(slot)};
   if (deferred && is_applied) {
     add_truncation(*deferred);
@@ -242,8 +255,8 @@ void WriteLog::record_client_writes() {
 
 void WriteLog::write_control_keys(std::map<std::string, std::string> values,
                                   std::vector<std::string> removed_keys) {
-  store::WriteRequest request = lease_.make_guarded_write();
-  request.set_omap = std::move(values);
+  store::WriteRequest request = make_log_write();
+  request.set_omap.merge(values);
   request.remove_omap_keys = std::move(removed_keys);
   // A full pool accepts new omap keys either way, but only a forced write stops at osd_failsafe_full_ratio.
   request.ignores_full_flag = true;

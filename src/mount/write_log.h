@@ -36,6 +36,9 @@ void detect_lost_orphans(const job::RecoveryJob& job, InodeNumber directory);
 // Returns the encoded backtraces of `inode` that logged transactions write.
 std::vector<std::string> read_logged_backtraces(const job::RecoveryJob& job, InodeNumber inode);
 
+// Returns text that changes with each write to the log of `job`: before and after each transaction.
+std::string read_last_write_id(const job::RecoveryJob& job);
+
 class WriteLog {
  public:
   // Completes the transactions of the previous holder.
@@ -64,6 +67,8 @@ class WriteLog {
   void record_client_writes();
 
  private:
+  // Like MountLease::make_guarded_write, with a new value for read_last_write_id.
+  store::WriteRequest make_log_write();
   void add_truncation(const Truncation& truncation);
   void forget_truncation(InodeNumber inode);
   void write_control_keys(std::map<std::string, std::string> values,
@@ -77,6 +82,7 @@ class WriteLog {
   publish::MountLease& lease_;
   job::InspectFunction detect_outside_write_;
   std::atomic<bool> has_recorded_writes_ = false;
+  std::atomic<uint64_t> log_write_count_ = 0;
   BoundedCache<std::pair<InodeNumber, uint64_t>, bool> claimed_objects_{8 << 20};
 
   std::mutex truncations_mutex_;

@@ -38,6 +38,7 @@ class MountLease {
   void set_data_inspector(job::InspectFunction inspect) { writer_.set_data_inspector(std::move(inspect)); }
   // Returns a write to the control object, with no changes yet, that applies only while the lease is held.
   store::WriteRequest make_guarded_write() const;
+  uint64_t get_lease_id() const { return lease_id_; }
 
  private:
   job::RecoveryJob job_;

@@ -3,9 +3,13 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "mount/write_log.h"
 #include "recovery/job_scope.h"
 #include "recovery/preconditions.h"
 #include "recovery/recovery.h"
+#include "store/pool_tags.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -21,30 +25,114 @@ engine::Program make_verification_program(store::Cluster& cluster, const engine:
   return program;
 }
 
-// Returns bytes that change whenever a request or a mount of the latest job may have written to the
-// filesystem.
-std::string read_publication_progress(const job::Backend& backend, const job::JobSelector& selector) {
+// Returns text that changes whenever a mount of `job` may have written to the filesystem.
+std::string read_mount_progress(const job::RecoveryJob& job, const job::Control& control) {
+  if (!control.has_client_writes || control.phase > job::Phase::kPublishing) return "";
+  // A mount of an earlier release stores no write id. The version also counts the writes of `audit`.
+  if (job.get_parameters().format_version < 3)
+    return std::to_string(job.get_store().read_object({job.get_control_object().get_object_id()}).version);
+  return serialize(std::pair(control.mount, mount::read_last_write_id(job)));
+}
+
+// Returns text that changes whenever a request or a mount of job `number` may have written to the filesystem.
+// It is empty if the job has no writes. Returns nullopt if the job does not exist.
+std::optional<std::string> read_job_progress(const job::Backend& backend, const job::JobCounter& counter,
+                                             uint64_t number) {
   try {
-    const std::optional<job::RecoveryJob> job = job::RecoveryJob::find(backend, selector);
-    if (!job) return "";
+    const std::optional<job::RecoveryJob> job = job::RecoveryJob::find_by_number(backend, counter, number);
+    if (!job) return std::nullopt;
     const job::Control control = job->get_control_object().read_control();
     if (!control.has_writes()) return "";
     const engine::JobStatus status = job->get_engine_job().get_status();
     const bool is_running = status.state == engine::RequestState::kRunning;
-    // A mount logs each transaction in the control object, and clears it there after the writes.
-    const uint64_t write_log_version =
-        control.has_client_writes && control.phase <= job::Phase::kPublishing
-            ? job->get_store().read_object({job->get_control_object().get_object_id()}).version
-            : 0;
-    return fmt::format("{} {} {} {} {}", job->get_number(), job::get_phase_name(control.phase),
-                       status.progress.stages.size(), is_running ? status.progress.update_time_us : 0,
-                       write_log_version);
+    return fmt::format("{} {} {} {}", job::get_phase_name(control.phase), status.progress.stages.size(),
+                       is_running ? status.progress.update_time_us : 0, read_mount_progress(*job, control));
   } catch (const store::StoreError&) {
     throw;
   } catch (const Error&) {
     return "";  // A corrupt job runs no request.
   }
 }
+
+// Detects the writes of the filesystem's jobs, in any state pool, since its construction.
+class JobWriteDetector {
+ public:
+  // `own_series` is in the pool of the verification.
+  JobWriteDetector(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                   const job::JobSeries& own_series)
+      : backend_(backend), filesystem_(filesystem), own_series_(own_series) {
+    visit_counters([&](const job::JobCounter& counter) {
+      SeriesProgress progress{counter.get_series()};
+      // The jobs before the latest existing one have ended.
+      for (uint64_t number = counter.read_number(); number > 0; --number) {
+        progress.jobs[number] = read_job_progress(backend_, counter, number);
+        if (progress.jobs[number]) break;
+      }
+      initial_progress_.push_back(std::move(progress));
+    });
+  }
+
+  // A job that has been deleted since may have written first.
+  bool detect_writes() const {
+    bool has_change = false;
+    visit_counters([&](const job::JobCounter& counter) {
+      const auto initial =
+          std::ranges::find(initial_progress_, counter.get_series(), &SeriesProgress::series);
+      auto jobs = initial != initial_progress_.end() ? initial->jobs : SeriesProgress{}.jobs;
+      const uint64_t first_number = jobs.empty() ? 1 : jobs.begin()->first;
+      for (uint64_t number = counter.read_number(); number >= first_number && !has_change; --number)
+        has_change =
+            read_job_progress(backend_, counter, number) != jobs.try_emplace(number, "").first->second;
+    });
+    return has_change;
+  }
+
+ private:
+  struct SeriesProgress {
+    job::JobSeries series;
+    std::map<uint64_t, std::optional<std::string>> jobs;  // The results of read_job_progress, by job number.
+  };
+
+  // Any job stores the StatePointer before it writes, but its `undo` removes it. An operator's pool has no
+  // tag.
+  std::vector<job::JobSeries> list_other_series() const {
+    std::vector<job::JobSeries> others;
+    const auto add_series = [&](const job::JobSeries& series) {
+      if (series != own_series_ && std::ranges::count(others, series) == 0) others.push_back(series);
+    };
+    for (const SeriesProgress& progress : initial_progress_) add_series(progress.series);
+    for (const store::PoolInfo& pool : backend_.cluster.list_pools()) {
+      if (pool.applications.contains(store::kPoolApplication)) add_series({pool.id, filesystem_.id});
+    }
+    try {
+      const job::StatePointer pointer(backend_, filesystem_.metadata_pool);
+      if (pointer.get_series()) add_series(*pointer.get_series());
+    } catch (const Error& error) {
+      spdlog::debug("cannot read the state pointer: {}", error.what());
+    }
+    return others;
+  }
+
+  // Another pool may be down or forbidden, which is a reason for naming one with --state-pool.
+  void visit_counters(const std::function<void(const job::JobCounter&)>& visit) const {
+    const std::vector<job::JobSeries> others = list_other_series();
+    visit({backend_, own_series_, filesystem_.name});
+    for (const job::JobSeries& series : others) {
+      try {
+        if (std::ranges::none_of(backend_.cluster.list_pg_placements(series.state_pool),
+                                 &store::PgPlacement::is_inactive))
+          visit({backend_, series, filesystem_.name});
+      } catch (const Error& error) {
+        spdlog::debug("the jobs in pool {} are not read: {}", series.state_pool, error.what());
+      }
+    }
+  }
+
+  const job::Backend& backend_;
+  const store::FilesystemInfo& filesystem_;
+  job::JobSeries own_series_;
+  std::vector<SeriesProgress> initial_progress_;
+};
 
 }  // namespace
 
@@ -74,7 +162,7 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   const engine::JobLocation location = counter.get_verification_location();
   // An interrupted verification is never resumed: the filesystem may have changed since.
   delete_verification(backend, counter);
-  const std::string initial_progress = read_publication_progress(backend, selector);
+  const JobWriteDetector write_detector(backend, filesystem, counter.get_series());
   const merge::Settings settings = query_job_scope(backend, filesystem);
   const engine::Job job = engine::Job::create_or_join(
       counter.get_store(), location, serialize(std::pair(settings, scan_options)), backend.runtime);
@@ -94,7 +182,7 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
     throw Error(fmt::format("an MDS held a rank of filesystem '{}' during the check", filesystem.name),
                 ExitCode::kRefused);
   }
-  if (read_publication_progress(backend, selector) != initial_progress) {
+  if (write_detector.detect_writes()) {
     throw Error(fmt::format("a job or a mount may have written to filesystem '{}' during the check; repeat "
                             "it after the other command has ended",
                             filesystem.name),
