@@ -8,7 +8,7 @@ Only the preflight of a new job checked the capabilities.
 
 **Fix.** A query or a mount that names a key sends the preflight's monitor probes, and omits a refused key from the commands that it advises.
 `publish` and `undo` probe the state pool before they ask or write. The same probe in `cleanup` was removed again: that command asks
-nothing, and the probe refused a key of `test_any_command_finishes_an_interrupted_cleanup`.
+nothing, and the probe refused a key of `test_any_command_finishes_an_interrupted_cleanup`. [A narrower one](bug-cleanup-with-reader-key.md) replaces it.
 
 **Rejected.** Always omitting the key, which breaks the advice on a host that has only the operator's. Probing an OSD, since `status`
 must answer while a PG is down.

@@ -5,12 +5,21 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "engine/job_object.h"
 #include "job/job_owner.h"
 #include "recovery/lost_job_objects.h"
+#include "recovery/preconditions.h"
 #include "recovery/verification.h"
 
 namespace nsrebuild::cli {
 namespace {
+
+// A deletion retires the job in its control object, and then marks its job object.
+store::ObjectId select_first_written_object(const job::RecoveryJob& job) {
+  const job::ControlObject control_object = job.get_control_object();
+  if (control_object.read_control().phase != job::Phase::kRetired) return control_object.get_object_id();
+  return {job.get_location().pool, job.get_location().rados_namespace, engine::kJobObjectName};
+}
 
 void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
   const Connection connection(options);
@@ -26,6 +35,7 @@ void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
   std::optional<uint64_t> number = job::RecoveryJob::finish_deletion(backend, selector);
   if (!number) {
     const job::RecoveryJob job = job::open_own_job(backend, selector);
+    recovery::require_writable_object(job, select_first_written_object(job));
     recovery::require_control_object(job);
     recovery::clean_up_job(job, discards_audit_log);
     number = job.get_number();

@@ -80,9 +80,13 @@ void require_usable_pool(const job::Backend& backend, const store::PoolInfo& poo
 }
 
 void require_writable_job(const job::RecoveryJob& job) {
+  require_writable_object(job, job.get_control_object().get_object_id());
+}
+
+void require_writable_object(const job::RecoveryJob& job, const store::ObjectId& object) {
   const job::Backend& backend = job.get_backend();
   require_capability(format_pool_capability(backend.cluster.get_pool(job.get_location().pool).name),
-                     [&] { probe_write_capability(backend, job.get_control_object().get_object_id()); });
+                     [&] { probe_write_capability(backend, object); });
 }
 
 void require_usable_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,

@@ -34,6 +34,8 @@ void require_usable_pool(const job::Backend& backend, const store::PoolInfo& poo
 
 // Refuses a client that may not write to the state pool of `job`.
 void require_writable_job(const job::RecoveryJob& job);
+// Likewise, for `object` in the state pool of `job`.
+void require_writable_object(const job::RecoveryJob& job, const store::ObjectId& object);
 
 // Refuses a state pool that is unsuitable, or that this client could not use after creating it.
 void require_usable_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
