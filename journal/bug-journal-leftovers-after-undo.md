@@ -1,0 +1,13 @@
+# A rollback revives the updates that a journal reset has discarded (open)
+
+**Found by** a tester, a model, by reading the uses of an object's last writer after `bug-mtime-after-undo.md`.
+
+**How it shows.** The history is that of `test_journal_leftovers_of_reset.py`, with a lost dentry in the same directory. The first job
+gives the right tree. After `undo` or `--restart`, the next job reverts a chmod and a rename, and moves a newer file to lost+found.
+
+**Cause.** `has_later_lower_version` (`src/scan/diverged_journal.cc`) accepts only a dirfrag whose last writer is an MDS. After the
+rollback, that writer is nsrebuild.
+
+**Not fixed.** No code was tried. See `bug-mtime-after-undo.md`.
+
+**Test.** `test_journal_leftovers_after_undo.py`.
