@@ -107,6 +107,26 @@ TEST_F(DeletedDirectoryTest, PurgedEntriesDoNotReturn) {
   EXPECT_EQ(outcome.list_codes(directory_b), Codes{"dentry-removed"});
 }
 
+TEST_F(DeletedDirectoryTest, DirectoryKnownFromDescendantsIsDeletedIfNoOtherDirfragIsLost) {
+  const InodeNumber directory = fs.allocate_inode();
+  const InodeNumber child = fs.allocate_inode();
+  fs.write_backtrace(kDataPool, child, {{directory, "child", 1}, {directory_a, "run", 1}, {kRoot, "a", 1}});
+  write_complete_journal(make_removal());
+  recover_and_verify();
+  EXPECT_EQ(find_inode(format_lost_path("deleted", directory, "run") + "/child"), child);
+}
+
+TEST_F(DeletedDirectoryTest, DirectoryKnownFromDescendantsMayHaveMovedToALostDirfrag) {
+  const InodeNumber directory = fs.allocate_inode();
+  const InodeNumber child = fs.allocate_inode();
+  fs.write_backtrace(kDataPool, child, {{directory, "child", 1}, {directory_a, "run", 1}, {kRoot, "a", 1}});
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  write_complete_journal(make_removal());
+  recover_and_verify();
+  EXPECT_EQ(find_inode(format_lost_path("unlinked", directory, "run") + "/child"), child);
+  EXPECT_EQ(find_inode(format_lost_path("deleted", directory_a, "a") + "/file"), file);
+}
+
 TEST_F(DeletedDirectoryTest, EntryWithoutObjectsStaysForAChildWithObjects) {
   fs.write_object({.object = get_dirfrag(directory_b), .remove = true});
   write_complete_journal(make_removal());
