@@ -8,10 +8,31 @@
 namespace nsrebuild::planner {
 namespace {
 
+bool is_backtrace(const merge::Contender& contender) {
+  return !contender.rename_stamp && contender.claim.source >= merge::Source::kOwnBacktrace;
+}
+
 bool competes_with_peer_rename(const merge::NameContest& contest, const merge::Contender& contender) {
-  return !contender.rename_stamp && contender.claim.source >= merge::Source::kOwnBacktrace &&
-         absl::c_any_of(contest.contenders,
-                        [](const merge::Contender& other) { return other.rename_stamp.has_value(); });
+  return is_backtrace(contender) && absl::c_any_of(contest.contenders, [](const merge::Contender& other) {
+           return other.rename_stamp.has_value();
+         });
+}
+
+// Whether `contender` is a backtrace with a higher version than a contender that has_later_backtrace() reads.
+bool beats_comparable_contender(const merge::NameContest& contest, const merge::Contender& contender) {
+  return merge::find_outdating_time(contest, contender) != cephfs::Time{} ||
+         (is_backtrace(contender) && absl::c_any_of(contest.contenders, [&](const merge::Contender& other) {
+            return is_backtrace(other) && other.claim.version < contender.claim.version;
+          }));
+}
+
+// Whether `contender` is a backtrace that beats a hard link, with a version that `leaf` has not reached.
+bool beats_link_beyond_leaf(const merge::NameContest& contest, const merge::Contender& contender,
+                            const std::optional<StoredLeaf>& leaf) {
+  return leaf && is_backtrace(contender) && contender.claim.version > leaf->fnode_version &&
+         absl::c_any_of(contest.contenders, [&](const merge::Contender& other) {
+           return other.is_remote && !other.rename_stamp && other.claim.version < contender.claim.version;
+         });
 }
 
 cephfs::InodeNumber get_backtrace_owner(const merge::Contender& contender) {
@@ -39,6 +60,7 @@ class AgeReader {
       request.xattrs = request.truncate_sequence = true;
     }
   }
+  void request_leaf(const StoredLeaf& leaf) { reads_.get_request(leaf.object).truncate_sequence = true; }
   void read_ages(store::ObjectReader& reader) { reads_.execute(reader); }
 
   BacktraceAge get_age(const merge::Contender& contender) const {
@@ -57,6 +79,14 @@ class AgeReader {
     return age;
   }
 
+  // Returns 0 unless an MDS is the last writer of `leaf`. A tool that restores an earlier copy sets the
+  // mtime.
+  cephfs::Time get_commit_time(const StoredLeaf& leaf) const {
+    const store::ReadResult& object = reads_.get_result(leaf.object);
+    return object.writer_id == 0 && !object.is_writer_unknown ? merge::make_time(object.mtime_ns)
+                                                              : cephfs::Time{};
+  }
+
  private:
   static store::ObjectId get_object(store::PoolId pool, const merge::Contender& contender) {
     return {pool, "", cephfs::format_object_name(get_backtrace_owner(contender), 0)};
@@ -66,11 +96,11 @@ class AgeReader {
   ReadBatch reads_;
 };
 
-// Whether an MDS has written the backtrace of a contender with a dentry, at the same name, later than `age`
+// Whether an MDS has written the backtrace of a contender, at the same name, later than `age`
 // both by its mtime and by its version of the parent. The loss of a dirfrag does not restart that version.
 bool has_later_backtrace(const merge::NameContest& contest, const BacktraceAge& age, const AgeReader& ages) {
   return age.parent_version != 0 && absl::c_any_of(contest.contenders, [&](const merge::Contender& other) {
-           if (other.ctime == cephfs::Time{}) return false;
+           if (other.ctime == cephfs::Time{} && !is_backtrace(other)) return false;
            const BacktraceAge other_age = ages.get_age(other);
            return !other_age.has_client_write && other_age.parent_version > age.parent_version &&
                   other_age.mtime > age.mtime;
@@ -79,35 +109,44 @@ bool has_later_backtrace(const merge::NameContest& contest, const BacktraceAge& 
 
 }  // namespace
 
-void mark_outdated_backtraces(std::span<merge::NameContest* const> contests, const merge::Settings& settings,
+void mark_outdated_backtraces(std::span<const LeafContest> contests, const merge::Settings& settings,
                               store::ObjectReader& reader) {
   AgeReader ages(settings);
-  std::vector<std::pair<merge::NameContest*, merge::Contender*>> candidates;
-  for (merge::NameContest* contest : contests) {
+  std::vector<std::pair<const LeafContest*, merge::Contender*>> candidates;
+  for (const LeafContest& entry : contests) {
+    const auto& [contest, leaf] = entry;
     for (merge::Contender& contender : contest->contenders) {
-      if (merge::find_outdating_time(*contest, contender) == cephfs::Time{} &&
-          !competes_with_peer_rename(*contest, contender)) {
+      if (beats_link_beyond_leaf(*contest, contender, leaf)) {
+        ages.request_leaf(*leaf);
+      } else if (!beats_comparable_contender(*contest, contender) &&
+                 !competes_with_peer_rename(*contest, contender)) {
         continue;
       }
-      candidates.emplace_back(contest, &contender);
+      candidates.emplace_back(&entry, &contender);
       ages.request_age(contender);
     }
-    if (candidates.empty() || candidates.back().first != contest) continue;
+    if (candidates.empty() || candidates.back().first != &entry) continue;
     for (const merge::Contender& other : contest->contenders) {
-      if (other.ctime != cephfs::Time{}) ages.request_age(other);
+      if (other.ctime != cephfs::Time{} || is_backtrace(other)) ages.request_age(other);
     }
   }
   if (candidates.empty()) return;
   ages.read_ages(reader);
-  for (const auto& [contest, contender] : candidates) {
+  for (const auto& [entry, contender] : candidates) {
+    const auto& [contest, leaf] = *entry;
     const BacktraceAge age = ages.get_age(*contender);
-    const cephfs::Time outdating_time = merge::find_outdating_time(*contest, *contender);
+    cephfs::Time outdating_time = merge::find_outdating_time(*contest, *contender);
+    // A hard link has no ctime. An MDS that stores a dirfrag below an earlier backtrace's version has
+    // restarted it.
+    if (beats_link_beyond_leaf(*contest, *contender, leaf))
+      outdating_time = std::max(outdating_time, ages.get_commit_time(*leaf));
     // After a lost rename, a backtrace may be the only record of the newest name. A repair tool can write one
     // without raising the mtime.
     const bool is_dated =
         age.mtime != cephfs::Time{} && (settings.incomplete_journal_ranks.empty() || !age.has_client_write);
-    contender->is_outdated = (is_dated && age.mtime < outdating_time) ||
-                             (outdating_time != cephfs::Time{} && has_later_backtrace(*contest, age, ages));
+    contender->is_outdated =
+        (is_dated && age.mtime < outdating_time) ||
+        (beats_comparable_contender(*contest, *contender) && has_later_backtrace(*contest, age, ages));
     if (competes_with_peer_rename(*contest, *contender))
       contest->stored_mtime = std::max(contest->stored_mtime, age.mtime);
   }

@@ -141,5 +141,83 @@ TEST_F(LaterBacktraceTest, BacktraceOfAnotherNameProvesNothing) {
   EXPECT_FALSE(recover_with_backtrace("other", 2, 2000));
 }
 
+class TwoBacktracesTest : public LocationOrderTest {
+ protected:
+  // Returns an inode whose only record is a backtrace for /a/reused, which an MDS has written.
+  InodeNumber write_mds_backtrace(uint64_t version, uint64_t parent_version, uint64_t mtime_seconds) {
+    const InodeNumber inode = fs.allocate_inode();
+    fs.write_backtrace(kDataPool, inode, {{directory_a, "reused", version}, {kRoot, "a", parent_version}});
+    fs.write_object({.object = get_data_object(inode),
+                     .replace_data = "data",
+                     .mtime_ns = mtime_seconds * 1'000'000'000});
+    fs.get_store().mark_written_by_mds(get_data_object(inode));
+    return inode;
+  }
+
+  // Returns whether a backtrace keeps its name against a higher version with mtime 1900 and version 5 of /a.
+  bool recover_lower_version(uint64_t parent_version, uint64_t mtime_seconds, bool has_client_write = false) {
+    fs.write_journal({});
+    write_mds_backtrace(5000, 5, 1900);
+    const InodeNumber inode = write_mds_backtrace(4000, parent_version, mtime_seconds);
+    if (has_client_write) {
+      fs.write_object({.object = get_data_object(inode),
+                       .replace_data = "data",
+                       .mtime_ns = mtime_seconds * 1'000'000'000});
+    }
+    recover_and_verify();
+    return find_inode("/a/reused") == inode;
+  }
+};
+
+TEST_F(TwoBacktracesTest, LaterMtimeAndParentVersionKeepTheName) {
+  EXPECT_TRUE(recover_lower_version(6, 2000));
+}
+// The clock of the earlier MDS was ahead.
+TEST_F(TwoBacktracesTest, LaterMtimeAloneProvesNothing) { EXPECT_FALSE(recover_lower_version(5, 2000)); }
+// The later MDS had a stale replica of the parent.
+TEST_F(TwoBacktracesTest, HigherParentVersionAloneProvesNothing) {
+  EXPECT_FALSE(recover_lower_version(6, 1800));
+}
+TEST_F(TwoBacktracesTest, MtimeOfAClientProvesNothing) { EXPECT_FALSE(recover_lower_version(6, 2000, true)); }
+
+class LinkAgainstBacktraceTest : public LocationOrderTest {
+ protected:
+  enum class Writer { kMds, kClient, kDeepScrub };
+
+  // Returns whether the hard link /c/link keeps its name against a backtrace with version 5000 and mtime
+  // 1900. The client that created the link had a clock that was ahead.
+  bool recover_link(Writer dirfrag_writer, uint64_t dirfrag_mtime_seconds) {
+    fs.add_link(directory_c, "link", file);
+    const InodeNumber rival = fs.allocate_inode();
+    fs.write_backtrace(kDataPool, rival, {{directory_c, "link", 5000}, {kRoot, "c", 1}});
+    fs.write_object(
+        {.object = get_data_object(rival), .replace_data = "rival", .mtime_ns = 1'900'000'000'000});
+    fs.get_store().mark_written_by_mds(get_data_object(rival));
+    const store::ObjectId dirfrag = get_dirfrag(directory_c);
+    cephfs::Fnode fnode = cephfs::decode_fnode(fs.read_object(dirfrag).omap_header);
+    fnode.fragstat.mtime = {9000, 0};
+    fs.write_object({.object = dirfrag,
+                     .omap_header = cephfs::encode_fnode(fnode),
+                     .mtime_ns = dirfrag_mtime_seconds * 1'000'000'000});
+    if (dirfrag_writer == Writer::kMds) fs.get_store().mark_written_by_mds(dirfrag);
+    if (dirfrag_writer == Writer::kDeepScrub) fs.get_store().mark_deep_scrubbed(dirfrag);
+    recover_and_verify();
+    return find_inode("/c/link") == file;
+  }
+};
+
+TEST_F(LinkAgainstBacktraceTest, LinkThatAnMdsStoredLaterKeepsTheName) {
+  EXPECT_TRUE(recover_link(Writer::kMds, 2000));
+}
+TEST_F(LinkAgainstBacktraceTest, LinkOfARevertedDirfragLoses) {
+  EXPECT_FALSE(recover_link(Writer::kMds, 1800));
+}
+TEST_F(LinkAgainstBacktraceTest, LinkThatAToolRestoredLoses) {
+  EXPECT_FALSE(recover_link(Writer::kClient, 2000));
+}
+TEST_F(LinkAgainstBacktraceTest, LinkThatAToolRestoredLosesAfterADeepScrub) {
+  EXPECT_FALSE(recover_link(Writer::kDeepScrub, 2000));
+}
+
 }  // namespace
 }  // namespace nsrebuild::testing
