@@ -5,6 +5,7 @@
 #include "engine/job_salvage.h"
 #include "job/job_owner.h"
 #include "publish/mount_lease.h"
+#include "recovery/deleted_job_fence.h"
 #include "recovery/lost_job_objects.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
@@ -14,10 +15,11 @@ namespace {
 
 using job::Phase;
 
+// Reads only control objects, so it includes a job that has lost its job object.
 bool has_finished_successor(const job::RecoveryJob& job) {
   for (uint64_t number = job.get_counter().read_number(); number > job.get_number(); --number) {
-    const auto successor = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
-    if (successor && successor->get_control_object().read_control().has_ended_incident()) return true;
+    const job::ControlObject control_object(job.get_store(), job.get_counter().get_job_location(number));
+    if (control_object.read_control().has_ended_incident()) return true;
   }
   return false;
 }
@@ -135,6 +137,7 @@ void clean_up_job(const job::RecoveryJob& job, bool discards_audit_log, const en
     prepare_deletion(job, discards_audit_log);
   }
   publish::revoke_mount_lease(job);
+  store_deleted_job_fence(job);
   job.delete_state();
 }
 

@@ -11,6 +11,7 @@
 #include "job/other_state_pools.h"
 #include "planner/records.h"
 #include "recovery/ambiguous_clients.h"
+#include "recovery/deleted_job_fence.h"
 #include "scan/client_survey.h"
 
 namespace nsrebuild::recovery {
@@ -150,6 +151,11 @@ void inherit_lost_records(const job::RecoveryJob& job, ClientFence& fence) {
       note_loss(fmt::format(
           "job {} may have reset the session records, and does not show whether they were complete",
           earlier.get_number()));
+  }
+  // A job stores its record before it is deleted, so this read follows the listing.
+  for (const DeletedJobFence& deleted : read_deleted_job_fences(job)) {
+    inherit_ambiguous_clients(deleted.fence, fence);
+    if (deleted.has_writes) note_loss(deleted.fence.unlisted_reason);
   }
   if (!is_writer_known && job::count_interlocked_ranks(job.get_store(), job.get_parameters().settings) > 0)
     note_loss("a job whose state is lost may have reset the session records");
