@@ -50,6 +50,9 @@ def test_moves_keep_their_attributes_without_the_interlock_if_no_mds_has_run(clu
 @pytest.mark.parametrize("is_job_object_lost", [True, False], ids=["job-object", "control"])
 def test_moves_keep_their_attributes_after_an_idle_mds(cluster, is_job_object_lost):
     expected = create_lost_renames(cluster, Cluster.fail_filesystem)
+    # The open file table can still list /target, whose dirfrag the next MDS would then fetch and store.
+    table_names = [name for name in cluster.list_objects(cluster.metadata_pool) if "_openfiles." in name]
+    damage.delete_objects(cluster, table_names)
     cluster.run_nsrebuild("plan")
     publish_source(cluster, expected)
     if is_job_object_lost:
