@@ -1,7 +1,9 @@
 // A subset of the simulation campaign. `nsrebuild-lab simulate --seeds 10000` runs all of it.
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "../publish/hooked_store.h"
 #include "lab/simulation/histogram_workload.h"
@@ -18,6 +20,7 @@ using ::testing::IsEmpty;
 
 constexpr uint64_t kSeedCount = 500;
 constexpr uint64_t kLateWriteSeedCount = 5;
+constexpr uint64_t kFilesystemCount = 8;
 
 CampaignResult run_seeds(const auto& workload) {
   return run_campaign(workload, 1, kSeedCount, std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
@@ -56,9 +59,61 @@ class LateWriteWorkload : public Workload {
   std::vector<store::WriteRequest> requests_;
 };
 
+// Freezes the first publisher, as Fault::kFreeze does, before its first dentry write.
+// The write is applied only if the scenario thaws the process and lets it run.
+class FrozenPublisherWorkload : public Workload {
+ public:
+  explicit FrozenPublisherWorkload(Workload& workload) : workload_(workload), store_(workload.get_store()) {
+    store_.before_write = [this](const store::WriteRequest& request) {
+      const auto is_dentry = [](const auto& entry) { return entry.first.ends_with("_head"); };
+      const bool is_filesystem_object = request.mtime_ns == 0;
+      if (!is_filesystem_object || std::ranges::none_of(request.set_omap, is_dentry)) return;
+      if (std::exchange(has_frozen_publisher_, true)) return;
+      publisher_->freeze_node();
+      publisher_->run_operation(0, {});  // Returns after the thaw, and throws after a crash.
+      has_thawed_after_job_ = is_finished();
+    };
+  }
+
+  store::ObjectStore& get_store() override { return store_; }
+  void run_command(SimulatedNode& node, const engine::WorkerOptions& options) override {
+    publisher_ = &node;
+    workload_.run_command(node, options);
+  }
+  void run_agent(SimulatedNode& node, const engine::WorkerOptions& options) override {
+    workload_.run_agent(node, options);
+  }
+  bool is_sealed() override { return workload_.is_sealed(); }
+  bool is_finished() override { return workload_.is_finished(); }
+  void check_result() override { workload_.check_result(); }
+  void check_final_state() override { workload_.check_final_state(); }
+
+  bool has_thawed_after_job() const { return has_thawed_after_job_; }
+
+ private:
+  Workload& workload_;
+  testing::HookedStore store_;
+  SimulatedNode* publisher_ = nullptr;
+  bool has_frozen_publisher_ = false;
+  bool has_thawed_after_job_ = false;
+};
+
+// Returns the violations of each filesystem. Seed 0 runs one command at a time, and has no random faults.
+std::vector<std::vector<std::string>> run_with_frozen_publisher(Defect defect) {
+  const WorkloadFactory factory = make_recovery_workload_factory(defect);
+  std::vector<std::vector<std::string>> violations;
+  for (uint64_t index = 0; index < kFilesystemCount; ++index) {
+    const std::unique_ptr<Workload> recovery = factory(index);
+    FrozenPublisherWorkload workload(*recovery);
+    EXPECT_THAT(run_scenario(workload, 0).violations, IsEmpty()) << index;
+    EXPECT_TRUE(workload.has_thawed_after_job()) << index;
+    violations.push_back(recovery->get_violations());
+  }
+  return violations;
+}
+
 // Returns the violations of each filesystem. Seed 0 has no random faults.
 std::vector<std::vector<std::string>> run_with_late_writes(Defect defect, uint64_t seed) {
-  constexpr uint64_t kFilesystemCount = 8;
   const WorkloadFactory factory = make_recovery_workload_factory(defect);
   std::vector<std::vector<std::string>> violations;
   for (uint64_t index = 0; index < kFilesystemCount; ++index) {
@@ -132,6 +187,15 @@ TEST(SimulationTest, CatchesUnguardedPublication) {
                 Each(Contains(HasSubstr("changed while the MDS was serving"))))
         << seed;
   }
+}
+
+TEST(SimulationTest, NoThawedPublisherChangesAServedFilesystem) {
+  EXPECT_THAT(run_with_frozen_publisher(Defect::kNone), Each(IsEmpty()));
+}
+
+TEST(SimulationTest, CatchesUnguardedPublicationByAThawedPublisher) {
+  EXPECT_THAT(run_with_frozen_publisher(Defect::kUnguardedPublication),
+              Each(Contains(HasSubstr("changed while the MDS was serving"))));
 }
 
 TEST(SimulationTest, CatchesAnUnguardedLease) {
