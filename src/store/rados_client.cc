@@ -1,13 +1,16 @@
 #include "store/rados_client.h"
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 #include <future>
 #include <system_error>
@@ -124,6 +127,37 @@ std::string describe_connect_error(librados::Rados& rados, int error_number, con
       client_name, get_config(rados, "keyring"), describe_errno(error_number));
 }
 
+// If stderr is a pipe, a new librados context sets O_NONBLOCK on its open file description, which stdout and
+// other processes may share. Their writes would then fail with EAGAIN while the pipe is full. For the
+// lifetime of this object, STDERR_FILENO has a private description, and other threads' stdio calls wait.
+class PrivateStderrScope {
+ public:
+  PrivateStderrScope() {
+    flockfile(stderr);
+    struct stat status = {};
+    if (fstat(STDERR_FILENO, &status) != 0 || !S_ISFIFO(status.st_mode)) return;
+    int private_descriptor = open("/proc/self/fd/2", O_WRONLY | O_NONBLOCK | O_CLOEXEC);
+    // Another user's pipe cannot be reopened.
+    if (private_descriptor < 0) private_descriptor = open("/dev/null", O_WRONLY | O_CLOEXEC);
+    if (private_descriptor < 0) return;
+    original_descriptor_ = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0);
+    if (original_descriptor_ >= 0) dup2(private_descriptor, STDERR_FILENO);
+    close(private_descriptor);
+  }
+  PrivateStderrScope(const PrivateStderrScope&) = delete;
+  PrivateStderrScope& operator=(const PrivateStderrScope&) = delete;
+  ~PrivateStderrScope() {
+    if (original_descriptor_ >= 0) {
+      dup2(original_descriptor_, STDERR_FILENO);
+      close(original_descriptor_);
+    }
+    funlockfile(stderr);
+  }
+
+ private:
+  int original_descriptor_ = -1;
+};
+
 uint32_t choose_client_count() {
   constexpr int kCpusPerClient = 4;
   constexpr int kMaxClientCount = 8;
@@ -137,7 +171,8 @@ uint32_t choose_client_count() {
 RadosClient::RadosClient(const ConnectionOptions& options)
     : client_name_(resolve_client_name(options)), operation_timeout_(options.operation_timeout) {
   const std::string cluster_name = find_ceph_argument({"--cluster"});
-  if (rados_.init2(client_name_.c_str(), cluster_name.empty() ? "ceph" : cluster_name.c_str(), 0) < 0) {
+  if (const PrivateStderrScope private_stderr;
+      rados_.init2(client_name_.c_str(), cluster_name.empty() ? "ceph" : cluster_name.c_str(), 0) < 0) {
     refuse_connection(fmt::format("'{}' is not a valid Ceph client name", client_name_));
   }
   configure_client(rados_, options);
