@@ -8,11 +8,14 @@ publishes the outdated plan, and the appended bytes lie beyond the file's size.
 **Cause.** Trimming replaces the epoch of the last write, so `is_written_since` took every trimmed object for unwritten. The manifest has no
 version of a later data object, so no other comparison found the write.
 
-**Fix.** Trimming keeps the user version. A trimmed object is written if that exceeds the recorded version of its PG.
+**Failed attempt.** A trimmed object counted as written if its user version exceeded the recorded, nonzero version of its PG. A second tester,
+a model, showed that plain trimming then made a job stale. The wrong guess was that a backfill resets the PG's version to 0: an OSD that returns
+keeps its old one, and a merged PG that of the merge target.
 
-**Rejected.** Doing so for a PG with the recorded version 0, which a backfill leaves. All its objects exceed that, so
-[any trimming would make the job stale](bug-backfill-comparison.md).
+**Fix.** Trimming moves the write's log version and epoch to `prior_version`. If that has the object's user version, its epoch is the write's,
+and the usual rule applies.
 
-**Limit.** By reading, the write is still missed in such a PG, and in one that has merged, if the object's version stays below the recorded one.
+**Limit.** By reading, the write is still missed if the object was trimmed twice since, or trimmed and deep-scrubbed.
 
-**Tests.** The `trimmed` case of `test_write_before_trimming.py` failed before. `PoolStateTest` has the objects that were only trimmed.
+**Tests.** The `trimmed` case of `test_write_before_trimming.py` failed before. The `backfilled` and `merged` cases of
+`test_trimming_after_backfill.py` failed with the first attempt.

@@ -55,14 +55,11 @@ std::vector<std::string> list_changed_pgs(const PoolStates& recorded, const Pool
 bool is_written_since(const PoolBaseline& baseline, const store::ObjectId& object,
                       const store::ReadResult& result) {
   const PoolState& state = baseline.states.at(object.pool);
-  const uint64_t pg_version =
-      state.get_pg_at(store::compute_position(object.rados_namespace, object.name)).version;
-  // Trimming replaces the epoch of the write, but keeps its version. A backfilled PG has no version.
-  if (result.is_trimmed_since_write)
-    return result.write_epoch >= state.osd_map_epoch && pg_version != 0 && result.version > pg_version;
-  if (result.write_epoch != 0 && result.write_epoch != state.osd_map_epoch)
-    return result.write_epoch > state.osd_map_epoch;
-  return result.version > pg_version;
+  const uint32_t epoch = result.is_trimmed_since_write ? result.trimmed_write_epoch : result.write_epoch;
+  if (result.is_trimmed_since_write && epoch == 0) return false;
+  if (epoch != 0 && epoch != state.osd_map_epoch) return epoch > state.osd_map_epoch;
+  return result.version >
+         state.get_pg_at(store::compute_position(object.rados_namespace, object.name)).version;
 }
 
 }  // namespace nsrebuild::scan

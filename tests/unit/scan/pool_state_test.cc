@@ -43,11 +43,18 @@ TEST(PoolStateTest, VersionsAreComparedOnlyWithinTheEpochOfTheBaseline) {
   EXPECT_FALSE(is_written(0, {.version = 12, .write_epoch = kEpoch + 1, .is_trimmed_since_write = true}));
 }
 
-TEST(PoolStateTest, TrimmedObjectIsWrittenOnlyIfItsVersionExceedsThatOfItsPg) {
-  EXPECT_TRUE(is_written(974, {.version = 975, .write_epoch = kEpoch, .is_trimmed_since_write = true}));
-  EXPECT_TRUE(is_written(974, {.version = 975, .write_epoch = kEpoch + 1, .is_trimmed_since_write = true}));
-  EXPECT_FALSE(is_written(974, {.version = 974, .write_epoch = kEpoch + 1, .is_trimmed_since_write = true}));
-  EXPECT_FALSE(is_written(974, {.version = 975, .write_epoch = kEpoch - 1, .is_trimmed_since_write = true}));
+TEST(PoolStateTest, TrimmedObjectIsJudgedByTheEpochOfItsWrite) {
+  const auto make_result = [](uint64_t version, uint32_t epoch) {
+    return store::ReadResult{.version = version,
+                             .write_epoch = kEpoch + 2,
+                             .is_trimmed_since_write = true,
+                             .trimmed_write_epoch = epoch};
+  };
+  EXPECT_TRUE(is_written(974, make_result(975, kEpoch)));
+  EXPECT_TRUE(is_written(974, make_result(12, kEpoch + 1)));
+  EXPECT_FALSE(is_written(974, make_result(974, kEpoch)));
+  EXPECT_FALSE(is_written(974, make_result(975, kEpoch - 1)));
+  EXPECT_FALSE(is_written(974, make_result(975, 0)));
 }
 
 }  // namespace
