@@ -10,7 +10,7 @@ version of a later data object, so no other comparison found the write.
 
 **Failed attempt.** A trimmed object counted as written if its user version exceeded the recorded, nonzero version of its PG. A second tester,
 a model, showed that plain trimming then made a job stale. The wrong guess was that a backfill resets the PG's version to 0: an OSD that returns
-keeps its old one, and a merged PG that of the merge target.
+keeps its old one, and a merged PG that of the merge target. That tester also showed that the attempt missed the write in a PG with the version 0.
 
 **Fix.** Trimming moves the write's log version and epoch to `prior_version`. If that has the object's user version, its epoch is the write's,
 and the usual rule applies.
@@ -18,4 +18,4 @@ and the usual rule applies.
 **Limit.** By reading, the write is still missed if the object was trimmed twice since, or trimmed and deep-scrubbed.
 
 **Tests.** The `trimmed` case of `test_write_before_trimming.py` failed before. The `backfilled` and `merged` cases of
-`test_trimming_after_backfill.py` failed with the first attempt.
+`test_trimming_after_backfill.py`, and the first case of `test_write_after_backfill_and_trimming.py`, failed with the first attempt.
