@@ -1,4 +1,4 @@
-# A damaged fnode version hides a journaled symlink after an export (open)
+# A damaged fnode version hides a journaled symlink after an export
 
 **Found by** a tester, a model, who read the fix in `bug-fnode-version-with-clock-offset.md`. That fix introduced it.
 
@@ -8,6 +8,8 @@ The recovered tree lacks the symlink, with no finding at its path. Both journals
 **Cause.** `has_damaged_version` believes every exported fnode. The importing rank's journal still has the import, and so shows that it
 has changed nothing since, but only an update event makes a dirfrag count as retained.
 
-**Not fixed.**
+**Fix.** A finished import retains its changed dirfrags, as an update does.
 
-**Test.** `test_fnode_version_after_export.py`, whose `damaged` case is expected to fail.
+**Limit.** By reading, the version is still believed once the importing rank has trimmed that event.
+
+**Test.** `test_fnode_version_after_export.py`, whose `damaged` case failed before.

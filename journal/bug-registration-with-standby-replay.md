@@ -1,4 +1,4 @@
-# A monitor stops answering when a registered rank with a standby-replay daemon stops (open)
+# A monitor stops answering when a registered rank with a standby-replay daemon stops
 
 **Found by** a tester, a model, who varied the settings during the registration of ranks.
 
@@ -8,6 +8,8 @@ The last line of the monitor's log says that rank 1 has finished stopping. The j
 **Cause.** By reading, a stock defect: the monitor removes the rank's standby-replay daemon from the container that it is iterating over.
 The job does not check the option before it stops a rank.
 
-**Not fixed.** The job could refuse the registration while the option is set.
+**Fix.** While the option is set and a rank is missing, the job refuses to start an MDS, and names the command that clears it.
 
-**Test.** `test_registration_with_standby_replay.py`, whose `standby-replay` case is expected to fail on Ceph 16.
+**Cost.** It also refuses on releases without that defect. It does not notice an option that is set during the registration.
+
+**Test.** `test_registration_with_standby_replay.py`, whose `standby-replay` case failed before on Ceph 16. It now requires the refusal, and runs the advised command.

@@ -52,6 +52,14 @@ std::string stop_filesystem(store::Cluster& cluster, const std::string& name) {
 
 void require_max_mds_command(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
   if (filesystem.count_registered_ranks() >= count_required_ranks(job)) return;
+  if (filesystem.allows_standby_replay) {
+    throw Error(
+        fmt::format(
+            "the MDS map lacks ranks, and a monitor can fail when one with a standby-replay daemon "
+            "is stopped; run `ceph fs set {} allow_standby_replay false` until the recovery has finished",
+            filesystem.name),
+        ExitCode::kRefused);
+  }
   try {
     require_capability(kMonitorCapability,
                        [&] { job.get_backend().cluster.probe_max_mds_command(filesystem.name); });

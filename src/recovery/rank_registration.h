@@ -13,7 +13,8 @@ namespace nsrebuild::recovery {
 // Returns the number of ranks that the MDS map must have before max_mds may be raised.
 store::Rank count_required_ranks(const job::RecoveryJob& job);
 
-// Throws Error(kRefused) if `filesystem` lacks a rank and the monitors would refuse to change max_mds.
+// Throws Error(kRefused) if `filesystem` lacks a rank and the monitors would refuse to change max_mds, or
+// allow_standby_replay is set.
 void require_max_mds_command(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem);
 
 // Used in Phase::kActivating. Its progress is stored in the job, so any coordinator resumes it.

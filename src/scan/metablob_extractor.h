@@ -59,6 +59,8 @@ class MetablobExtractor {
   std::map<cephfs::DirfragId, merge::JournalVersions> versions_;
   UnstoredDirectories unstored_;
   absl::btree_set<cephfs::DirfragId> retained_dirfrags_;
+  // The changed dirfrags of each unfinished import, by its base.
+  std::map<cephfs::DirfragId, std::vector<cephfs::DirfragId>> importing_dirfrags_;
   uint64_t epoch_ = 0;  // See merge::JournalVersions.
   uint64_t previous_entry_end_ = 0;
   uint64_t deferred_entry_bytes_ = 0;

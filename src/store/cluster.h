@@ -50,7 +50,8 @@ struct FilesystemInfo {
   std::set<Rank> stopped_ranks;
   int32_t standby_count = 0;             // Standby daemons in the whole cluster.
   bool refuses_client_sessions = false;  // The flag refuse_client_session of Ceph 18.
-  std::string next_standby_address;      // Of the standby that the monitors would give a rank. Empty if none.
+  bool allows_standby_replay = false;
+  std::string next_standby_address;  // Of the standby that the monitors would give a rank. Empty if none.
 
   // No MDS has run in the known history of this map, as after a lost monitor store. Set by get_filesystem.
   bool is_recreated = false;

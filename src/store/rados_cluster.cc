@@ -34,23 +34,24 @@ struct OsdInfo {
 
 FilesystemInfo parse_filesystem(const Json& filesystem) {
   constexpr int kNotJoinableFlag = 1;
+  constexpr int kAllowStandbyReplayFlag = 1 << 5;
   constexpr int kRefuseClientSessionFlag = 1 << 6;
   const Json& map = filesystem.at("mdsmap");
-  FilesystemInfo info{
-      .name = map.at("fs_name"),
-      .id = filesystem.at("id"),
-      .epoch = map.at("epoch"),
-      .last_failure_id = map.at("last_failure_osd_epoch"),
-      .metadata_pool = map.at("metadata_pool"),
-      .data_pools = map.at("data_pools"),
-      .max_mds = map.at("max_mds"),
-      .max_file_size = map.at("max_file_size"),
-      .joinable = (map.at("flags").get<int>() & kNotJoinableFlag) == 0,
-      .in_ranks = map.at("in"),
-      .failed_ranks = map.at("failed"),
-      .damaged_ranks = map.at("damaged"),
-      .stopped_ranks = map.at("stopped"),
-      .refuses_client_sessions = (map.at("flags").get<int>() & kRefuseClientSessionFlag) != 0};
+  FilesystemInfo info{.name = map.at("fs_name"),
+                      .id = filesystem.at("id"),
+                      .epoch = map.at("epoch"),
+                      .last_failure_id = map.at("last_failure_osd_epoch"),
+                      .metadata_pool = map.at("metadata_pool"),
+                      .data_pools = map.at("data_pools"),
+                      .max_mds = map.at("max_mds"),
+                      .max_file_size = map.at("max_file_size"),
+                      .joinable = (map.at("flags").get<int>() & kNotJoinableFlag) == 0,
+                      .in_ranks = map.at("in"),
+                      .failed_ranks = map.at("failed"),
+                      .damaged_ranks = map.at("damaged"),
+                      .stopped_ranks = map.at("stopped"),
+                      .refuses_client_sessions = (map.at("flags").get<int>() & kRefuseClientSessionFlag) != 0,
+                      .allows_standby_replay = (map.at("flags").get<int>() & kAllowStandbyReplayFlag) != 0};
   // A standby-replay daemon caches the metadata of its rank, and outlives the holder unless `fs fail` is
   // used.
   for (const Json& daemon : map.at("info")) {
