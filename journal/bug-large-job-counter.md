@@ -1,4 +1,4 @@
-# A large number in an earlier release's job counter makes the commands hang (open)
+# A large number in an earlier release's job counter makes the commands hang
 
 **Found by** a tester, a model, who tested [a fix](bug-damaged-job-counter.md). The bug is older than that fix.
 
@@ -8,6 +8,8 @@ a timeout. With 127, the highest one-byte value, `recover` and the `cleanup` of 
 **Cause.** `JobCounter::read_number` keeps a number without a copy unless the search finds a higher or an open job. The callers visit each lower
 number, and `restore_job` sends 4,224 reads for each that has no job and no deletion record.
 
-**Fix.** None yet. A number more than `kMaxDeletedJobCount` above the search's result could count as damaged, unless it names a job.
+**Fix.** A number more than `kMaxDeletedJobCount` above the search's result counts as damaged, unless it names a job.
 
-**Test.** `test_large_job_counter.py`. Its `large` case is expected to fail.
+**Cost.** If an earlier release has deleted more than 64 newest jobs, their numbers are used again, as after the loss of the counter.
+
+**Test.** `test_large_job_counter.py`. Its `large` case failed before.

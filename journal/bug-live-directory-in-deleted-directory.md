@@ -14,7 +14,7 @@ proof of deletion if the journals are complete, although a lost dirfrag can hide
 `lost+found/unlinked`, and counts as inaccessible.
 
 **Rejected.** Doing so for every entry of a deleted directory. With complete journals, a move has either an event or has updated the inode's
-own backtrace.
+own backtrace. That was [wrong for a snapshot's inode](bug-live-file-with-snapshot-backtrace.md).
 
 **Cost.** A purged directory whose files were leaked goes there too.
 

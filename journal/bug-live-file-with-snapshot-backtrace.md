@@ -1,4 +1,4 @@
-# A live file with a snapshot's backtrace is reported as deleted (open)
+# A live file with a snapshot's backtrace is reported as deleted
 
 **Found by** a tester, a model, who tested [a fix](bug-live-directory-in-deleted-directory.md). The bug is older than that fix.
 
@@ -9,6 +9,8 @@ The snapshot is removed, and the journal has `rm -r staging`. After the loss of 
 **Cause.** `check_absence` (`src/merge/names.cc`) allows for a lost dirfrag only if a descendant's backtrace makes the claim. It assumes that a move
 without an event has updated the inode's own backtrace. After replay, the MDS [writes the former name](bug-backtrace-of-removed-snapshot.md) there.
 
-**Fix.** None yet. The condition could include `Source::kOwnBacktrace` for an inode with no record of its deletion.
+**Fix.** The condition includes the inode's own backtrace, so the file goes to `lost+found/unlinked`.
 
-**Test.** `test_live_file_with_snapshot_backtrace.py`. Its `failover` case is expected to fail.
+**Cost.** A leaked file of a deleted directory goes there too, if a live directory is incomplete.
+
+**Test.** `test_live_file_with_snapshot_backtrace.py`. Its `failover` case failed before.

@@ -1,4 +1,4 @@
-# `recover` drops the options of a job with a corrupt control record (open)
+# `recover` drops the options of a job with a corrupt control record
 
 **Found by** a tester, a model, who tested [a fix](bug-advised-restart-options.md). The bug is older than that fix.
 
@@ -8,6 +8,10 @@ It warns that the job cannot be resumed, creates one without the option, reverts
 **Cause.** `replace_corrupt_records` gives the job a final phase. `find_previous_job` (`src/recovery/start_job.cc`) then sets no `stale_reason`,
 which `inherit_options` requires. The job's parameters are intact.
 
-**Fix.** None yet. Without `--restart`, the successor of a job that was ended by damage to its state could inherit the options too.
+**Fix.** The command that finds the corrupt record inherits the options, as from a stale job.
 
-**Test.** `test_options_after_corrupt_control.py`. Its `corrupt` case is expected to fail.
+**Rejected.** Inheriting from every retired job. An interrupted `--restart` leaves one too, and was meant to drop the options.
+
+**Limit.** By reading, the options are still dropped if that command ends before it has created the successor.
+
+**Test.** `test_options_after_corrupt_control.py`. Its `corrupt` case failed before.

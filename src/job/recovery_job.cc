@@ -162,7 +162,12 @@ uint64_t JobCounter::read_number() const {
   if (stored_number == 0) return search_newest_number();
   if (store::find_xattr(stored, kCounterCopyXattr) || is_job_open(*this, stored_number)) return stored_number;
   const uint64_t found_number = search_newest_number();
-  return found_number >= stored_number || is_job_open(*this, found_number) ? found_number : stored_number;
+  if (found_number >= stored_number || is_job_open(*this, found_number)) return found_number;
+  // The callers visit each lower number.
+  const bool is_plausible =
+      stored_number - found_number <= kMaxDeletedJobCount ||
+      store_->read_object({ControlObject(*store_, get_job_location(stored_number)).get_object_id()}).exists;
+  return is_plausible ? stored_number : found_number;
 }
 
 uint64_t JobCounter::read_stored_number() const { return decode_job_number(read_counter(*store_, object_)); }
