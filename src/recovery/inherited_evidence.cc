@@ -17,10 +17,12 @@
 #include "mount/orphan_copy.h"
 #include "mount/write_log.h"
 #include "planner/dirfrag_reader.h"
+#include "planner/object_writers.h"
 #include "publish/commit_table.h"
 #include "publish/move_log.h"
 #include "publish/object_claim.h"
 #include "publish/write_intent.h"
+#include "scan/diverged_journal.h"
 #include "scan/evidence_writer.h"
 #include "scan/plausibility.h"
 #include "scan/pool_state.h"
@@ -40,6 +42,8 @@ constexpr char kOwnersStage[] = "scan_inferred_owners";
 constexpr char kPurgesStage[] = "scan_purged_files";
 // Its parameters are ModificationSearch. It is followed by the job's number, and also names its output.
 constexpr char kSearchStage[] = "find_mount_directories";
+// The parameter of its task is the number of the earlier job, or 0.
+constexpr char kWritersStage[] = "copy_writer_datasets";
 constexpr size_t kDirectoriesPerTask = 1024;
 constexpr size_t kNamesPerRead = 1024;
 constexpr uint64_t kKeysPerTask = uint64_t{1} << 58;
@@ -67,6 +71,12 @@ class EarlierPlan {
   // Returns whether all of `range` was readable.
   bool read_payloads(std::string_view dataset, engine::KeyRange range,
                      const std::function<void(std::string_view)>& consume) {
+    return read_entries(dataset, range, [&](uint64_t, std::string_view payload) { consume(payload); });
+  }
+
+  // Like read_payloads, but `consume` also receives the key.
+  bool read_entries(std::string_view dataset, engine::KeyRange range,
+                    const std::function<void(uint64_t, std::string_view)>& consume) {
     try {
       if (!datasets_) {
         const auto earlier =
@@ -75,7 +85,7 @@ class EarlierPlan {
         datasets_ = earlier->get_engine_job().open_datasets();
       }
       for (auto cursor = datasets_->open_cursor(dataset, range); cursor->is_valid(); cursor->advance())
-        consume(cursor->get_payload());
+        consume(cursor->get_key(), cursor->get_payload());
       return true;
     } catch (const store::StoreError&) {
       throw;
@@ -680,6 +690,37 @@ bool visit_predecessor(const job::RecoveryJob& job, uint64_t number,
   return true;
 }
 
+// Returns the number of the newest job before `job` that has a plan and since which no MDS has run, or 0.
+uint64_t find_planned_predecessor(const job::RecoveryJob& job) {
+  const store::FilesystemInfo filesystem =
+      job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  for (uint64_t number = job.get_number() - 1; number > 0; --number) {
+    try {
+      const auto earlier = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
+      if (!earlier) continue;
+      if (earlier->get_parameters().format_version < 3 || earlier->has_mds_run(filesystem)) break;
+      if (earlier->get_engine_job().get_value(job::kPlanValue)) return number;
+    } catch (const store::StoreError&) {
+      throw;
+    } catch (const Error& error) {
+      // Damage to its state is a reason for replacing a job.
+      spdlog::debug("job {} is unreadable: {}", number, error.what());
+    }
+  }
+  return 0;
+}
+
+void copy_writer_datasets(engine::TaskContext& context, const job::RecoveryJob& job) {
+  const auto number = deserialize<uint64_t>(context.get_task_parameters());
+  if (number == 0) return;
+  EarlierPlan plan(job, number);
+  for (const std::string& dataset : list_writer_datasets()) {
+    plan.read_entries(dataset, {}, [&](uint64_t key, std::string_view payload) {
+      context.get_output(dataset).append_payload(key, payload);
+    });
+  }
+}
+
 }  // namespace
 
 std::vector<job::RecoveryJob> list_required_predecessors(const job::RecoveryJob& job) {
@@ -717,9 +758,24 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
     InferredOwnerScanner(context, job).scan_range();
   };
   registry[kPurgesStage] = [job](engine::TaskContext& context) { scan_purged_files(context, job); };
+  registry[kWritersStage] = [job](engine::TaskContext& context) { copy_writer_datasets(context, job); };
   registry[kSearchStage] = find_mount_directories;
   registry[kOrphansStage] = scan_mount_orphans;
   registry[kNamesStage] = [](engine::TaskContext& context) { MountNameScanner(context).scan_directories(); };
+}
+
+std::vector<std::string> list_writer_datasets() {
+  return {scan::kDivergedEntriesDataset, std::string(planner::kObjectWritersDataset)};
+}
+
+// The stage also runs without a predecessor, because `cleanup` may delete one before the job is resumed.
+void inherit_writer_datasets(engine::StageRunner& runner, const job::RecoveryJob& job) {
+  if (job.get_number() == 1) return;
+  runner.run_stage(
+      {.name = kWritersStage,
+       .function = kWritersStage,
+       .phase = "scan",
+       .tasks = {{serialize(find_planned_predecessor(job)), {0, 0}, "", "last writers of objects"}}});
 }
 
 void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job) {

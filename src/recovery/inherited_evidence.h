@@ -20,6 +20,12 @@ bool ignores_predecessors(const job::RecoveryJob& job);
 
 void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job::RecoveryJob& job);
 
+// Returns the names of the datasets that hold what a job has derived from the last writers of objects.
+std::vector<std::string> list_writer_datasets();
+// Copies them from the newest earlier job with a plan, unless an MDS has run since that job. They include the
+// records of that job's predecessors. Runs before the scan.
+void inherit_writer_datasets(engine::StageRunner& runner, const job::RecoveryJob& job);
+
 // Appends the predecessors' unfinished moves and the effects of their mounts to merge::kEvidenceDataset. Runs
 // after the scan.
 void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job);

@@ -56,6 +56,7 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   record_required_predecessors(coordinator, job);
   fence_filesystem(coordinator, job);
   if (job.get_number() > 1) job::fence_registered_writers(job, job.get_number() - 1);
+  inherit_writer_datasets(coordinator, job);
   planner::PlanSummary summary;
   read_without_outside_writes(coordinator, job, [&] {
     const scan::ScanTotals totals =
@@ -72,7 +73,9 @@ void make_plan(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
     plan_system_objects(coordinator, job, summary);
   });
   job::enforce_fence(coordinator, job);
-  coordinator.seal_datasets(publish::list_sealed_datasets(), job::kPlanValue, serialize(summary));
+  std::vector<std::string> datasets = publish::list_sealed_datasets();
+  std::ranges::copy(list_writer_datasets(), std::back_inserter(datasets));
+  coordinator.seal_datasets(datasets, job::kPlanValue, serialize(summary));
 }
 
 std::string publish_subtree(engine::Coordinator& coordinator, const job::RecoveryJob& job,

@@ -110,11 +110,6 @@ class DivergenceCheck {
   bool is_diverged_ = false;
 };
 
-struct ContiguousEntries {
-  uint64_t end_position = 0;
-  cephfs::Time last_stamp;
-};
-
 std::vector<ContiguousEntries> list_contiguous_entries(const LogReader& journal) {
   std::vector<ContiguousEntries> ranges;
   journal.read_entries([&](uint64_t position, std::string_view payload) {
@@ -128,12 +123,13 @@ std::vector<ContiguousEntries> list_contiguous_entries(const LogReader& journal)
 
 }  // namespace
 
-uint64_t find_diverged_end(const LogReader& journal, store::ObjectReader& reader,
-                           store::PoolId metadata_pool) {
+std::optional<ContiguousEntries> find_diverged_entries(const LogReader& journal, store::ObjectReader& reader,
+                                                       store::PoolId metadata_pool,
+                                                       std::span<const ContiguousEntries> earlier_results) {
   const std::vector<ContiguousEntries> ranges = list_contiguous_entries(journal);
   auto range = ranges.begin();
   std::optional<DivergenceCheck> check;
-  uint64_t diverged_end = 0;
+  std::optional<ContiguousEntries> diverged;
   journal.read_entries([&](uint64_t position, std::string_view payload) {
     const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
     if (range == ranges.end()) return;
@@ -142,11 +138,11 @@ uint64_t find_diverged_end(const LogReader& journal, store::ObjectReader& reader
     if (const auto* update = std::get_if<cephfs::UpdateEvent>(&event.body); update && !update->had_peers)
       check->add_metablob(update->metablob);
     if (journal.get_entry_end(position, payload) < range->end_position) return;
-    if (check->compare_batch()) diverged_end = range->end_position;
+    if (check->compare_batch() || absl::c_linear_search(earlier_results, *range)) diverged = *range;
     check.reset();
     ++range;
   });
-  return diverged_end;
+  return diverged;
 }
 
 std::optional<cephfs::ByteRange> find_discarded_updates(const LogReader& journal, store::ObjectReader& reader,

@@ -6,10 +6,22 @@
 
 namespace nsrebuild::scan {
 
-// Returns the stream offset after the last contiguous entries that the stored dirfrags contradict, or 0. They
-// do if an MDS has stored a change that is later than all of those entries, at a lower version.
-uint64_t find_diverged_end(const LogReader& journal, store::ObjectReader& reader,
-                           store::PoolId metadata_pool);
+struct ContiguousEntries {
+  uint64_t end_position = 0;  // The stream offset after the last entry.
+  cephfs::Time last_stamp;
+  NSREBUILD_FIELDS(end_position, last_stamp)
+  bool operator==(const ContiguousEntries&) const = default;
+};
+
+// Key: the rank. Each result of find_diverged_entries. A dirfrag that a job has written contradicts no
+// entries, even after a rollback, so the job stores the results for its successors.
+constexpr char kDivergedEntriesDataset[] = "diverged_entries";
+
+// Returns the last contiguous entries that are in `earlier_results`, or that the stored dirfrags contradict.
+// They do if an MDS has stored a change that is later than all of those entries, at a lower version.
+std::optional<ContiguousEntries> find_diverged_entries(const LogReader& journal, store::ObjectReader& reader,
+                                                       store::PoolId metadata_pool,
+                                                       std::span<const ContiguousEntries> earlier_results);
 
 // For a journal that starts with a reset, returns the range of the earlier updates that are newer than their
 // stored dirfrags, or nothing if there is none.

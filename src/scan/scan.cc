@@ -9,6 +9,7 @@
 #include "merge/file_data.h"
 #include "scan/ancestor_cache.h"
 #include "scan/client_survey.h"
+#include "scan/diverged_journal.h"
 #include "scan/evidence_extractor.h"
 #include "scan/manifest.h"
 #include "scan/osd_client.h"
@@ -159,7 +160,7 @@ ScanTotals run_scan(engine::StageRunner& runner, store::Cluster& cluster, const 
                         .function = kSystemStageName,
                         .phase = kPhase,
                         .parameters = serialize(settings),
-                        .side_inputs = {kSystemObjectsDataset},
+                        .side_inputs = {kSystemObjectsDataset, kDivergedEntriesDataset},
                         .tasks = make_system_tasks(settings, summarize_occupancy(settings.data_pools, pools),
                                                    find_pool_gaps(settings.data_pools, pools))});
   totals.journal_entry_count = system.counters[kJournalEntriesCounter];

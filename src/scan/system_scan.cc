@@ -63,7 +63,8 @@ class SystemScanner {
   void scan_journal(cephfs::Rank rank) {
     const LogReader journal = open_log(rank, false);
     MetablobExtractor extractor(rank, output_);
-    if (is_inactive(rank) && (is_journal_abandoned(journal, open_log(0, false)) || is_diverged(journal))) {
+    if (is_inactive(rank) &&
+        (is_journal_abandoned(journal, open_log(0, false)) || find_diverged_end(rank, journal) != 0)) {
       return scan_abandoned_journal(journal, extractor);
     }
     const cephfs::Time abandonment_time = find_abandonment_time(rank);
@@ -152,8 +153,7 @@ class SystemScanner {
   LogReader open_log(cephfs::Rank rank, bool is_purge_queue) {
     LogReader log(reader_, context_, settings_.metadata_pool, rank, is_purge_queue);
     // Only the header excludes the entries that a reset has discarded. No MDS ever trims those.
-    if (!is_purge_queue && !log.has_header())
-      log.discard_entries_before(find_diverged_end(log, reader_, settings_.metadata_pool));
+    if (!is_purge_queue && !log.has_header()) log.discard_entries_before(find_diverged_end(rank, log));
     return log;
   }
 
@@ -161,15 +161,26 @@ class SystemScanner {
     return rank != 0 && absl::c_binary_search(settings_.inactive_ranks, rank);
   }
 
-  bool is_diverged(const LogReader& journal) {
-    return find_diverged_end(journal, reader_, settings_.metadata_pool) != 0;
+  // Returns the stream offset after the diverged entries of `journal`, or 0 if it has none.
+  uint64_t find_diverged_end(cephfs::Rank rank, const LogReader& journal) {
+    std::vector<ContiguousEntries> earlier_results;
+    for (auto cursor = context_.open_cursor(kDivergedEntriesDataset, {rank, rank}); cursor->is_valid();
+         cursor->advance()) {
+      earlier_results.push_back(deserialize<ContiguousEntries>(cursor->get_payload()));
+    }
+    const std::optional<ContiguousEntries> diverged =
+        find_diverged_entries(journal, reader_, settings_.metadata_pool, earlier_results);
+    if (!diverged) return 0;
+    context_.get_output(kDivergedEntriesDataset).append_record(rank, *diverged);
+    return diverged->end_position;
   }
 
   // Other ranks may have served the inodes that `rank` queued for purging before the returned time.
   cephfs::Time find_abandonment_time(cephfs::Rank rank) {
     if (!is_inactive(rank)) return {};
     const LogReader first_rank_journal = open_log(0, false);
-    if (has_lost_entries(first_rank_journal) || is_diverged(open_log(rank, false))) return {UINT32_MAX, 0};
+    if (has_lost_entries(first_rank_journal) || find_diverged_end(rank, open_log(rank, false)) != 0)
+      return {UINT32_MAX, 0};
     return find_sole_service_time(first_rank_journal);
   }
 

@@ -14,7 +14,8 @@ std::vector<engine::TaskSpec> make_system_tasks(const merge::Settings& settings,
                                                 const merge::PoolOccupancies& occupancies,
                                                 const merge::PoolGaps& gaps);
 
-// The stage's parameters are the serialized merge::Settings. It reads kSystemObjectsDataset.
+// The stage's parameters are the serialized merge::Settings. It reads kSystemObjectsDataset and
+// kDivergedEntriesDataset.
 void run_system_task(engine::TaskContext& context);
 
 }  // namespace nsrebuild::scan

@@ -5,28 +5,60 @@ import time
 
 import pytest
 
+from harness.objects import format_object_name
 from harness.process import wait_until
 
 
-@pytest.mark.parametrize("history", ["undo", "restart", "control"])
-def test_synced_overwrite_advances_the_mtime(cluster, history):
+def wait_for_later_second():
+    """Returns a time in seconds that is later than each earlier write, and has passed."""
+    start_time = int(time.time()) + 2
+    wait_until(lambda: time.time() > start_time, "the clock exceeds each earlier mtime")
+    return start_time
+
+
+def crash_after_overwrite(cluster):
+    """Returns the inode number of /table, and a lower bound on the time of its overwrite."""
     client = cluster.mount_client()
     client.write_file("/table", b"aaaa")
     descriptor = client.open("/table", os.O_RDWR)
     client.sync_fs()
-    start_time = int(time.time()) + 2
-    wait_until(lambda: time.time() > start_time, "the clock exceeds the journaled mtime")
+    inode = client.lstat("/table").st_ino
+    start_time = wait_for_later_second()
     client.write(descriptor, b"bbbb", 0)
     client.fsync(descriptor, 1)
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
+    return inode, start_time
+
+
+@pytest.mark.parametrize("history", ["undo", "restart", "two-restarts", "cleanup", "control"])
+def test_synced_overwrite_advances_the_mtime(cluster, history):
+    _, start_time = crash_after_overwrite(cluster)
     if history != "control":
         cluster.recover_filesystem("--keep-offline")
-    if history == "undo":
+    if history == "two-restarts":
+        cluster.recover_filesystem("--keep-offline", "--restart")
+    if history in ("undo", "cleanup"):
         cluster.run_nsrebuild("undo")
+    if history == "cleanup":
+        cluster.run_nsrebuild("cleanup", "--discard-audit-log")
 
     cluster.recover_filesystem("--restart")
 
     with cluster.mount_client() as reader:
         assert reader.read_file("/table") == b"bbbb"
         assert reader.lstat("/table").st_mtime.timestamp() >= start_time
+
+
+def test_write_of_a_tool_after_undo_does_not_advance_the_mtime(cluster):
+    inode, _ = crash_after_overwrite(cluster)
+    cluster.recover_filesystem("--keep-offline")
+    cluster.run_nsrebuild("undo")
+    tool_time = wait_for_later_second()
+    cluster.open_pool(cluster.data_pool).set_xattr(format_object_name(inode), "scan_ceiling", b"0")
+
+    cluster.recover_filesystem()
+
+    with cluster.mount_client() as reader:
+        assert reader.read_file("/table") == b"bbbb"
+        assert reader.lstat("/table").st_mtime.timestamp() < tool_time

@@ -1,0 +1,69 @@
+#include "planner/object_writers.h"
+
+#include <absl/algorithm/container.h>
+
+#include <map>
+#include <utility>
+
+#include "merge/file_data.h"
+#include "merge/file_layout.h"
+#include "merge/inode_key.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+struct ObjectWriter {
+  int64_t pool = -1;
+  std::string rados_namespace;
+  merge::ObjectStat stat;
+  uint64_t writer_id = 0;  // This and the next field are not serialized with `stat`.
+  bool is_written_after_failure = false;
+  NSREBUILD_FIELDS(pool, rados_namespace, stat, writer_id, is_written_after_failure)
+
+  bool matches_object(const merge::DataObject& object) const {
+    return pool == object.pool && rados_namespace == object.rados_namespace &&
+           stat.mtime_ns == object.stat->mtime_ns && stat.size == object.stat->size &&
+           stat.truncate_sequence == object.stat->truncate_sequence;
+  }
+};
+
+}  // namespace
+
+void ObjectWriters::restore_writers(std::span<const InodeObject> objects) {
+  std::multimap<uint64_t, merge::DataObject*> first_objects;
+  for (const auto& [inode, object] : objects) {
+    if (merge::can_hold_backtrace(*object)) first_objects.emplace(merge::get_inode_key(inode), object);
+  }
+  if (first_objects.empty()) return;
+  std::vector<uint64_t> keys;
+  for (const auto& [key, object] : first_objects) {
+    if (keys.empty() || keys.back() != key) keys.push_back(key);
+  }
+  if (!earlier_writers_) earlier_writers_ = context_.open_table(kObjectWritersDataset);
+  earlier_writers_->lookup_keys(keys, [&](uint64_t key, std::string_view payload) {
+    const auto writer = deserialize<ObjectWriter>(payload);
+    for (auto [entry, end] = first_objects.equal_range(key); entry != end; ++entry) {
+      if (!writer.matches_object(*entry->second)) continue;
+      entry->second->stat->writer_id = writer.writer_id;
+      entry->second->stat->is_written_after_failure = writer.is_written_after_failure;
+    }
+  });
+}
+
+void ObjectWriters::store_writers(merge::InodeEvidence& evidence, const merge::Settings& settings) {
+  for (size_t index = 0; index < evidence.data_objects.size(); ++index) {
+    merge::DataObject& object = evidence.data_objects[index];
+    if (!merge::can_hold_backtrace(object) || !object.stat || !object.stat->writer_id) continue;
+    // The merge rules request an unknown writer only if they depend on it.
+    const uint64_t writer_id = *std::exchange(object.stat->writer_id, std::nullopt);
+    const bool is_needed = absl::c_linear_search(merge::list_needed_stats(evidence, settings), index);
+    object.stat->writer_id = writer_id;
+    if (!is_needed) continue;
+    context_.get_output(kObjectWritersDataset)
+        .append_record(merge::get_inode_key(evidence.inode),
+                       ObjectWriter{object.pool, object.rados_namespace, *object.stat, writer_id,
+                                    object.stat->is_written_after_failure});
+  }
+}
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,38 @@
+// The OSD's record of an object's last writer tells whether a client or an MDS has set the object's mtime. A
+// publication and its rollback keep the mtime and replace that record, so a job stores it for its successors.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "engine/task.h"
+#include "merge/inode_evidence.h"
+#include "merge/settings.h"
+
+namespace nsrebuild::planner {
+
+// Key: the inode. The last writer of each first object whose writer decides the file's size or mtime.
+constexpr std::string_view kObjectWritersDataset = "object_writers";
+
+struct InodeObject {
+  cephfs::InodeNumber inode = 0;
+  merge::DataObject* object = nullptr;
+};
+
+// The stage must have kObjectWritersDataset as a side input.
+class ObjectWriters {
+ public:
+  explicit ObjectWriters(engine::TaskContext& context) : context_(context) {}
+
+  // Gives each of `objects` the writer that an earlier job has stored for the same mtime, size and
+  // truncate_seq, if there is one. Each object must have its `stat`.
+  void restore_writers(std::span<const InodeObject> objects);
+  // `evidence` must have all stats of merge::list_needed_stats. It is unchanged on return.
+  void store_writers(merge::InodeEvidence& evidence, const merge::Settings& settings);
+
+ private:
+  engine::TaskContext& context_;
+  std::unique_ptr<engine::Table> earlier_writers_;  // Opened on first use.
+};
+
+}  // namespace nsrebuild::planner
