@@ -14,4 +14,4 @@ entries. `bug-mtime-after-undo.md` has the cost and what is still open.
 **Considered and dropped, without code.** Restoring the dirfrag's last writer, or accepting any writer after a rollback. If the job's writes stay,
 the dirfrag has versions that no MDS wrote, and those could discard valid entries.
 
-**Test.** `test_journal_leftovers_after_undo.py`.
+**Test.** `test_journal_leftovers_after_undo.py`. It includes later entries of the same journal, which must still apply.

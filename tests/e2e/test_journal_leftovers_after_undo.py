@@ -27,8 +27,8 @@ def discard_updates(cluster):
     return leftover_names
 
 
-@pytest.mark.parametrize("history", ["undo", "restart", "control"])
-def test_discarded_entries_revert_no_later_update(cluster, history):
+def supersede_discarded_updates(cluster):
+    """Returns the result of discard_updates."""
     with cluster.mount_client() as client:
         client.make_directories("/project")
         for name in ("private", "renamed", "removed", "damaged"):
@@ -40,6 +40,12 @@ def test_discarded_entries_revert_no_later_update(cluster, history):
         client.rename("/project/renamed", "/project/current-name")
         client.unlink("/project/removed")
         client.write_file("/project/removed", b"second version")
+    return leftover_names
+
+
+@pytest.mark.parametrize("history", ["undo", "restart", "control"])
+def test_discarded_entries_revert_no_later_update(cluster, history):
+    leftover_names = supersede_discarded_updates(cluster)
     expected = cluster.snapshot_tree("/project")
     cluster.fail_flushed_filesystem()
     damage.delete_objects(cluster, set(damage.list_journal_objects(cluster, 0)) - set(leftover_names))
@@ -51,5 +57,23 @@ def test_discarded_entries_revert_no_later_update(cluster, history):
         cluster.run_nsrebuild("undo")
 
     cluster.recover_filesystem("--restart")
+
+    assert_trees_equal(cluster.snapshot_tree("/project"), expected, ("content", "mode"))
+
+
+def test_entries_after_the_discarded_ones_apply_after_undo(cluster):
+    supersede_discarded_updates(cluster)
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.rename("/project/current-name", "/project/journaled-name")
+        client.sync_fs()
+    expected = cluster.snapshot_tree("/project")
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.delete_objects(cluster, damage.list_journal_objects(cluster, 0)[:1])  # The header.
+    cluster.recover_filesystem("--keep-offline")
+    cluster.run_nsrebuild("undo")
+
+    cluster.recover_filesystem()
 
     assert_trees_equal(cluster.snapshot_tree("/project"), expected, ("content", "mode"))
