@@ -7,8 +7,9 @@ journals and 200 lost dirfrags. The two commits took turns, each run had a new c
 
 | Commit | `recover`, s | Client CPU, s | OSD CPU, s | Peak memory, MiB | Shuffled, MiB |
 |---|---|---|---|---|---|
-| 7e626b1 | 12.43, 12.96, 13.19 | 59.4, 58.7, 58.9 | 167.0, 165.6, 164.5 | 432, 440, 440 | 94.2, 94.5, 94.4 |
-| c65c046 | 13.41, 12.53, 12.50 | 62.0, 60.5, 60.4 | 173.0, 167.4, 169.3 | 441, 450, 441 | 101.2, 101.2, 101.3 |
+| 7e626b1 | 12.21, 12.87, 12.55 | 59.0, 58.7, 58.8 | 165.1, 162.7, 161.3 | 444, 436, 439 | 94.5, 94.1, 133.0 |
+| 35d21bf | 13.13, 13.69, 12.53 | 62.0, 61.4, 60.3 | 170.8, 168.1, 167.4 | 445, 446, 458 | 101.6, 101.5, 101.3 |
 
-The wall times overlap. The medians of the CPU times rose by 2 to 3%, and the shuffled bytes by 7%. Nothing was tuned. The object
-class was not measured, and the generated namespace has no snapshots or hard links, for which several fixes add reads.
+The median wall time rose by 5%, and the ranges overlap. The medians of the CPU times rose by 3 to 4%, and that of the shuffled bytes by 7%.
+The 133 MiB of one run is unexplained. Nothing was tuned. The object class was not measured, and the generated namespace has no snapshots or
+hard links, for which several fixes add reads.
