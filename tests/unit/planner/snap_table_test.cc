@@ -189,6 +189,41 @@ TEST_F(UnstoredDirfragTest, JournaledDirectoryWithoutAnObjectHasLostEntries) {
   expect_lost_entries();
 }
 
+// /a is in the snapshot. The MDS has stored only the first leaf of its split.
+class UnfinishedSplitTest : public SnapshotFindingTest {
+ protected:
+  void SetUp() override {
+    SnapshotFindingTest::SetUp();
+    fs.write_object({.object = get_dirfrag(directory_a, stored_leaf),
+                     .omap_header = cephfs::encode_fnode({.version = 500})});
+    fs.write_dentry(directory_a, "file", fs.read_dentry(directory_a, "file"), stored_leaf);
+  }
+
+  cephfs::MetaBlob make_split() const {
+    cephfs::MetaBlob metablob;
+    for (const uint32_t index : {0, 1}) metablob.add_lump({directory_a, cephfs::Frag{}.get_child(index, 1)});
+    return metablob;
+  }
+
+  const cephfs::Frag stored_leaf = cephfs::Frag{}.get_child(
+      cephfs::Frag{}.get_child(0, 1).contains(cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, "file")) ? 0
+                                                                                                         : 1,
+      1);
+};
+
+TEST_F(UnfinishedSplitTest, LosesNoEntriesIfTheJournalHasTheSplit) {
+  write_complete_journal(make_split());
+  recover_and_verify();
+  EXPECT_THAT(outcome.list_codes(directory_a), Contains("fragment-leftover"));
+  EXPECT_THAT(outcome.list_codes(directory_a), Not(Contains("snapshot-entries-lost")));
+}
+
+TEST_F(UnfinishedSplitTest, LeftoverOfAnEarlierSplitReplacesNoLeaf) {
+  write_complete_journal();
+  recover_and_verify();
+  EXPECT_THAT(outcome.list_codes(directory_a), Contains("snapshot-entries-lost"));
+}
+
 // The removal of a snapshot takes an id too, and raises `first` in the same way as its creation.
 TEST_F(SnapshotFindingTest, UnknownIdWithoutClonesIsOnlyUncertain) {
   fs.edit_dentry(kRoot, "c", [](cephfs::Dentry& dentry) { dentry.first = 4; });
