@@ -1,4 +1,4 @@
-# A replaced hard link takes its successor's name once an MDS has stored the outdated dirfrag (open)
+# A replaced hard link takes its successor's name once an MDS has stored the outdated dirfrag
 
 **Found by** a tester, a model, who read the fix in `bug-hard-link-after-dirfrag-loss.md`.
 
@@ -9,6 +9,8 @@ newer file kept its name before that fix, and still does against a primary dentr
 **Cause.** `get_commit_time` dates the link by the mtime of its dirfrag's object. Every commit raises that, also one that changes no
 entry.
 
-**Not fixed.** No code was tried. The directory's mtime or the target's ctime could be required to follow the backtrace as well.
+**Fix.** The link's time is the earlier of that mtime and the fnode's, which only a change of an entry raises.
 
-**Test.** `test_hard_link_of_restored_pool.py`, whose `link` case is expected to fail.
+**Cost.** By reading, a link that a client with a slow clock has created can lose its name again.
+
+**Test.** `test_hard_link_of_restored_pool.py`, whose `link` case failed before.

@@ -1,4 +1,4 @@
-# `recover` drops the options of a job that has lost its control object (open)
+# `recover` drops the options of a job that has lost its control object
 
 **Found by** a tester, a model, who tested [a fix](bug-options-after-corrupt-control.md). The bug is older than that fix.
 
@@ -7,6 +7,6 @@ file that the reviewed plan gave to a user becomes root's. The job's parameters 
 
 **Cause.** `find_previous_job` (`src/recovery/start_job.cc`) recognizes only a corrupt record. An absent object reads as a retired job.
 
-**Not fixed.** A job with a plan and no control object could pass on its options, unless it is finished or undone.
+**Fix.** An absent control object of the newest job counts like a corrupt record.
 
-**Test.** `test_options_after_lost_control.py`. Each case but `control` is expected to fail.
+**Test.** `test_options_after_lost_control.py`. Each case but `control` failed before.

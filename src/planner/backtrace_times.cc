@@ -137,9 +137,9 @@ void mark_outdated_backtraces(std::span<const LeafContest> contests, const merge
     const BacktraceAge age = ages.get_age(*contender);
     cephfs::Time outdating_time = merge::find_outdating_time(*contest, *contender);
     // A hard link has no ctime. An MDS that stores a dirfrag below an earlier backtrace's version has
-    // restarted it.
+    // restarted it, or has found an earlier copy, whose entries last changed before that backtrace.
     if (beats_link_beyond_leaf(*contest, *contender, leaf))
-      outdating_time = std::max(outdating_time, ages.get_commit_time(*leaf));
+      outdating_time = std::max(outdating_time, std::min(ages.get_commit_time(*leaf), contest->stored_mtime));
     // After a lost rename, a backtrace may be the only record of the newest name. A repair tool can write one
     // without raising the mtime.
     const bool is_dated =

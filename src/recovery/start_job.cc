@@ -35,7 +35,7 @@ struct PreviousJob {
   job::RecoveryJob job;
   Phase phase = Phase::kPlanning;
   std::optional<std::string> stale_reason;
-  bool had_corrupt_control = false;  // This command has ended the job for that reason.
+  bool had_damaged_control = false;  // This command has ended the job for that reason, and `undo` had not.
 };
 
 // A job with corrupt keys can run no request, not even its retirement. The log of an ended job is not needed.
@@ -67,16 +67,19 @@ bool has_outlived_activation(const job::RecoveryJob& job, const store::Filesyste
 std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobCounter& counter,
                                              const store::FilesystemInfo& filesystem,
                                              const JobOptions& options) {
-  const bool is_control_corrupt =
-      job::ControlObject(counter.get_store(), counter.get_job_location(counter.read_number()))
-          .is_record_corrupt();
+  const uint64_t newest_number = counter.read_number();
+  const job::ControlObject newest_control(counter.get_store(), counter.get_job_location(newest_number));
+  const bool is_control_damaged = newest_control.is_record_corrupt() ||
+                                  !counter.get_store().read_object({newest_control.get_object_id()}).exists;
   restore_lost_job_objects(backend, counter, filesystem);
   if (options.restart) salvage_damaged_jobs(backend, counter, filesystem);
   const std::vector<job::RecoveryJob> jobs = job::RecoveryJob::list_jobs(backend, counter);
   if (jobs.empty()) return std::nullopt;
   const job::RecoveryJob& job = jobs.front();
   job::require_own_job(job, filesystem);
-  PreviousJob previous{job, job.get_control_object().read_control().phase, std::nullopt, is_control_corrupt};
+  PreviousJob previous{job, job.get_control_object().read_control().phase, std::nullopt,
+                       is_control_damaged && job.get_number() == newest_number &&
+                           job.get_engine_job().get_status().request != "undo"};
   if (previous.phase == Phase::kActivating && has_outlived_activation(job, filesystem))
     previous.phase = job.get_control_object().advance_phase(Phase::kActivating, Phase::kFinished).phase;
   if (job::is_final_phase(previous.phase) ||
@@ -118,11 +121,11 @@ void require_resumable(const PreviousJob& previous, const JobOptions& options) {
   require_option(options.infer_owners, settings.infer_owners, "--infer-owners");
 }
 
-// The command would have resumed the job, had it not become stale or corrupt. After an MDS has run, the
+// The command would have resumed the job, had it not become stale or damaged. After an MDS has run, the
 // incident is new.
 JobOptions inherit_options(const std::optional<PreviousJob>& previous,
                            const store::FilesystemInfo& filesystem, JobOptions options) {
-  if (options.restart || !previous || (!previous->stale_reason && !previous->had_corrupt_control) ||
+  if (options.restart || !previous || (!previous->stale_reason && !previous->had_damaged_control) ||
       previous->job.has_mds_run(filesystem) ||
       previous->job.get_parameters().format_version < job::kJobFormatVersion)
     return options;
