@@ -21,7 +21,7 @@ object has the same mtime, size and `truncate_seq`: the rules only ask who set t
 **Cost.** Two more sealed datasets in format 3, with one record for each such file and job. Each job after the first has one more stage of one task.
 
 **Still open.** The records are lost if `cleanup` deletes the undone job before the next plan, and are not used after an MDS has run.
-`verify_claims.cc` and `backtrace_times.cc` also read the last writer, and do not use the records; no test has shown a wrong tree from them.
+`verify_claims.cc` and `backtrace_times.cc` also read the last writer, and do not use the records. The latter [gives a wrong tree](bug-hard-link-after-undo.md).
 
 **Test.** `test_mtime_after_undo.py`. It includes a tool's write after `undo`, to which the stored writer must not apply, and `cleanup`
 as an expected failure.
