@@ -1,4 +1,4 @@
-# A refused `undo` drops the options of a job with a corrupt control record (open)
+# A refused `undo` drops the options of a job with a corrupt control record
 
 **Found by** a tester, a model, who tested [a fix](bug-options-of-undone-job.md). That fix introduced it.
 
@@ -8,6 +8,6 @@ plain `recover` makes a file root's that the plan gave to a user. Without the re
 **Cause.** `find_previous_job` (`src/recovery/start_job.cc`) takes a job whose latest request is `undo` for undone, even if that request has
 failed.
 
-**Not fixed.** The request's state could be required to be `kSucceeded`. An interrupted `undo` needs a decision of its own.
+**Fix.** Only an `undo` that has succeeded drops the options. An interrupted one keeps them, as the advice for a partly undone job does.
 
-**Test.** `test_options_after_refused_undo.py`. Each case but `control` is expected to fail.
+**Test.** `test_options_after_refused_undo.py`. Each case but `control` failed before.

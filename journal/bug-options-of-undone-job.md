@@ -8,6 +8,6 @@ record is then corrupted. A plain `recover` infers the same owner again. With an
 **Cause.** `inherit_options` (`src/recovery/start_job.cc`) takes each job with a corrupt control record for one that the command would have
 resumed. The phase of an undone job was in that record.
 
-**Fix.** A job whose latest request is an `undo` passes on no options.
+**Fix.** A job whose latest request is a successful `undo` passes on no options.
 
 **Test.** `test_options_after_undo.py`. Each case but `control` failed before.

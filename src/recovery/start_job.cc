@@ -64,6 +64,12 @@ bool has_outlived_activation(const job::RecoveryJob& job, const store::Filesyste
          !RankRegistration::is_pending(job) && !is_root_rank_read_only(job);
 }
 
+// For a job whose control record is damaged.
+bool is_undone(const job::RecoveryJob& job) {
+  const engine::JobStatus status = job.get_engine_job().get_status();
+  return status.request == "undo" && status.state == engine::RequestState::kSucceeded;
+}
+
 std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobCounter& counter,
                                              const store::FilesystemInfo& filesystem,
                                              const JobOptions& options) {
@@ -78,8 +84,7 @@ std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const 
   const job::RecoveryJob& job = jobs.front();
   job::require_own_job(job, filesystem);
   PreviousJob previous{job, job.get_control_object().read_control().phase, std::nullopt,
-                       is_control_damaged && job.get_number() == newest_number &&
-                           job.get_engine_job().get_status().request != "undo"};
+                       is_control_damaged && job.get_number() == newest_number && !is_undone(job)};
   if (previous.phase == Phase::kActivating && has_outlived_activation(job, filesystem))
     previous.phase = job.get_control_object().advance_phase(Phase::kActivating, Phase::kFinished).phase;
   if (job::is_final_phase(previous.phase) ||
