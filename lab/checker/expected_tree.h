@@ -1,5 +1,5 @@
 // The tree that a correct recovery produces: the decision rules, applied to what survives of the history.
-// This is a second implementation of the rules. It must share no code with src/merge or src/planner.
+// This is a second implementation of the rules. It must share no code with src/rules or src/planner.
 #pragma once
 
 #include <optional>

@@ -2,14 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "admin/ambiguous_clients.h"
 #include "lab/checker/checker.h"
 #include "lab/damage/injector.h"
 #include "lab/memory/memory_cluster.h"
 #include "lab/simulation/simulated_cluster.h"
-#include "merge/audit_record.h"
 #include "recovery/agent.h"
-#include "recovery/ambiguous_clients.h"
 #include "recovery/recovery.h"
+#include "rules/audit_record.h"
 
 namespace nsrebuild::lab {
 namespace {
@@ -96,7 +96,7 @@ class RecoveryWorkload : public Workload {
   void run_command(SimulatedNode& node, const engine::WorkerOptions& options) override {
     run_process(node, [&](const job::Backend& backend) {
       const job::RecoveryJob job = recovery::start_job(backend, kSelector, {.worker = options});
-      recovery::store_client_answer(job, recovery::ClientAnswer::kIgnore);  // A journal is destroyed.
+      admin::store_client_answer(job, admin::ClientAnswer::kIgnore);  // A journal is destroyed.
       recovery::run_request(job, {}, options);
     });
   }
@@ -165,7 +165,7 @@ class RecoveryWorkload : public Workload {
     std::string log;
     try {
       const auto datasets = find_first_job()->open_datasets();
-      for (const auto cursor = datasets->open_cursor(merge::kAuditDataset, {}); cursor->is_valid();
+      for (const auto cursor = datasets->open_cursor(rules::kAuditDataset, {}); cursor->is_valid();
            cursor->advance()) {
         append_serialized(log, std::pair(cursor->get_key(), cursor->get_payload()));
       }

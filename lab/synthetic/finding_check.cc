@@ -43,12 +43,12 @@ void add_rename_findings(const History& history, const ExpectedTree& expected, c
   }
 }
 
-bool has_expected_winner(const ExpectedTree& expected, const merge::AuditRecord& record) {
+bool has_expected_winner(const ExpectedTree& expected, const rules::AuditRecord& record) {
   const std::optional<Node> node = expected.get_tree().locate_inode(record.inode);
   const std::optional<Placement> placement = node ? expected.get_placement(*node) : std::nullopt;
   if (!placement || record.claims.empty()) return false;
   // For an inode in lost+found, `winner` is that of the decision that sent it there.
-  const merge::Claim& claim = record.claims.front();
+  const evidence::Claim& claim = record.claims.front();
   return (placement->lost_reason != LostReason::kNone || record.winner == claim) &&
          claim.name == placement->location.name &&
          claim.parent == get_inode_number(expected.get_tree().locate_node(placement->location.parent));
@@ -56,7 +56,7 @@ bool has_expected_winner(const ExpectedTree& expected, const merge::AuditRecord&
 
 }  // namespace
 
-FindingCheck check_findings(const History& history, const planner::PlanSummary& summary,
+FindingCheck check_findings(const History& history, const plan::PlanSummary& summary,
                             engine::DatasetReader& datasets) {
   const ExpectedTree expected(history);
   FindingSet unseen_findings;
@@ -73,8 +73,8 @@ FindingCheck check_findings(const History& history, const planner::PlanSummary& 
     check.cycle_count += finding.first == Finding::kCycle ? 1 : 0;
   }
 
-  merge::AuditRecord record;
-  for (auto cursor = datasets.open_cursor(merge::kAuditDataset, {}); cursor->is_valid(); cursor->advance()) {
+  rules::AuditRecord record;
+  for (auto cursor = datasets.open_cursor(rules::kAuditDataset, {}); cursor->is_valid(); cursor->advance()) {
     std::string_view payload = cursor->get_payload();
     consume_serialized(payload, record);
     const audit::FindingInfo& info = audit::get_finding_info(record.finding);

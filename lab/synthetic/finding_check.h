@@ -8,7 +8,7 @@
 
 #include "engine/task.h"
 #include "lab/damage/history.h"
-#include "planner/plan.h"
+#include "plan/plan.h"
 
 namespace nsrebuild::lab {
 
@@ -26,7 +26,7 @@ struct FindingCheck {
 // The log must name exactly the injected duplicate primaries, name collisions and cycles, send nothing else
 // to lost+found, and have the expected winner wherever it restores or moves a dentry. The plan must keep
 // every file.
-FindingCheck check_findings(const History& history, const planner::PlanSummary& summary,
+FindingCheck check_findings(const History& history, const plan::PlanSummary& summary,
                             engine::DatasetReader& datasets);
 
 }  // namespace nsrebuild::lab

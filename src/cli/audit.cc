@@ -40,7 +40,7 @@ void set_audit_exported(const job::RecoveryJob& job, bool is_exported) {
   }
 }
 
-std::string format_record_text(const merge::AuditRecord& record) {
+std::string format_record_text(const rules::AuditRecord& record) {
   std::string text =
       fmt::format("{} {}", audit::get_finding_info(record.finding).code, report::format_inode(record.inode));
   if (!record.path.empty()) text += " " + escape_name(record.path);
@@ -55,7 +55,7 @@ void run_audit(const CommonOptions& options, const AuditOptions& audit_options, 
   // The shell may just have truncated the file of an earlier export.
   if (is_export) set_audit_exported(plan.job, false);
   bool has_match = false;
-  report::for_each_audit_record(*plan.datasets, filter, [&](const merge::AuditRecord& record) {
+  report::for_each_audit_record(*plan.datasets, filter, [&](const rules::AuditRecord& record) {
     has_match = true;
     fmt::print("{}\n", prints_text ? format_record_text(record) : report::make_record_json(record).dump());
   });

@@ -4,11 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/preconditions.h"
 #include "cli/commands.h"
 #include "engine/job_object.h"
 #include "job/job_owner.h"
 #include "recovery/lost_job_objects.h"
-#include "recovery/preconditions.h"
 #include "recovery/verification.h"
 
 namespace nsrebuild::cli {
@@ -35,7 +35,7 @@ void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
   std::optional<uint64_t> number = job::RecoveryJob::finish_deletion(backend, selector);
   if (!number) {
     const job::RecoveryJob job = job::open_own_job(backend, selector);
-    recovery::require_writable_object(job, select_first_written_object(job));
+    admin::require_writable_object(job, select_first_written_object(job));
     recovery::require_control_object(job);
     recovery::clean_up_job(job, discards_audit_log);
     number = job.get_number();

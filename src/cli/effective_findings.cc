@@ -13,7 +13,7 @@ namespace nsrebuild::cli {
 namespace {
 
 using audit::Finding;
-using merge::AuditRecord;
+using rules::AuditRecord;
 using PlanReaders = std::vector<std::unique_ptr<engine::DatasetReader>>;
 
 // Returns the part of `path` from "/.snap/" on, or an empty string.
@@ -47,7 +47,7 @@ bool is_snapshot_record(const AuditRecord& record) {
 bool is_move_superseded(const AuditRecord& record, const report::InodeLocation& location,
                         engine::DatasetReader& earlier_plan, const job::RecoveryJob& job) {
   if (audit::get_finding_info(record.finding).severity == audit::Severity::kLostFound) {
-    const merge::Settings& settings = job.get_parameters().settings;
+    const evidence::Settings& settings = job.get_parameters().settings;
     const store::PoolId pool =
         record.file_type == DT_DIR ? settings.metadata_pool : settings.data_pools.front();
     return location.parent !=
@@ -61,7 +61,7 @@ bool is_move_superseded(const AuditRecord& record, const report::InodeLocation& 
 std::optional<std::string> find_effective_path(const AuditRecord& record, engine::DatasetReader& earlier_plan,
                                                const CommittedPlan& plan) {
   store::ObjectReader& reader = plan.job.get_backend().store;
-  const merge::Settings& settings = plan.job.get_parameters().settings;
+  const evidence::Settings& settings = plan.job.get_parameters().settings;
   if (record.path.empty() || is_snapshot_record(record) || record.finding == Finding::kLinkRemoved ||
       report::find_path_inode(*plan.datasets, reader, settings.metadata_pool, record.path,
                               report::TreeVersion::kRepaired) == record.inode) {
@@ -93,7 +93,7 @@ class WrittenDirectories {
       return publish::has_write_intent(intents_, path.native()) ||
              publish::has_write_intent(intents_, path.parent_path().native());
     };
-    const auto is_modified = [&](const merge::Claim& claim) {
+    const auto is_modified = [&](const evidence::Claim& claim) {
       return modified_inodes_.contains(claim.parent);
     };
     return has_intent(record.path) || has_intent(record.previous_path) ||

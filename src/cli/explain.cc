@@ -14,8 +14,8 @@
 namespace nsrebuild::cli {
 namespace {
 
-using merge::AuditRecord;
 using report::format_inode;
+using rules::AuditRecord;
 
 // A path names the inode that has it after the repair, and the one that had it before.
 std::vector<cephfs::InodeNumber> find_head_inodes(const CommittedPlan& plan, const std::string& path) {
@@ -70,18 +70,19 @@ std::vector<cephfs::InodeNumber> find_inodes(const CommittedPlan& plan, const st
 }
 
 void print_claims(const AuditRecord& record) {
-  const auto print_claim = [](std::string_view mark, const merge::Claim& claim) {
+  const auto print_claim = [](std::string_view mark, const evidence::Claim& claim) {
     fmt::print("  {:<7} version {:<10} {:<21} '{}' in {}\n", mark, claim.version,
-               merge::get_source_name(claim.source), escape_name(claim.name), format_inode(claim.parent));
+               evidence::get_source_name(claim.source), escape_name(claim.name), format_inode(claim.parent));
   };
   fmt::print("Claims, strongest first:\n");
-  for (const merge::Claim& claim : record.claims) print_claim(claim == record.winner ? "winner" : "", claim);
+  for (const evidence::Claim& claim : record.claims)
+    print_claim(claim == record.winner ? "winner" : "", claim);
   if (record.winner && std::count(record.claims.begin(), record.claims.end(), *record.winner) == 0) {
     fmt::print("The name went to {}:\n",
                record.other_inode != 0 ? "inode " + format_inode(record.other_inode) : "a null dentry");
     print_claim("winner", *record.winner);
   }
-  fmt::print("Rule: {}\n", merge::get_rule_name(record.rule));
+  fmt::print("Rule: {}\n", evidence::get_rule_name(record.rule));
 }
 
 void print_explanation(cephfs::InodeNumber inode, const std::vector<AuditRecord>& records) {

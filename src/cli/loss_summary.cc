@@ -11,7 +11,7 @@ namespace nsrebuild::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using planner::LossKind;
+using plan::LossKind;
 
 constexpr size_t kMaxPrintedDirectoryCount = 5;
 
@@ -45,13 +45,13 @@ constexpr auto kDescriptions = std::to_array<LossDescription>({
      "directories have lost their entry counts too, so more may be missing"},
 });
 
-std::string format_byte_suffix(const planner::LossAmount& amount) {
+std::string format_byte_suffix(const plan::LossAmount& amount) {
   return amount.bytes == 0 ? "" : fmt::format(" ({})", format_bytes(amount.bytes));
 }
 
 }  // namespace
 
-std::string format_losses(const planner::PlanSummary& summary) {
+std::string format_losses(const plan::PlanSummary& summary) {
   std::string text;
   for (const LossDescription& description : kDescriptions) {
     if (!summary.losses.contains(description.kind)) continue;
@@ -71,13 +71,13 @@ std::string format_losses(const planner::PlanSummary& summary) {
   return text;
 }
 
-Json make_losses_json(const planner::PlanSummary& summary) {
+Json make_losses_json(const plan::PlanSummary& summary) {
   Json document;
   if (summary.format_version == 1) return document;
   for (const LossDescription& description : kDescriptions) {
     if (summary.format_version < description.first_format_version) continue;
     const auto found = summary.losses.find(description.kind);
-    const planner::LossSummary loss = found != summary.losses.end() ? found->second : planner::LossSummary{};
+    const plan::LossSummary loss = found != summary.losses.end() ? found->second : plan::LossSummary{};
     Json directories = Json::array();
     for (const auto& [path, amount] : loss.directories) {
       directories.push_back({{"path", escape_name(path)}, {"count", amount.count}, {"bytes", amount.bytes}});

@@ -11,11 +11,11 @@ std::string format_row(std::string_view label, std::string_view text) {
   return fmt::format("  {:<13} {}\n", label, text);
 }
 
-std::string describe_pgs(const recovery::Preflight& preflight) {
+std::string describe_pgs(const admin::Preflight& preflight) {
   constexpr size_t kMaxNamedPgCount = 5;
   size_t pg_count = 0;
   std::vector<std::string_view> inactive_pgs;
-  for (const recovery::PoolSurvey& survey : preflight.pools) {
+  for (const admin::PoolReport& survey : preflight.pools) {
     pg_count += survey.placements.size();
     for (const store::PgPlacement& pg : survey.placements) {
       if (pg.is_inactive) inactive_pgs.push_back(pg.pg_id);
@@ -28,14 +28,14 @@ std::string describe_pgs(const recovery::Preflight& preflight) {
       inactive_pgs.size() > kMaxNamedPgCount ? ", ..." : "");
 }
 
-std::string describe_space(const recovery::Preflight& preflight) {
+std::string describe_space(const admin::Preflight& preflight) {
   if (preflight.available_bytes) return format_bytes(*preflight.available_bytes) + " available";
   if (preflight.has_full_osd) return "WARNING: an OSD is full";
   return preflight.has_manager ? "ceph-mgr has not reported the free space"
                                : "free space is unknown without ceph-mgr";
 }
 
-std::string format_time_rows(const recovery::Preflight& preflight, uint32_t thread_count) {
+std::string format_time_rows(const admin::Preflight& preflight, uint32_t thread_count) {
   const uint64_t host_count = preflight.count_hosts();
   const std::string own_duration = format_duration(preflight.estimate_seconds(thread_count));
   if (host_count == 1)
@@ -49,10 +49,10 @@ std::string format_time_rows(const recovery::Preflight& preflight, uint32_t thre
 
 }  // namespace
 
-std::string format_preflight(const recovery::Preflight& preflight, uint32_t thread_count) {
+std::string format_preflight(const admin::Preflight& preflight, uint32_t thread_count) {
   std::string text = "Preflight:\n" + format_row("capabilities", "sufficient");
   text += format_row("PGs", describe_pgs(preflight));
-  for (const recovery::PoolSurvey& survey : preflight.pools) {
+  for (const admin::PoolReport& survey : preflight.pools) {
     if (survey.timeout_message)
       text += format_row("", "WARNING: the scan will wait: " + *survey.timeout_message);
   }
@@ -60,7 +60,7 @@ std::string format_preflight(const recovery::Preflight& preflight, uint32_t thre
   if (preflight.refuses_client_sessions)
     text += format_row("clients", "WARNING: refuse_client_session is set, and nsrebuild leaves it set");
   std::vector<std::string> sizes;
-  for (const recovery::PoolSurvey& survey : preflight.pools) {
+  for (const admin::PoolReport& survey : preflight.pools) {
     sizes.push_back(fmt::format("{} in {}", format_count(survey.object_count), survey.pool.name));
   }
   text += format_row("objects", fmt::format("about {}", fmt::join(sizes, ", ")));

@@ -76,7 +76,7 @@ void ProgressPrinter::print_finished_phases(const engine::JobStatus& status) {
   while (reported_stage_count_ < stages.size()) {
     const auto first = stages.begin() + static_cast<ptrdiff_t>(reported_stage_count_);
     const auto end =
-        std::find_if(first, stages.end(), [&](const auto& stage) { return stage.phase != first->phase; });
+        std::find_if(first, stages.end(), [&](const auto& stage) { return stage.progress_label != first->progress_label; });
     if (end == stages.end() && status.state != engine::RequestState::kSucceeded) return;
     reported_stage_count_ = end - stages.begin();
     std::chrono::duration<double> duration =
@@ -85,7 +85,7 @@ void ProgressPrinter::print_finished_phases(const engine::JobStatus& status) {
     if (observed_start && (duration.count() < 0 || duration > now_ - *observed_start + kCoordinatorTimeout))
       duration = now_ - *observed_start;
     print_line(
-        fmt::format("finished {} in {}", first->phase, format_duration(std::max(0.0, duration.count()))));
+        fmt::format("finished {} in {}", first->progress_label, format_duration(std::max(0.0, duration.count()))));
     phase_start_time_ = last_report_time_;
   }
 }
@@ -94,11 +94,11 @@ void ProgressPrinter::print_log_lines(const engine::Progress& progress, const st
   const auto interval = std::clamp<Clock::duration>((now_ - start_time_) / kLineIntervalDivisor,
                                                     kMinLineInterval, kMaxLineInterval);
   const engine::StageStatus* stage = find_running_stage(progress);
-  if (stage != nullptr && (stage->phase != phase_ || now_ >= next_stage_time_)) {
+  if (stage != nullptr && (stage->progress_label != phase_ || now_ >= next_stage_time_)) {
     // No host is slow yet when a phase starts.
-    const std::string hosts = stage->phase == phase_ ? describe_slowest_hosts(progress) : "";
+    const std::string hosts = stage->progress_label == phase_ ? describe_slowest_hosts(progress) : "";
     print_line(describe_running_stage(progress) + (hosts.empty() ? "" : "; " + hosts));
-    phase_ = stage->phase;
+    phase_ = stage->progress_label;
     next_stage_time_ = now_ + interval;
   }
 

@@ -40,7 +40,7 @@ const engine::StageStatus* find_running_stage(const engine::Progress& progress) 
 std::string describe_running_stage(const engine::Progress& progress) {
   const engine::StageStatus* stage = find_running_stage(progress);
   if (stage == nullptr) return "";
-  std::string text = fmt::format("{}: {}% of stage {}{}", stage->phase, stage->progress_ppm / 10'000,
+  std::string text = fmt::format("{}: {}% of stage {}{}", stage->progress_label, stage->progress_ppm / 10'000,
                                  stage->name, describe_rate(*stage));
   if (stage->remaining_us > 0)
     text += ", ETA " + format_duration(static_cast<double>(stage->remaining_us) / 1e6);

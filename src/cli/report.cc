@@ -35,14 +35,14 @@ std::ofstream open_private_file(const std::filesystem::path& path) {
 
 // The finding counts are those of for_each_effective_record.
 nlohmann::ordered_json make_effective_job_json(const CommittedPlan& plan) {
-  planner::PlanSummary summary = plan.job.read_plan_summary().value();
-  for_each_inherited_record(plan, {}, [&](const merge::AuditRecord& record) {
+  plan::PlanSummary summary = plan.job.read_plan_summary().value();
+  for_each_inherited_record(plan, {}, [&](const rules::AuditRecord& record) {
     ++summary.finding_counts[record.finding];
     const bool is_lost = record.path.empty() || record.path.starts_with("/lost+found");
     const std::string& path = is_lost && !record.previous_path.empty() ? record.previous_path : record.path;
     if (path.empty()) return;
     const std::string name = planner::get_project_name(path, record.file_type == DT_DIR);
-    auto project = std::ranges::find(summary.projects, name, &planner::ProjectSummary::name);
+    auto project = std::ranges::find(summary.projects, name, &plan::ProjectSummary::name);
     if (project == summary.projects.end()) project = summary.projects.insert(project, {name});
     ++project->finding_counts[record.finding];
     if (record.finding == audit::Finding::kAttributesLost && record.file_type == DT_REG && record.size == 0)

@@ -16,19 +16,19 @@
 #include "cli/request.h"
 #include "job/job_owner.h"
 #include "mount/renamed_paths.h"
-#include "publish/fenced_subtrees.h"
+#include "publish/unpublished_subtrees.h"
 #include "recovery/outside_writes.h"
 
 namespace nsrebuild::cli {
 namespace {
 
-constexpr size_t kMaxFencedDirectoryCount = 1000;
+constexpr size_t kMaxUnpublishedSubtreeCount = 1000;
 constexpr size_t kMaxPrintedDirectoryCount = 10;
 constexpr std::chrono::seconds kPollInterval{1};
 
 struct FenceStatus {
   std::optional<std::string> stale_reason;
-  publish::FencedDirectories fenced;
+  publish::UnpublishedSubtrees fenced;
 };
 
 FenceStatus read_fence_status(const job::RecoveryJob& job, job::Phase phase) {
@@ -37,10 +37,11 @@ FenceStatus read_fence_status(const job::RecoveryJob& job, job::Phase phase) {
   if (phase > job::Phase::kRepaired) return status;
   if (!status.stale_reason) status.stale_reason = job.query_stale_reason();
   if (phase >= job::Phase::kReopening) return status;
-  status.fenced = job.read_plan_summary() ? publish::list_fenced_directories(job, kMaxFencedDirectoryCount)
-                                          : publish::FencedDirectories{{{"/", true, cephfs::kRootInode}}};
+  status.fenced = job.read_plan_summary()
+                      ? publish::list_unpublished_subtrees(job, kMaxUnpublishedSubtreeCount)
+                      : publish::UnpublishedSubtrees{{{"/", true, cephfs::kRootInode}}};
   mount::RenamedPaths paths(job);
-  for (publish::FencedDirectory& directory : status.fenced.directories)
+  for (publish::UnpublishedSubtree& directory : status.fenced.directories)
     directory.path = paths.find_current_path(directory.inode).value_or(directory.path);
   return status;
 }
@@ -49,7 +50,7 @@ void print_status_json(const job::RecoveryJob& job, const FenceStatus& fence) {
   nlohmann::ordered_json document = make_job_json(job);
   document["stale_reason"] = fence.stale_reason ? nlohmann::ordered_json(*fence.stale_reason) : nullptr;
   document["fenced"] = nlohmann::ordered_json::array();
-  for (const publish::FencedDirectory& directory : fence.fenced.directories) {
+  for (const publish::UnpublishedSubtree& directory : fence.fenced.directories) {
     document["fenced"].push_back(
         {{"path", escape_name(directory.path)}, {"includes_descendants", directory.includes_descendants}});
   }
@@ -78,18 +79,18 @@ void print_progress(const engine::Progress& progress, engine::Duration now) {
   for (const std::string& reason : progress.wait_reasons) fmt::print("  waiting: {}\n", reason);
 }
 
-void print_fenced_directories(publish::FencedDirectories fenced) {
+void print_unpublished_subtrees(publish::UnpublishedSubtrees fenced) {
   if (fenced.directories.empty()) return;
   std::ranges::stable_sort(fenced.directories, {},
                            [](const auto& directory) { return std::ranges::count(directory.path, '/'); });
   fmt::print("Fenced against writes:\n");
   const size_t count = std::min(fenced.directories.size(), kMaxPrintedDirectoryCount);
-  for (const publish::FencedDirectory& directory : std::span(fenced.directories).first(count)) {
+  for (const publish::UnpublishedSubtree& directory : std::span(fenced.directories).first(count)) {
     fmt::print("  {}{}\n", escape_name(directory.path),
                directory.includes_descendants ? "  (and everything below it)" : "");
   }
   if (fenced.is_truncated || count < fenced.directories.size())
-    fmt::print("  and more; `--format json` lists up to {}\n", kMaxFencedDirectoryCount);
+    fmt::print("  and more; `--format json` lists up to {}\n", kMaxUnpublishedSubtreeCount);
 }
 
 // Prints the status whenever the job's state changes, and its progress in between. As JSON, prints one line
@@ -149,7 +150,7 @@ void run_status(const CommonOptions& options, bool is_watching) {
   if (control.mount) fmt::print("Writing mount: host '{}'\n", control.mount->host);
   fmt::print("{}{}{}", format_pending_clients(job), format_blocklisted_clients(job),
              format_ambiguous_clients(job));
-  print_fenced_directories(fence.fenced);
+  print_unpublished_subtrees(fence.fenced);
   if (status.state != engine::RequestState::kRunning && !fence.stale_reason)
     fmt::print("{}", complete_advised_commands(describe_next_step(job)));
 }

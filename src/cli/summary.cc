@@ -38,7 +38,7 @@ std::string format_findings(const FindingCounts& counts, Severity severity, std:
   return rows.empty() ? "" : fmt::format("\n{}:\n{}", heading, rows);
 }
 
-std::string format_lost_journal_ranges(const merge::JournalReport& journal) {
+std::string format_lost_journal_ranges(const evidence::JournalReport& journal) {
   constexpr size_t kMaxPrintedRangeCount = 3;
   if (journal.is_purge_queue || (!journal.is_header_lost && journal.lost_ranges.empty())) return "";
   std::vector<std::string> losses;
@@ -61,7 +61,7 @@ std::string format_lost_journal_ranges(const merge::JournalReport& journal) {
 }
 
 // Says what the job's options mean for this plan.
-std::string format_option_notes(const FindingCounts& counts, const merge::Settings& settings) {
+std::string format_option_notes(const FindingCounts& counts, const evidence::Settings& settings) {
   // --restart keeps no option of the replaced job.
   const std::string both_options = "--prefer-dentries --infer-owners";
   std::string text;
@@ -88,12 +88,12 @@ std::string format_option_notes(const FindingCounts& counts, const merge::Settin
   return text.empty() ? "" : "\n" + text;
 }
 
-std::string format_projects(const std::vector<planner::ProjectSummary>& projects) {
+std::string format_projects(const std::vector<plan::ProjectSummary>& projects) {
   const auto format_row = [](const auto& cells, std::string_view name) {
     return fmt::format("  {:>10}  {}\n", fmt::join(cells, " "), name);
   };
   std::vector<std::string> rows;
-  for (const planner::ProjectSummary& project : projects) {
+  for (const plan::ProjectSummary& project : projects) {
     const auto count_finding = [&](Finding finding) {
       return sum_counts(project.finding_counts, [&](const auto& info) { return info.finding == finding; });
     };
@@ -128,19 +128,19 @@ nlohmann::ordered_json make_findings_json(const FindingCounts& counts) {
   return findings;
 }
 
-std::string format_unrepaired_findings(const planner::PlanSummary& summary) {
+std::string format_unrepaired_findings(const plan::PlanSummary& summary) {
   std::string text = format_findings(summary.finding_counts, Severity::kReview, "To review");
   text +=
       format_findings(summary.finding_counts, Severity::kLostFound,
                       "Sent to lost+found (a directory counts once, and takes everything below it along)");
   text += format_findings(summary.finding_counts, Severity::kLost, "Lost for good");
-  for (const merge::JournalReport& journal : summary.journals) text += format_lost_journal_ranges(journal);
+  for (const evidence::JournalReport& journal : summary.journals) text += format_lost_journal_ranges(journal);
   return text;
 }
 
 // By job number. A later plan does not find the damage that these have repaired.
-std::map<uint64_t, planner::PlanSummary> read_replaced_summaries(const job::RecoveryJob& job) {
-  std::map<uint64_t, planner::PlanSummary> summaries;
+std::map<uint64_t, plan::PlanSummary> read_replaced_summaries(const job::RecoveryJob& job) {
+  std::map<uint64_t, plan::PlanSummary> summaries;
   recovery::for_each_readable_predecessor(job, [&](const job::RecoveryJob& predecessor) {
     if (!predecessor.get_control_object().read_control().has_started_publication) return;
     if (auto summary = predecessor.read_plan_summary())
@@ -165,7 +165,7 @@ std::string format_replaced_summaries(const job::RecoveryJob& job) {
 }  // namespace
 
 std::string format_summary(const job::RecoveryJob& job) {
-  const planner::PlanSummary summary = job.read_plan_summary().value();
+  const plan::PlanSummary summary = job.read_plan_summary().value();
   std::string text = fmt::format("The repaired tree has {} files and {} directories.\n", summary.file_count,
                                  summary.directory_count);
   text += summary.object_change_count == 0
@@ -189,16 +189,16 @@ nlohmann::ordered_json make_replaced_plans_json(const job::RecoveryJob& job) {
   return plans;
 }
 
-nlohmann::ordered_json make_summary_json(const planner::PlanSummary& summary) {
+nlohmann::ordered_json make_summary_json(const plan::PlanSummary& summary) {
   nlohmann::ordered_json projects = nlohmann::ordered_json::array();
-  for (const planner::ProjectSummary& project : summary.projects) {
+  for (const plan::ProjectSummary& project : summary.projects) {
     projects.push_back({{"name", escape_name(project.name)},
                         {"findings", make_findings_json(project.finding_counts)},
                         {"possible_symlink_count", project.possible_symlink_count},
                         {"missing_entry_count", project.missing_entry_count}});
   }
   nlohmann::ordered_json journals = nlohmann::ordered_json::array();
-  for (const merge::JournalReport& journal : summary.journals) {
+  for (const evidence::JournalReport& journal : summary.journals) {
     journals.push_back({{"rank", journal.rank},
                         {"kind", journal.is_purge_queue ? "purge_queue" : "journal"},
                         {"is_header_lost", journal.is_header_lost},

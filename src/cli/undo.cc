@@ -1,13 +1,13 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "admin/preconditions.h"
 #include "cli/client_list.h"
 #include "cli/commands.h"
 #include "cli/confirmation.h"
 #include "cli/request.h"
 #include "job/job_owner.h"
 #include "recovery/lost_job_objects.h"
-#include "recovery/preconditions.h"
 
 namespace nsrebuild::cli {
 
@@ -22,7 +22,7 @@ void register_undo_command(CLI::App& app, CommonOptions& options) {
   command.callback([&options, is_confirmed] {
     const Connection connection(options);
     const job::RecoveryJob job = job::open_own_job(connection.get_backend(), options.selector);
-    recovery::require_writable_job(job);
+    admin::require_writable_job(job);
     recovery::require_control_object(job);
     if (!*is_confirmed && isatty(STDIN_FILENO) == 1) {
       confirm_action(fmt::format("Return the filesystem to its state before job {}?", job.get_number()));

@@ -9,6 +9,6 @@ namespace nsrebuild::job::format_1 {
 
 JobParameters decode_parameters(std::string_view bytes);
 std::string encode_parameters(const JobParameters& parameters);
-planner::PlanSummary decode_plan_summary(std::string_view bytes);
+plan::PlanSummary decode_plan_summary(std::string_view bytes);
 
 }  // namespace nsrebuild::job::format_1

@@ -13,11 +13,11 @@ struct StoredParameters : JobParameters {
                    settings.incomplete_journal_ranks, scan_options.path)
 };
 
-struct StoredProject : planner::ProjectSummary {
+struct StoredProject : plan::ProjectSummary {
   NSREBUILD_FIELDS(name, finding_counts, possible_symlink_count, missing_entry_count)
 };
 
-struct StoredSummary : planner::PlanSummary {
+struct StoredSummary : plan::PlanSummary {
   static constexpr size_t kRequiredFieldCount = SIZE_MAX;
   std::vector<StoredProject> stored_projects;
   NSREBUILD_FIELDS(format_version, losses, object_change_count, planned_directory_count, file_count,
@@ -33,9 +33,9 @@ std::string encode_parameters(const JobParameters& parameters) {
   return serialize(StoredParameters{parameters});
 }
 
-planner::PlanSummary decode_plan_summary(std::string_view bytes) {
+plan::PlanSummary decode_plan_summary(std::string_view bytes) {
   const auto stored = deserialize<StoredSummary>(bytes);
-  planner::PlanSummary summary = stored;
+  plan::PlanSummary summary = stored;
   summary.projects.assign(stored.stored_projects.begin(), stored.stored_projects.end());
   return summary;
 }

@@ -6,7 +6,7 @@
 
 namespace nsrebuild::job {
 
-std::vector<store::ObjectId> list_session_maps(const merge::Settings& settings) {
+std::vector<store::ObjectId> list_session_maps(const evidence::Settings& settings) {
   std::vector<store::ObjectId> objects;
   objects.reserve(settings.ranks.size());
   for (const cephfs::Rank rank : settings.ranks)
@@ -14,7 +14,7 @@ std::vector<store::ObjectId> list_session_maps(const merge::Settings& settings) 
   return objects;
 }
 
-size_t count_interlocked_ranks(store::ObjectReader& reader, const merge::Settings& settings) {
+size_t count_interlocked_ranks(store::ObjectReader& reader, const evidence::Settings& settings) {
   std::vector<store::ReadRequest> requests;
   for (const store::ObjectId& object : list_session_maps(settings))
     requests.push_back({.object = object, .omap_keys = {kInterlockKey}});

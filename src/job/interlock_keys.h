@@ -5,15 +5,15 @@
 
 #include <vector>
 
-#include "merge/settings.h"
+#include "evidence/settings.h"
 #include "store/object_store.h"
 
 namespace nsrebuild::job {
 
 constexpr char kInterlockKey[] = "unfinished recovery: run nsrebuild recover";
 
-std::vector<store::ObjectId> list_session_maps(const merge::Settings& settings);
+std::vector<store::ObjectId> list_session_maps(const evidence::Settings& settings);
 // Returns how many of those objects have kInterlockKey.
-size_t count_interlocked_ranks(store::ObjectReader& reader, const merge::Settings& settings);
+size_t count_interlocked_ranks(store::ObjectReader& reader, const evidence::Settings& settings);
 
 }  // namespace nsrebuild::job

@@ -7,7 +7,7 @@
 namespace nsrebuild::job {
 
 std::optional<std::string> find_other_owner(const RecoveryJob& job, const store::FilesystemInfo& filesystem) {
-  const merge::Settings& settings = job.get_parameters().settings;
+  const evidence::Settings& settings = job.get_parameters().settings;
   if (settings.metadata_pool == filesystem.metadata_pool) return std::nullopt;
   store::Cluster& cluster = job.get_backend().cluster;
   for (const store::FilesystemInfo& other : cluster.list_filesystems()) {

@@ -37,7 +37,7 @@ std::optional<JobParameters> read_newest_parameters(const Backend& backend, cons
   return std::nullopt;
 }
 
-std::string format_planner_options(const merge::Settings& settings) {
+std::string format_planner_options(const evidence::Settings& settings) {
   return fmt::format("{}{}", settings.prefer_dentries ? " --prefer-dentries" : "",
                      settings.infer_owners ? " --infer-owners" : "");
 }

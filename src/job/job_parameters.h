@@ -15,6 +15,6 @@ JobParameters decode_parameters(std::string_view bytes);
 std::optional<JobParameters> read_newest_parameters(const Backend& backend, const JobCounter& counter);
 
 // Returns the options that select the planner's rules in `settings`, each after a space.
-std::string format_planner_options(const merge::Settings& settings);
+std::string format_planner_options(const evidence::Settings& settings);
 
 }  // namespace nsrebuild::job

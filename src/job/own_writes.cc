@@ -18,8 +18,7 @@ bool has_own_mtime(uint64_t mtime_ns) {
 }
 
 // A data object that is created over a whiteout keeps the whiteout's mtime, which no read returns.
-bool has_published_mtime(const planner::ObjectChange& change, uint64_t mtime_ns,
-                         store::PoolId metadata_pool) {
+bool has_published_mtime(const plan::ObjectChange& change, uint64_t mtime_ns, store::PoolId metadata_pool) {
   return mtime_ns == change.prior_mtime_ns || (!change.prior_version && change.object.pool != metadata_pool);
 }
 

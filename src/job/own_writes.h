@@ -16,6 +16,6 @@ uint64_t make_own_mtime_ns(engine::Runtime& runtime);
 bool has_own_mtime(uint64_t mtime_ns);
 
 // Whether a publisher made the last write to the object of `change`, which now has `mtime_ns`.
-bool has_published_mtime(const planner::ObjectChange& change, uint64_t mtime_ns, store::PoolId metadata_pool);
+bool has_published_mtime(const plan::ObjectChange& change, uint64_t mtime_ns, store::PoolId metadata_pool);
 
 }  // namespace nsrebuild::job

@@ -347,7 +347,7 @@ std::optional<uint64_t> RecoveryJob::finish_deletion(const Backend& backend, con
   return std::nullopt;
 }
 
-std::optional<planner::PlanSummary> RecoveryJob::read_plan_summary() const {
+std::optional<plan::PlanSummary> RecoveryJob::read_plan_summary() const {
   const std::optional<std::string> bytes = engine_job_.get_value(kPlanValue);
   return bytes ? std::optional(decode_plan_summary(*bytes)) : std::nullopt;
 }
@@ -365,7 +365,7 @@ bool RecoveryJob::has_mds_run(const store::FilesystemInfo& filesystem) const {
 }
 
 std::optional<std::string> RecoveryJob::find_stale_reason(const store::FilesystemInfo& filesystem) const {
-  const merge::Settings& settings = parameters_.settings;
+  const evidence::Settings& settings = parameters_.settings;
   if (!filesystem.up_ranks.empty()) {
     const auto& [rank, holder] = *filesystem.up_ranks.begin();
     return fmt::format("MDS '{}' holds rank {}", holder.daemon_name, rank);
@@ -404,7 +404,7 @@ bool RecoveryJob::is_newest() const {
 void RecoveryJob::delete_state() const {
   counter_.record_deletion(number_);
   engine_job_.delete_job();
-  fence_registered_writers(*this, number_);
+  blocklist_registered_writers(*this, number_);
   remove_state_pointer_unless([](const RecoveryJob& /*job*/) { return true; });
 }
 
@@ -438,11 +438,11 @@ bool has_unfinished_writes(const JobCounter& counter) {
   return false;
 }
 
-planner::PlanSummary decode_plan_summary(std::string_view bytes) {
-  const uint64_t version = read_format_version(bytes, planner::kPlanFormatVersion, "plan");
+plan::PlanSummary decode_plan_summary(std::string_view bytes) {
+  const uint64_t version = read_format_version(bytes, plan::kPlanFormatVersion, "plan");
   if (version == 1) return format_1::decode_plan_summary(bytes);
   if (version == 2) return format_2::decode_plan_summary(bytes);
-  return deserialize<planner::PlanSummary>(bytes);
+  return deserialize<plan::PlanSummary>(bytes);
 }
 
 }  // namespace nsrebuild::job

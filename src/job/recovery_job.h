@@ -9,11 +9,11 @@
 #include <vector>
 
 #include "engine/job.h"
+#include "evidence/settings.h"
 #include "job/backend.h"
 #include "job/control.h"
 #include "job/state_pointer.h"
-#include "merge/settings.h"
-#include "planner/plan.h"
+#include "plan/plan.h"
 #include "scan/scan.h"
 #include "store/cluster.h"
 
@@ -42,7 +42,7 @@ struct JobParameters {
   int64_t filesystem_id = 0;
   // From the MDS map. It changes whenever an MDS that held a rank stops.
   uint64_t last_failure_id = 0;
-  merge::Settings settings;
+  evidence::Settings settings;
   scan::ScanOptions scan_options;
   uint32_t format_version = kJobFormatVersion;
   uint64_t mds_map_epoch = 0;
@@ -130,7 +130,7 @@ class RecoveryJob {
   store::ObjectStore& get_store() const { return backend_.open_state_store(location_.pool); }
   const engine::JobLocation& get_location() const { return location_; }
   const JobParameters& get_parameters() const { return parameters_; }
-  // Its open_datasets() reads planner::kPlanDatasets, if it is called after the plan is committed.
+  // Its open_datasets() reads plan::kPlanDatasets, if it is called after the plan is committed.
   const engine::Job& get_engine_job() const { return engine_job_; }
   ControlObject get_control_object() const { return {get_store(), location_}; }
   const JobCounter& get_counter() const { return counter_; }
@@ -138,7 +138,7 @@ class RecoveryJob {
   bool is_newest() const;
 
   // Returns nullopt until the plan is committed.
-  std::optional<planner::PlanSummary> read_plan_summary() const;
+  std::optional<plan::PlanSummary> read_plan_summary() const;
 
   // Whether every rank still has the interlock that this job stored before any MDS ran.
   bool holds_interlock() const;
@@ -178,6 +178,6 @@ class RecoveryJob {
 bool has_unfinished_writes(const JobCounter& counter);
 
 // Throws Error(kRefused) if `bytes` has a newer format version.
-planner::PlanSummary decode_plan_summary(std::string_view bytes);
+plan::PlanSummary decode_plan_summary(std::string_view bytes);
 
 }  // namespace nsrebuild::job

@@ -38,7 +38,7 @@ void WriterRegistration::remove_entry() const {
   store_.write_object({.object = shard_, .require_exists = true, .remove_omap_keys = {key_}});
 }
 
-void fence_registered_writers(const RecoveryJob& job, uint64_t last_job_number) {
+void blocklist_registered_writers(const RecoveryJob& job, uint64_t last_job_number) {
   std::vector<store::ReadRequest> reads;
   for (uint64_t index = 0; index < kShardCount; ++index) {
     reads.push_back({.object = get_shard_object(job, index), .omap_range = store::OmapRange{}});

@@ -26,7 +26,7 @@ class WriterRegistration {
 // Blocklists the other processes that are registered for the filesystem's jobs up to `last_job_number`. Those
 // jobs must have left the phase in which the processes registered, so that none passes its precondition
 // again.
-void fence_registered_writers(const RecoveryJob& job, uint64_t last_job_number);
+void blocklist_registered_writers(const RecoveryJob& job, uint64_t last_job_number);
 
 // Blocklists nsrebuild processes for longer than any process lives, and records that in `job`.
 void blocklist_writers(const RecoveryJob& job, std::span<const std::string> addresses);

@@ -2,9 +2,9 @@
 
 #include <dirent.h>
 
+#include "evidence/plausibility.h"
 #include "mount/errno_error.h"
 #include "mount/orphan_copy.h"
-#include "scan/plausibility.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -170,7 +170,7 @@ cephfs::Time DirectoryReader::read_unaccounted_mtime(const Node& directory) {
   const DentryCache::Stamp stamp = cache_->make_stamp(view.kind, view.directory);
   cephfs::Time mtime;
   for (const store::ReadResult& result : store_.read_batch(requests)) {
-    const std::optional<cephfs::Fnode> fnode = scan::try_decode_fnode(result.omap_header);
+    const std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(result.omap_header);
     if (fnode && fnode->fragstat.mtime > fnode->accounted_fragstat.mtime)
       mtime = std::max(mtime, fnode->fragstat.mtime);
   }

@@ -1,9 +1,9 @@
 #include "mount/fragment_split.h"
 
-#include "merge/fragments.h"
+#include "evidence/plausibility.h"
 #include "mount/transaction.h"
 #include "planner/dirfrag_reader.h"
-#include "scan/plausibility.h"
+#include "rules/fragments.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::mount {
@@ -31,7 +31,7 @@ class FragmentWriter {
 
   void add_entry(const std::string& key, std::string value, bool is_head, size_t max_write_bytes) {
     cephfs::Dentry dentry;
-    if (is_head && scan::try_decode_dentry(value, cephfs::kHeadSnapId, dentry))
+    if (is_head && evidence::try_decode_dentry(value, cephfs::kHeadSnapId, dentry))
       count_dentry(fnode_, dentry, 1);
     buffered_bytes_ += key.size() + value.size();
     entries_.emplace(key, std::move(value));
@@ -59,7 +59,7 @@ class FragmentWriter {
 }  // namespace
 
 uint64_t query_max_entry_count(store::Cluster& cluster) {
-  return std::clamp<uint64_t>(cluster.query_fragment_size_limit() / 2, 1, merge::kMaxEntriesPerFragment);
+  return std::clamp<uint64_t>(cluster.query_fragment_size_limit() / 2, 1, rules::kMaxEntriesPerFragment);
 }
 
 cephfs::FragTree copy_oversized_fragments(const job::FilesystemWriter& writer,

@@ -207,7 +207,7 @@ void JobMonitor::update_plan() {
 
 void JobMonitor::load_plan(const job::RecoveryJob& job) {
   if (get_cached_plan()) return;
-  std::optional<planner::PlanSummary> summary = job.read_plan_summary();
+  std::optional<plan::PlanSummary> summary = job.read_plan_summary();
   if (!summary) return;
   std::unique_lock lock(mutex_);
   if (plan_) return;

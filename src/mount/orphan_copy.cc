@@ -1,9 +1,9 @@
 #include "mount/orphan_copy.h"
 
 #include "engine/envelope.h"
+#include "evidence/plausibility.h"
 #include "mount/node.h"
 #include "mount/outside_write.h"
-#include "scan/plausibility.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::mount {
@@ -66,7 +66,7 @@ std::string encode_orphan(cephfs::Dentry dentry) {
 
 std::optional<cephfs::Dentry> try_decode_orphan(std::string_view value) {
   cephfs::Dentry dentry;
-  if (!scan::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) || !dentry.is_primary())
+  if (!evidence::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) || !dentry.is_primary())
     return std::nullopt;
   if (dentry.trailing_bytes.size() != engine::kChecksumBytes) return dentry;
   value.remove_suffix(engine::kChecksumBytes);

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "job/control.h"
-#include "job/fence_check.h"
+#include "job/staleness.h"
 #include "mount/fragment_split.h"
 #include "mount/orphan_copy.h"
 #include "mount/tree.h"
@@ -175,7 +175,7 @@ class Settlement {
 
 }  // namespace
 
-void settle_mount_writes(const job::FilesystemWriter& writer, const store::FilesystemInfo& filesystem) {
+void finalize_mount_writes(const job::FilesystemWriter& writer, const store::FilesystemInfo& filesystem) {
   store::ObjectStore& store = writer.get_job().get_store();
   const engine::JobLocation& location = writer.get_job().get_location();
   const store::ObjectId control_object = job::ControlObject(store, location).get_object_id();

@@ -12,6 +12,6 @@ namespace nsrebuild::mount {
 //
 // Call it after the mount lease is revoked, every planned object is written and the base inodes and stray
 // directories exist. It is idempotent, and only reads if no mount has written.
-void settle_mount_writes(const job::FilesystemWriter& writer, const store::FilesystemInfo& filesystem);
+void finalize_mount_writes(const job::FilesystemWriter& writer, const store::FilesystemInfo& filesystem);
 
 }  // namespace nsrebuild::mount

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "cephfs/backtrace.h"
+#include "evidence/plausibility.h"
 #include "mount/errno_error.h"
 #include "mount/orphan_copy.h"
-#include "scan/plausibility.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -64,7 +64,7 @@ bool rebase_step(const job::FilesystemWriter& writer, const WriteStep& step,
   const auto make_change = [&](size_t /*index*/,
                                const store::ReadResult& object) -> std::optional<store::WriteRequest> {
     const std::map stored_entries(object.omap.begin(), object.omap.end());
-    std::optional<cephfs::Fnode> fnode = scan::try_decode_fnode(object.omap_header);
+    std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(object.omap_header);
     is_applied = fnode && (stored_entries == step.set_omap || stored_entries == prior_entries);
     if (!is_applied || stored_entries == step.set_omap) return std::nullopt;
     for (const auto& [key, value] : prior_entries) count_dentry(*fnode, cephfs::decode_dentry(value), -1);
@@ -91,7 +91,7 @@ bool write_if_possible(const job::FilesystemWriter& writer, store::PoolId pool,
     return true;
   } catch (const store::StoreError& error) {
     const job::RecoveryJob& job = writer.get_job();
-    const merge::Settings& settings = job.get_parameters().settings;
+    const evidence::Settings& settings = job.get_parameters().settings;
     const int error_number = error.get_error_number();
     const bool is_foreign = error_number == EPERM && std::ranges::count(settings.data_pools, pool) == 0;
     if (pool == settings.metadata_pool || pool == job.get_location().pool ||

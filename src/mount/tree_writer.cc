@@ -8,7 +8,7 @@
 #include "mount/acl.h"
 #include "mount/change_marks.h"
 #include "mount/errno_error.h"
-#include "mount/fence.h"
+#include "mount/write_checks.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -250,7 +250,7 @@ Entry TreeWriter::prepare_data_write(const NodePtr& node) {
   get_log().cut_file_objects(node->inode);
   Entry entry = load_writable_inode(node);
   require_usable_layout(entry.store.inode);
-  get_log().claim_objects(node->inode, 0);
+  get_log().lock_objects(node->inode, 0);
   return entry;
 }
 
@@ -306,7 +306,7 @@ bool TreeWriter::run_transaction(const std::vector<InodeNumber>& directories,
   pending_.complete_for_locks(directories);
   Transaction transaction(
       store_, mounted_tree_.get_repaired_views(), filesystem_,
-      [&](InodeNumber inode, uint64_t index) { log.claim_objects(inode, index); },
+      [&](InodeNumber inode, uint64_t index) { log.lock_objects(inode, index); },
       std::cref(log.get_outside_write_detector()));
   if (!build(transaction)) return false;
   const TransactionRecord record = transaction.finish_record();

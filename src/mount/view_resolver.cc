@@ -1,9 +1,9 @@
 #include "mount/view_resolver.h"
 
 #include "cephfs/backtrace.h"
+#include "evidence/plausibility.h"
 #include "mount/write_log.h"
 #include "planner/dirfrag_reader.h"
-#include "scan/plausibility.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -11,9 +11,9 @@ namespace {
 constexpr size_t kMapNodeBytes = 128;
 
 // Returns the number of bytes that it adds to `values`.
-size_t add_prior_values(planner::ObjectChange& change, ViewKind kind, PriorValues& values) {
+size_t add_prior_values(plan::ObjectChange& change, ViewKind kind, PriorValues& values) {
   const bool is_planned = kind == ViewKind::kPlanned;
-  const auto side = is_planned ? &planner::ValueChange::planned : &planner::ValueChange::prior;
+  const auto side = is_planned ? &plan::ValueChange::planned : &plan::ValueChange::prior;
   size_t byte_count = 0;
   for (auto& [key, value] : change.omap) {
     byte_count += kMapNodeBytes + key.size() + (value.*side ? (value.*side)->size() : 0);
@@ -110,7 +110,7 @@ std::shared_ptr<const PriorValues> ViewResolver::read_values(const Plans& omitte
   std::shared_ptr<PriorValues> values;
   size_t heap_bytes = 0;
   const auto add_plan = [&](Plan& plan, ViewKind kind) {
-    plan.read_changes(inode, index, [&](planner::ObjectChange& change) {
+    plan.read_changes(inode, index, [&](plan::ObjectChange& change) {
       if (change.object != object) return;
       if (!values) values = std::make_shared<PriorValues>();
       heap_bytes += kMapNodeBytes + add_prior_values(change, kind, *values);
@@ -125,7 +125,7 @@ std::shared_ptr<const PriorValues> ViewResolver::read_values(const Plans& omitte
 std::vector<std::string> ViewResolver::list_other_backtraces(InodeNumber inode) {
   if (monitor_ == nullptr) return {};
   std::vector<std::string> backtraces;
-  const auto add_backtraces = [&](planner::ObjectChange& change) {
+  const auto add_backtraces = [&](plan::ObjectChange& change) {
     const auto found = change.xattrs.find(cephfs::kBacktraceXattr);
     if (found == change.xattrs.end()) return;
     for (const std::optional<std::string>& value : {found->second.prior, found->second.planned}) {
@@ -169,7 +169,7 @@ std::optional<cephfs::FragTree> ViewResolver::find_overwritten_frag_tree(
   const auto found = values->omap.find(position.omap_key);
   cephfs::Dentry prior;
   if (found == values->omap.end() || !found->second ||
-      !scan::try_decode_dentry(*found->second, cephfs::kHeadSnapId, prior) || !prior.is_primary() ||
+      !evidence::try_decode_dentry(*found->second, cephfs::kHeadSnapId, prior) || !prior.is_primary() ||
       prior.store.inode.number != directory) {
     return std::nullopt;
   }

@@ -6,7 +6,7 @@
 #include "cephfs/backtrace.h"
 #include "mount/errno_error.h"
 #include "mount/outside_write.h"
-#include "publish/object_claim.h"
+#include "publish/object_lock.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::mount {
@@ -149,21 +149,21 @@ bool WriteLog::has_pending_truncations() {
   return !truncations_.empty();
 }
 
-void WriteLog::claim_objects(InodeNumber inode, uint64_t index) {
-  if (plan_->is_mount_inode(inode) || claimed_objects_.find_value({inode, index})) return;
-  std::map<store::ObjectId, std::vector<planner::ObjectChange>> parts_by_object;
-  plan_->read_changes(inode, index, [&](planner::ObjectChange& change) {
+void WriteLog::lock_objects(InodeNumber inode, uint64_t index) {
+  if (plan_->is_mount_inode(inode) || locked_objects_.find_value({inode, index})) return;
+  std::map<store::ObjectId, std::vector<plan::ObjectChange>> parts_by_object;
+  plan_->read_changes(inode, index, [&](plan::ObjectChange& change) {
     parts_by_object[change.object].push_back(std::move(change));
   });
   for (const auto& [object, parts] : parts_by_object) {
     record_client_writes();
-    publish::claim_object(lease_, parts);
+    publish::lock_object(lease_, parts);
   }
-  claimed_objects_.insert_value({inode, index}, true);
+  locked_objects_.insert_value({inode, index}, true);
 }
 
 InodeNumber WriteLog::allocate_inode() {
-  const planner::InodeRange& range = plan_->get_summary().mount_inodes;
+  const cephfs::InodeRange& range = plan_->get_summary().mount_inodes;
   const std::lock_guard lock(allocation_mutex_);
   if (allocated_count_ >= range.length) throw ErrnoError(ENOSPC);
   if (allocated_count_ == reserved_count_) {

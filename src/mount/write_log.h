@@ -48,7 +48,7 @@ class WriteLog {
   void complete_transaction(size_t slot, const TransactionRecord& record);
   bool has_pending_truncations();
   // Takes an object `<inode>.<index>` over from the publisher.
-  void claim_objects(InodeNumber inode, uint64_t index);
+  void lock_objects(InodeNumber inode, uint64_t index);
   // Call it before a dirfrag or base inode is written. The lease's writer calls it for data objects.
   const job::InspectFunction& get_outside_write_detector() const { return detect_outside_write_; }
   // Never returns a number twice, across mounts. Throws ENOSPC when the plan's range is exhausted.
@@ -83,7 +83,7 @@ class WriteLog {
   job::InspectFunction detect_outside_write_;
   std::atomic<bool> has_recorded_writes_ = false;
   std::atomic<uint64_t> log_write_count_ = 0;
-  BoundedCache<std::pair<InodeNumber, uint64_t>, bool> claimed_objects_{8 << 20};
+  BoundedCache<std::pair<InodeNumber, uint64_t>, bool> locked_objects_{8 << 20};
 
   std::mutex truncations_mutex_;
   std::map<InodeNumber, Truncation> truncations_;

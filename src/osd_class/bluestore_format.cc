@@ -4,7 +4,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cerrno>
 
-#include "merge/evidence.h"
+#include "evidence/records.h"
 #include "scan/object_visitor.h"
 #include "store/object_store.h"
 
@@ -118,7 +118,7 @@ Onode decode_onode(std::string_view value) {
     if (name == cephfs::kBacktraceXattr) onode.backtrace = attribute;
     if (name == cephfs::kLayoutXattr) onode.layout = attribute;
     if (name == cephfs::kSymlinkXattr) onode.symlink = attribute;
-    onode.has_loss_marker |= name == merge::kLossMarkerXattr;
+    onode.has_loss_marker |= name == evidence::kLossMarkerXattr;
   }
   const auto flags = consume_integer<uint8_t>(payload);
   if ((flags & kHasOmap) != 0)

@@ -31,13 +31,13 @@ bool has_incomplete_directory(engine::DatasetReader& reader) {
   return false;
 }
 
-void StaleLinkFinder::cancel_stale_links(const merge::Resolution& resolution,
-                                         std::vector<merge::Verdict>& verdicts) {
+void StaleLinkFinder::cancel_stale_links(const rules::Resolution& resolution,
+                                         std::vector<rules::LinkDecision>& decisions) {
   if (!settings_.incomplete_journal_ranks.empty()) return;
-  std::vector<const merge::Claim*> claims;
+  std::vector<const evidence::Claim*> claims;
   std::vector<uint64_t> parent_keys;
-  for (const merge::RemoteLink& link : resolution.remote_links) {
-    if (merge::count_stored_links(resolution, link.claim, false) > 0) continue;
+  for (const rules::RemoteLink& link : resolution.remote_links) {
+    if (rules::count_stored_links(resolution, link.claim, false) > 0) continue;
     claims.push_back(&link.claim);
     parent_keys.push_back(get_inode_key(link.claim.parent));
   }
@@ -45,13 +45,14 @@ void StaleLinkFinder::cancel_stale_links(const merge::Resolution& resolution,
   if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8);
   ancestry_->load_ancestors(parent_keys);
   absl::flat_hash_set<std::pair<InodeNumber, std::string>> decided_links;
-  for (const merge::Verdict& verdict : verdicts) {
-    if (verdict.is_remote) decided_links.emplace(verdict.parent, verdict.name);
+  for (const rules::LinkDecision& decision : decisions) {
+    if (decision.is_remote) decided_links.emplace(decision.parent, decision.name);
   }
-  for (const merge::Claim* claim : claims) {
+  for (const evidence::Claim* claim : claims) {
     if (!decided_links.contains({claim->parent, claim->name}) &&
         is_in_deleted_subtree(*ancestry_, claim->parent)) {
-      verdicts.push_back({merge::Verdict::kSuperseded, Finding::kUnlinked, true, claim->parent, claim->name});
+      decisions.push_back(
+          {rules::LinkDecision::kSuperseded, Finding::kUnlinked, true, claim->parent, claim->name});
     }
   }
 }

@@ -6,7 +6,7 @@
 
 namespace nsrebuild::planner {
 
-// Key: a directory for which merge::may_have_lost_entries holds. The payload is empty. It is written only if
+// Key: a directory for which rules::may_have_lost_entries holds. The payload is empty. It is written only if
 // the journals are complete.
 constexpr std::string_view kIncompleteDirectoriesDataset = "incomplete_directories";
 
@@ -18,15 +18,15 @@ bool has_incomplete_directory(engine::DatasetReader& reader);
 // directory. The dirfrag that would refute them is purged.
 class StaleLinkFinder {
  public:
-  StaleLinkFinder(engine::TaskContext& context, const merge::Settings& settings)
+  StaleLinkFinder(engine::TaskContext& context, const evidence::Settings& settings)
       : context_(context), settings_(settings) {}
 
   // Adds a verdict for each such link that has none.
-  void cancel_stale_links(const merge::Resolution& resolution, std::vector<merge::Verdict>& verdicts);
+  void cancel_stale_links(const rules::Resolution& resolution, std::vector<rules::LinkDecision>& decisions);
 
  private:
   engine::TaskContext& context_;
-  const merge::Settings& settings_;
+  const evidence::Settings& settings_;
   std::optional<Ancestry> ancestry_;
 };
 

@@ -31,7 +31,7 @@ cephfs::Dentry decode_stored_head(const store::ObjectId& object, const store::Re
 }
 
 cephfs::Dentry read_stored_primary(store::ObjectReader& reader, int64_t metadata_pool,
-                                   cephfs::InodeNumber inode, const merge::DentryAddress& address) {
+                                   cephfs::InodeNumber inode, const evidence::DentryAddress& address) {
   const bool is_base_inode = address.parent == 0;
   const store::ReadRequest request =
       is_base_inode

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cephfs/frag.h"
-#include "merge/evidence.h"
+#include "evidence/records.h"
 #include "store/object_store.h"
 
 namespace nsrebuild::planner {
@@ -23,7 +23,7 @@ cephfs::Dentry decode_stored_head(const store::ObjectId& object, const store::Re
 
 // Reads the primary dentry of `inode` that the scan found at `address`.
 cephfs::Dentry read_stored_primary(store::ObjectReader& reader, int64_t metadata_pool,
-                                   cephfs::InodeNumber inode, const merge::DentryAddress& address);
+                                   cephfs::InodeNumber inode, const evidence::DentryAddress& address);
 
 // Combines what several callers need from the same object into one read.
 class ReadBatch {

@@ -6,24 +6,25 @@ namespace nsrebuild::planner {
 
 void Emitter::emit_object_edit(const EditTarget& target, Edit edit) {
   context_.get_output(kObjectEditsDataset)
-      .append_record(merge::get_object_key(target.inode, target.index), ObjectEdit{target, std::move(edit)});
+      .append_record(evidence::get_object_key(target.inode, target.index),
+                     ObjectEdit{target, std::move(edit)});
 }
 
-void Emitter::emit_contender(merge::Contender contender) {
-  if (contender.claim.source < merge::Source::kOwnBacktrace ||
+void Emitter::emit_candidate(rules::Candidate candidate) {
+  if (candidate.claim.source < evidence::Source::kOwnBacktrace ||
       !get_settings().incomplete_journal_ranks.empty())
-    return emit_verified_contender(std::move(contender));
-  emit_record(kUnverifiedClaimsDataset, contender.claim.parent, contender);
+    return emit_verified_contender(std::move(candidate));
+  emit_record(kUnverifiedClaimsDataset, candidate.claim.parent, candidate);
 }
 
-void Emitter::emit_verified_contender(merge::Contender contender) {
-  const InodeNumber parent = contender.claim.parent;
-  std::string name = std::exchange(contender.claim.name, {});
-  emit_record(kNamesDataset, parent, NameRecord{std::move(name), std::move(contender)});
+void Emitter::emit_verified_contender(rules::Candidate candidate) {
+  const InodeNumber parent = candidate.claim.parent;
+  std::string name = std::exchange(candidate.claim.name, {});
+  emit_record(kNamesDataset, parent, NameRecord{std::move(name), std::move(candidate)});
 }
 
 void Emitter::emit_linked_row(InodeNumber inode, const DirectoryRow& row) {
-  emit_record(kDirectoryRowsDataset, inode, row);
+  emit_record(plan::kDirectoryRowsDataset, inode, row);
   if (row.link.parent != 0) emit_record(kChildDepthsDataset, row.link.parent, row.depth);
 }
 
@@ -35,9 +36,9 @@ void Emitter::emit_findings(AuditRequest request) {
 }
 
 void Emitter::emit_primary_link(InodeNumber inode, InodeNumber parent, const std::string& name,
-                                uint64_t version, merge::PrimaryLink link,
-                                const std::optional<merge::Ownership>& child_owner) {
-  const std::optional<merge::FileState> file = link.dentry ? link.dentry->file : std::nullopt;
+                                uint64_t version, rules::PrimaryLink link,
+                                const std::optional<evidence::Ownership>& child_owner) {
+  const std::optional<rules::FileState> file = link.dentry ? link.dentry->file : std::nullopt;
   if (link.writes_backtrace) {
     const int64_t pool = file ? file->layout.pool : get_settings().metadata_pool;
     emit_path_request(
@@ -55,8 +56,8 @@ void Emitter::emit_primary_link(InodeNumber inode, InodeNumber parent, const std
   emit_findings({std::move(link.findings), parent, name, child_owner, has_one_name});
 }
 
-void Emitter::emit_audit_record(const merge::AuditRecord& record) {
-  emit_record(merge::kAuditDataset, record.inode, record);
+void Emitter::emit_audit_record(const rules::AuditRecord& record) {
+  emit_record(rules::kAuditDataset, record.inode, record);
   context_.add_counter(get_finding_counter(record.finding), 1);
 }
 

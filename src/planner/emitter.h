@@ -13,7 +13,7 @@ class Emitter {
       : context_(context), parameters_(deserialize<StageParameters>(context.get_stage_parameters())) {}
 
   const StageParameters& get_parameters() const { return parameters_; }
-  const merge::Settings& get_settings() const { return parameters_.settings; }
+  const evidence::Settings& get_settings() const { return parameters_.settings; }
 
   template <class Record>
   void emit_record(std::string_view dataset, InodeNumber inode, const Record& record) {
@@ -40,15 +40,15 @@ class Emitter {
 
   // Enters `contender` for its name.
   // If the journals are complete, a backtrace's claim goes through verify_claims first.
-  void emit_contender(merge::Contender contender);
-  void emit_verified_contender(merge::Contender contender);
+  void emit_candidate(rules::Candidate candidate);
+  void emit_verified_contender(rules::Candidate candidate);
   // Emits the row of a directory that is in the tree, and what the cycle check needs to know of it.
   void emit_linked_row(InodeNumber inode, const DirectoryRow& row);
   void emit_findings(AuditRequest request);
   // Emits the dentry, the backtraces and the findings of `link`, at `name` in `parent`.
   void emit_primary_link(InodeNumber inode, InodeNumber parent, const std::string& name, uint64_t version,
-                         merge::PrimaryLink link, const std::optional<merge::Ownership>& child_owner);
-  void emit_audit_record(const merge::AuditRecord& record);
+                         rules::PrimaryLink link, const std::optional<evidence::Ownership>& child_owner);
+  void emit_audit_record(const rules::AuditRecord& record);
 
  private:
   engine::TaskContext& context_;

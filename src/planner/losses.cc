@@ -19,8 +19,8 @@ std::string truncate_path(std::string_view path) {
                                                          : path.substr(0, path.find('/', first_end + 1)));
 }
 
-void keep_largest_losses(std::vector<DirectoryLoss>& losses) {
-  absl::c_sort(losses, [](const DirectoryLoss& left, const DirectoryLoss& right) {
+void keep_largest_losses(std::vector<plan::DirectoryLoss>& losses) {
+  absl::c_sort(losses, [](const plan::DirectoryLoss& left, const plan::DirectoryLoss& right) {
     return std::tie(right.amount.count, left.path) < std::tie(left.amount.count, right.path);
   });
   losses.resize(std::min(losses.size(), kMaxDirectoryCount));
@@ -28,14 +28,14 @@ void keep_largest_losses(std::vector<DirectoryLoss>& losses) {
 
 }  // namespace
 
-void LossCounter::add_loss(LossKind kind, std::string_view directory_path, LossAmount amount) {
+void LossCounter::add_loss(plan::LossKind kind, std::string_view directory_path, plan::LossAmount amount) {
   if (amount.count > 0) amounts_[{kind, truncate_path(directory_path)}] += amount;
 }
 
 void LossCounter::flush_losses(engine::TaskContext& context) {
   for (const auto& [key, amount] : std::exchange(amounts_, {})) {
     context.get_output(kLossesDataset)
-        .append_record(static_cast<uint64_t>(key.first), DirectoryLoss{key.second, amount});
+        .append_record(static_cast<uint64_t>(key.first), plan::DirectoryLoss{key.second, amount});
   }
 }
 
@@ -47,16 +47,16 @@ std::string get_project_name(std::string_view path, bool is_directory) {
              : std::string(path.substr(1, end - 1));
 }
 
-void append_project_summary(const ProjectSummary& project, engine::TaskContext& context) {
+void append_project_summary(const plan::ProjectSummary& project, engine::TaskContext& context) {
   context.get_output(kProjectFindingsDataset)
       .append_record(XXH3_64bits(project.name.data(), project.name.size()), project);
 }
 
-std::map<LossKind, LossSummary> summarize_losses(engine::DatasetReader& reader) {
-  std::map<LossKind, LossSummary> summaries;
+std::map<plan::LossKind, plan::LossSummary> summarize_losses(engine::DatasetReader& reader) {
+  std::map<plan::LossKind, plan::LossSummary> summaries;
   for (auto cursor = reader.open_cursor(kLossesDataset, {}); cursor->is_valid(); cursor->advance()) {
-    const auto partial = deserialize<DirectoryLoss>(cursor->get_payload());
-    auto& [total, directories] = summaries[static_cast<LossKind>(cursor->get_key())];
+    const auto partial = deserialize<plan::DirectoryLoss>(cursor->get_payload());
+    auto& [total, directories] = summaries[static_cast<plan::LossKind>(cursor->get_key())];
     if (directories.empty() || directories.back().path != partial.path) {
       if (directories.size() == 2 * kMaxDirectoryCount) keep_largest_losses(directories);
       directories.push_back({partial.path});

@@ -9,9 +9,9 @@
 namespace nsrebuild::planner {
 namespace {
 
-bool has_finding(const merge::FindingGroup& findings, Finding finding) {
+bool has_finding(const rules::FindingGroup& findings, Finding finding) {
   return absl::c_any_of(findings.notes,
-                        [&](const merge::FindingNote& note) { return note.finding == finding; });
+                        [&](const rules::FindingNote& note) { return note.finding == finding; });
 }
 
 template <class Predicate>
@@ -24,11 +24,11 @@ bool has_ancestor(std::span<const Ancestor> chain, Predicate predicate) {
 }  // namespace
 
 void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor> chain, Emitter& emitter) {
-  merge::FindingGroup& findings = request.findings;
-  merge::AuditRecord& record = findings.record;
+  rules::FindingGroup& findings = request.findings;
+  rules::AuditRecord& record = findings.record;
   if (!has_finding(findings, Finding::kAttributesLost)) return;
   record.likely_ownership = record.inode == cephfs::kRootInode
-                                ? merge::Ownership{0, 0, 0755}
+                                ? evidence::Ownership{0, 0, 0755}
                                 : guess_likely_owner(record.file_type, request.child_owner, chain);
   if (record.file_type == DT_DIR) {
     if (!has_finding(findings, Finding::kNameEncodingLost) &&
@@ -47,18 +47,18 @@ void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor
   if (!emitter.get_settings().infer_owners || !request.has_one_name || findings.keeps_attributes ||
       has_finding(findings, Finding::kLinkPromoted))
     return;
-  if (const std::optional<merge::Ownership> owner = infer_file_owner(chain)) {
+  if (const std::optional<evidence::Ownership> owner = infer_file_owner(chain)) {
     record.likely_ownership = owner;
     findings.notes.push_back({Finding::kOwnerInferred});
-    emitter.emit_entry_change(request.final_parent, merge::SetAttributes{request.final_name, owner});
+    emitter.emit_entry_change(request.final_parent, rules::SetAttributes{request.final_name, owner});
   }
 }
 
-bool may_have_lost_data(const merge::FindingGroup& findings) {
+bool may_have_lost_data(const rules::FindingGroup& findings) {
   return has_finding(findings, Finding::kDataUncertain) && !has_finding(findings, Finding::kDeleted);
 }
 
-bool starts_inaccessible_subtree(const merge::FindingGroup& findings, std::span<const Ancestor> chain) {
+bool starts_inaccessible_subtree(const rules::FindingGroup& findings, std::span<const Ancestor> chain) {
   if (!findings.record.path.empty()) {
     return !has_finding(findings, Finding::kDeleted) && !has_finding(findings, Finding::kLostFoundCreated);
   }

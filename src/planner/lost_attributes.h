@@ -14,9 +14,9 @@ namespace nsrebuild::planner {
 void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor> chain, Emitter& emitter);
 
 // Whether the inode, unless deleted, becomes accessible to root only while its ancestors do not.
-bool starts_inaccessible_subtree(const merge::FindingGroup& findings, std::span<const Ancestor> chain);
+bool starts_inaccessible_subtree(const rules::FindingGroup& findings, std::span<const Ancestor> chain);
 
 // Whether the inode is not deleted, and may have lost data.
-bool may_have_lost_data(const merge::FindingGroup& findings);
+bool may_have_lost_data(const rules::FindingGroup& findings);
 
 }  // namespace nsrebuild::planner

@@ -14,7 +14,7 @@ constexpr size_t kBucketDepth = 3;
 bool is_lost_found_structure(std::span<const Ancestor> chain) {
   const size_t depth = chain.size() - 1;
   if (depth == 0 || depth > kBucketDepth ||
-      chain.front().row->ownership.value_or(merge::Ownership{}).uid != 0)
+      chain.front().row->ownership.value_or(evidence::Ownership{}).uid != 0)
     return false;
   const std::string& top_name = chain[depth - 1].row->link.name;
   return (top_name == "lost+found" || top_name.starts_with("lost+found.")) &&
@@ -29,7 +29,7 @@ std::optional<Finding> find_lost_reason(std::span<const Ancestor> chain, std::st
 
 }  // namespace
 
-void emit_entry_deficit(const merge::MissingEntries& missing, std::span<const Ancestor> chain,
+void emit_entry_deficit(const rules::MissingEntries& missing, std::span<const Ancestor> chain,
                         engine::TaskContext& context, Emitter& emitter) {
   if (missing.entry_count + missing.uncounted_entry_count == 0 && !missing.is_count_lost) return;
   if (chain.back().inode != cephfs::kRootInode) return;
@@ -50,11 +50,11 @@ void emit_entry_deficit(const merge::MissingEntries& missing, std::span<const An
 void report_entry_deficit(InodeNumber directory, const EntryDeficit& deficit, engine::TaskContext& context,
                           Emitter& emitter, LossCounter& losses) {
   const auto& [path, missing] = deficit;
-  if (missing.is_count_lost) losses.add_loss(LossKind::kUncounted, path, {1});
+  if (missing.is_count_lost) losses.add_loss(plan::LossKind::kUncounted, path, {1});
   if (missing.entry_count == 0) return;
-  const bool is_shown = merge::shows_missing_entries(missing, emitter.get_parameters().uncounted_entry_count);
+  const bool is_shown = rules::shows_missing_entries(missing, emitter.get_parameters().uncounted_entry_count);
   const Finding finding = is_shown ? Finding::kEntriesMissing : Finding::kEntriesUncertain;
-  losses.add_loss(is_shown ? LossKind::kMissing : LossKind::kUncertainEntries, path,
+  losses.add_loss(is_shown ? plan::LossKind::kMissing : plan::LossKind::kUncertainEntries, path,
                   {missing.entry_count, missing.bytes});
   emitter.emit_audit_record(
       {.finding = finding,

@@ -8,11 +8,11 @@
 
 namespace nsrebuild::planner {
 
-// The sum of merge::MissingEntries::uncounted_entry_count.
+// The sum of rules::MissingEntries::uncounted_entry_count.
 constexpr std::string_view kUncountedEntryCounter = "uncounted_entries";
 
 // For trace_paths: emits the EntryDeficit of the first directory of `chain`, unless that was deleted.
-void emit_entry_deficit(const merge::MissingEntries& missing, std::span<const Ancestor> chain,
+void emit_entry_deficit(const rules::MissingEntries& missing, std::span<const Ancestor> chain,
                         engine::TaskContext& context, Emitter& emitter);
 
 // For sum_statistics, when kUncountedEntryCounter is known: emits the findings and adds the losses.

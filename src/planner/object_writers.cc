@@ -5,9 +5,9 @@
 #include <map>
 #include <utility>
 
-#include "merge/file_data.h"
-#include "merge/file_layout.h"
-#include "merge/inode_key.h"
+#include "evidence/inode_key.h"
+#include "rules/files/file_data.h"
+#include "rules/files/file_layout.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -15,12 +15,12 @@ namespace {
 struct ObjectWriter {
   int64_t pool = -1;
   std::string rados_namespace;
-  merge::ObjectStat stat;
+  evidence::ObjectStat stat;
   uint64_t writer_id = 0;  // This and the next field are not serialized with `stat`.
   bool is_written_after_failure = false;
   NSREBUILD_FIELDS(pool, rados_namespace, stat, writer_id, is_written_after_failure)
 
-  bool matches_object(const merge::DataObject& object) const {
+  bool matches_object(const evidence::DataObject& object) const {
     return pool == object.pool && rados_namespace == object.rados_namespace &&
            stat.mtime_ns == object.stat->mtime_ns && stat.size == object.stat->size &&
            stat.truncate_sequence == object.stat->truncate_sequence;
@@ -30,9 +30,9 @@ struct ObjectWriter {
 }  // namespace
 
 void ObjectWriters::restore_writers(std::span<const InodeObject> objects) {
-  std::multimap<uint64_t, merge::DataObject*> first_objects;
+  std::multimap<uint64_t, evidence::DataObject*> first_objects;
   for (const auto& [inode, object] : objects) {
-    if (merge::can_hold_backtrace(*object)) first_objects.emplace(merge::get_inode_key(inode), object);
+    if (rules::can_hold_backtrace(*object)) first_objects.emplace(evidence::get_inode_key(inode), object);
   }
   if (first_objects.empty()) return;
   std::vector<uint64_t> keys;
@@ -50,17 +50,17 @@ void ObjectWriters::restore_writers(std::span<const InodeObject> objects) {
   });
 }
 
-void ObjectWriters::store_writers(merge::InodeEvidence& evidence, const merge::Settings& settings) {
+void ObjectWriters::store_writers(evidence::InodeEvidence& evidence, const evidence::Settings& settings) {
   for (size_t index = 0; index < evidence.data_objects.size(); ++index) {
-    merge::DataObject& object = evidence.data_objects[index];
-    if (!merge::can_hold_backtrace(object) || !object.stat || !object.stat->writer_id) continue;
+    evidence::DataObject& object = evidence.data_objects[index];
+    if (!rules::can_hold_backtrace(object) || !object.stat || !object.stat->writer_id) continue;
     // The merge rules request an unknown writer only if they depend on it.
     const uint64_t writer_id = *std::exchange(object.stat->writer_id, std::nullopt);
-    const bool is_needed = absl::c_linear_search(merge::list_needed_stats(evidence, settings), index);
+    const bool is_needed = absl::c_linear_search(rules::list_needed_stats(evidence, settings), index);
     object.stat->writer_id = writer_id;
     if (!is_needed) continue;
     context_.get_output(kObjectWritersDataset)
-        .append_record(merge::get_inode_key(evidence.inode),
+        .append_record(evidence::get_inode_key(evidence.inode),
                        ObjectWriter{object.pool, object.rados_namespace, *object.stat, writer_id,
                                     object.stat->is_written_after_failure});
   }

@@ -6,8 +6,8 @@
 #include <span>
 
 #include "engine/task.h"
-#include "merge/inode_evidence.h"
-#include "merge/settings.h"
+#include "evidence/inode_evidence.h"
+#include "evidence/settings.h"
 
 namespace nsrebuild::planner {
 
@@ -16,7 +16,7 @@ constexpr std::string_view kObjectWritersDataset = "object_writers";
 
 struct InodeObject {
   cephfs::InodeNumber inode = 0;
-  merge::DataObject* object = nullptr;
+  evidence::DataObject* object = nullptr;
 };
 
 // The stage must have kObjectWritersDataset as a side input.
@@ -27,8 +27,8 @@ class ObjectWriters {
   // Gives each of `objects` the writer that an earlier job has stored for the same mtime, size and
   // truncate_seq, if there is one. Each object must have its `stat`.
   void restore_writers(std::span<const InodeObject> objects);
-  // `evidence` must have all stats of merge::list_needed_stats. It is unchanged on return.
-  void store_writers(merge::InodeEvidence& evidence, const merge::Settings& settings);
+  // `evidence` must have all stats of rules::list_needed_stats. It is unchanged on return.
+  void store_writers(evidence::InodeEvidence& evidence, const evidence::Settings& settings);
 
  private:
   engine::TaskContext& context_;

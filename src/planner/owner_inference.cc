@@ -5,7 +5,7 @@
 namespace nsrebuild::planner {
 namespace {
 
-using merge::Ownership;
+using evidence::Ownership;
 
 // One task reads the subtree. A larger one stays root's.
 constexpr SubtreeReader::Limits kSubtreeLimits{.directory_count = 100'000, .entry_count = 10'000'000};

@@ -12,15 +12,16 @@ namespace nsrebuild::planner {
 // In each function, `chain` is the inode's parent and its ancestors.
 
 // The hint of the audit log: `entry_owner`, or else the owner of the nearest ancestor below the root.
-std::optional<merge::Ownership> guess_likely_owner(uint8_t file_type,
-                                                   std::optional<merge::Ownership> entry_owner,
-                                                   std::span<const Ancestor> chain);
+std::optional<evidence::Ownership> guess_likely_owner(uint8_t file_type,
+                                                      std::optional<evidence::Ownership> entry_owner,
+                                                      std::span<const Ancestor> chain);
 
 // A non-directory with one name belongs to the only user who could reach it.
-std::optional<merge::Ownership> infer_file_owner(std::span<const Ancestor> chain);
+std::optional<evidence::Ownership> infer_file_owner(std::span<const Ancestor> chain);
 
 // A directory belongs to the user who owns everything below it, or else to the only user who could reach it.
-std::optional<merge::Ownership> infer_directory_owner(InodeNumber directory, std::span<const Ancestor> chain,
-                                                      SubtreeReader& subtrees);
+std::optional<evidence::Ownership> infer_directory_owner(InodeNumber directory,
+                                                         std::span<const Ancestor> chain,
+                                                         SubtreeReader& subtrees);
 
 }  // namespace nsrebuild::planner

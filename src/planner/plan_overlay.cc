@@ -8,10 +8,10 @@ namespace {
 // Returns the key of the changes to `object_name` in kObjectChangesDataset.
 uint64_t get_change_key(std::string_view object_name) {
   if (const auto inode = cephfs::parse_base_inode_object_name(object_name)) {
-    return merge::get_object_key(*inode, 0);
+    return evidence::get_object_key(*inode, 0);
   }
   const cephfs::ObjectId id = cephfs::parse_object_name(object_name).value_or(cephfs::ObjectId{});
-  return merge::get_object_key(id.inode, id.index);
+  return evidence::get_object_key(id.inode, id.index);
 }
 
 void set_entry(std::map<std::string, std::string>& entries, const std::string& key,
@@ -38,7 +38,7 @@ std::vector<store::ReadResult> PlanOverlay::read_batch(std::span<const store::Re
     const std::string last_key = result.has_more_omap ? result.omap.back().first : "";
     const uint64_t key = get_change_key(request.object.name);
     changes_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-      const auto change = deserialize<ObjectChange>(payload);
+      const auto change = deserialize<plan::ObjectChange>(payload);
       if (change.object == request.object) overlay_change(change, request, result);
     });
     // The stored keys after the page are unknown.
@@ -47,9 +47,10 @@ std::vector<store::ReadResult> PlanOverlay::read_batch(std::span<const store::Re
   return results;
 }
 
-void PlanOverlay::overlay_change(const ObjectChange& change, const store::ReadRequest& request,
+void PlanOverlay::overlay_change(const plan::ObjectChange& change, const store::ReadRequest& request,
                                  store::ReadResult& result) const {
-  result.exists = side_ == &ValueChange::planned ? !change.removes_object : change.prior_version.has_value();
+  result.exists =
+      side_ == &plan::ValueChange::planned ? !change.removes_object : change.prior_version.has_value();
   if (request.data && change.data) result.data = ((*change.data).*side_).value_or("");
   if (request.omap_header && change.omap_header) {
     result.omap_header = ((*change.omap_header).*side_).value_or("");

@@ -3,17 +3,17 @@
 #pragma once
 
 #include "engine/task.h"
-#include "planner/plan.h"
+#include "plan/plan.h"
 
 namespace nsrebuild::planner {
 
 class PlanOverlay : public store::ObjectReader {
  public:
-  using Side = std::optional<std::string> ValueChange::*;
+  using Side = std::optional<std::string> plan::ValueChange::*;
 
   // `side` is &ValueChange::prior or &ValueChange::planned.
   PlanOverlay(engine::DatasetReader& plan, store::ObjectReader& reader, Side side)
-      : changes_(plan.open_table(kObjectChangesDataset)), reader_(reader), side_(side) {}
+      : changes_(plan.open_table(plan::kObjectChangesDataset)), reader_(reader), side_(side) {}
 
   // Not supported: throws Error.
   void list_objects(store::PoolId pool, store::HashRange range,
@@ -22,7 +22,7 @@ class PlanOverlay : public store::ObjectReader {
   std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override;
 
  private:
-  void overlay_change(const ObjectChange& change, const store::ReadRequest& request,
+  void overlay_change(const plan::ObjectChange& change, const store::ReadRequest& request,
                       store::ReadResult& result) const;
 
   std::unique_ptr<engine::Table> changes_;

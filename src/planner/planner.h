@@ -2,8 +2,8 @@
 #pragma once
 
 #include "engine/stage.h"
-#include "merge/settings.h"
-#include "planner/plan.h"
+#include "evidence/settings.h"
+#include "plan/plan.h"
 
 namespace nsrebuild::planner {
 
@@ -13,11 +13,11 @@ struct PoolOwner {
   std::string filesystem_name;
   bool may_be_former_name = false;  // Of the filesystem that is planned: only the pool's tag has the name.
 };
-// For each of merge::Settings::detached_pools that seems to belong to another filesystem.
+// For each of evidence::Settings::detached_pools that seems to belong to another filesystem.
 using PoolOwners = std::map<int64_t, PoolOwner>;
 
 // Runs after the scan. The caller commits the plan by sealing kPlanDatasets with the returned summary.
-PlanSummary build_plan(engine::StageRunner& runner, const merge::Settings& settings, uint64_t last_failure_id,
-                       const PoolOwners& pool_owners = {});
+plan::PlanSummary build_plan(engine::StageRunner& runner, const evidence::Settings& settings,
+                             uint64_t last_failure_id, const PoolOwners& pool_owners = {});
 
 }  // namespace nsrebuild::planner

@@ -4,20 +4,20 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "cephfs/backtrace.h"
-#include "scan/plausibility.h"
+#include "evidence/plausibility.h"
 
 namespace nsrebuild::planner {
 namespace {
 
 // Whether `entry` belongs to the directory of `renumbering`, or to an earlier one.
-bool follows_renumbering(const merge::Contender& entry, cephfs::SnapId last, const Renumbering& renumbering,
-                         const merge::Settings& settings, store::ObjectReader& reader) {
-  const std::optional<merge::StoredPrimary>& later = renumbering.later_directory;
+bool follows_renumbering(const rules::Candidate& entry, cephfs::SnapId last, const Renumbering& renumbering,
+                         const evidence::Settings& settings, store::ObjectReader& reader) {
+  const std::optional<evidence::StoredPrimary>& later = renumbering.later_directory;
   if (!later) return true;
   if (last < (later->summary.versions ? later->summary.versions->oldest_snap_id : later->summary.first))
     return true;
   if (!entry.dentry) return false;
-  const merge::InodeSummary& summary = entry.dentry->summary;
+  const evidence::InodeSummary& summary = entry.dentry->summary;
   if (summary.birth_seconds >= later->summary.birth_seconds) return false;
   if (summary.ctime_ceiling <= later->summary.birth_seconds) return true;
   // It has changed since the later directory was created, perhaps by a rename into that directory.
@@ -26,7 +26,7 @@ bool follows_renumbering(const merge::Contender& entry, cephfs::SnapId last, con
   store::ReadResult object =
       reader.read_object({.object = {pool, "", cephfs::format_object_name(entry.inode, 0)}, .xattrs = true});
   cephfs::BacktraceView backtrace;
-  return !scan::try_decode_backtrace(object.xattrs[cephfs::kBacktraceXattr], entry.inode, backtrace) ||
+  return !evidence::try_decode_backtrace(object.xattrs[cephfs::kBacktraceXattr], entry.inode, backtrace) ||
          backtrace.ancestors.size() < 2 || backtrace.ancestors[1].parent != later->address.parent ||
          backtrace.ancestors[1].name != later->address.name;
 }
@@ -52,8 +52,8 @@ std::vector<InodeNumber> choose_renumbering_masks(engine::DatasetReader& reader,
   throw Error("too few inode numbers are unused to separate the inodes that share one", ExitCode::kRefused);
 }
 
-InodeNumber find_new_parent(const merge::Contender& entry, cephfs::SnapId last,
-                            std::span<const Renumbering> renumberings, const merge::Settings& settings,
+InodeNumber find_new_parent(const rules::Candidate& entry, cephfs::SnapId last,
+                            std::span<const Renumbering> renumberings, const evidence::Settings& settings,
                             store::ObjectReader& reader) {
   InodeNumber new_parent = 0;
   for (const Renumbering& renumbering : renumberings) {

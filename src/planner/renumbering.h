@@ -1,4 +1,5 @@
-// Gives new numbers to the inodes that merge/reused_numbers.h displaces, and moves their entries along.
+// Gives new numbers to the inodes that rules/location/reused_numbers.h displaces, and moves their entries
+// along.
 #pragma once
 
 #include "engine/task.h"
@@ -6,7 +7,7 @@
 
 namespace nsrebuild::planner {
 
-// Key: the reused number. merge::DisplacedInode.
+// Key: the reused number. rules::DisplacedInode.
 constexpr std::string_view kDisplacedInodesDataset = "displaced_inodes";
 // The highest count of displaced inodes of one number.
 constexpr std::string_view kDisplacedInodeMaximum = "displaced_inodes_per_number";
@@ -16,8 +17,8 @@ std::vector<InodeNumber> choose_renumbering_masks(engine::DatasetReader& reader,
 
 // Returns the new number of the directory that `entry` belongs to, or 0 if that directory keeps its number.
 // `renumberings` are those of entry.claim.parent, by ascending index. `last` is that of the entry's dentry.
-InodeNumber find_new_parent(const merge::Contender& entry, cephfs::SnapId last,
-                            std::span<const Renumbering> renumberings, const merge::Settings& settings,
+InodeNumber find_new_parent(const rules::Candidate& entry, cephfs::SnapId last,
+                            std::span<const Renumbering> renumberings, const evidence::Settings& settings,
                             store::ObjectReader& reader);
 
 }  // namespace nsrebuild::planner

@@ -1,9 +1,9 @@
 #include <set>
 
 #include "engine/groups.h"
-#include "merge/fragments.h"
 #include "planner/emitter.h"
 #include "planner/stages.h"
+#include "rules/fragments.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -12,41 +12,41 @@ using cephfs::Frag;
 
 class DirectoryRouter {
  public:
-  DirectoryRouter(merge::Resolution resolution, Emitter& emitter)
+  DirectoryRouter(rules::Resolution resolution, Emitter& emitter)
       : resolution_(std::move(resolution)), emitter_(emitter) {}
 
-  void operator()(PlannedDirectory& planned) {
+  void operator()(plan::PlannedDirectory& planned) {
     resolution_.directory.frag_tree = planned.frag_tree;
     planned_ = std::move(planned);
   }
   void operator()(DirectoryMark&) {}
-  void operator()(merge::RemoveEntry& change) { route_change(change.frag, std::move(change)); }
+  void operator()(rules::RemoveEntry& change) { route_change(change.frag, std::move(change)); }
   template <class Change>
   void operator()(Change& change) {
-    route_change(merge::find_name_leaf(resolution_.directory, change.name), std::move(change));
+    route_change(rules::find_name_leaf(resolution_.directory, change.name), std::move(change));
   }
 
   // Adds the fragments that need repair although none of their entries change.
   void finish_directory() {
-    const merge::DirectoryState& directory = resolution_.directory;
+    const rules::DirectoryState& directory = resolution_.directory;
     for (const Frag leaf : directory.frag_tree.get_leaves()) {
-      const merge::FragmentSummary* stored = merge::find_fragment(directory, leaf);
-      if (stored == nullptr || !merge::has_settled_fnode(*stored)) changed_frags_.insert(leaf);
+      const evidence::FragmentSummary* stored = rules::find_fragment(directory, leaf);
+      if (stored == nullptr || !rules::has_accounted_fnode(*stored)) changed_frags_.insert(leaf);
     }
-    for (const merge::FragmentSummary& stored : directory.fragments) {
-      if (merge::is_leftover(directory.frag_tree, stored)) changed_frags_.insert(stored.frag);
+    for (const evidence::FragmentSummary& stored : directory.fragments) {
+      if (rules::is_leftover(directory.frag_tree, stored)) changed_frags_.insert(stored.frag);
     }
     for (const Frag frag : changed_frags_) {
-      const bool is_leaf = merge::is_leaf(directory.frag_tree, frag);
+      const bool is_leaf = rules::is_leaf(directory.frag_tree, frag);
       emit_fragment(frag, is_leaf          ? FragmentEdit::kLeaf
                           : frag.is_root() ? FragmentEdit::kEmptied
                                            : FragmentEdit::kRemoved);
     }
-    if (planned_) emitter_.emit_record(kPlannedDirectoriesDataset, resolution_.inode, *planned_);
+    if (planned_) emitter_.emit_record(plan::kPlannedDirectoriesDataset, resolution_.inode, *planned_);
   }
 
   void remove_fragments() {
-    for (const merge::FragmentSummary& stored : resolution_.directory.fragments) {
+    for (const evidence::FragmentSummary& stored : resolution_.directory.fragments) {
       emit_fragment(stored.frag, FragmentEdit::kRemoved);
     }
   }
@@ -64,7 +64,7 @@ class DirectoryRouter {
 
   void emit_fragment(Frag frag, FragmentEdit::Role role) {
     FragmentEdit edit{.role = role, .min_version = resolution_.directory.journal_fnode_version};
-    if (const merge::FragmentSummary* stored = merge::find_fragment(resolution_.directory, frag))
+    if (const evidence::FragmentSummary* stored = rules::find_fragment(resolution_.directory, frag))
       edit.stored = *stored;
     if (resolution_.summary && resolution_.summary->directory) {
       edit.dirstat_version = resolution_.summary->directory->dirstat.version;
@@ -74,9 +74,9 @@ class DirectoryRouter {
     emitter_.emit_object_edit(get_target(frag), std::move(edit));
   }
 
-  merge::Resolution resolution_;
+  rules::Resolution resolution_;
   Emitter& emitter_;
-  std::optional<PlannedDirectory> planned_;
+  std::optional<plan::PlannedDirectory> planned_;
   std::set<Frag> changed_frags_;
 };
 
@@ -85,8 +85,8 @@ class DirectoryRouter {
 void route_changes(engine::TaskContext& context) {
   Emitter emitter(context);
   engine::GroupReader<EntryChange> changes(context, kEntryChangesDataset);
-  engine::GroupReader<merge::Resolution> resolutions(context, kResolutionsDataset);
-  engine::GroupReader<DirectoryRow> rows(context, kDirectoryRowsDataset);
+  engine::GroupReader<rules::Resolution> resolutions(context, kResolutionsDataset);
+  engine::GroupReader<DirectoryRow> rows(context, plan::kDirectoryRowsDataset);
   engine::for_each_key_batch(context, {kEntryChangesDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       DirectoryRouter router(resolutions.read_last(key).value(), emitter);

@@ -2,7 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
-#include "merge/file_data.h"
+#include "rules/files/file_data.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -10,11 +10,11 @@ namespace {
 constexpr size_t kWhiteoutsPerRead = 2048;
 
 // Returns nullopt if an OSD does not return one of the sequences.
-std::optional<uint32_t> read_whiteout_sequence(const merge::InodeEvidence& evidence,
+std::optional<uint32_t> read_whiteout_sequence(const evidence::InodeEvidence& evidence,
                                                store::ObjectReader& reader) {
   uint32_t highest = 0;
   std::vector<store::ReadRequest> requests;
-  for (const merge::DataObject& whiteout : evidence.whiteouts) {
+  for (const evidence::DataObject& whiteout : evidence.whiteouts) {
     requests.push_back({.object = {whiteout.pool, whiteout.rados_namespace,
                                    cephfs::format_object_name(evidence.inode, whiteout.index)},
                         .whiteout_sequence = true});
@@ -33,7 +33,7 @@ std::optional<uint32_t> read_whiteout_sequence(const merge::InodeEvidence& evide
 bool SequenceReader::is_erasure_coded(int64_t pool) {
   if (!erasure_coded_pools_) {
     erasure_coded_pools_.emplace();
-    for (auto cursor = context_.open_cursor(merge::kErasureCodedPoolsDataset, {}); cursor->is_valid();
+    for (auto cursor = context_.open_cursor(rules::kErasureCodedPoolsDataset, {}); cursor->is_valid();
          cursor->advance()) {
       erasure_coded_pools_->insert(cursor->get_key());
     }
@@ -41,10 +41,11 @@ bool SequenceReader::is_erasure_coded(int64_t pool) {
   return erasure_coded_pools_->contains(pool);
 }
 
-void SequenceReader::complete_evidence(merge::InodeEvidence& evidence) {
-  if (!merge::has_file_data(evidence)) return;
-  evidence.is_erasure_coded = absl::c_any_of(
-      evidence.data_objects, [&](const merge::DataObject& object) { return is_erasure_coded(object.pool); });
+void SequenceReader::complete_evidence(evidence::InodeEvidence& evidence) {
+  if (!rules::has_file_data(evidence)) return;
+  evidence.is_erasure_coded = absl::c_any_of(evidence.data_objects, [&](const evidence::DataObject& object) {
+    return is_erasure_coded(object.pool);
+  });
   evidence.whiteout_sequence = read_whiteout_sequence(evidence, context_.get_store());
 }
 

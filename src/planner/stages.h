@@ -4,8 +4,8 @@
 #include <string>
 
 #include "engine/task.h"
-#include "merge/detached_pools.h"
 #include "planner/records.h"
+#include "rules/files/detached_pools.h"
 
 namespace nsrebuild::planner {
 
@@ -20,7 +20,7 @@ void require_parents(engine::TaskContext& context);
 // By parent: evicts the inodes that only an untrusted backtrace places in an intact directory.
 void verify_claims(engine::TaskContext& context);
 // By parent: settles null dentries and name collisions, and finds misplaced dentries.
-void settle_names(engine::TaskContext& context);
+void resolve_name_conflicts(engine::TaskContext& context);
 // By parent: settles the names of kDeferredNamesDataset. Skipped if there are none.
 void settle_deferred_names(engine::TaskContext& context);
 // By parent: finds every cycle and cuts its weakest edge.
@@ -42,7 +42,7 @@ void route_changes(engine::TaskContext& context);
 // By object: reads the prior contents and encodes the planned ones.
 void build_objects(engine::TaskContext& context);
 // By inode: checks that the encoded changes give each inode the dentries that were decided.
-void check_dentries(engine::TaskContext& context);
+void check_dentry_counts(engine::TaskContext& context);
 
 constexpr std::string_view kFileCounter = "files";
 constexpr std::string_view kDirectoryCounter = "directories";
@@ -55,7 +55,7 @@ inline std::string get_finding_counter(Finding finding) {
   return "finding/" + std::string(audit::get_finding_info(finding).code);
 }
 // The directories, or the other inodes, that use a pool which is not in the MDS map.
-inline std::string get_detached_pool_counter(const merge::DetachedPoolUse& use) {
+inline std::string get_detached_pool_counter(const rules::DetachedPoolUse& use) {
   return (use.is_directory ? "detached_pool_directories/" : "detached_pool/") + std::to_string(use.pool);
 }
 // The highest inode number that any evidence names in the range of `rank`.

@@ -4,13 +4,13 @@
 
 #include <set>
 
+#include "evidence/plausibility.h"
 #include "planner/dirfrag_reader.h"
-#include "scan/plausibility.h"
 
 namespace nsrebuild::planner {
 namespace {
 
-merge::Ownership get_owner(const cephfs::Dentry& dentry) {
+evidence::Ownership get_owner(const cephfs::Dentry& dentry) {
   return {dentry.store.inode.uid, dentry.store.inode.gid};
 }
 
@@ -36,22 +36,22 @@ bool SubtreeReader::visit_subtree(InodeNumber directory, Limits limits, Visitor 
 }
 
 bool SubtreeReader::visit_directory(InodeNumber directory, Traversal& traversal) {
-  const merge::Resolution resolution = find_resolution(directory).value();
+  const rules::Resolution resolution = find_resolution(directory).value();
   traversal.has_parent_attributes = resolution.summary.has_value();
   std::set<std::pair<cephfs::Frag, std::string>> removed_keys;
   std::vector<std::pair<InodeNumber, bool>> added_inodes;  // With whether the dentry is primary.
   const uint64_t key = get_inode_key(directory);
   changes_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
     const auto change = deserialize<EntryChange>(payload);
-    if (const auto* removal = std::get_if<merge::RemoveEntry>(&change))
+    if (const auto* removal = std::get_if<rules::RemoveEntry>(&change))
       removed_keys.emplace(removal->frag, removal->omap_key);
     if (added_inodes.size() > traversal.remaining_entry_count) return;
-    if (const auto* put = std::get_if<merge::PutPrimary>(&change))
+    if (const auto* put = std::get_if<rules::PutPrimary>(&change))
       added_inodes.emplace_back(put->inode, true);
-    if (const auto* put = std::get_if<merge::PutRemote>(&change))
+    if (const auto* put = std::get_if<rules::PutRemote>(&change))
       added_inodes.emplace_back(put->inode, false);
   });
-  for (const merge::FragmentSummary& fragment : resolution.directory.fragments) {
+  for (const evidence::FragmentSummary& fragment : resolution.directory.fragments) {
     const auto is_removed = [&](const std::string& omap_key) {
       return removed_keys.contains({fragment.frag, omap_key});
     };
@@ -74,7 +74,7 @@ bool SubtreeReader::visit_fragment(const store::ObjectId& object,
     for (const auto& [omap_key, value] : page.omap) {
       const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
       if (!key || !key->is_head() || is_removed(omap_key) ||
-          !scan::try_decode_dentry(value, key->last, dentry))
+          !evidence::try_decode_dentry(value, key->last, dentry))
         continue;
       const cephfs::Inode& inode = dentry.store.inode;
       const RepairedEntry entry = dentry.is_primary()
@@ -100,24 +100,24 @@ bool SubtreeReader::visit_entry(InodeNumber inode, RepairedEntry entry, Traversa
   return action != Action::kStop;
 }
 
-std::optional<merge::Resolution> SubtreeReader::find_resolution(InodeNumber inode) {
-  std::optional<merge::Resolution> resolution;
+std::optional<rules::Resolution> SubtreeReader::find_resolution(InodeNumber inode) {
+  std::optional<rules::Resolution> resolution;
   const uint64_t key = get_inode_key(inode);
   resolutions_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-    resolution = deserialize<merge::Resolution>(payload);
+    resolution = deserialize<rules::Resolution>(payload);
   });
   return resolution;
 }
 
 RepairedEntry SubtreeReader::describe_inode(InodeNumber inode, bool is_primary) {
-  const merge::Resolution resolution = find_resolution(inode).value_or(merge::Resolution{});
+  const rules::Resolution resolution = find_resolution(inode).value_or(rules::Resolution{});
   RepairedEntry entry{.file_type = resolution.file_type, .is_primary = is_primary};
-  const merge::CompactLayout recorded_layout =
-      resolution.summary ? resolution.summary->layout : merge::CompactLayout{};
-  entry.layout =
-      merge::expand_layout(resolution.is_directory() ? resolution.directory.layout.value_or(recorded_layout)
-                                                     : resolution.file.layout);
-  if (const std::optional<merge::DentryAddress>& address = resolution.source.address) {
+  const evidence::CompactLayout recorded_layout =
+      resolution.summary ? resolution.summary->layout : evidence::CompactLayout{};
+  entry.layout = evidence::expand_layout(resolution.is_directory()
+                                             ? resolution.directory.layout.value_or(recorded_layout)
+                                             : resolution.file.layout);
+  if (const std::optional<evidence::DentryAddress>& address = resolution.source.address) {
     const store::ReadResult stored =
         reader_.read_object({.object = get_dirfrag_object(metadata_pool_, {address->parent, address->frag}),
                              .omap_keys = {cephfs::format_dentry_key(address->name)}});

@@ -15,9 +15,9 @@ namespace nsrebuild::planner {
 struct RepairedEntry {
   uint8_t file_type = 0;
   bool is_primary = true;
-  bool has_parent_attributes = true;      // Whether those of its directory survive.
-  std::optional<merge::Ownership> owner;  // Absent if its attributes are lost.
-  cephfs::FileLayout layout;              // Its pool is negative for a directory that sets none.
+  bool has_parent_attributes = true;         // Whether those of its directory survive.
+  std::optional<evidence::Ownership> owner;  // Absent if its attributes are lost.
+  cephfs::FileLayout layout;                 // Its pool is negative for a directory that sets none.
   // Its btime, if it has a stored dentry and no rename or other change of attributes followed its last write.
   std::optional<cephfs::Time> unmoved_birth_time;
 };
@@ -37,7 +37,7 @@ class SubtreeReader {
   // Visits the entries breadth first, in a deterministic order. Returns false if `visit` or `limits` ended
   // the traversal early.
   bool visit_subtree(InodeNumber directory, Limits limits, Visitor visit);
-  std::optional<merge::Resolution> find_resolution(InodeNumber inode);
+  std::optional<rules::Resolution> find_resolution(InodeNumber inode);
 
  private:
   struct Traversal {

@@ -17,7 +17,7 @@ constexpr uint64_t kSkippedInodeCount = 10'000'000;
 
 using InodeTables = std::map<cephfs::Rank, cephfs::InodeTable>;
 
-void check_journal(const merge::JournalReport& report, std::vector<merge::FindingNote>& findings) {
+void check_journal(const evidence::JournalReport& report, std::vector<rules::FindingNote>& findings) {
   if (!report.is_header_lost && report.lost_ranges.empty()) return;
   std::string detail = fmt::format("rank {}: {} entries salvaged", report.rank, report.entry_count);
   if (report.is_header_lost) detail += ", header lost";
@@ -29,14 +29,14 @@ void check_journal(const merge::JournalReport& report, std::vector<merge::Findin
 
 uint64_t count_free_inodes(const cephfs::InodeTable& table) {
   uint64_t free_count = 0;
-  for (const InodeRange range : table.free_ranges) free_count += range.length;
+  for (const cephfs::InodeRange range : table.free_ranges) free_count += range.length;
   return free_count;
 }
 
 // A stored free list is kept, since it also excludes inodes that were allocated and left no evidence.
-cephfs::InodeTable load_inode_table(const merge::InodeTableReport& report, InodeNumber highest_inode,
-                                    std::vector<merge::FindingNote>& findings) {
-  const InodeRange rank_range = cephfs::get_rank_inode_range(report.rank);
+cephfs::InodeTable load_inode_table(const evidence::InodeTableReport& report, InodeNumber highest_inode,
+                                    std::vector<rules::FindingNote>& findings) {
+  const cephfs::InodeRange rank_range = cephfs::get_rank_inode_range(report.rank);
   cephfs::InodeTable table;
   for (const auto& [start, length] : report.free_ranges) table.free_ranges.push_back({start, length});
   const bool is_usable = report.is_readable && count_free_inodes(table) >= 4 * kMountInodeCount &&
@@ -58,7 +58,7 @@ cephfs::InodeTable load_inode_table(const merge::InodeTableReport& report, Inode
 void mark_used_blocks(engine::DatasetReader& reader, InodeTables& tables) {
   for (auto cursor = reader.open_cursor(kUsedInodeBlocksDataset, {}); cursor->is_valid();
        cursor->seek_forward(cursor->get_key() + 1)) {
-    const InodeRange block{cursor->get_key() << kInodeBlockBits, uint64_t{1} << kInodeBlockBits};
+    const cephfs::InodeRange block{cursor->get_key() << kInodeBlockBits, uint64_t{1} << kInodeBlockBits};
     if (const auto table = tables.find(cephfs::get_inode_rank(block.start)); table != tables.end())
       table->second.mark_used(block);
   }
@@ -66,12 +66,13 @@ void mark_used_blocks(engine::DatasetReader& reader, InodeTables& tables) {
 
 // Reserves fewer than `count` numbers if no free range is that long: a client can create objects with any
 // numbers.
-InodeRange reserve_inodes(cephfs::InodeTable& table, uint64_t count) {
-  const auto range = absl::c_max_element(table.free_ranges, [&](InodeRange left, InodeRange right) {
-    return std::min(left.length, count) < std::min(right.length, count);
-  });
+cephfs::InodeRange reserve_inodes(cephfs::InodeTable& table, uint64_t count) {
+  const auto range =
+      absl::c_max_element(table.free_ranges, [&](cephfs::InodeRange left, cephfs::InodeRange right) {
+        return std::min(left.length, count) < std::min(right.length, count);
+      });
   if (range == table.free_ranges.end()) throw Error("an inode table has no free number", ExitCode::kRefused);
-  const InodeRange reserved{range->start, std::min(range->length, count)};
+  const cephfs::InodeRange reserved{range->start, std::min(range->length, count)};
   table.mark_used(reserved);
   return reserved;
 }
@@ -84,15 +85,15 @@ uint64_t get_count(const std::map<std::string, uint64_t>& counts, std::string_vi
 }
 
 void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult& resolved,
-                        PlanSummary& summary, StageParameters& parameters) {
-  std::vector<merge::FindingNote>& findings = parameters.system_findings;
+                        plan::PlanSummary& summary, StageParameters& parameters) {
+  std::vector<rules::FindingNote>& findings = parameters.system_findings;
   InodeTables tables;
-  engine::GroupReader<merge::SystemEvidence>(reader, merge::kSystemEvidenceDataset, {})
-      .read_group(0, [&](merge::SystemEvidence&& record) {
-        if (const auto* journal = std::get_if<merge::JournalReport>(&record)) {
+  engine::GroupReader<evidence::SystemEvidence>(reader, evidence::kSystemEvidenceDataset, {})
+      .read_group(0, [&](evidence::SystemEvidence&& record) {
+        if (const auto* journal = std::get_if<evidence::JournalReport>(&record)) {
           check_journal(*journal, findings);
           summary.journals.push_back(*journal);
-        } else if (const auto* table = std::get_if<merge::InodeTableReport>(&record)) {
+        } else if (const auto* table = std::get_if<evidence::InodeTableReport>(&record)) {
           tables[table->rank] = load_inode_table(
               *table, get_count(resolved.maxima, get_highest_inode_maximum(table->rank)), findings);
         }

@@ -9,7 +9,7 @@ namespace nsrebuild::planner {
 // `resolved` is the result of resolve_inodes. Sets the members of `summary` that describe journals and
 // tables, and those of `parameters` that fill_lost_found needs.
 void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult& resolved,
-                        PlanSummary& summary, StageParameters& parameters);
+                        plan::PlanSummary& summary, StageParameters& parameters);
 
 // Returns 0 if `name` is absent.
 uint64_t get_count(const std::map<std::string, uint64_t>& counts, std::string_view name);

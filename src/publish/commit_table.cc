@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/range/adaptor/reversed.hpp>
 
-#include "merge/inode_key.h"
+#include "evidence/inode_key.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -44,7 +44,7 @@ std::vector<job::CommitBand> make_commit_bands(const std::map<uint32_t, uint64_t
 }
 
 uint64_t get_commit_key(uint32_t depth, cephfs::InodeNumber inode) {
-  return uint64_t{depth} << kHashBits | merge::get_inode_key(inode) >> (64 - kHashBits);
+  return uint64_t{depth} << kHashBits | evidence::get_inode_key(inode) >> (64 - kHashBits);
 }
 
 uint32_t get_commit_shard(const job::CommitBand& band, uint64_t commit_key) {
@@ -62,11 +62,11 @@ engine::KeyRange get_commit_key_range(const job::CommitBand& band, uint32_t firs
 CommitTable::CommitTable(store::ObjectStore& store, engine::JobLocation location)
     : store_(&store), location_(std::move(location)) {}
 
-bool CommitTable::is_published(const planner::PlannedDirectory& directory) const {
+bool CommitTable::is_published(const plan::PlannedDirectory& directory) const {
   return are_published({&directory, 1}).front();
 }
 
-std::vector<bool> CommitTable::are_published(std::span<const planner::PlannedDirectory> directories) const {
+std::vector<bool> CommitTable::are_published(std::span<const plan::PlannedDirectory> directories) const {
   const job::Control control = job::ControlObject(*store_, location_).read_control();
   std::vector<bool> results(directories.size(),
                             control.phase > job::Phase::kPublishing && control.phase < job::Phase::kUndoing);
@@ -77,7 +77,7 @@ std::vector<bool> CommitTable::are_published(std::span<const planner::PlannedDir
   if (control.phase != job::Phase::kPublishing && !has_kept_commits) return results;
 
   std::vector<store::ReadRequest> requests;
-  for (const planner::PlannedDirectory& directory : directories) {
+  for (const plan::PlannedDirectory& directory : directories) {
     const auto depth = static_cast<uint32_t>(directory.ancestors.size());
     const job::CommitBand& band = get_band(control, depth);
     const uint32_t shard = get_commit_shard(band, get_commit_key(depth, directory.inode));

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "job/control.h"
-#include "planner/plan.h"
+#include "plan/plan.h"
 
 namespace nsrebuild::publish {
 
@@ -35,8 +35,8 @@ class CommitTable {
   // directory unpublished at once. While it is false, any of the directory's planned objects, and any part of
   // one, may hold either its prior or its planned contents.
   // The commits of a retired job count if its writes have stayed.
-  bool is_published(const planner::PlannedDirectory& directory) const;
-  std::vector<bool> are_published(std::span<const planner::PlannedDirectory> directories) const;
+  bool is_published(const plan::PlannedDirectory& directory) const;
+  std::vector<bool> are_published(std::span<const plan::PlannedDirectory> directories) const;
 
   // Whether one of `bands` has a commit of `directory`. It needs no plan, and ignores the job's phase.
   bool is_committed(std::span<const job::CommitBand> bands, cephfs::InodeNumber directory) const;

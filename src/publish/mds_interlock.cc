@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "cephfs/session_map.h"
-#include "job/fence_check.h"
+#include "evidence/system_object_key.h"
 #include "job/interlock_keys.h"
-#include "merge/system_object_key.h"
-#include "publish/object_claim.h"
+#include "job/staleness.h"
+#include "publish/object_lock.h"
 #include "publish/object_stage.h"
 
 namespace nsrebuild::publish {
@@ -50,7 +50,7 @@ void remove_keys(const job::FilesystemWriter& writer, const std::function<void()
   record_interlock(job, false);
 }
 
-store::WriteRequest make_prior_write(const planner::ObjectChange& part) {
+store::WriteRequest make_prior_write(const plan::ObjectChange& part) {
   if (!part.prior_version) return {.remove = true};
   store::WriteRequest request;
   if (part.data) request.replace_data = part.data->prior.value_or("");
@@ -64,7 +64,7 @@ store::WriteRequest make_prior_write(const planner::ObjectChange& part) {
 void set_mds_interlock(const job::FilesystemWriter& writer) {
   const job::RecoveryJob& job = writer.get_job();
   for (const store::ObjectId& object : job::list_session_maps(job.get_parameters().settings))
-    store_object_claim(job, object);
+    store_object_lock(job, object);
   update_session_maps(writer, {.omap_header = true}, [](size_t /*index*/, const store::ReadResult& stored) {
     store::WriteRequest change{.set_omap = {{kInterlockKey, ""}}};
     // An MDS reads the keys only if there is a header.
@@ -111,10 +111,10 @@ void restore_session_maps(const job::FilesystemWriter& writer, engine::DatasetRe
   for (const store::ObjectId& object : job::list_session_maps(writer.get_job().get_parameters().settings)) {
     std::vector<store::WriteRequest>& rank_writes = writes.emplace_back();
     bool keeps_key = false;
-    const uint64_t key = merge::get_system_object_key(object.name);
+    const uint64_t key = evidence::get_system_object_key(object.name);
     for (auto cursor = datasets.open_cursor(kSystemChangesDataset, {key, key}); cursor->is_valid();
          cursor->advance()) {
-      const auto part = deserialize<planner::ObjectChange>(cursor->get_payload());
+      const auto part = deserialize<plan::ObjectChange>(cursor->get_payload());
       if (part.object != object) continue;
       rank_writes.push_back(make_prior_write(part));
       keeps_key |= part.omap.contains(kInterlockKey);

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "job/fence_check.h"
+#include "job/staleness.h"
 #include "job/writer_registry.h"
 #include "publish/mds_interlock.h"
 

@@ -10,14 +10,14 @@
 #include "engine/envelope.h"
 #include "engine/groups.h"
 #include "engine/run.h"
+#include "evidence/plausibility.h"
 #include "planner/dirfrag_reader.h"
-#include "scan/plausibility.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::publish {
 namespace {
 
-using planner::ObjectChange;
+using plan::ObjectChange;
 
 constexpr char kListStage[] = "list_dentry_changes";
 constexpr char kWriteStage[] = "write_move_log";
@@ -62,7 +62,7 @@ struct DentryChange {
 std::optional<DentryChange> identify_dentry(const DentryPosition& position, std::string_view value) {
   const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(position.omap_key);
   cephfs::Dentry dentry;
-  if (!key || !scan::try_decode_dentry(value, key->last, dentry)) return std::nullopt;
+  if (!key || !evidence::try_decode_dentry(value, key->last, dentry)) return std::nullopt;
   if (!key->is_head() || !dentry.is_primary())
     return DentryChange{.identity = {position.directory, position.omap_key}, .position = position};
   const cephfs::Inode& inode = dentry.store.inode;
@@ -99,7 +99,7 @@ void salvage_dentry_changes(engine::TaskContext& context) {
   for (engine::KeyRange slice = range;; slice.first = slice.last + 1) {
     slice.last = slice.first + std::min(max_slice_length, range.last - slice.first);
     try {
-      for (auto cursor = context.open_cursor(planner::kObjectChangesDataset, slice); cursor->is_valid();
+      for (auto cursor = context.open_cursor(plan::kObjectChangesDataset, slice); cursor->is_valid();
            cursor->advance()) {
         emit_dentry_changes(deserialize<ObjectChange>(cursor->get_payload()), true,
                             context.get_output(kDentryChangesDataset));
@@ -114,8 +114,8 @@ void salvage_dentry_changes(engine::TaskContext& context) {
 // The stage's parameter says whether the plan is damaged.
 void list_dentry_changes(engine::TaskContext& context) {
   if (deserialize<bool>(context.get_stage_parameters())) return salvage_dentry_changes(context);
-  engine::GroupReader<ObjectChange> changes(context, planner::kObjectChangesDataset);
-  engine::for_each_key_batch(context, {planner::kObjectChangesDataset}, [&](std::span<const uint64_t> keys) {
+  engine::GroupReader<ObjectChange> changes(context, plan::kObjectChangesDataset);
+  engine::for_each_key_batch(context, {plan::kObjectChangesDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       changes.read_group(key, [&](const ObjectChange& change) {
         emit_dentry_changes(change, false, context.get_output(kDentryChangesDataset));
@@ -231,12 +231,12 @@ void register_move_log_tasks(engine::TaskRegistry& registry) {
 }
 
 void write_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
-                    const std::string& progress_phase, bool is_plan_damaged) {
+                    const std::string& progress_label, bool is_plan_damaged) {
   engine::StageResult result = runner.run_stage({.name = kListStage,
                                                  .function = kListStage,
-                                                 .phase = progress_phase,
+                                                 .progress_label = progress_label,
                                                  .parameters = serialize(is_plan_damaged),
-                                                 .inputs = {std::string(planner::kObjectChangesDataset)},
+                                                 .inputs = {std::string(plan::kObjectChangesDataset)},
                                                  .record_cost_us = 10});
   if (result.counters[kDamagedSlicesCounter] > 0) {
     spdlog::warn(
@@ -246,17 +246,17 @@ void write_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
   }
   runner.run_stage({.name = kWriteStage,
                     .function = kWriteStage,
-                    .phase = progress_phase,
+                    .progress_label = progress_label,
                     .parameters = serialize(WriteStage{list_move_log_shards(job), is_plan_damaged}),
                     .inputs = {std::string(kDentryChangesDataset)},
                     .record_cost_us = 10});
 }
 
 void rewrite_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
-                      const std::string& progress_phase, uint64_t attempt) {
+                      const std::string& progress_label, uint64_t attempt) {
   runner.run_stage({.name = fmt::format("{}.{}", kRewriteFunction, attempt),
                     .function = kRewriteFunction,
-                    .phase = progress_phase,
+                    .progress_label = progress_label,
                     .parameters = serialize(WriteStage{list_move_log_shards(job)}),
                     .inputs = {std::string(kDentryChangesDataset)},
                     .record_cost_us = 10});
@@ -264,7 +264,7 @@ void rewrite_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
 
 std::vector<store::ObjectId> list_move_log_shards(const job::RecoveryJob& job) {
   // A damaged job may have lost its summary.
-  const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
+  const std::optional<plan::PlanSummary> summary = job.read_plan_summary();
   return list_move_log_shards(
       job.get_location(),
       summary ? summary->object_change_count / kObjectChangesPerShard + 1 : kMaxShardCount);

@@ -42,12 +42,12 @@ void register_move_log_tasks(engine::TaskRegistry& registry);
 // Requires a committed plan. Must return before the first planned object is written. Idempotent.
 // With `is_plan_damaged`, it logs what is readable, and a removed primary dentry may be its own target.
 void write_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
-                    const std::string& progress_phase, bool is_plan_damaged = false);
+                    const std::string& progress_label, bool is_plan_damaged = false);
 
 // Restores corrupt or absent entries from the runs that write_move_log has left, as far as those are
 // readable.
 void rewrite_move_log(engine::StageRunner& runner, const job::RecoveryJob& job,
-                      const std::string& progress_phase, uint64_t attempt);
+                      const std::string& progress_label, uint64_t attempt);
 
 // The objects of the move log. An object without moves does not exist.
 std::vector<store::ObjectId> list_move_log_shards(const job::RecoveryJob& job);

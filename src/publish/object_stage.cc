@@ -5,12 +5,12 @@
 #include <algorithm>
 
 #include "job/interlock_keys.h"
-#include "publish/object_claim.h"
+#include "publish/object_lock.h"
 
 namespace nsrebuild::publish {
 namespace {
 
-using planner::ObjectChange;
+using plan::ObjectChange;
 
 constexpr char kWriteObjectsFunction[] = "publish.write_objects";
 constexpr size_t kMaxBatchSize = 512;
@@ -23,7 +23,7 @@ constexpr std::chrono::seconds kMaxFenceAge{1};
 
 class ObjectTask {
  public:
-  ObjectTask(engine::TaskContext& context, job::FenceCheck& fence)
+  ObjectTask(engine::TaskContext& context, job::StalenessCheck& fence)
       : context_(context),
         fence_(fence),
         job_(fence.get_job()),
@@ -70,8 +70,7 @@ class ObjectTask {
       });
       return;
     }
-    if (!planned_directories_)
-      planned_directories_ = context_.open_table(planner::kPlannedDirectoriesDataset);
+    if (!planned_directories_) planned_directories_ = context_.open_table(plan::kPlannedDirectoriesDataset);
     std::vector<cephfs::InodeNumber> directories;
     for (const ObjectChange& change : batch) {
       if (needs_lookup(change)) directories.push_back(change.directory);
@@ -90,7 +89,7 @@ class ObjectTask {
   }
 
   void check_precondition(const job::Control& control) {
-    if (stage_.mode != WriteMode::kInvalidate) fence_.confirm_fence(kMaxFenceAge);
+    if (stage_.mode != WriteMode::kInvalidate) fence_.confirm_not_stale(kMaxFenceAge);
     context_.get_store().read_batch({});  // Throws engine::Interrupted if the attempt is cancelled.
     job::require_phase(control, stage_.required_phase, stage_.required_phase);
   }
@@ -102,7 +101,7 @@ class ObjectTask {
   }
 
   engine::TaskContext& context_;
-  job::FenceCheck& fence_;
+  job::StalenessCheck& fence_;
   const job::RecoveryJob& job_;
   ObjectStage stage_;
   job::FilesystemWriter writer_;
@@ -115,20 +114,20 @@ bool is_log_object(const store::ObjectId& object) {
   return cephfs::parse_object_name(object.name).has_value();
 }
 
-void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence) {
+void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::StalenessCheck>& fence) {
   registry[kWriteObjectsFunction] = [fence](engine::TaskContext& context) {
     ObjectTask(context, *fence).write_range();
   };
 }
 
-void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_phase,
+void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_label,
                       const ObjectStage& stage) {
   runner.run_stage({.name = name,
                     .function = kWriteObjectsFunction,
-                    .phase = progress_phase,
+                    .progress_label = progress_label,
                     .parameters = serialize(stage),
                     .inputs = {stage.dataset},
-                    .side_inputs = {std::string(planner::kPlannedDirectoriesDataset)},
+                    .side_inputs = {std::string(plan::kPlannedDirectoriesDataset)},
                     .record_cost_us = stage.dataset == kSystemChangesDataset ? kSystemObjectWriteCostUs
                                                                              : kObjectWriteCostUs});
 }

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "engine/stage.h"
-#include "job/fence_check.h"
+#include "job/staleness.h"
 #include "publish/object_writer.h"
 #include "publish/selection.h"
 
@@ -35,10 +35,10 @@ struct ObjectStage {
   NSREBUILD_FIELDS(dataset, mode, required_phase, scope, subtree)
 };
 
-void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence);
+void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::StalenessCheck>& fence);
 
 // `progress_phase` is StageSpec::phase.
-void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_phase,
+void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_label,
                       const ObjectStage& stage);
 
 }  // namespace nsrebuild::publish

@@ -10,8 +10,8 @@
 namespace nsrebuild::publish {
 namespace {
 
-using planner::ObjectChange;
-using planner::ValueChange;
+using plan::ObjectChange;
+using plan::ValueChange;
 using Side = std::optional<std::string> ValueChange::*;
 
 // The state of an object, compared with the values that one change lists.

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "job/filesystem_writer.h"
-#include "planner/plan.h"
+#include "plan/plan.h"
 
 namespace nsrebuild::publish {
 
@@ -21,16 +21,16 @@ enum class WriteMode : uint8_t {
 
 // Returns, for each change, whether to skip it. It is called only for objects that had to be read, so it must
 // not skip an object that is still as the plan saw it.
-using ChangeFilter = std::function<std::vector<bool>(std::span<const planner::ObjectChange* const> changes)>;
+using ChangeFilter = std::function<std::vector<bool>(std::span<const plan::ObjectChange* const> changes)>;
 
 // Whether one call of write_changes must have all parts of the object of `change`. A created object is
 // removed only if it has no key that they lack.
-bool needs_all_parts(const planner::ObjectChange& change, WriteMode mode);
+bool needs_all_parts(const plan::ObjectChange& change, WriteMode mode);
 
 // Writes `changes` concurrently, except that the parts of one object, which must be in order, are sequential.
 // Idempotent, and safe against concurrent callers. Objects keep their mtime. Throws Error if an object has
 // neither its prior nor its planned state.
-void write_changes(const job::FilesystemWriter& writer, std::span<const planner::ObjectChange> changes,
+void write_changes(const job::FilesystemWriter& writer, std::span<const plan::ObjectChange> changes,
                    WriteMode mode, const ChangeFilter& filter = {});
 
 }  // namespace nsrebuild::publish

@@ -8,11 +8,11 @@
 #include <optional>
 #include <string>
 
-#include "job/fence_check.h"
+#include "job/staleness.h"
 
 namespace nsrebuild::publish {
 
-void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::FenceCheck>& fence);
+void register_tasks(engine::TaskRegistry& registry, const std::shared_ptr<job::StalenessCheck>& fence);
 
 // The datasets to seal with the plan.
 std::vector<std::string> list_sealed_datasets();

@@ -16,7 +16,7 @@ void store_write_intent(const job::RecoveryJob& job, std::optional<Subtree> subt
 // Returns the whole tree for a job that an earlier release has published.
 std::vector<Subtree> read_write_intents(const job::RecoveryJob& job);
 
-// `directory_path` is as in planner::PlannedDirectory.
+// `directory_path` is as in plan::PlannedDirectory.
 bool has_write_intent(std::span<const Subtree> intents, std::string_view directory_path);
 
 }  // namespace nsrebuild::publish

@@ -6,11 +6,11 @@
 #include "engine/job_salvage.h"
 #include "engine/run.h"
 #include "mount/write_log.h"
+#include "publish/log_reset.h"
 #include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
 #include "publish/move_log.h"
 #include "publish/object_stage.h"
-#include "recovery/log_reset.h"
 #include "recovery/undo.h"
 
 namespace nsrebuild::recovery {
@@ -25,7 +25,7 @@ constexpr std::string_view kAttemptCountValue = "retirement_attempt_count";
 constexpr char kMovesCounter[] = "moves";
 
 void check_undo_images(engine::TaskContext& context) {
-  for (const std::string_view dataset : {publish::kSystemChangesDataset, planner::kObjectChangesDataset}) {
+  for (const std::string_view dataset : {publish::kSystemChangesDataset, plan::kObjectChangesDataset}) {
     const auto cursor = context.open_cursor(dataset, context.get_range());
     while (cursor->is_valid()) cursor->advance();
   }
@@ -37,8 +37,8 @@ bool are_undo_images_readable(engine::Coordinator& coordinator, uint64_t attempt
     coordinator.run_stage(
         {.name = fmt::format("{}.{}", kCheckFunction, attempt),
          .function = kCheckFunction,
-         .phase = kPhase,
-         .inputs = {std::string(publish::kSystemChangesDataset), std::string(planner::kObjectChangesDataset)},
+         .progress_label = kPhase,
+         .inputs = {std::string(publish::kSystemChangesDataset), std::string(plan::kObjectChangesDataset)},
          .record_cost_us = 2});
     return true;
   } catch (const engine::CorruptRunError& error) {
@@ -57,7 +57,7 @@ void count_shard_moves(engine::TaskContext& context) {
 uint64_t count_unfinished_moves(engine::StageRunner& runner, const job::RecoveryJob& job, uint64_t attempt) {
   engine::StageSpec stage{.name = fmt::format("{}.{}", kCountFunction, attempt),
                           .function = kCountFunction,
-                          .phase = kPhase,
+                          .progress_label = kPhase,
                           .parameters = serialize(job.get_parameters().settings.metadata_pool)};
   for (const store::ObjectId& shard : publish::list_move_log_shards(job))
     stage.tasks.push_back({serialize(shard), {0, 0}, "", "object " + shard.name});
@@ -86,8 +86,9 @@ void complete_partial_writes(const job::RecoveryJob& job, const job::Control& co
   });
   if (job.get_parameters().format_version < 3) publish::set_mds_interlock(writer);
   if (control.has_client_writes)
-    mount::replay_write_log(writer, job.find_stale_reason(filesystem) && may_have_served_clients(job));
-  if (control.has_complete_tree) complete_log_reset(writer);
+    mount::replay_write_log(writer,
+                            job.find_stale_reason(filesystem) && publish::may_have_served_clients(job));
+  if (control.has_complete_tree) publish::complete_log_reset(writer);
 }
 
 }  // namespace
@@ -132,20 +133,20 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
     publish::write_move_log(coordinator, job, kPhase, !is_readable);
     publish::rewrite_move_log(coordinator, job, kPhase, attempt);
   }
-  if (is_readable) record_log_reset(coordinator, job, kPhase);
+  if (is_readable) publish::record_log_reset(coordinator, job, kPhase);
 
   const store::FilesystemInfo filesystem =
       job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
   std::optional<std::string> keep_reason = job.find_stale_reason(filesystem);
   if (control.has_client_writes) keep_reason = "a client has written through `nsrebuild mount`";
   if (!is_readable) keep_reason = "its undo images are damaged";
-  if (!keep_reason && has_modified_logs(job))
+  if (!keep_reason && publish::has_modified_logs(job))
     keep_reason = "another program has written to a journal or purge queue";
   // Format 1 created a successor without retiring the job. The filesystem then belongs to the successor.
   const bool may_write = job.is_newest();
   if (may_write && !keep_reason) {
     spdlog::info("job {} is abandoned, and its writes are rolled back", job.get_number());
-    job::enforce_fence(coordinator, job);
+    job::disable_joinable(coordinator, job);
     restore_planned_objects(coordinator, job, "roll_back", publish::WriteMode::kRollBack, Phase::kAbandoned);
   } else if (may_write) {
     spdlog::warn(

@@ -13,7 +13,7 @@
 namespace nsrebuild::recovery {
 namespace {
 
-using planner::ObjectChange;
+using plan::ObjectChange;
 using scan::ChangedObject;
 
 constexpr char kFunction[] = "attribute_changes";
@@ -65,7 +65,7 @@ bool is_own_change(store::ObjectReader& store, const AttributionParameters& para
 void attribute_changes(engine::TaskContext& context) {
   const auto parameters = deserialize<AttributionParameters>(context.get_stage_parameters());
   engine::GroupReader<ChangedObject> changed_objects(context, parameters.input_dataset);
-  engine::GroupReader<ObjectChange> object_changes(context, planner::kObjectChangesDataset);
+  engine::GroupReader<ObjectChange> object_changes(context, plan::kObjectChangesDataset);
   engine::GroupReader<ObjectChange> system_changes(context, publish::kSystemChangesDataset);
   engine::for_each_key_batch(context, {parameters.input_dataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
@@ -99,10 +99,10 @@ std::optional<ChangedObject> find_outside_change(engine::StageRunner& runner, co
     parameters.settled_control_object = parameters.control_object;
   runner.run_stage({.name = parameters.output_dataset,
                     .function = kFunction,
-                    .phase = phase,
+                    .progress_label = phase,
                     .parameters = serialize(parameters),
                     .inputs = {dataset},
-                    .joined_inputs = {std::string(planner::kObjectChangesDataset),
+                    .joined_inputs = {std::string(plan::kObjectChangesDataset),
                                       std::string(publish::kSystemChangesDataset)},
                     .record_cost_us = 5});
   return scan::read_first_change(runner, parameters.output_dataset);

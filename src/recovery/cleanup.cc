@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "admin/deleted_job_fence.h"
 #include "engine/job_salvage.h"
 #include "job/job_owner.h"
 #include "publish/mount_lease.h"
-#include "recovery/deleted_job_fence.h"
 #include "recovery/lost_job_objects.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
@@ -42,8 +42,7 @@ bool has_finished_successor(const job::RecoveryJob& job) {
 
 void require_exported_audit_log(const job::RecoveryJob& job, const job::Control& control) {
   if (control.is_audit_exported) return;
-  if (!control.has_writes() &&
-      job.read_plan_summary().value_or(planner::PlanSummary{}).finding_counts.empty())
+  if (!control.has_writes() && job.read_plan_summary().value_or(plan::PlanSummary{}).finding_counts.empty())
     return;
   throw Error(fmt::format("the audit log of job {0} has not been exported; run `nsrebuild audit --fs {1} "
                           "--job {0} > FILE`, or add --discard-audit-log",
@@ -137,7 +136,7 @@ void clean_up_job(const job::RecoveryJob& job, bool discards_audit_log, const en
     prepare_deletion(job, discards_audit_log);
   }
   publish::revoke_mount_lease(job);
-  store_deleted_job_fence(job);
+  admin::store_deleted_job_fence(job);
   job.delete_state();
 }
 

@@ -8,11 +8,9 @@
 #include <set>
 
 #include "cephfs/backtrace.h"
+#include "evidence/plain_file.h"
+#include "evidence/plausibility.h"
 #include "job/own_writes.h"
-#include "merge/attributes.h"
-#include "merge/dentry_builder.h"
-#include "merge/inherited_dentries.h"
-#include "merge/plain_file.h"
 #include "mount/node.h"
 #include "mount/orphan_copy.h"
 #include "mount/write_log.h"
@@ -20,11 +18,13 @@
 #include "planner/object_writers.h"
 #include "publish/commit_table.h"
 #include "publish/move_log.h"
-#include "publish/object_claim.h"
+#include "publish/object_lock.h"
 #include "publish/write_intent.h"
+#include "rules/attributes.h"
+#include "rules/dentry_builder.h"
+#include "rules/location/inherited_dentries.h"
 #include "scan/diverged_journal.h"
 #include "scan/evidence_writer.h"
-#include "scan/plausibility.h"
 #include "scan/pool_state.h"
 #include "store/omap_paging.h"
 
@@ -32,7 +32,7 @@ namespace nsrebuild::recovery {
 namespace {
 
 using cephfs::InodeNumber;
-using merge::InheritedDentry;
+using evidence::InheritedDentry;
 
 // The parameter of each stage is the metadata pool.
 constexpr char kMovesStage[] = "scan_unfinished_moves";
@@ -49,10 +49,10 @@ constexpr size_t kNamesPerRead = 1024;
 constexpr uint64_t kKeysPerTask = uint64_t{1} << 58;
 
 void write_inherited_dentry(engine::TaskContext& context, InodeNumber inode, const InheritedDentry& record) {
-  scan::EvidenceWriter writer(context.get_output(merge::kEvidenceDataset));
+  scan::EvidenceWriter writer(context.get_output(evidence::kEvidenceDataset));
   writer.write_record(inode, record);
   if (!cephfs::is_stray_directory(record.parent))
-    writer.write_record(record.parent, merge::ParentReference{});
+    writer.write_record(record.parent, evidence::ParentReference{});
 }
 
 class EarlierPlan {
@@ -110,7 +110,7 @@ uint64_t read_next_fnode_version(store::ObjectReader& reader, store::PoolId pool
     const store::ReadResult stored =
         reader.read_object({.object = planner::get_dirfrag_object(pool, {position.directory, position.frag}),
                             .omap_header = true});
-    if (const auto fnode = scan::try_decode_fnode(stored.omap_header))
+    if (const auto fnode = evidence::try_decode_fnode(stored.omap_header))
       version = std::max(version, fnode->version);
   }
   return version + 1;
@@ -142,10 +142,10 @@ struct MoveLogTask {
 // Whether `plan` has a readable evidence record of `inode` for which `is_match` holds.
 template <class Record>
 bool has_evidence(EarlierPlan& plan, InodeNumber inode, const std::function<bool(const Record&)>& is_match) {
-  const uint64_t key = merge::get_inode_key(inode);
+  const uint64_t key = evidence::get_inode_key(inode);
   bool is_found = false;
-  plan.read_payloads(merge::kEvidenceDataset, {key, key}, [&](std::string_view payload) {
-    merge::expand_payload(inode, payload, [&](merge::Evidence&& evidence) {
+  plan.read_payloads(evidence::kEvidenceDataset, {key, key}, [&](std::string_view payload) {
+    evidence::expand_payload(inode, payload, [&](evidence::Evidence&& evidence) {
       const auto* record = std::get_if<Record>(&evidence);
       is_found |= record != nullptr && is_match(*record);
     });
@@ -166,12 +166,12 @@ bool may_be_written(store::ObjectReader& reader, store::PoolId pool,
                     std::span<const publish::Subtree> write_intents, EarlierPlan& plan,
                     const publish::DentryPosition& position) {
   std::string path = "/";
-  const uint64_t key = merge::get_inode_key(position.directory);
-  plan.read_records<planner::PlannedDirectory>(planner::kPlannedDirectoriesDataset, {key, key},
-                                               [&](const auto& directory) { path = directory.path; });
+  const uint64_t key = evidence::get_inode_key(position.directory);
+  plan.read_records<plan::PlannedDirectory>(plan::kPlannedDirectoriesDataset, {key, key},
+                                            [&](const auto& directory) { path = directory.path; });
   if (publish::has_write_intent(write_intents, path)) return true;
-  const planner::ObjectChange change{
-      .object = planner::get_dirfrag_object(pool, {position.directory, position.frag})};
+  const plan::ObjectChange change{.object =
+                                      planner::get_dirfrag_object(pool, {position.directory, position.frag})};
   return publish::read_object_claims(reader, plan.get_location(), std::array{&change}).front();
 }
 
@@ -181,24 +181,23 @@ bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, Earl
                            const publish::DentryPosition& position) {
   const store::ObjectId object = planner::get_dirfrag_object(pool, {position.directory, position.frag});
   const store::ReadResult stored = reader.read_object({.object = object, .omap_header = true});
-  const uint64_t key = merge::get_object_key(position.directory, position.frag.value);
+  const uint64_t key = evidence::get_object_key(position.directory, position.frag.value);
   bool is_as_planned = false;
-  plan.read_records<planner::ObjectChange>(
-      planner::kObjectChangesDataset, {key, key}, [&](const auto& change) {
-        if (change.object != object) return;
-        const std::optional<planner::ValueChange>& header = change.omap_header;
-        const bool has_known_header =
-            header && (header->prior == stored.omap_header || header->planned == stored.omap_header);
-        is_as_planned |= stored.exists ? has_known_header || stored.mtime_ns == change.prior_mtime_ns
-                                       : !change.prior_version || change.removes_object;
-      });
-  const std::optional<cephfs::Fnode> fnode = scan::try_decode_fnode(stored.omap_header);
+  plan.read_records<plan::ObjectChange>(plan::kObjectChangesDataset, {key, key}, [&](const auto& change) {
+    if (change.object != object) return;
+    const std::optional<plan::ValueChange>& header = change.omap_header;
+    const bool has_known_header =
+        header && (header->prior == stored.omap_header || header->planned == stored.omap_header);
+    is_as_planned |= stored.exists ? has_known_header || stored.mtime_ns == change.prior_mtime_ns
+                                   : !change.prior_version || change.removes_object;
+  });
+  const std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(stored.omap_header);
   if (is_as_planned || !fnode) return is_as_planned;
   // The plan has the header only if it changes it.
-  const uint64_t directory_key = merge::get_inode_key(position.directory);
-  plan.read_records<merge::Evidence>(
-      merge::kEvidenceDataset, {directory_key, directory_key}, [&](const auto& record) {
-        const auto* scanned = std::get_if<merge::FragmentSummary>(&record);
+  const uint64_t directory_key = evidence::get_inode_key(position.directory);
+  plan.read_records<evidence::Evidence>(
+      evidence::kEvidenceDataset, {directory_key, directory_key}, [&](const auto& record) {
+        const auto* scanned = std::get_if<evidence::FragmentSummary>(&record);
         is_as_planned |= scanned != nullptr && scanned->frag == position.frag && scanned->fnode &&
                          scanned->fnode->version == fnode->version;
       });
@@ -211,10 +210,10 @@ std::optional<publish::DentryPosition> find_planned_position(EarlierPlan& plan, 
   const cephfs::Dentry dentry = cephfs::decode_dentry(move.planned_dentry);
   if (!dentry.is_primary()) return move.target;
   const InodeNumber inode = dentry.store.inode.number;
-  const uint64_t key = merge::get_object_key(inode, 0);
+  const uint64_t key = evidence::get_object_key(inode, 0);
   std::vector<cephfs::Backpointer> links;
-  const bool is_readable = plan.read_payloads(planner::kObjectChangesDataset, {key, key}, [&](auto payload) {
-    const auto change = deserialize<planner::ObjectChange>(payload);
+  const bool is_readable = plan.read_payloads(plan::kObjectChangesDataset, {key, key}, [&](auto payload) {
+    const auto change = deserialize<plan::ObjectChange>(payload);
     const auto backtrace = change.xattrs.find(cephfs::kBacktraceXattr);
     if (change.inode == inode && backtrace != change.xattrs.end() && backtrace->second.planned)
       links = cephfs::decode_backtrace(*backtrace->second.planned).ancestors;
@@ -223,9 +222,9 @@ std::optional<publish::DentryPosition> find_planned_position(EarlierPlan& plan, 
   if (links.empty() || links.front().parent == move.target.directory) return move.target;
   const cephfs::Backpointer& link = links.front();
   publish::DentryPosition position{link.parent, {}, cephfs::format_dentry_key(link.name)};
-  const uint64_t parent_key = merge::get_inode_key(link.parent);
-  plan.read_records<planner::PlannedDirectory>(
-      planner::kPlannedDirectoriesDataset, {parent_key, parent_key}, [&](const auto& directory) {
+  const uint64_t parent_key = evidence::get_inode_key(link.parent);
+  plan.read_records<plan::PlannedDirectory>(
+      plan::kPlannedDirectoriesDataset, {parent_key, parent_key}, [&](const auto& directory) {
         position.frag =
             directory.frag_tree.find_leaf(cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, link.name));
       });
@@ -260,7 +259,7 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
   const auto may_be_outdated = [&](InodeNumber inode, const publish::Move& move) {
     if (!task.has_mds_run || !move.source) return false;
     if (!commits.is_committed(task.served_bands, move.source->directory) ||
-        has_evidence<merge::JournalPrimary>(plan, inode, [](const auto& /*record*/) { return true; }))
+        has_evidence<evidence::JournalPrimary>(plan, inode, [](const auto& /*record*/) { return true; }))
       return !is_as_planned(*move.source) || !is_as_planned(move.target);
     return !is_as_planned(move.target) && may_be_served(move);
   };
@@ -287,10 +286,11 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
     const cephfs::Dentry dentry = cephfs::decode_dentry(move.planned_dentry);
     const InodeNumber inode = dentry.get_inode_number();
     if (!key.is_head()) {
-      scan::EvidenceWriter writer(context.get_output(merge::kEvidenceDataset));
-      writer.write_record(move.target.directory, merge::JournalSnapshotDentry{std::string(key.name), key.last,
-                                                                              0, move.planned_dentry});
-      if (dentry.is_primary()) writer.write_record(inode, merge::SnapshotReference{});
+      scan::EvidenceWriter writer(context.get_output(evidence::kEvidenceDataset));
+      writer.write_record(
+          move.target.directory,
+          evidence::JournalSnapshotDentry{std::string(key.name), key.last, 0, move.planned_dentry});
+      if (dentry.is_primary()) writer.write_record(inode, evidence::SnapshotReference{});
     } else if (inode != 0 && !is_committed_by_successor(inode, move)) {
       const bool is_lost = publish::is_lost_without_backtrace(move);
       // A tied source that remains is no newer copy.
@@ -306,7 +306,7 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
                              .encoded_dentry = move.planned_dentry,
                              .job_number = task.job_number};
       if (dentry.is_primary() && may_be_outdated(inode, move) && !is_confirmed(inode, record)) {
-        merge::restrict_to_root(record.encoded_dentry);
+        rules::restrict_to_root(record.encoded_dentry);
         record.has_lost_ownership = true;
       }
       write_inherited_dentry(context, inode, record);
@@ -351,21 +351,21 @@ class MountNameScanner {
 
   // The task's parameters are the keys of directories that a mount has modified.
   void scan_directories() {
-    static_assert(merge::get_evidence_tag<merge::FragmentSummary>() <
-                  merge::get_evidence_tag<merge::JournalNull>());
+    static_assert(evidence::get_evidence_tag<evidence::FragmentSummary>() <
+                  evidence::get_evidence_tag<evidence::JournalNull>());
     const auto keys = deserialize<std::vector<uint64_t>>(context_.get_task_parameters());
-    context_.open_table(merge::kEvidenceDataset)
+    context_.open_table(evidence::kEvidenceDataset)
         ->lookup_keys(keys, [&](uint64_t key, std::string_view payload) {
-          if (merge::get_key_inode(key) != directory_) {
+          if (evidence::get_key_inode(key) != directory_) {
             flush_names();
             frags_.clear();
-            directory_ = merge::get_key_inode(key);
+            directory_ = evidence::get_key_inode(key);
           }
           const auto tag = static_cast<uint8_t>(payload.front());
-          if (tag == merge::get_evidence_tag<merge::FragmentSummary>()) {
-            frags_.push_back(deserialize<merge::FragmentSummary>(payload.substr(1)).frag);
-          } else if (tag == merge::get_evidence_tag<merge::JournalNull>()) {
-            const auto null_dentry = deserialize<merge::JournalNull>(payload.substr(1));
+          if (tag == evidence::get_evidence_tag<evidence::FragmentSummary>()) {
+            frags_.push_back(deserialize<evidence::FragmentSummary>(payload.substr(1)).frag);
+          } else if (tag == evidence::get_evidence_tag<evidence::JournalNull>()) {
+            const auto null_dentry = deserialize<evidence::JournalNull>(payload.substr(1));
             uint64_t& version = null_versions_[cephfs::format_dentry_key(null_dentry.name)];
             version = std::max(version, null_dentry.version);
             if (null_versions_.size() == kNamesPerRead) flush_names();
@@ -384,7 +384,8 @@ class MountNameScanner {
       for (const auto& [omap_key, value] : context_.get_store().read_object(request).omap) {
         const uint64_t null_version = null_versions_.at(omap_key);
         cephfs::Dentry dentry;
-        if (!scan::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) || dentry.get_inode_number() == 0)
+        if (!evidence::try_decode_dentry(value, cephfs::kHeadSnapId, dentry) ||
+            dentry.get_inode_number() == 0)
           continue;
         if (dentry.is_primary() && dentry.store.inode.version >= null_version) continue;
         write_inherited_dentry(context_, dentry.get_inode_number(),
@@ -405,15 +406,15 @@ class MountNameScanner {
   std::map<std::string, uint64_t> null_versions_;  // By omap key.
 };
 
-void add_payload(std::string_view payload, merge::InodeEvidence& evidence) {
-  merge::expand_payload(evidence.inode, payload,
-                        [&](merge::Evidence&& record) { evidence.add_record(std::move(record)); });
+void add_payload(std::string_view payload, evidence::InodeEvidence& evidence) {
+  evidence::expand_payload(evidence.inode, payload,
+                           [&](evidence::Evidence&& record) { evidence.add_record(std::move(record)); });
 }
 
-merge::InodeEvidence read_inode_evidence(engine::Table& table, InodeNumber inode) {
-  merge::InodeEvidence evidence;
+evidence::InodeEvidence read_inode_evidence(engine::Table& table, InodeNumber inode) {
+  evidence::InodeEvidence evidence;
   evidence.reset(inode);
-  const uint64_t key = merge::get_inode_key(inode);
+  const uint64_t key = evidence::get_inode_key(inode);
   table.lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) { add_payload(payload, evidence); });
   return evidence;
 }
@@ -432,29 +433,29 @@ void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job
   const auto task = deserialize<PurgeTask>(context.get_task_parameters());
   std::map<InodeNumber, uint64_t> planned_versions;
   EarlierPlan(job, task.job_number)
-      .read_records<merge::AuditRecord>(merge::kAuditDataset,
+      .read_records<rules::AuditRecord>(rules::kAuditDataset,
                                         {task.first_key, task.first_key + (kKeysPerTask - 1)},
-                                        [&](const merge::AuditRecord& record) {
+                                        [&](const rules::AuditRecord& record) {
                                           if (record.finding != audit::Finding::kDeleted ||
                                               (record.file_type != DT_REG && task.has_mds_run))
                                             return;
                                           uint64_t max_version = 0;
-                                          for (const merge::Claim& claim : record.claims)
+                                          for (const evidence::Claim& claim : record.claims)
                                             max_version = std::max(max_version, claim.version);
                                           planned_versions[record.inode] = max_version + 1;
                                         });
-  const std::unique_ptr<engine::Table> table = context.open_table(merge::kEvidenceDataset);
+  const std::unique_ptr<engine::Table> table = context.open_table(evidence::kEvidenceDataset);
   const auto write_record = [&](InodeNumber inode, const auto& record) {
-    scan::EvidenceWriter(context.get_output(merge::kEvidenceDataset)).write_record(inode, record);
+    scan::EvidenceWriter(context.get_output(evidence::kEvidenceDataset)).write_record(inode, record);
   };
   for (const auto& [inode, version] : planned_versions) {
-    merge::InodeEvidence evidence = read_inode_evidence(*table, inode);
-    merge::adopt_inherited_dentries(evidence);
-    const merge::AttributeChoice newest = merge::choose_attributes(evidence);
+    evidence::InodeEvidence evidence = read_inode_evidence(*table, inode);
+    rules::adopt_inherited_dentries(evidence);
+    const rules::AttributeChoice newest = rules::choose_attributes(evidence);
     const uint64_t stored_version = newest.stored != nullptr ? newest.summary->version : 0;
     if (task.has_mds_run) {
       if (stored_version == version && evidence.backtraces.empty() && evidence.data_objects.empty())
-        write_record(inode, merge::Deletion{});
+        write_record(inode, evidence::Deletion{});
     } else if (evidence.is_deleted && (stored_version >= version || evidence.is_unlinked_by_mount)) {
       write_record(inode, InheritedDentry{.kind = InheritedDentry::kCancelledPurge});
     }
@@ -463,7 +464,7 @@ void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job
 
 void add_purge_tasks(const job::RecoveryJob& job, bool has_mds_run, std::vector<engine::TaskSpec>& tasks) {
   if (!has_mds_run && !job.get_control_object().read_control().has_client_writes) return;
-  const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
+  const std::optional<plan::PlanSummary> summary = job.read_plan_summary();
   if (!summary || !summary->finding_counts.contains(audit::Finding::kDeleted)) return;
   for (uint64_t index = 0; index <= UINT64_MAX / kKeysPerTask; ++index) {
     const PurgeTask task{job.get_number(), index * kKeysPerTask, has_mds_run};
@@ -489,14 +490,14 @@ class InferredOwnerScanner {
       : context_(context),
         job_(job),
         pool_(deserialize<store::PoolId>(context.get_stage_parameters())),
-        evidence_(context.open_table(merge::kEvidenceDataset)) {}
+        evidence_(context.open_table(evidence::kEvidenceDataset)) {}
 
   void scan_range() {
     const auto task = deserialize<OwnerTask>(context_.get_task_parameters());
-    std::vector<std::pair<InodeNumber, merge::Ownership>> owners;
+    std::vector<std::pair<InodeNumber, evidence::Ownership>> owners;
     EarlierPlan(job_, task.job_number)
-        .read_records<merge::AuditRecord>(merge::kAuditDataset, {task.first_key, task.last_key},
-                                          [&](const merge::AuditRecord& record) {
+        .read_records<rules::AuditRecord>(rules::kAuditDataset, {task.first_key, task.last_key},
+                                          [&](const rules::AuditRecord& record) {
                                             if (record.finding == task.finding && record.likely_ownership &&
                                                 !cephfs::is_base_inode(record.inode))
                                               owners.emplace_back(record.inode, *record.likely_ownership);
@@ -517,13 +518,13 @@ class InferredOwnerScanner {
   // has that uid again, a client has set it.
   static bool is_owner_replaced(EarlierPlan& plan, const publish::CommitTable& commits,
                                 std::span<const job::CommitBand> bands, InodeNumber inode, uint32_t uid) {
-    merge::InodeEvidence evidence;
+    evidence::InodeEvidence evidence;
     evidence.reset(inode);
-    const uint64_t key = merge::get_inode_key(inode);
+    const uint64_t key = evidence::get_inode_key(inode);
     const bool is_complete =
-        plan.read_payloads(merge::kEvidenceDataset, {key, key},
+        plan.read_payloads(evidence::kEvidenceDataset, {key, key},
                            [&](std::string_view payload) { add_payload(payload, evidence); });
-    const merge::InodeSummary* summary = merge::choose_attributes(evidence).summary;
+    const evidence::InodeSummary* summary = rules::choose_attributes(evidence).summary;
     if (!is_complete || summary == nullptr) return false;
     return summary->uid != uid || std::ranges::any_of(evidence.inherited_dentries, [&](const auto& record) {
              if (record.kind != InheritedDentry::kMoved) return false;
@@ -533,10 +534,10 @@ class InferredOwnerScanner {
            });
   }
 
-  void revoke_owner(InodeNumber inode, const merge::Ownership& inferred) {
-    merge::InodeEvidence evidence = read_inode_evidence(*evidence_, inode);
-    merge::adopt_inherited_dentries(evidence);
-    const merge::AttributeChoice newest = merge::choose_attributes(evidence);
+  void revoke_owner(InodeNumber inode, const evidence::Ownership& inferred) {
+    evidence::InodeEvidence evidence = read_inode_evidence(*evidence_, inode);
+    rules::adopt_inherited_dentries(evidence);
+    const rules::AttributeChoice newest = rules::choose_attributes(evidence);
     if (newest.summary == nullptr || newest.summary->uid != inferred.uid) return;
     InheritedDentry record{.version = newest.summary->version + 1};
     if (newest.stored == nullptr) {
@@ -544,7 +545,7 @@ class InferredOwnerScanner {
       record.name = evidence.journal_primary->name;
       record.encoded_dentry = evidence.journal_primary->encoded_dentry;
     } else {
-      const merge::DentryAddress& address = newest.stored->address;
+      const evidence::DentryAddress& address = newest.stored->address;
       const store::ReadResult stored = context_.get_store().read_object(
           {.object = planner::get_dirfrag_object(pool_, {address.parent, address.frag}),
            .omap_keys = {cephfs::format_dentry_key(address.name)}});
@@ -559,9 +560,9 @@ class InferredOwnerScanner {
     // The inferred owner may have set the group or the mode, so they cannot stay.
     const cephfs::Inode stored_inode = cephfs::decode_dentry(record.encoded_dentry).store.inode;
     cephfs::Inode inferred_inode = stored_inode;
-    merge::apply_ownership(inferred, inferred_inode);
+    rules::apply_ownership(inferred, inferred_inode);
     record.has_lost_ownership = stored_inode != inferred_inode;
-    merge::restrict_to_root(record.encoded_dentry);
+    rules::restrict_to_root(record.encoded_dentry);
     write_inherited_dentry(context_, inode, record);
   }
 
@@ -597,25 +598,26 @@ struct ModificationSearch {
 // baseline.
 void find_mount_directories(engine::TaskContext& context) {
   const auto search = deserialize<ModificationSearch>(context.get_stage_parameters());
-  for (auto cursor = context.open_cursor(merge::kEvidenceDataset, context.get_range()); cursor->is_valid();) {
+  for (auto cursor = context.open_cursor(evidence::kEvidenceDataset, context.get_range());
+       cursor->is_valid();) {
     const uint64_t key = cursor->get_key();
     std::vector<cephfs::Frag> frags;
     bool has_unlink = false;
     for (; cursor->is_valid() && cursor->get_key() == key; cursor->advance()) {
       const auto tag = static_cast<uint8_t>(cursor->get_payload().front());
-      has_unlink |= tag == merge::get_evidence_tag<merge::JournalNull>();
-      if (tag == merge::get_evidence_tag<merge::FragmentSummary>())
-        frags.push_back(deserialize<merge::FragmentSummary>(cursor->get_payload().substr(1)).frag);
+      has_unlink |= tag == evidence::get_evidence_tag<evidence::JournalNull>();
+      if (tag == evidence::get_evidence_tag<evidence::FragmentSummary>())
+        frags.push_back(deserialize<evidence::FragmentSummary>(cursor->get_payload().substr(1)).frag);
     }
     const auto is_modified = [&](cephfs::Frag frag) {
       const store::ObjectId object =
-          planner::get_dirfrag_object(search.metadata_pool, {merge::get_key_inode(key), frag});
+          planner::get_dirfrag_object(search.metadata_pool, {evidence::get_key_inode(key), frag});
       const store::ReadResult result =
           context.get_store().read_object({.object = object, .truncate_sequence = true, .omap_header = true});
       if (!result.exists || !job::has_own_mtime(result.mtime_ns)) return false;
       if (!search.baseline.states.empty()) return scan::is_written_since(search.baseline, object, result);
       // Reopening has accounted for the writes of an earlier incident's mount.
-      const std::optional<cephfs::Fnode> fnode = scan::try_decode_fnode(result.omap_header);
+      const std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(result.omap_header);
       return fnode && fnode->fragstat != fnode->accounted_fragstat;
     };
     if (has_unlink && std::ranges::any_of(frags, is_modified))
@@ -630,11 +632,11 @@ void search_modified_directories(engine::StageRunner& runner, const job::Recover
   const std::string name = fmt::format("{}.{}", kSearchStage, job.get_number());
   runner.run_stage({.name = name,
                     .function = kSearchStage,
-                    .phase = "scan",
+                    .progress_label = "scan",
                     .parameters = serialize(ModificationSearch{
                         name, job.get_parameters().settings.metadata_pool,
                         baseline ? deserialize<scan::PoolBaseline>(*baseline) : scan::PoolBaseline{}}),
-                    .inputs = {std::string(merge::kEvidenceDataset)}});
+                    .inputs = {std::string(evidence::kEvidenceDataset)}});
   for (auto cursor = runner.open_cursor(name, {}); cursor->is_valid(); cursor->advance())
     directory_keys.insert(cursor->get_key());
 }
@@ -774,15 +776,15 @@ void inherit_writer_datasets(engine::StageRunner& runner, const job::RecoveryJob
   runner.run_stage(
       {.name = kWritersStage,
        .function = kWritersStage,
-       .phase = "scan",
+       .progress_label = "scan",
        .tasks = {{serialize(find_planned_predecessor(job)), {0, 0}, "", "last writers of objects"}}});
 }
 
 void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job) {
   engine::StageSpec moves{.name = kMovesStage};
   engine::StageSpec orphans{.name = kOrphansStage};
-  engine::StageSpec owners{.name = kOwnersStage, .side_inputs = {std::string(merge::kEvidenceDataset)}};
-  engine::StageSpec purges{.name = kPurgesStage, .side_inputs = {std::string(merge::kEvidenceDataset)}};
+  engine::StageSpec owners{.name = kOwnersStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
+  engine::StageSpec purges{.name = kPurgesStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
   std::set<uint64_t> directory_keys;
   std::map<uint64_t, std::vector<job::CommitBand>> successors;
   for (const job::RecoveryJob& predecessor : list_required_predecessors(job)) {
@@ -809,18 +811,18 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
     bool has_orphans = false;
     for (const InodeNumber directory : mount::read_modified_directories(
              job.get_backend().store, predecessor.get_control_object().get_object_id(), has_orphans)) {
-      directory_keys.insert(merge::get_inode_key(directory));
+      directory_keys.insert(evidence::get_inode_key(directory));
     }
     const bool is_list_lost = predecessor.get_control_object().read_control().is_recreated;
     if (is_list_lost) search_modified_directories(runner, predecessor, directory_keys);
     if (has_orphans || is_list_lost) add_orphan_tasks(predecessor, orphans.tasks);
   }
   engine::StageSpec names{.name = kNamesStage,
-                          .side_inputs = {std::string(merge::kEvidenceDataset)},
+                          .side_inputs = {std::string(evidence::kEvidenceDataset)},
                           .tasks = make_name_tasks(directory_keys)};
   for (engine::StageSpec* stage : {&names, &orphans, &owners, &moves, &purges}) {
     stage->function = stage->name;
-    stage->phase = "scan";
+    stage->progress_label = "scan";
     stage->parameters = serialize(job.get_parameters().settings.metadata_pool);
     if (!stage->tasks.empty()) runner.run_stage(*stage);
   }

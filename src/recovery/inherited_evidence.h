@@ -26,8 +26,8 @@ std::vector<std::string> list_writer_datasets();
 // records of that job's predecessors. Runs before the scan.
 void inherit_writer_datasets(engine::StageRunner& runner, const job::RecoveryJob& job);
 
-// Appends the predecessors' unfinished moves and the effects of their mounts to merge::kEvidenceDataset. Runs
-// after the scan.
+// Appends the predecessors' unfinished moves and the effects of their mounts to evidence::kEvidenceDataset.
+// Runs after the scan.
 void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::recovery

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/job_scope.h"
+#include "admin/preconditions.h"
 #include "engine/job_object.h"
 #include "job/format_1.h"
 #include "job/format_2.h"
@@ -10,8 +12,6 @@
 #include "mount/orphan_copy.h"
 #include "publish/move_log.h"
 #include "recovery/inherited_evidence.h"
-#include "recovery/job_scope.h"
-#include "recovery/preconditions.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -23,7 +23,7 @@ constexpr std::string_view kFinishedValue = "is_repair_finished";
 
 // An operator can remove the interlock, and the pointer can be lost with the metadata pool's objects.
 bool is_repair_unfinished(const job::Backend& backend, const job::JobCounter& counter,
-                          const merge::Settings& settings) {
+                          const evidence::Settings& settings) {
   const job::StatePointer pointer(backend, settings.metadata_pool);
   return (pointer.get_series() == counter.get_series() && !pointer.is_finished()) ||
          job::count_interlocked_ranks(backend.store, settings) > 0;
@@ -32,7 +32,7 @@ bool is_repair_unfinished(const job::Backend& backend, const job::JobCounter& co
 // Whether an MDS has run since the job is unknown. Failure id 0 says that one has, unless the job still holds
 // the interlock. The job is abandoned, so its plan is not published whatever its planner revision was.
 job::JobParameters make_substitute_parameters(const store::FilesystemInfo& filesystem,
-                                              const merge::Settings& settings) {
+                                              const evidence::Settings& settings) {
   return {filesystem.name,  filesystem.id,        0, settings, {}, job::kJobFormatVersion,
           filesystem.epoch, job::kPlannerRevision};
 }
@@ -99,10 +99,10 @@ void restore_job(const job::Backend& backend, const job::JobCounter& counter,
   } else if (counter.has_deletion_record(number) || !has_evidence_objects(store, location)) {
     return;
   }
-  const merge::Settings settings = query_job_scope(backend, filesystem);
+  const evidence::Settings settings = admin::query_job_scope(backend, filesystem);
   if (!is_repair_unfinished(backend, counter, settings)) return;
 
-  require_stopped(filesystem);
+  admin::require_stopped(filesystem);
   spdlog::warn(
       "job {} has lost an object in the state pool; its writes stay, and a new job must complete the repair",
       number);
@@ -188,7 +188,7 @@ void restore_lost_job_objects(const job::Backend& backend, const job::JobCounter
 std::string rebuild_job_parameters(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                                    const engine::JobLocation& location) {
   job::JobParameters parameters =
-      make_substitute_parameters(filesystem, query_job_scope(backend, filesystem));
+      make_substitute_parameters(filesystem, admin::query_job_scope(backend, filesystem));
   // Each release has written its plan and its parameters with the same format version.
   const std::string key = engine::get_value_key(job::kPlanValue);
   engine::OmapValues values =

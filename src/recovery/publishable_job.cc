@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "admin/preconditions.h"
 #include "base/text.h"
 #include "job/job_owner.h"
 #include "mount/renamed_paths.h"
 #include "recovery/job_preconditions.h"
-#include "recovery/preconditions.h"
 #include "report/path_lookup.h"
 
 namespace nsrebuild::recovery {
@@ -35,7 +35,7 @@ job::RecoveryJob open_job_for_publication(const job::Backend& backend, const job
                             job.get_number(), job::get_phase_name(phase)),
                 ExitCode::kRefused);
   }
-  require_writable_job(job);
+  admin::require_writable_job(job);
   require_preconditions(job, Action::kInspect);
   if (request.kind == RequestKind::kPublishSubtree) require_repaired_path(job, request.subtree_path);
   return job;

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/preconditions.h"
 #include "cephfs/dirfrag.h"
 #include "cephfs/inode_table.h"
 #include "engine/failure.h"
 #include "recovery/job_preconditions.h"
-#include "recovery/preconditions.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -61,8 +61,8 @@ void require_max_mds_command(const job::RecoveryJob& job, const store::Filesyste
         ExitCode::kRefused);
   }
   try {
-    require_capability(kMonitorCapability,
-                       [&] { job.get_backend().cluster.probe_max_mds_command(filesystem.name); });
+    admin::require_capability(admin::kMonitorCapability,
+                              [&] { job.get_backend().cluster.probe_max_mds_command(filesystem.name); });
   } catch (const store::StoreError& error) {
     if (engine::is_transient(error)) throw;
     throw Error(fmt::format("cannot register the ranks that the MDS map lacks: {}", error.what()),
@@ -73,7 +73,7 @@ void require_max_mds_command(const job::RecoveryJob& job, const store::Filesyste
 // A rank that has lost all of its own objects is still known from its inode numbers. A number beyond a rank
 // without any is corrupt.
 store::Rank count_required_ranks(const job::RecoveryJob& job) {
-  const std::optional<planner::PlanSummary> summary = job.read_plan_summary();
+  const std::optional<plan::PlanSummary> summary = job.read_plan_summary();
   if (!summary) return static_cast<store::Rank>(job.get_parameters().settings.ranks.size());
   store::Rank rank_count = 0;
   while (summary->free_inodes.contains(rank_count)) ++rank_count;

@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/preconditions.h"
 #include "cephfs/journal.h"
 #include "cephfs/read_only_header.h"
 #include "job/filesystem_writer.h"
 #include "recovery/job_preconditions.h"
-#include "recovery/preconditions.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -70,7 +70,8 @@ void make_root_rank_writable(engine::Coordinator& coordinator, const job::Recove
   while (true) {
     const store::FilesystemInfo filesystem = require_preconditions(job, Action::kAwaitMds);
     if (daemon_id != 0 && get_root_daemon_id(filesystem) == daemon_id) {
-      require_capability(kMonitorCapability, [&] { job.get_backend().cluster.fail_mds(daemon_id); });
+      admin::require_capability(admin::kMonitorCapability,
+                                [&] { job.get_backend().cluster.fail_mds(daemon_id); });
     } else if (filesystem.are_all_ranks_active()) {
       break;
     }

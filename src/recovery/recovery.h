@@ -6,8 +6,8 @@
 #include <functional>
 #include <string>
 
+#include "admin/preflight.h"
 #include "job/recovery_job.h"
-#include "recovery/preflight.h"
 
 namespace nsrebuild::recovery {
 
@@ -18,7 +18,8 @@ struct JobOptions {
   bool restart = false;          // Abandon an unfinished job instead of resuming it.
   engine::WorkerOptions worker;  // For the tasks that abandon a job.
   bool ignores_space_estimate = false;
-  std::function<void(const Preflight&)> on_preflight;  // Called before a new job is created. May be empty.
+  std::function<void(const admin::Preflight&)>
+      on_preflight;  // Called before a new job is created. May be empty.
 };
 
 // Returns the filesystem's unfinished job, or creates the state pool and a job. An unfinished job is replaced

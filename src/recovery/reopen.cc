@@ -2,15 +2,15 @@
 
 #include <fmt/format.h>
 
-#include "job/fence_check.h"
+#include "admin/former_clients.h"
+#include "engine/concurrency.h"
+#include "job/staleness.h"
 #include "mount/settlement.h"
+#include "publish/log_reset.h"
 #include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
 #include "publish/object_stage.h"
-#include "recovery/concurrency.h"
-#include "recovery/fence.h"
 #include "recovery/job_preconditions.h"
-#include "recovery/log_reset.h"
 #include "recovery/lost_job_objects.h"
 #include "recovery/outside_writes.h"
 #include "recovery/rank_registration.h"
@@ -38,7 +38,7 @@ void release_ranks(engine::Coordinator& coordinator, const job::Backend& backend
   if (!filesystem.joinable || filesystem.max_mds == 0)
     commands.emplace_back([&] { backend.cluster.set_joinable(filesystem.name, true); });
   coordinator.confirm_lease();
-  run_concurrently(backend.runtime, commands);
+  engine::run_concurrently(backend.runtime, commands);
 }
 
 std::string describe_inactive_ranks(const store::FilesystemInfo& filesystem) {
@@ -73,13 +73,13 @@ void finish_state_pointer(const job::RecoveryJob& job, const job::ControlObject&
 void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job, bool stays_offline) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   require_preconditions(job, Action::kWrite);
-  job::enforce_fence(coordinator, job);
+  job::disable_joinable(coordinator, job);
   control.advance_phase(Phase::kPublishing, Phase::kReopening);
   publish::revoke_mount_lease(job);
   const job::FilesystemWriter writer = job::make_driver_writer(coordinator, job, Phase::kReopening);
   publish::hold_mds_interlock(writer);
   publish::run_object_stage(coordinator, "write_statistics", kPhase,
-                            {.dataset = std::string(planner::kObjectChangesDataset),
+                            {.dataset = std::string(plan::kObjectChangesDataset),
                              .required_phase = Phase::kReopening,
                              .scope = publish::ObjectScope::kStatistics});
   // With a reset journal and the old inode table, an MDS would allocate numbers that are in use.
@@ -87,16 +87,16 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
                             {.dataset = std::string(publish::kSystemChangesDataset),
                              .required_phase = Phase::kReopening,
                              .scope = publish::ObjectScope::kTables});
-  record_log_reset(coordinator, job, kPhase);
+  publish::record_log_reset(coordinator, job, kPhase);
   // The journals are evidence until the tree is complete, so they are reset last.
   publish::run_object_stage(
       coordinator, "write_system_objects", kPhase,
       {.dataset = std::string(publish::kSystemChangesDataset), .required_phase = Phase::kReopening});
-  mount::settle_mount_writes(writer, job::require_not_stale(job));
+  mount::finalize_mount_writes(writer, job::require_not_stale(job));
   update_root_journal(coordinator, writer);
   publish::reset_session_maps(writer);
   if (stays_offline) record_repaired_pools(coordinator, job);
-  job::enforce_fence(coordinator, job);
+  job::disable_joinable(coordinator, job);
   control.advance_phase(Phase::kReopening, Phase::kRepaired);
 }
 
@@ -117,7 +117,7 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
   publish::release_mds_interlock(writer);
   RankRegistration registration(coordinator, job);
   registration.limit_max_mds();
-  const bool is_manager_restarting = restart_outdated_manager(job);
+  const bool is_manager_restarting = admin::restart_outdated_manager(job);
   int release_count = 0;
   for (bool is_first_poll = true;; is_first_poll = false) {
     const store::FilesystemInfo filesystem = require_preconditions(
@@ -134,7 +134,7 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
   }
   registration.register_ranks();
   make_root_rank_writable(coordinator, job);
-  if (is_manager_restarting) wait_for_manager(coordinator, job);
+  if (is_manager_restarting) admin::wait_for_manager(coordinator, job);
   finish_state_pointer(job, control);
   record_finished_repair(coordinator);
   control.advance_phase(Phase::kActivating, Phase::kFinished);
@@ -143,7 +143,7 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
 
 void suspend_activation(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   require_preconditions(job, Action::kStayOffline);
-  job::enforce_fence(coordinator, job);
+  job::disable_joinable(coordinator, job);
   publish::hold_mds_interlock(job::make_driver_writer(coordinator, job, Phase::kActivating));
 }
 

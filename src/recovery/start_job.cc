@@ -6,17 +6,17 @@
 #include <algorithm>
 #include <bit>
 
+#include "admin/job_scope.h"
+#include "admin/pool_conditions.h"
+#include "admin/pool_snapshots.h"
+#include "admin/preconditions.h"
 #include "engine/job_salvage.h"
 #include "job/job_owner.h"
 #include "recovery/abandon.h"
 #include "recovery/inherited_evidence.h"
 #include "recovery/job_preconditions.h"
-#include "recovery/job_scope.h"
 #include "recovery/lost_job_objects.h"
 #include "recovery/outside_writes.h"
-#include "recovery/pool_conditions.h"
-#include "recovery/pool_snapshots.h"
-#include "recovery/preconditions.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
 #include "recovery/recovery.h"
@@ -48,7 +48,7 @@ void salvage_damaged_jobs(const job::Backend& backend, const job::JobCounter& co
     const bool checks_log = !job::is_final_phase(phase) || phase == Phase::kAbandoned;
     const auto rebuild_parameters = [&] { return rebuild_job_parameters(backend, filesystem, location); };
     engine::salvage_job(counter.get_store(), location, backend.runtime, checks_log, rebuild_parameters, [&] {
-      require_stopped(filesystem);
+      admin::require_stopped(filesystem);
       control_object.update_control([](job::Control& control) {
         if (!job::is_final_phase(control.phase))
           control.interrupt_repair(control.has_writes() ? Phase::kAbandoned : Phase::kRetired);
@@ -115,7 +115,7 @@ void require_resumable(const PreviousJob& previous, const JobOptions& options) {
                             number, previous.job.format_options()),
                 ExitCode::kRefused);
   }
-  const merge::Settings& settings = previous.job.get_parameters().settings;
+  const evidence::Settings& settings = previous.job.get_parameters().settings;
   const auto require_option = [&](bool is_given, bool is_stored, std::string_view name) {
     if (!is_given || is_stored) return;
     throw Error(
@@ -134,7 +134,7 @@ JobOptions inherit_options(const std::optional<PreviousJob>& previous,
       previous->job.has_mds_run(filesystem) ||
       previous->job.get_parameters().format_version < job::kJobFormatVersion)
     return options;
-  const merge::Settings& settings = previous->job.get_parameters().settings;
+  const evidence::Settings& settings = previous->job.get_parameters().settings;
   options.prefer_dentries |= settings.prefer_dentries;
   options.infer_owners |= settings.infer_owners;
   return options;
@@ -142,7 +142,7 @@ JobOptions inherit_options(const std::optional<PreviousJob>& previous,
 
 // Two commands that create a job at once get the same one.
 void require_same_options(const job::RecoveryJob& job, const JobOptions& options) {
-  const merge::Settings& settings = job.get_parameters().settings;
+  const evidence::Settings& settings = job.get_parameters().settings;
   if (settings.prefer_dentries == options.prefer_dentries && settings.infer_owners == options.infer_owners)
     return;
   throw Error(
@@ -155,7 +155,7 @@ void require_same_options(const job::RecoveryJob& job, const JobOptions& options
 void require_stopped_after_job(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
   if (filesystem.up_ranks.empty()) return;
   try {
-    require_stopped(filesystem);
+    admin::require_stopped(filesystem);
   } catch (const Error& error) {
     throw Error(
         fmt::format("job {} has finished, and `nsrebuild status` shows its result. Only if there is new "
@@ -165,7 +165,7 @@ void require_stopped_after_job(const job::RecoveryJob& job, const store::Filesys
   }
 }
 
-void require_space(const Preflight& preflight, const std::string& state_pool_name) {
+void require_space(const admin::Preflight& preflight, const std::string& state_pool_name) {
   if (!preflight.available_bytes || preflight.state_bytes <= *preflight.available_bytes) return;
   throw Error(
       fmt::format("state pool '{}' may fill its OSDs, which would block their other pools; name a pool with "
@@ -276,14 +276,14 @@ void restore_move_logs(const job::RecoveryJob& newest_job, const engine::WorkerO
 }
 
 job::JobParameters make_parameters(const job::Backend& backend, const store::FilesystemInfo& filesystem,
-                                   const Preflight& preflight, const JobOptions& options) {
-  merge::Settings settings = query_job_scope(backend, filesystem);
+                                   const admin::Preflight& preflight, const JobOptions& options) {
+  evidence::Settings settings = admin::query_job_scope(backend, filesystem);
   settings.prefer_dentries = options.prefer_dentries;
   settings.infer_owners = options.infer_owners;
-  for (const PoolSurvey& survey : preflight.pools) {
+  for (const admin::PoolReport& survey : preflight.pools) {
     settings.pool_snap_sequence = std::max(settings.pool_snap_sequence, survey.pool.snap_seq);
   }
-  settings.pool_snapshots = survey_pool_snapshots(backend, settings);
+  settings.pool_snapshots = admin::collect_pool_snapshots(backend, settings);
   return {filesystem.name,      filesystem.id,          filesystem.last_failure_id, settings,
           options.scan_options, job::kJobFormatVersion, filesystem.epoch,           job::kPlannerRevision};
 }
@@ -295,7 +295,7 @@ store::PoolId create_state_pool(const job::Backend& backend, const store::Filesy
   const uint32_t pg_count = std::clamp(std::bit_ceil(backend.cluster.count_up_osds() * kStatePgsPerOsd),
                                        kMinStatePgCount, kMaxStatePgCount);
   const store::PoolInfo metadata_pool = backend.cluster.get_pool(filesystem.metadata_pool);
-  return require_capability(kMonitorCapability, [&] {
+  return admin::require_capability(admin::kMonitorCapability, [&] {
     return backend.cluster.create_pool_like(state_pool_name, metadata_pool, pg_count).id;
   });
 }
@@ -303,11 +303,11 @@ store::PoolId create_state_pool(const job::Backend& backend, const store::Filesy
 job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& selector,
                            const JobOptions& options) {
   require_not_interrupted(options.worker);
-  const store::FilesystemInfo filesystem = require_capability(
+  const store::FilesystemInfo filesystem = admin::require_capability(
       "mon 'allow r'", [&] { return backend.cluster.get_filesystem(selector.filesystem_name); });
   const std::optional<job::JobCounter> counter =
-      require_capability(format_pool_capability(selector.get_state_pool_name()),
-                         [&] { return job::JobCounter::find(backend, selector, true); });
+      admin::require_capability(admin::format_pool_capability(selector.get_state_pool_name()),
+                                [&] { return job::JobCounter::find(backend, selector, true); });
   const std::string state_pool_name = counter
                                           ? backend.cluster.get_pool(counter->get_series().state_pool).name
                                           : selector.get_state_pool_name();
@@ -321,14 +321,14 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   }
 
   if (previous && previous->phase == Phase::kFinished) require_stopped_after_job(previous->job, filesystem);
-  Preflight preflight;
+  admin::Preflight preflight;
   try {
-    preflight = run_preflight(backend, filesystem, state_pool_name);
-  } catch (const InconsistentPgsError& error) {
+    preflight = admin::run_preflight(backend, filesystem, state_pool_name);
+  } catch (const admin::InconsistentPgsError& error) {
     if (previous) error.store_refusal(previous->job);
     throw;
   }
-  require_repaired_pgs(backend, filesystem, previous ? &previous->job : nullptr);
+  admin::require_repaired_pgs(backend, filesystem, previous ? &previous->job : nullptr);
   const job::StatePointer pointer(backend, filesystem.metadata_pool);
   // Another command may have created the state pool, and the job that the pointer names.
   if (!counter && job::JobCounter::find(backend, selector, true))

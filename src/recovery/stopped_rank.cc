@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/preconditions.h"
 #include "cephfs/journal.h"
+#include "evidence/plausibility.h"
 #include "publish/mds_interlock.h"
 #include "recovery/job_preconditions.h"
-#include "recovery/preconditions.h"
-#include "scan/plausibility.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -39,7 +39,8 @@ void fail_stopped_root_rank(engine::Coordinator& coordinator, const job::Filesys
       // If this process was frozen before that command, its successor may have reopened the filesystem.
       if (!job.holds_interlock()) cluster.set_joinable(filesystem.name, true);
       if (has_holder)
-        require_capability(kMonitorCapability, [&] { cluster.fail_mds(holder->second.global_id); });
+        admin::require_capability(admin::kMonitorCapability,
+                                  [&] { cluster.fail_mds(holder->second.global_id); });
       continue;
     }
     const std::string& address = filesystem.next_standby_address;
@@ -65,7 +66,7 @@ bool has_empty_root_journal(const job::RecoveryJob& job) {
   };
   const std::string bytes = job.get_store().read_object({get_object(0), store::ByteRange{}}).data;
   cephfs::JournalHeader header;
-  if (!scan::try_decode([&] { header = cephfs::decode_journal_header(bytes); }) ||
+  if (!evidence::try_decode([&] { header = cephfs::decode_journal_header(bytes); }) ||
       header.expire_position != header.write_position)
     return false;
   const uint64_t object_size = header.layout.object_size;

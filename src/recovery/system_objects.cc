@@ -8,19 +8,19 @@
 #include "cephfs/journal.h"
 #include "cephfs/read_only_header.h"
 #include "cephfs/session_map.h"
-#include "merge/system_object_key.h"
+#include "evidence/system_object_key.h"
+#include "plan/whole_object.h"
 #include "planner/plan_overlay.h"
-#include "planner/snapshot_history.h"
+#include "planner/snapshots/snapshot_history.h"
 #include "publish/object_stage.h"
 #include "recovery/truncations.h"
-#include "recovery/whole_object.h"
 #include "scan/scan.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
 // By object name. An object without contents is removed.
-using Replacements = std::map<std::string, std::optional<ObjectContents>>;
+using Replacements = std::map<std::string, std::optional<plan::ObjectContents>>;
 
 constexpr char kStageName[] = "plan_system_objects";
 constexpr size_t kObjectsPerTask = 8;
@@ -63,7 +63,7 @@ void reset_rank_logs(Replacements& replacements, store::PoolId pool, cephfs::Ran
 }
 
 void repair_tables(Replacements& replacements, engine::Coordinator& coordinator,
-                   const merge::Settings& settings, const planner::PlanSummary& summary) {
+                   const evidence::Settings& settings, const plan::PlanSummary& summary) {
   const store::PoolId pool = settings.metadata_pool;
   for (const auto& [rank, free_ranges] : summary.free_inodes) {
     const store::ObjectId object{pool, "", cephfs::format_inode_table_object_name(rank)};
@@ -74,7 +74,7 @@ void repair_tables(Replacements& replacements, engine::Coordinator& coordinator,
   }
 
   std::map<cephfs::SnapId, cephfs::SnapInfo> snapshots;
-  for (auto cursor = coordinator.open_cursor(planner::kSnapshotsDataset, {}); cursor->is_valid();
+  for (auto cursor = coordinator.open_cursor(plan::kSnapshotsDataset, {}); cursor->is_valid();
        cursor->advance()) {
     snapshots[cursor->get_key()] = deserialize<cephfs::SnapInfo>(cursor->get_payload());
   }
@@ -94,10 +94,10 @@ void plan_replacements(engine::TaskContext& context) {
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
   for (const auto& [name, contents] : deserialize<Replacements>(context.get_task_parameters())) {
     const store::ObjectId object{pool, "", name};
-    for (const planner::ObjectChange& part :
-         make_replacement(object, read_whole_object(context.get_store(), object), contents)) {
+    for (const plan::ObjectChange& part :
+         plan::make_replacement(object, plan::read_whole_object(context.get_store(), object), contents)) {
       context.get_output(publish::kSystemChangesDataset)
-          .append_record(merge::get_system_object_key(name), part);
+          .append_record(evidence::get_system_object_key(name), part);
     }
   }
 }
@@ -131,8 +131,8 @@ cephfs::SnapTable repair_snap_table(const cephfs::SnapTable& table,
 void register_system_object_task(engine::TaskRegistry& registry) { registry[kStageName] = plan_replacements; }
 
 void plan_system_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                         const planner::PlanSummary& summary) {
-  const merge::Settings& settings = job.get_parameters().settings;
+                         const plan::PlanSummary& summary) {
+  const evidence::Settings& settings = job.get_parameters().settings;
   Replacements replacements;
   for (auto cursor = coordinator.open_cursor(scan::kSystemObjectsDataset, {}); cursor->is_valid();
        cursor->advance()) {
@@ -147,7 +147,7 @@ void plan_system_objects(engine::Coordinator& coordinator, const job::RecoveryJo
         .data = std::string(cephfs::kReadOnlyPurgeQueueHeader)};
   }
   if (const auto inodes = list_truncated_inodes(coordinator, summary, "plan"); !inodes.empty()) {
-    planner::PlanOverlay repaired(coordinator, coordinator.get_store(), &planner::ValueChange::planned);
+    planner::PlanOverlay repaired(coordinator, coordinator.get_store(), &plan::ValueChange::planned);
     for (const cephfs::Rank rank : settings.ranks) {
       for (auto& [name, data] : make_rank_journal(repaired, rank, filesystem, inodes))
         replacements[name] = {.data = std::move(data)};
@@ -157,7 +157,7 @@ void plan_system_objects(engine::Coordinator& coordinator, const job::RecoveryJo
 
   engine::StageSpec stage{.name = kStageName,
                           .function = kStageName,
-                          .phase = "plan",
+                          .progress_label = "plan",
                           .parameters = serialize(settings.metadata_pool)};
   while (!replacements.empty()) {
     Replacements batch;
@@ -180,8 +180,9 @@ void update_root_journal(engine::Coordinator& coordinator, const job::Filesystem
 
   const auto filesystem = job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
   const auto replace_object = [&](const store::ObjectId& object,
-                                  const std::optional<ObjectContents>& contents) {
-    publish::write_changes(writer, make_replacement(object, read_whole_object(store, object), contents),
+                                  const std::optional<plan::ObjectContents>& contents) {
+    publish::write_changes(writer,
+                           plan::make_replacement(object, plan::read_whole_object(store, object), contents),
                            publish::WriteMode::kApply);
   };
   const auto get_object = [&](uint64_t index) {
@@ -190,7 +191,7 @@ void update_root_journal(engine::Coordinator& coordinator, const job::Filesystem
   };
   const std::map<std::string, std::string> objects = make_rank_journal(store, 0, filesystem, inodes);
   for (const auto& [name, data] : objects) {
-    replace_object({filesystem.metadata_pool, "", name}, ObjectContents{.data = data});
+    replace_object({filesystem.metadata_pool, "", name}, plan::ObjectContents{.data = data});
   }
   // Surplus objects are removed from the last one down, so that a repeated call finds the remaining ones.
   uint64_t end_index = objects.size();

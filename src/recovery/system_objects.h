@@ -17,10 +17,10 @@ void register_system_object_task(engine::TaskRegistry& registry);
 
 // Writes publish::kSystemChangesDataset. Runs after planner::build_plan.
 void plan_system_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                         const planner::PlanSummary& summary);
+                         const plan::PlanSummary& summary);
 
 // If a mount has written, replaces rank 0's planned journal, whose truncation event may hold outdated
-// dentries. Such a job cannot be undone, so no undo image is needed. Runs after mount::settle_mount_writes.
+// dentries. Such a job cannot be undone, so no undo image is needed. Runs after mount::finalize_mount_writes.
 // Idempotent.
 void update_root_journal(engine::Coordinator& coordinator, const job::FilesystemWriter& writer);
 

@@ -18,9 +18,9 @@ constexpr std::array kTruncationFindings{audit::Finding::kTruncateInterrupted,
 
 // The stage's parameters are the name of its output dataset.
 void filter_audit_log(engine::TaskContext& context) {
-  for (auto cursor = context.open_cursor(merge::kAuditDataset, context.get_range()); cursor->is_valid();
+  for (auto cursor = context.open_cursor(rules::kAuditDataset, context.get_range()); cursor->is_valid();
        cursor->advance()) {
-    const auto record = deserialize<merge::AuditRecord>(cursor->get_payload());
+    const auto record = deserialize<rules::AuditRecord>(cursor->get_payload());
     if (absl::c_linear_search(kTruncationFindings, record.finding)) {
       context.get_output(context.get_stage_parameters())
           .append_record(cursor->get_key(), TruncatedFile{record.inode, record.winner});
@@ -107,17 +107,17 @@ class TruncationEventBuilder {
 void register_truncation_task(engine::TaskRegistry& registry) { registry[kListFunction] = filter_audit_log; }
 
 std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
-                                                 const planner::PlanSummary& summary,
-                                                 const std::string& progress_phase) {
+                                                 const plan::PlanSummary& summary,
+                                                 const std::string& progress_label) {
   if (absl::c_none_of(kTruncationFindings,
                       [&](audit::Finding finding) { return summary.finding_counts.contains(finding); }))
     return {};
-  const std::string name = fmt::format("{}.{}", kListFunction, progress_phase);
+  const std::string name = fmt::format("{}.{}", kListFunction, progress_label);
   runner.run_stage({.name = name,
                     .function = kListFunction,
-                    .phase = progress_phase,
+                    .progress_label = progress_label,
                     .parameters = name,
-                    .inputs = {std::string(merge::kAuditDataset)}});
+                    .inputs = {std::string(rules::kAuditDataset)}});
   std::vector<TruncatedFile> files;
   for (auto cursor = runner.open_cursor(name, {}); cursor->is_valid(); cursor->advance()) {
     files.push_back(deserialize<TruncatedFile>(cursor->get_payload()));

@@ -7,14 +7,15 @@
 #pragma once
 
 #include "engine/job.h"
-#include "planner/plan.h"
+#include "plan/plan.h"
 #include "store/cluster.h"
 
 namespace nsrebuild::recovery {
 
 struct TruncatedFile {
   cephfs::InodeNumber inode = 0;
-  std::optional<merge::Claim> link;  // The primary dentry that won. It locates a file that has no backtrace.
+  std::optional<evidence::Claim>
+      link;  // The primary dentry that won. It locates a file that has no backtrace.
   NSREBUILD_FIELDS(inode, link)
 };
 
@@ -23,8 +24,8 @@ void register_truncation_task(engine::TaskRegistry& registry);
 // Returns the inodes with Finding::kTruncateInterrupted or kTruncateScheduled, in key order. Call it once per
 // `progress_phase`.
 std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
-                                                 const planner::PlanSummary& summary,
-                                                 const std::string& progress_phase);
+                                                 const plan::PlanSummary& summary,
+                                                 const std::string& progress_label);
 
 // Returns the objects of a fresh journal of `rank`. After a reset, each rank has its strays, and rank 0 the
 // whole tree. It resumes those truncations of `files` that are unfinished there, in the repaired tree that

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "job/fence_check.h"
+#include "job/staleness.h"
 #include "job/writer_registry.h"
 #include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
@@ -70,7 +70,7 @@ void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob
   if (initial_phase != Phase::kUndoing) {
     visit_planned_objects(coordinator, "check_undo", WriteMode::kCheckRevert, initial_phase);
   }
-  job::enforce_fence(coordinator, job);
+  job::disable_joinable(coordinator, job);
   if (initial_phase != Phase::kUndoing) require_usable_prior_journal(job);
   const job::ControlObject control_object(coordinator.get_store(), job.get_location());
   control_object.update_control([&](job::Control& control) {
@@ -80,7 +80,7 @@ void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob
   });
   publish::revoke_mount_lease(job);
   restore_planned_objects(coordinator, job, "undo", WriteMode::kRevert, Phase::kUndoing);
-  job::enforce_fence(coordinator, job);
+  job::disable_joinable(coordinator, job);
   control_object.advance_phase(Phase::kUndoing, Phase::kUndone);
 }
 
@@ -119,7 +119,7 @@ std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& j
 
 void visit_planned_objects(engine::StageRunner& runner, const std::string& name, WriteMode mode,
                            Phase required_phase) {
-  for (const std::string_view dataset : {publish::kSystemChangesDataset, planner::kObjectChangesDataset})
+  for (const std::string_view dataset : {publish::kSystemChangesDataset, plan::kObjectChangesDataset})
     visit_dataset(runner, name, dataset, {.mode = mode, .required_phase = required_phase});
 }
 
@@ -129,7 +129,7 @@ void restore_planned_objects(engine::Coordinator& coordinator, const job::Recove
   // No version guards the exclusive create of a paused publisher. Later registrations are those of these
   // stages.
   coordinator.memoize_value(kWritersFencedValue, [&] {
-    job::fence_registered_writers(job, job.get_number());
+    job::blocklist_registered_writers(job, job.get_number());
     return "1";
   });
   const job::FilesystemWriter writer = job::make_driver_writer(coordinator, job, required_phase);
@@ -144,7 +144,7 @@ void restore_planned_objects(engine::Coordinator& coordinator, const job::Recove
     // It discards the commits, since the job may be retired with a committed directory half restored.
     control.commit_bands.clear();
   });
-  visit_dataset(coordinator, name, planner::kObjectChangesDataset, stage);
+  visit_dataset(coordinator, name, plan::kObjectChangesDataset, stage);
   publish::restore_session_maps(writer, coordinator);
 }
 

@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
+#include "admin/job_scope.h"
+#include "admin/preconditions.h"
 #include "mount/write_log.h"
-#include "recovery/job_scope.h"
-#include "recovery/preconditions.h"
 #include "recovery/recovery.h"
 #include "store/pool_tags.h"
 
@@ -17,7 +17,7 @@ namespace {
 engine::Program make_verification_program(store::Cluster& cluster, const engine::Job& job) {
   engine::Program program;
   verify::register_tasks(program.functions);
-  program.driver = [&cluster, parameters = deserialize<std::pair<merge::Settings, scan::ScanOptions>>(
+  program.driver = [&cluster, parameters = deserialize<std::pair<evidence::Settings, scan::ScanOptions>>(
                                   job.get_parameters())](engine::Coordinator& coordinator,
                                                          std::string_view /*request*/) {
     return serialize(verify::run_verify(coordinator, cluster, parameters.first, parameters.second));
@@ -146,16 +146,16 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
                                  const engine::WorkerOptions& options, const scan::ScanOptions& scan_options,
                                  const std::function<void(const engine::JobStatus&)>& on_progress) {
   const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(selector.filesystem_name);
-  require_stopped(filesystem);
+  admin::require_stopped(filesystem);
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
-    if (filesystem.uses_pool(pool.id)) require_no_cache_tier(pool);
+    if (filesystem.uses_pool(pool.id)) admin::require_no_cache_tier(pool);
   }
   // The agents follow the counter that a new job would use.
   const std::optional<job::JobCounter> recorded =
       job::JobCounter::find(backend, selector, /*is_for_new_job=*/true);
   const std::string pool_name = recorded ? backend.cluster.get_pool(recorded->get_series().state_pool).name
                                          : selector.get_state_pool_name();
-  require_usable_state_pool(backend, filesystem, pool_name);
+  admin::require_usable_state_pool(backend, filesystem, pool_name);
   const store::PoolId state_pool = create_state_pool(backend, filesystem, pool_name);
   const job::JobCounter counter =
       recorded.value_or(job::JobCounter(backend, {state_pool, filesystem.id}, filesystem.name));
@@ -163,7 +163,7 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   // An interrupted verification is never resumed: the filesystem may have changed since.
   delete_verification(backend, counter);
   const JobWriteDetector write_detector(backend, filesystem, counter.get_series());
-  const merge::Settings settings = query_job_scope(backend, filesystem);
+  const evidence::Settings settings = admin::query_job_scope(backend, filesystem);
   const engine::Job job = engine::Job::create_or_join(
       counter.get_store(), location, serialize(std::pair(settings, scan_options)), backend.runtime);
   counter.notify_agents();

@@ -25,8 +25,8 @@ bool is_within_any(std::string_view path, const Subtrees& roots) {
 }
 
 void visit_records(engine::DatasetReader& plan, engine::KeyRange range, const RecordConsumer& consume) {
-  for (auto cursor = plan.open_cursor(merge::kAuditDataset, range); cursor->is_valid(); cursor->advance())
-    consume(deserialize<merge::AuditRecord>(cursor->get_payload()));
+  for (auto cursor = plan.open_cursor(rules::kAuditDataset, range); cursor->is_valid(); cursor->advance())
+    consume(deserialize<rules::AuditRecord>(cursor->get_payload()));
 }
 
 // Returns `path`, and where the plan has moved the directories that were above, at or below it. Only the
@@ -37,7 +37,7 @@ Subtrees list_current_subtrees(engine::DatasetReader& plan, const std::string& p
   std::set<cephfs::InodeNumber> followed_inodes;  // A directory can move below its own former path.
   for (size_t root_count = 0; path != "/" && root_count < roots.size();) {
     root_count = roots.size();
-    visit_records(plan, {}, [&](const merge::AuditRecord& record) {
+    visit_records(plan, {}, [&](const rules::AuditRecord& record) {
       const std::string& previous = record.previous_path;
       if (record.file_type != DT_DIR || record.path.empty() || !previous.starts_with('/') ||
           followed_inodes.contains(record.inode))
@@ -55,25 +55,25 @@ Subtrees list_current_subtrees(engine::DatasetReader& plan, const std::string& p
   return roots;
 }
 
-std::string format_source_object(const merge::Claim& claim) {
+std::string format_source_object(const evidence::Claim& claim) {
   switch (claim.source) {
-    case merge::Source::kJournal:
-      return claim.source_object == merge::kEarlierJobRank ? "earlier job"
-                                                           : fmt::format("rank {}", claim.source_object);
-    case merge::Source::kDentry:
+    case evidence::Source::kJournal:
+      return claim.source_object == evidence::kEarlierJobRank ? "earlier job"
+                                                              : fmt::format("rank {}", claim.source_object);
+    case evidence::Source::kDentry:
       return cephfs::format_object_name(claim.parent, claim.source_object);
-    case merge::Source::kOwnBacktrace:
+    case evidence::Source::kOwnBacktrace:
       return fmt::format("pool {}", claim.source_object);
     default:
       return cephfs::format_object_name(claim.source_object, 0);
   }
 }
 
-Json make_claim_json(const merge::Claim& claim) {
+Json make_claim_json(const evidence::Claim& claim) {
   return {{"parent", format_inode(claim.parent)},
           {"name", escape_name(claim.name)},
           {"version", claim.version},
-          {"source", merge::get_source_name(claim.source)},
+          {"source", evidence::get_source_name(claim.source)},
           {"source_object", format_source_object(claim)}};
 }
 
@@ -82,9 +82,9 @@ Json make_claim_json(const merge::Claim& claim) {
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
                            const RecordConsumer& consume) {
   engine::KeyRange range;
-  if (filter.inode) range = {merge::get_inode_key(*filter.inode), merge::get_inode_key(*filter.inode)};
+  if (filter.inode) range = {evidence::get_inode_key(*filter.inode), evidence::get_inode_key(*filter.inode)};
   const Subtrees roots = filter.path ? list_current_subtrees(plan, *filter.path) : Subtrees{};
-  visit_records(plan, range, [&](const merge::AuditRecord& record) {
+  visit_records(plan, range, [&](const rules::AuditRecord& record) {
     if (!filter.findings.empty() && !filter.findings.contains(record.finding)) return;
     // Every record, also one without a path, is within the root.
     if (!filter.path || *filter.path == "/" || is_within_any(record.path, roots) ||
@@ -93,7 +93,7 @@ void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filte
   });
 }
 
-Json make_record_json(const merge::AuditRecord& record) {
+Json make_record_json(const rules::AuditRecord& record) {
   Json document = {{"code", audit::get_finding_info(record.finding).code},
                    {"inode", format_inode(record.inode)}};
   if (record.inode != 0) document["type"] = get_type_name(record.file_type);
@@ -105,10 +105,10 @@ Json make_record_json(const merge::AuditRecord& record) {
   if (record.likely_ownership) document["likely_ownership"] = format_ownership(*record.likely_ownership);
   if (record.claims.empty() && !record.winner) return document;
   Json& claims = document["claims"] = Json::array();
-  for (const merge::Claim& claim : record.claims) claims.push_back(make_claim_json(claim));
+  for (const evidence::Claim& claim : record.claims) claims.push_back(make_claim_json(claim));
   document["winner"] = record.winner ? make_claim_json(*record.winner) : Json();
   if (record.other_inode != 0) document["winner_inode"] = format_inode(record.other_inode);
-  document["rule"] = merge::get_rule_name(record.rule);
+  document["rule"] = evidence::get_rule_name(record.rule);
   return document;
 }
 
@@ -139,7 +139,7 @@ std::string_view get_type_name(uint8_t file_type) {
   }
 }
 
-std::string format_ownership(const merge::Ownership& ownership) {
+std::string format_ownership(const evidence::Ownership& ownership) {
   return fmt::format("{}:{} {:04o}", ownership.uid, ownership.gid, ownership.permissions);
 }
 

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "engine/task.h"
-#include "merge/audit_record.h"
+#include "rules/audit_record.h"
 
 namespace nsrebuild::report {
 
@@ -22,13 +22,13 @@ struct AuditFilter {
   bool is_empty() const { return findings.empty() && !inode && !path; }
 };
 
-using RecordConsumer = std::function<void(const merge::AuditRecord&)>;
+using RecordConsumer = std::function<void(const rules::AuditRecord&)>;
 
 // The order is the same for the same damage, however the job ran.
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
                            const RecordConsumer& consume);
 
-nlohmann::ordered_json make_record_json(const merge::AuditRecord& record);
+nlohmann::ordered_json make_record_json(const rules::AuditRecord& record);
 
 // Inode numbers exceed the integers that many JSON readers hold exactly, so they are always text:
 // "0x1000000002a".
@@ -38,6 +38,6 @@ std::string format_inode(cephfs::InodeNumber inode);
 std::optional<cephfs::InodeNumber> parse_inode(std::string_view text);
 std::string_view get_type_name(uint8_t file_type);
 // For example "1001:2002 0640".
-std::string format_ownership(const merge::Ownership& ownership);
+std::string format_ownership(const evidence::Ownership& ownership);
 
 }  // namespace nsrebuild::report

@@ -50,7 +50,7 @@ void write_report(const RecordSource& for_each_record, const Json& job, const st
   BoundedList lost_data;
   BoundedList moved;
   csv << "last_known_path,current_path,reason,type,size,inode\r\n";
-  for_each_record(filter, [&](const merge::AuditRecord& record) {
+  for_each_record(filter, [&](const rules::AuditRecord& record) {
     const std::string_view type = get_type_name(record.file_type);
     if (record.finding == kAttributesLost) {
       return lost_attributes.append_row(

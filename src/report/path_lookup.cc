@@ -73,7 +73,7 @@ std::optional<cephfs::InodeNumber> find_path_inode(engine::DatasetReader& plan, 
                                                    TreeVersion version) {
   planner::PlanOverlay tree(
       plan, reader,
-      version == TreeVersion::kRepaired ? &planner::ValueChange::planned : &planner::ValueChange::prior);
+      version == TreeVersion::kRepaired ? &plan::ValueChange::planned : &plan::ValueChange::prior);
   const store::ObjectId root{metadata_pool, "", cephfs::format_base_inode_object_name(cephfs::kRootInode)};
   try {
     std::optional<cephfs::Dentry> dentry = cephfs::make_primary_dentry(
@@ -89,9 +89,9 @@ std::optional<cephfs::InodeNumber> find_path_inode(engine::DatasetReader& plan, 
 }
 
 std::optional<InodeLocation> find_inode_location(engine::DatasetReader& plan, store::ObjectReader& reader,
-                                                 const merge::Settings& settings, cephfs::InodeNumber inode,
-                                                 bool is_directory) {
-  planner::PlanOverlay tree(plan, reader, &planner::ValueChange::planned);
+                                                 const evidence::Settings& settings,
+                                                 cephfs::InodeNumber inode, bool is_directory) {
+  planner::PlanOverlay tree(plan, reader, &plan::ValueChange::planned);
   for (const store::PoolId pool : is_directory ? std::vector{settings.metadata_pool} : settings.data_pools) {
     const std::optional<cephfs::Backpointer> link = read_backpointer(tree, pool, inode);
     if (!link) continue;
@@ -104,7 +104,7 @@ std::optional<InodeLocation> find_inode_location(engine::DatasetReader& plan, st
 
 cephfs::InodeNumber find_backtrace_parent(engine::DatasetReader& plan, store::ObjectReader& reader,
                                           store::PoolId pool, cephfs::InodeNumber inode) {
-  planner::PlanOverlay tree(plan, reader, &planner::ValueChange::planned);
+  planner::PlanOverlay tree(plan, reader, &plan::ValueChange::planned);
   return read_backpointer(tree, pool, inode).value_or(cephfs::Backpointer{}).parent;
 }
 

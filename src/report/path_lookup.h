@@ -8,7 +8,7 @@
 
 #include "cephfs/types.h"
 #include "engine/task.h"
-#include "merge/settings.h"
+#include "evidence/settings.h"
 
 namespace nsrebuild::report {
 
@@ -26,8 +26,8 @@ struct InodeLocation {
 
 // Returns nullopt unless the backtraces in the repaired tree give a path that leads to `inode`.
 std::optional<InodeLocation> find_inode_location(engine::DatasetReader& plan, store::ObjectReader& reader,
-                                                 const merge::Settings& settings, cephfs::InodeNumber inode,
-                                                 bool is_directory);
+                                                 const evidence::Settings& settings,
+                                                 cephfs::InodeNumber inode, bool is_directory);
 
 // Returns the parent that the backtrace of `inode` names in the repaired tree, or 0 if it has none.
 cephfs::InodeNumber find_backtrace_parent(engine::DatasetReader& plan, store::ObjectReader& reader,

@@ -93,7 +93,7 @@ bool is_journal_abandoned(const LogReader& journal, const LogReader& first_rank_
   return end_time && *end_time < find_sole_service_time(first_rank_journal);
 }
 
-merge::JournalReport extract_abandoned_journal(const LogReader& journal, MetablobExtractor& extractor) {
+evidence::JournalReport extract_abandoned_journal(const LogReader& journal, MetablobExtractor& extractor) {
   const auto visit_primaries = [&](const auto& visit) {
     return journal.read_entries([&](uint64_t position, std::string_view payload) {
       const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
@@ -115,7 +115,7 @@ merge::JournalReport extract_abandoned_journal(const LogReader& journal, Metablo
     last_positions[bit.store.inode.number] = entry.begin;
     updates = {std::min(updates.begin, entry.begin), entry.end};
   });
-  merge::JournalReport report =
+  evidence::JournalReport report =
       visit_primaries([&](cephfs::ByteRange entry, cephfs::DirfragId dirfrag, cephfs::FullBit bit) {
         if (last_positions.at(bit.store.inode.number) != entry.begin) return;
         bit.state = 0;

@@ -15,6 +15,6 @@ bool is_journal_abandoned(const LogReader& journal, const LogReader& first_rank_
 
 // Extracts each inode's last record as a clean copy at version 0. It names and describes an inode that has
 // objects and no other record, and overrules nothing. The report has the whole journal as lost.
-merge::JournalReport extract_abandoned_journal(const LogReader& journal, MetablobExtractor& extractor);
+evidence::JournalReport extract_abandoned_journal(const LogReader& journal, MetablobExtractor& extractor);
 
 }  // namespace nsrebuild::scan

@@ -10,7 +10,7 @@ size_t AncestorCache::KeyHash::operator()(const Key& key) const {
 void AncestorCache::add_claim(cephfs::InodeNumber ancestor, const cephfs::BackpointerView& link,
                               cephfs::InodeNumber descendant) {
   if (const auto found = index_.find({ancestor, link.parent, link.name}); found != index_.end()) {
-    merge::AncestorClaim& claim = found->second->claim;
+    evidence::AncestorClaim& claim = found->second->claim;
     if (link.version < claim.version || (link.version == claim.version && descendant >= claim.descendant))
       return;
     claim.version = link.version;

@@ -26,7 +26,7 @@ class AncestorCache {
  private:
   struct Entry {
     cephfs::InodeNumber ancestor = 0;
-    merge::AncestorClaim claim;
+    evidence::AncestorClaim claim;
     bool is_pending = false;
   };
   struct Key {

@@ -8,7 +8,7 @@
 namespace nsrebuild::scan {
 namespace {
 
-using merge::subtract_inodes;
+using evidence::subtract_inodes;
 
 constexpr size_t kInitialSetCount = 512;
 constexpr size_t kGrowthFactor = 8;
@@ -97,7 +97,7 @@ size_t ChainWriter::count_new_links(const AncestorChain& chain) {
       }
       std::swap(repeated, recent);
     }
-    merge::AncestorClaim& claim = repeated.claim;
+    evidence::AncestorClaim& claim = repeated.claim;
     if (link.version > claim.version ||
         (link.version == claim.version && chain.descendant < claim.descendant)) {
       claim.version = link.version;

@@ -3,7 +3,7 @@
 // A scanner sees a random sample of the files, so it meets most directories once and cannot merge their
 // claims. It therefore writes one record per backtrace, keyed by the nearest ancestor: the chain of entries
 // above entry 0, without the upper part that it has written before. The shuffle brings the chains of a
-// directory together, and only then do they become merge::AncestorClaim records. See
+// directory together, and only then do they become evidence::AncestorClaim records. See
 // journal/ancestor-chains.md.
 #pragma once
 
@@ -13,14 +13,14 @@
 #include <vector>
 
 #include "cephfs/backtrace.h"
-#include "merge/plain_file.h"
+#include "evidence/plain_file.h"
 #include "scan/evidence_writer.h"
 
 namespace nsrebuild::scan {
 
 constexpr char kAncestorChainsDataset[] = "ancestor_chains";
 // The first byte of a chain's payload. It distinguishes chains from evidence in a batch of the object class.
-constexpr char kChainTag = merge::kPlainFirstObjectTag + 1;
+constexpr char kChainTag = evidence::kPlainFirstObjectTag + 1;
 
 struct AncestorChain {
   cephfs::InodeNumber descendant = 0;
@@ -50,7 +50,7 @@ class ChainWriter {
  private:
   struct WrittenClaim {
     cephfs::InodeNumber ancestor = 0;
-    merge::AncestorClaim claim;  // Its descendant is 0 in an unused entry.
+    evidence::AncestorClaim claim;  // Its descendant is 0 in an unused entry.
   };
   // A claim enters at index 1 and moves to index 0 when it is seen again, so those seen once evict only
   // each other.

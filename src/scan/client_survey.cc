@@ -288,7 +288,7 @@ engine::StageSpec make_rank_stage(const char* name, store::PoolId pool,
                                   const std::vector<cephfs::Rank>& ranks) {
   engine::StageSpec stage{.name = name,
                           .function = name,
-                          .phase = kPhase,
+                          .progress_label = kPhase,
                           .parameters = serialize(pool),
                           .side_inputs = {kJournalObjectsDataset}};
   for (const cephfs::Rank rank : ranks)
@@ -307,7 +307,7 @@ void register_client_survey_tasks(engine::TaskRegistry& registry) {
 }
 
 ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
-                                     const merge::Settings& settings) {
+                                     const evidence::Settings& settings) {
   std::vector<cephfs::Rank> ranks = settings.ranks;
   const engine::StageResult located =
       runner.run_stage(make_rank_stage(kFindStage, settings.metadata_pool, ranks));
@@ -316,7 +316,7 @@ ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster
   if (!ranks.empty()) {
     runner.run_stage({.name = kListStage,
                       .function = kListStage,
-                      .phase = kPhase,
+                      .progress_label = kPhase,
                       .tasks = make_pool_tasks(cluster, {.metadata_pool = settings.metadata_pool})});
     runner.run_stage(make_rank_stage(kFindListedStage, settings.metadata_pool, ranks));
   }

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "engine/stage.h"
-#include "merge/settings.h"
+#include "evidence/settings.h"
 #include "store/cluster.h"
 
 namespace nsrebuild::scan {
@@ -30,6 +30,6 @@ void register_client_survey_tasks(engine::TaskRegistry& registry);
 // Reads every surviving journal entry, even if it has expired or precedes a reset. Lists the metadata pool
 // only if a journal's header does not locate its objects.
 ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
-                                     const merge::Settings& settings);
+                                     const evidence::Settings& settings);
 
 }  // namespace nsrebuild::scan

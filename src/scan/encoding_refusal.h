@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
-#include "scan/plausibility.h"
+#include "evidence/plausibility.h"
 #include "store/object_store.h"
 
 namespace nsrebuild::scan {
@@ -21,7 +21,7 @@ namespace nsrebuild::scan {
 template <class Function>
 bool try_decode_object(const store::ObjectId& object, const Function& decode) {
   try {
-    return try_decode(decode);
+    return evidence::try_decode(decode);
   } catch (const cephfs::IncompatibleEncodingError& error) {
     refuse_encoding(object, error);
   }

@@ -4,9 +4,9 @@
 #include <climits>
 #include <map>
 
-#include "merge/snapshot_layout.h"
+#include "evidence/plausibility.h"
+#include "evidence/snapshot_layout.h"
 #include "scan/manifest.h"
-#include "scan/plausibility.h"
 
 namespace nsrebuild::scan {
 namespace {
@@ -29,18 +29,18 @@ void truncate_ancestors(std::vector<cephfs::BackpointerView>& ancestors) {
 
 }  // namespace
 
-std::optional<merge::CompactLayout> extract_layout(std::string_view bytes) {
+std::optional<evidence::CompactLayout> extract_layout(std::string_view bytes) {
   cephfs::FileLayout layout;
   if (bytes.empty() || bytes.size() > kMaxLayoutBytes ||
-      !try_decode([&] { layout = cephfs::decode_layout(bytes); }))
+      !evidence::try_decode([&] { layout = cephfs::decode_layout(bytes); }))
     return std::nullopt;
   if (!cephfs::is_valid_layout(layout)) return std::nullopt;
-  return merge::compact_layout(layout);
+  return evidence::compact_layout(layout);
 }
 
 std::optional<std::string> extract_symlink_target(std::optional<std::string_view> bytes) {
   std::optional<std::string> target;
-  if (bytes) try_decode([&] { target = cephfs::decode_symlink_target(*bytes); });
+  if (bytes) evidence::try_decode([&] { target = cephfs::decode_symlink_target(*bytes); });
   return target && target->size() <= PATH_MAX ? target : std::nullopt;
 }
 
@@ -52,8 +52,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
         directory_(dirfrag.inode),
         has_backtrace_or_header_(attributes.backtrace || !header.empty()) {
     summary_.frag = dirfrag.frag;
-    if (const auto fnode = try_decode_fnode(header)) {
-      summary_.fnode = merge::summarize_fnode(*fnode);
+    if (const auto fnode = evidence::try_decode_fnode(header)) {
+      summary_.fnode = evidence::summarize_fnode(*fnode);
     }
   }
 
@@ -61,8 +61,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     ++summary_.key_count;
     const auto key = cephfs::parse_dentry_key(omap_key);
     const cephfs::Dentry& dentry = owner_.dentry_;
-    if (!key || !try_decode_dentry(value, key->last, owner_.dentry_)) {
-      owner_.writer_.write_record(directory_, merge::CorruptEntry{summary_.frag, std::string(omap_key)});
+    if (!key || !evidence::try_decode_dentry(value, key->last, owner_.dentry_)) {
+      owner_.writer_.write_record(directory_, evidence::CorruptEntry{summary_.frag, std::string(omap_key)});
       return;
     }
     check_placement(key->name);
@@ -70,9 +70,9 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     if (!key->is_head()) {
       summary_.newest_snap_id = std::max(summary_.newest_snap_id, key->last);
       if (!dentry.is_primary() && !dentry.is_remote()) return;
-      owner_.writer_.write_record(dentry.get_inode_number(),
-                                  merge::make_snapshot_reference(directory_, key->name, key->last, dentry));
-      if (const auto record = merge::make_snapshot_layout_record(key->last, dentry))
+      owner_.writer_.write_record(dentry.get_inode_number(), evidence::make_snapshot_reference(
+                                                                 directory_, key->name, key->last, dentry));
+      if (const auto record = evidence::make_snapshot_layout_record(key->last, dentry))
         owner_.writer_.write_record(dentry.get_inode_number(), *record);
     } else if (dentry.is_primary()) {
       extract_primary(key->name, dentry);
@@ -105,19 +105,19 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
 
   void extract_primary(std::string_view name, const cephfs::Dentry& dentry) {
     const cephfs::Inode& inode = dentry.store.inode;
-    merge::StoredPrimary& record = owner_.stored_primary_;
+    evidence::StoredPrimary& record = owner_.stored_primary_;
     record.address.parent = directory_;
     record.address.frag = summary_.frag;
     record.address.name = name;
-    record.summary = merge::summarize_inode(dentry);
+    record.summary = evidence::summarize_inode(dentry);
     if (summary_.fnode && inode.version > summary_.fnode->version)
-      record.summary.flags |= merge::InodeSummary::kVersionAboveFnode;
+      record.summary.flags |= evidence::InodeSummary::kVersionAboveFnode;
     if (const auto plain = owner_.plain_encoder_.encode_dentry(inode.number, record)) {
       owner_.writer_.write_payload(inode.number, *plain);
     } else {
       owner_.writer_.write_record(inode.number, record);
     }
-    summary_.usage += merge::get_dentry_usage(dentry);
+    summary_.usage += evidence::get_dentry_usage(dentry);
     for (const auto& [id, range] : inode.client_ranges) owner_.totals_.writer_ids.insert(id);
     summary_.max_entry_version = std::max(summary_.max_entry_version, inode.version);
     summary_.has_encrypted_files |= !inode.is_directory() && !inode.fscrypt_auth.empty();
@@ -125,19 +125,19 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
   }
 
   void extract_remote(std::string_view name, const cephfs::Dentry& dentry) {
-    const merge::StoredRemote record{{directory_, summary_.frag, std::string(name)},
-                                     summary_.fnode ? summary_.fnode->version : 0,
-                                     dentry.remote_type,
-                                     dentry.first};
+    const evidence::StoredRemote record{{directory_, summary_.frag, std::string(name)},
+                                        summary_.fnode ? summary_.fnode->version : 0,
+                                        dentry.remote_type,
+                                        dentry.first};
     owner_.writer_.write_record(dentry.remote_inode, record);
-    summary_.usage += merge::get_dentry_usage(dentry);
+    summary_.usage += evidence::get_dentry_usage(dentry);
   }
 
   EvidenceExtractor& owner_;
   cephfs::InodeNumber directory_;
   bool has_backtrace_or_header_;
-  merge::FragmentSummary summary_;
-  std::map<merge::Ownership, uint64_t> owner_counts_;
+  evidence::FragmentSummary summary_;
+  std::map<evidence::Ownership, uint64_t> owner_counts_;
 };
 
 void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
@@ -177,8 +177,8 @@ void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view 
 
 void EvidenceExtractor::decode_own_backtrace(cephfs::InodeNumber inode, const ObjectAttributes& attributes,
                                              std::string_view bytes, bool is_data_object) {
-  merge::OwnBacktrace& record = own_backtrace_;
-  record.is_corrupt = !try_decode_backtrace(bytes, inode, backtrace_);
+  evidence::OwnBacktrace& record = own_backtrace_;
+  record.is_corrupt = !evidence::try_decode_backtrace(bytes, inode, backtrace_);
   if (record.is_corrupt) backtrace_ = {.pool = pool_};
   if (is_data_object && bytes.size() > kMaxDataBacktraceBytes) truncate_ancestors(backtrace_.ancestors);
   if (!backtrace_.ancestors.empty()) chain_writer_.prefetch_claims(get_chain(inode));
@@ -198,7 +198,7 @@ void EvidenceExtractor::decode_own_backtrace(cephfs::InodeNumber inode, const Ob
   record.depth = entries.size();
   record.has_high_ancestor_version =
       !entries.empty() && std::any_of(entries.begin() + 1, entries.end(), [](const auto& entry) {
-        return entry.version > merge::kMaxVersionLead;
+        return entry.version > evidence::kMaxVersionLead;
       });
   record.inode_pool = backtrace_.pool == pool_ ? std::nullopt : std::optional(backtrace_.pool);
 }
@@ -211,7 +211,7 @@ void EvidenceExtractor::write_ancestors(cephfs::InodeNumber inode) {
   if (backtrace_.ancestors.empty()) return;
   chain_writer_.write_chain(get_chain(inode));
   const cephfs::InodeNumber top = backtrace_.ancestors.back().parent;
-  if (!is_tree_root(top)) writer_.write_record(top, merge::ParentReference{});
+  if (!evidence::is_tree_root(top)) writer_.write_record(top, evidence::ParentReference{});
 }
 
 std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::DirfragId dirfrag,
@@ -229,11 +229,11 @@ std::unique_ptr<DirfragVisitor> EvidenceExtractor::begin_dirfrag(cephfs::Dirfrag
 
 void EvidenceExtractor::visit_base_inode(cephfs::InodeNumber inode, std::string_view data) {
   append_to_manifest(totals_.manifest, "", cephfs::format_base_inode_object_name(inode));
-  auto store = try_decode_base_inode(inode, data);
+  auto store = evidence::try_decode_base_inode(inode, data);
   totals_.counts.count_object(store ? Category::kBaseInode : Category::kCorruptBaseInode);
   if (!store) return;
   const cephfs::Dentry dentry = cephfs::make_primary_dentry(std::move(*store));
-  writer_.write_record(inode, merge::StoredPrimary{{}, merge::summarize_inode(dentry)});
+  writer_.write_record(inode, evidence::StoredPrimary{{}, evidence::summarize_inode(dentry)});
 }
 
 void EvidenceExtractor::visit_other_object(ObjectKind kind, std::string_view name) {

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "merge/plain_file.h"
+#include "evidence/plain_file.h"
 #include "scan/ancestor_chain.h"
 #include "scan/object_counts.h"
 #include "scan/object_visitor.h"
@@ -14,7 +14,7 @@
 namespace nsrebuild::scan {
 
 // These decode an xattr, and return nothing if it is missing or corrupt.
-std::optional<merge::CompactLayout> extract_layout(std::string_view bytes);
+std::optional<evidence::CompactLayout> extract_layout(std::string_view bytes);
 std::optional<std::string> extract_symlink_target(std::optional<std::string_view> bytes);
 
 // Damaged bytes become evidence. Only cephfs::IncompatibleEncodingError propagates.
@@ -65,11 +65,11 @@ class EvidenceExtractor : public ObjectVisitor {
   // These keep their capacity from one object to the next.
   cephfs::BacktraceView backtrace_;
   cephfs::Dentry dentry_;
-  merge::OwnBacktrace own_backtrace_;
+  evidence::OwnBacktrace own_backtrace_;
   std::string layout_bytes_;  // The xattr that own_backtrace_.layout was decoded from; most files share it.
-  merge::StoredPrimary stored_primary_;
-  merge::DataObject data_object_;
-  merge::PlainEncoder plain_encoder_;
+  evidence::StoredPrimary stored_primary_;
+  evidence::DataObject data_object_;
+  evidence::PlainEncoder plain_encoder_;
 };
 
 }  // namespace nsrebuild::scan

@@ -1,6 +1,6 @@
 #include "scan/object_visitor.h"
 
-#include "scan/plausibility.h"
+#include "evidence/plausibility.h"
 
 namespace nsrebuild::scan {
 namespace {
@@ -9,12 +9,12 @@ ClassifiedObject classify_metadata_object(std::string_view name) {
   if (const auto id = cephfs::parse_object_name(name)) {
     if (cephfs::is_log_inode(id->inode)) return {ObjectKind::kLog, *id};
     const ClassifiedObject dirfrag{ObjectKind::kDirfrag, *id};
-    const bool is_dirfrag =
-        is_tree_inode(id->inode) && id->index <= UINT32_MAX && dirfrag.get_dirfrag().frag.is_valid();
+    const bool is_dirfrag = evidence::is_tree_inode(id->inode) && id->index <= UINT32_MAX &&
+                            dirfrag.get_dirfrag().frag.is_valid();
     return is_dirfrag ? dirfrag : ClassifiedObject{};
   }
   if (const auto inode = cephfs::parse_base_inode_object_name(name)) {
-    if (is_tree_root(*inode)) return {ObjectKind::kBaseInode, {*inode, 0}};
+    if (evidence::is_tree_root(*inode)) return {ObjectKind::kBaseInode, {*inode, 0}};
   }
   return {name.starts_with("mds") ? ObjectKind::kTable : ObjectKind::kUnrecognized};
 }

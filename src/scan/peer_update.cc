@@ -2,7 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
-#include "scan/plausibility.h"
+#include "evidence/plausibility.h"
 
 namespace nsrebuild::scan {
 namespace {
@@ -14,11 +14,13 @@ std::optional<cephfs::RenameRollback> try_decode_rename(const cephfs::PeerUpdate
   const auto decode = [&] {
     rollback = cephfs::decode_rename_rollback(prepare.rollback);
     const cephfs::RenamedDentry& source = rollback.source;
-    if (source.primary_inode == 0) check_remote_link(source.remote_inode, source.remote_type);
-    require_plausible(source.primary_inode == 0 || is_linkable_inode(source.primary_inode), "inode number");
-    require_plausible(is_tree_inode(rollback.destination.dirfrag.inode), "dirfrag");
+    if (source.primary_inode == 0) evidence::check_remote_link(source.remote_inode, source.remote_type);
+    evidence::require_plausible(
+        source.primary_inode == 0 || evidence::is_linkable_inode(source.primary_inode), "inode number");
+    evidence::require_plausible(evidence::is_tree_inode(rollback.destination.dirfrag.inode), "dirfrag");
   };
-  if (prepare.request_type != cephfs::PeerRequestType::kRename || !try_decode(decode)) return std::nullopt;
+  if (prepare.request_type != cephfs::PeerRequestType::kRename || !evidence::try_decode(decode))
+    return std::nullopt;
   return rollback;
 }
 
@@ -132,14 +134,14 @@ cephfs::MetaBlob make_rollback_metablob(const cephfs::PeerUpdateEvent& prepare) 
       restore_link_count(prepare.metablob, replaced_inode, -1, std::nullopt, restored);
   } else if (cephfs::LinkRollback link;
              prepare.request_type == cephfs::PeerRequestType::kLink &&
-             try_decode([&] { link = cephfs::decode_link_rollback(prepare.rollback); })) {
+             evidence::try_decode([&] { link = cephfs::decode_link_rollback(prepare.rollback); })) {
     restore_link_count(prepare.metablob, link.inode, link.is_increment ? 1 : -1, link.previous_ctime,
                        restored);
   }
   return restored;
 }
 
-std::optional<std::pair<InodeNumber, merge::PeerRename>> extract_peer_rename(
+std::optional<std::pair<InodeNumber, evidence::PeerRename>> extract_peer_rename(
     const cephfs::PeerUpdateEvent& prepare) {
   const std::optional<cephfs::RenameRollback> rollback = try_decode_rename(prepare);
   if (!rollback) return std::nullopt;
@@ -150,19 +152,19 @@ std::optional<std::pair<InodeNumber, merge::PeerRename>> extract_peer_rename(
   if (is_remote ? removal == nullptr : bit == nullptr) return std::nullopt;
   return std::pair(
       is_remote ? source.remote_inode : source.primary_inode,
-      merge::PeerRename{.leader_rank = static_cast<uint32_t>(prepare.leader_rank),
-                        .source_parent = source.dirfrag.inode,
-                        .source_name = source.name,
-                        .parent = rollback->destination.dirfrag.inode,
-                        .name = rollback->destination.name,
-                        .version = is_remote ? removal->first : bit->store.inode.version,
-                        // The mtime is from the client's clock, as are those with which it is compared.
-                        .stamp = removal != nullptr
-                                     ? prepare.metablob.lumps.at(source.dirfrag).fnode.fragstat.mtime
-                                     : prepare.stamp,
-                        .is_source_authority = removal != nullptr,
-                        .remote_type = is_remote ? source.remote_type : uint8_t{0},
-                        .destination_mtime = rollback->destination.dirfrag_mtime});
+      evidence::PeerRename{.leader_rank = static_cast<uint32_t>(prepare.leader_rank),
+                           .source_parent = source.dirfrag.inode,
+                           .source_name = source.name,
+                           .parent = rollback->destination.dirfrag.inode,
+                           .name = rollback->destination.name,
+                           .version = is_remote ? removal->first : bit->store.inode.version,
+                           // The mtime is from the client's clock, as are those with which it is compared.
+                           .stamp = removal != nullptr
+                                        ? prepare.metablob.lumps.at(source.dirfrag).fnode.fragstat.mtime
+                                        : prepare.stamp,
+                           .is_source_authority = removal != nullptr,
+                           .remote_type = is_remote ? source.remote_type : uint8_t{0},
+                           .destination_mtime = rollback->destination.dirfrag_mtime});
 }
 
 }  // namespace nsrebuild::scan

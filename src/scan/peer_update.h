@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "cephfs/journal_event.h"
-#include "merge/evidence.h"
+#include "evidence/records.h"
 
 namespace nsrebuild::scan {
 
@@ -19,7 +19,7 @@ cephfs::MetaBlob make_rollback_metablob(const cephfs::PeerUpdateEvent& prepare);
 
 // Returns the renamed inode and its record, without the members that describe the journal. Returns nothing if
 // the peer has neither the source dentry nor a replica of the new one.
-std::optional<std::pair<cephfs::InodeNumber, merge::PeerRename>> extract_peer_rename(
+std::optional<std::pair<cephfs::InodeNumber, evidence::PeerRename>> extract_peer_rename(
     const cephfs::PeerUpdateEvent& prepare);
 
 }  // namespace nsrebuild::scan

@@ -40,12 +40,12 @@ void count_occupancy(engine::TaskContext& context, const PoolTask& task, engine:
   context.add_counter(format_empty_range_counter(task.pool, range.first), range.last + 1 - range.first);
 }
 
-merge::PoolOccupancies summarize_occupancy(const std::vector<store::PoolId>& data_pools,
+rules::PoolOccupancies summarize_occupancy(const std::vector<store::PoolId>& data_pools,
                                            const engine::StageResult& result) {
   const std::map<std::string, uint64_t>& counters = result.counters;
-  merge::PoolOccupancies occupancies;
+  rules::PoolOccupancies occupancies;
   for (const store::PoolId pool : data_pools) {
-    merge::PoolOccupancy& occupancy = occupancies[pool];
+    rules::PoolOccupancy& occupancy = occupancies[pool];
     occupancy.pg_count = result.maxima.at(format_pg_count_maximum(pool));
     if (const auto counter = counters.find(format_object_counter(pool)); counter != counters.end())
       occupancy.object_count = counter->second;
@@ -90,9 +90,9 @@ void count_gaps(engine::TaskContext& context, const PoolTask& task, engine::KeyR
                         gap.last + 1 - gap.first);
 }
 
-merge::PoolGaps find_pool_gaps(const std::vector<store::PoolId>& data_pools,
+rules::PoolGaps find_pool_gaps(const std::vector<store::PoolId>& data_pools,
                                const engine::StageResult& result) {
-  merge::PoolGaps gaps;
+  rules::PoolGaps gaps;
   for (const store::PoolId pool : data_pools) {
     const auto object_count = result.counters.find(format_file_object_counter(pool));
     if (object_count == result.counters.end()) continue;
@@ -109,7 +109,7 @@ merge::PoolGaps find_pool_gaps(const std::vector<store::PoolId>& data_pools,
       for (uint64_t first = range.first, length = 0; first <= range.last; first += length) {
         length = uint64_t{1} << std::countr_zero(first | std::bit_floor(range.last + 1 - first));
         if (length >= slice_length &&
-            merge::expects_no_empty_pg(object_count->second, kPositionCount / length))
+            rules::expects_no_empty_pg(object_count->second, kPositionCount / length))
           gaps[pool][first] = first + length - 1;
       }
     }

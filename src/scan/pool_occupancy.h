@@ -3,7 +3,7 @@
 #pragma once
 
 #include "engine/stage.h"
-#include "merge/absent_objects.h"
+#include "rules/files/absent_objects.h"
 #include "scan/object_counts.h"
 #include "scan/pool_walker.h"
 
@@ -14,7 +14,7 @@ void count_occupancy(engine::TaskContext& context, const PoolTask& task, engine:
                      uint64_t object_count);
 
 // `result` is that of the scan stage. The PGs are those that the stage began with.
-merge::PoolOccupancies summarize_occupancy(const std::vector<store::PoolId>& data_pools,
+rules::PoolOccupancies summarize_occupancy(const std::vector<store::PoolId>& data_pools,
                                            const engine::StageResult& result);
 
 // Together they record what find_pool_gaps needs. `manifest` has the objects at the positions in `range`.
@@ -22,7 +22,7 @@ void count_file_objects(engine::TaskContext& context, const ObjectCounts& counts
 void count_gaps(engine::TaskContext& context, const PoolTask& task, engine::KeyRange range,
                 std::string_view manifest);
 
-merge::PoolGaps find_pool_gaps(const std::vector<store::PoolId>& data_pools,
+rules::PoolGaps find_pool_gaps(const std::vector<store::PoolId>& data_pools,
                                const engine::StageResult& result);
 
 }  // namespace nsrebuild::scan

@@ -1,6 +1,6 @@
 #include "scan/snap_table_replay.h"
 
-#include "scan/plausibility.h"
+#include "evidence/plausibility.h"
 
 namespace nsrebuild::scan {
 namespace {
@@ -30,7 +30,7 @@ SnapTableReplay::SnapTableReplay(std::optional<cephfs::SnapTable> stored)
 
 void SnapTableReplay::apply_event(const cephfs::TableServerEvent& event) {
   if (event.table != cephfs::kSnapTableId || event.table_version <= table_.version) return;
-  check_version(event.table_version);
+  evidence::check_version(event.table_version);
   is_contiguous_ &= event.table_version == table_.version + 1;
   if (event.operation == cephfs::TableOperation::kPrepare) {
     prepare_transaction(event.transaction_id, cephfs::decode_snap_mutation(event.mutation));
@@ -46,7 +46,8 @@ void SnapTableReplay::apply_event(const cephfs::TableServerEvent& event) {
 void SnapTableReplay::prepare_transaction(uint64_t transaction_id, const cephfs::SnapMutation& mutation) {
   if (mutation.kind == cephfs::SnapMutation::kNone) return;
   cephfs::SnapInfo snapshot = mutation.snapshot;
-  require_plausible(is_tree_inode(snapshot.inode) && snapshot.id < merge::kSnapIdLimit, "snapshot");
+  evidence::require_plausible(evidence::is_tree_inode(snapshot.inode) && snapshot.id < evidence::kSnapIdLimit,
+                              "snapshot");
   if (is_contiguous_ && mutation.kind != cephfs::SnapMutation::kRename &&
       last_recorded_id_ != stored_last_snap_id_) {
     is_contiguous_ = false;
@@ -65,14 +66,14 @@ void SnapTableReplay::prepare_transaction(uint64_t transaction_id, const cephfs:
 void SnapTableReplay::commit_transaction(uint64_t transaction_id) {
   if (const auto update = table_.pending_update.extract(transaction_id)) {
     const cephfs::SnapInfo& snapshot = update.mapped();
-    if (snapshot.id > table_.last_snap || !is_tree_inode(snapshot.inode)) return;
+    if (snapshot.id > table_.last_snap || !evidence::is_tree_inode(snapshot.inode)) return;
     if (snapshot.id == 0) return unnumbered_snapshots_.push_back(snapshot);
     cephfs::SnapInfo& listed = table_.snapshots.try_emplace(snapshot.id, snapshot).first->second;
     listed.name = snapshot.name;
     listed.alternate_name = snapshot.alternate_name;
   } else if (const auto removal = table_.pending_destroy.extract(transaction_id)) {
     const auto [snap_id, removal_id] = removal.mapped();
-    if (std::max(snap_id, removal_id) >= merge::kSnapIdLimit) return;
+    if (std::max(snap_id, removal_id) >= evidence::kSnapIdLimit) return;
     table_.snapshots.erase(snap_id);
     table_.last_destroyed = std::max(table_.last_destroyed, removal_id);
     removed_ids_.insert(snap_id);
@@ -88,11 +89,11 @@ void SnapTableReplay::commit_pending_creations() {
   for (const uint64_t transaction_id : transaction_ids) commit_transaction(transaction_id);
 }
 
-merge::SnapTableReport SnapTableReplay::make_report(bool is_journal_complete) const {
+evidence::SnapTableReport SnapTableReplay::make_report(bool is_journal_complete) const {
   std::set<cephfs::SnapId> released_ids = released_ids_;
   for (const auto& [transaction_id, ids] : table_.pending_destroy)
     released_ids.insert({ids.first, ids.second});
-  merge::SnapIds listed_ids;
+  evidence::SnapIds listed_ids;
   for (const auto& [id, snapshot] : table_.snapshots) listed_ids.push_back(id);
   std::set<cephfs::SnapId> pending_ids;
   for (const auto& [transaction_id, snapshot] : table_.pending_update) pending_ids.insert(snapshot.id);
@@ -103,7 +104,7 @@ merge::SnapTableReport SnapTableReplay::make_report(bool is_journal_complete) co
           .last_removal_id = table_.last_destroyed,
           .removed_ids = {removed_ids_.begin(), removed_ids_.end()},
           .released_ids = {released_ids.lower_bound(cephfs::kFirstSnapId),
-                           released_ids.lower_bound(merge::kSnapIdLimit)},
+                           released_ids.lower_bound(evidence::kSnapIdLimit)},
           .listed_ids = std::move(listed_ids),
           .pending_ids = {pending_ids.begin(), pending_ids.end()},
           .unnumbered_snapshots = unnumbered_snapshots_,

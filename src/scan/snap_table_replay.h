@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cephfs/journal_event.h"
-#include "merge/evidence.h"
+#include "evidence/records.h"
 
 namespace nsrebuild::scan {
 
@@ -17,7 +17,7 @@ class SnapTableReplay {
   bool has_pending_updates() const { return !table_.pending_update.empty(); }
   // For a journal that may have lost their commits. Nearly every prepared creation commits.
   void commit_pending_creations();
-  merge::SnapTableReport make_report(bool is_journal_complete) const;
+  evidence::SnapTableReport make_report(bool is_journal_complete) const;
 
  private:
   void prepare_transaction(uint64_t transaction_id, const cephfs::SnapMutation& mutation);

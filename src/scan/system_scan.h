@@ -2,19 +2,19 @@
 #pragma once
 
 #include "engine/stage.h"
-#include "merge/absent_objects.h"
-#include "merge/settings.h"
+#include "evidence/settings.h"
+#include "rules/files/absent_objects.h"
 
 namespace nsrebuild::scan {
 
 constexpr char kJournalEntriesCounter[] = "journal_entries";
 
 // Returns one task for each journal and each purge queue, and one for the tables.
-std::vector<engine::TaskSpec> make_system_tasks(const merge::Settings& settings,
-                                                const merge::PoolOccupancies& occupancies,
-                                                const merge::PoolGaps& gaps);
+std::vector<engine::TaskSpec> make_system_tasks(const evidence::Settings& settings,
+                                                const rules::PoolOccupancies& occupancies,
+                                                const rules::PoolGaps& gaps);
 
-// The stage's parameters are the serialized merge::Settings. It reads kSystemObjectsDataset and
+// The stage's parameters are the serialized evidence::Settings. It reads kSystemObjectsDataset and
 // kDivergedEntriesDataset.
 void run_system_task(engine::TaskContext& context);
 

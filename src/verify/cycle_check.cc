@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "merge/inode_key.h"
+#include "evidence/inode_key.h"
 
 namespace nsrebuild::verify {
 namespace {
@@ -41,7 +41,7 @@ void report_cycles(engine::TaskContext& context) {
        cursor->is_valid(); cursor->advance()) {
     const auto pointer = deserialize<Pointer>(cursor->get_payload());
     if (pointer.is_descendant) continue;
-    report_violation(context, "cycle", merge::get_key_inode(cursor->get_key()),
+    report_violation(context, "cycle", evidence::get_key_inode(cursor->get_key()),
                      "the directory is on or below a cycle");
   }
 }
@@ -53,8 +53,8 @@ std::string get_pointer_dataset(uint32_t round_index) {
 }
 
 void append_pointer(engine::Output& output, InodeNumber directory, InodeNumber ancestor) {
-  output.append_record(merge::get_inode_key(directory), Pointer{false, ancestor});
-  output.append_record(merge::get_inode_key(ancestor), Pointer{true, directory});
+  output.append_record(evidence::get_inode_key(directory), Pointer{false, ancestor});
+  output.append_record(evidence::get_inode_key(ancestor), Pointer{true, directory});
 }
 
 void register_cycle_tasks(engine::TaskRegistry& registry) {
@@ -68,7 +68,7 @@ engine::StageResult check_cycles(engine::StageRunner& runner, uint64_t record_co
   for (uint64_t previous_count = 0; record_count != 0 && record_count != previous_count;) {
     engine::StageResult result = runner.run_stage({.name = fmt::format("{}_{}", kJumpFunction, round_index),
                                                    .function = kJumpFunction,
-                                                   .phase = "verify",
+                                                   .progress_label = "verify",
                                                    .parameters = serialize(round_index),
                                                    .inputs = {get_pointer_dataset(round_index)}});
     previous_count = std::exchange(record_count, result.record_counts[get_pointer_dataset(++round_index)]);
@@ -76,7 +76,7 @@ engine::StageResult check_cycles(engine::StageRunner& runner, uint64_t record_co
   if (record_count == 0) return {};
   return runner.run_stage({.name = kReportFunction,
                            .function = kReportFunction,
-                           .phase = "verify",
+                           .progress_label = "verify",
                            .parameters = get_pointer_dataset(round_index),
                            .inputs = {get_pointer_dataset(round_index)}});
 }

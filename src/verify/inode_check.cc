@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "merge/inode_key.h"
-#include "merge/settings.h"
+#include "evidence/inode_key.h"
+#include "evidence/settings.h"
 #include "verify/cycle_check.h"
 
 namespace nsrebuild::verify {
@@ -18,7 +18,7 @@ class InodeChecker {
  public:
   explicit InodeChecker(engine::TaskContext& context)
       : context_(context),
-        settings_(deserialize<merge::Settings>(context.get_stage_parameters())),
+        settings_(deserialize<evidence::Settings>(context.get_stage_parameters())),
         pointers_(context.get_output(get_pointer_dataset(0))) {}
 
   void check_range() {
@@ -29,7 +29,7 @@ class InodeChecker {
         flush_results();
         if (!context_.checkpoint(key)) return;
       }
-      state_ = {.inode = merge::get_key_inode(key)};
+      state_ = {.inode = evidence::get_key_inode(key)};
       for (; cursor->is_valid() && cursor->get_key() == key; cursor->advance()) {
         std::visit([&](auto&& fact) { add_fact(std::forward<decltype(fact)>(fact)); },
                    deserialize<Fact>(cursor->get_payload()));
@@ -201,7 +201,7 @@ class InodeChecker {
   }
 
   engine::TaskContext& context_;
-  merge::Settings settings_;
+  evidence::Settings settings_;
   engine::Output& pointers_;
   InodeState state_;
   std::vector<store::ReadRequest> unlinked_reads_;

@@ -11,7 +11,7 @@ namespace nsrebuild::verify {
 constexpr char kDirectoriesCounter[] = "directories";
 constexpr char kFilesCounter[] = "files";
 
-// The stage's parameters are the serialized merge::Settings. It fills the pointer dataset of round 0.
+// The stage's parameters are the serialized evidence::Settings. It fills the pointer dataset of round 0.
 void check_inodes(engine::TaskContext& context);
 
 }  // namespace nsrebuild::verify

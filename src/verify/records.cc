@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
-#include "merge/inode_key.h"
+#include "evidence/inode_key.h"
 #include "verify/verify.h"
 
 namespace nsrebuild::verify {
@@ -12,7 +12,7 @@ void report_violation(engine::TaskContext& context, std::string_view code, Inode
                       std::string detail) {
   context.add_counter(fmt::format("{}{}", kViolationCounterPrefix, code), 1);
   context.get_output(kViolationsDataset)
-      .append_record(merge::get_inode_key(inode), Violation{std::string(code), inode, std::move(detail)});
+      .append_record(evidence::get_inode_key(inode), Violation{std::string(code), inode, std::move(detail)});
 }
 
 std::string format_link(InodeNumber parent, std::string_view name) {

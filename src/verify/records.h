@@ -1,4 +1,4 @@
-// The datasets of a verification. Records are keyed by merge::get_inode_key().
+// The datasets of a verification. Records are keyed by evidence::get_inode_key().
 #pragma once
 
 #include <string>

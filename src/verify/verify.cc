@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "merge/inode_key.h"
+#include "evidence/inode_key.h"
 #include "scan/pool_walker.h"
 #include "verify/cycle_check.h"
 #include "verify/fact_scan.h"
@@ -24,12 +24,12 @@ void add_violation_counts(const engine::StageResult& result, Report& report) {
   }
 }
 
-void check_base_inodes(engine::DatasetReader& datasets, const merge::Settings& settings, Report& report) {
+void check_base_inodes(engine::DatasetReader& datasets, const evidence::Settings& settings, Report& report) {
   std::vector<InodeNumber> inodes{cephfs::kRootInode};
   for (const cephfs::Rank rank : settings.ranks) inodes.push_back(cephfs::get_mdsdir_inode(rank));
   const std::unique_ptr<engine::Table> facts = datasets.open_table(kFactsDataset);
   for (const InodeNumber inode : inodes) {
-    const uint64_t key = merge::get_inode_key(inode);
+    const uint64_t key = evidence::get_inode_key(inode);
     bool is_present = false;
     facts->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
       is_present |= std::holds_alternative<PrimaryLink>(deserialize<Fact>(payload));
@@ -42,7 +42,7 @@ void check_base_inodes(engine::DatasetReader& datasets, const merge::Settings& s
 }
 
 // An MDS marks a rank as damaged if one of its tables is absent, also when it restarts a stopped rank.
-void check_tables(engine::DatasetReader& datasets, const merge::Settings& settings, Report& report) {
+void check_tables(engine::DatasetReader& datasets, const evidence::Settings& settings, Report& report) {
   std::set<std::string> stored_names;
   for (auto cursor = datasets.open_cursor(kTablesDataset, {}); cursor->is_valid(); cursor->advance())
     stored_names.emplace(cursor->get_payload());
@@ -66,16 +66,16 @@ void register_tasks(engine::TaskRegistry& registry) {
   register_cycle_tasks(registry);
 }
 
-Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,
+Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const evidence::Settings& settings,
                   const scan::ScanOptions& scan_options) {
   engine::StageResult scanned = runner.run_stage({.name = kScanFunction,
                                                   .function = kScanFunction,
-                                                  .phase = kPhase,
+                                                  .progress_label = kPhase,
                                                   .parameters = serialize(scan_options),
                                                   .tasks = scan::make_pool_tasks(cluster, settings)});
   engine::StageResult checked = runner.run_stage({.name = kInodeFunction,
                                                   .function = kInodeFunction,
-                                                  .phase = kPhase,
+                                                  .progress_label = kPhase,
                                                   .parameters = serialize(settings),
                                                   .inputs = {kFactsDataset}});
   Report report{.digest = fmt::format("{:016x}{:016x}", scanned.counters[kDigestHighCounter],

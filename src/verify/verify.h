@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "engine/stage.h"
-#include "merge/settings.h"
+#include "evidence/settings.h"
 #include "scan/scan.h"
 #include "store/cluster.h"
 
@@ -40,7 +40,7 @@ struct Report {
 void register_tasks(engine::TaskRegistry& registry);
 
 // Runs the check as stages of the caller's job, at most once per job. Uses the pools and ranks of `settings`.
-Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const merge::Settings& settings,
+Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const evidence::Settings& settings,
                   const scan::ScanOptions& scan_options = {});
 
 }  // namespace nsrebuild::verify

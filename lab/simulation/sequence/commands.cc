@@ -4,9 +4,9 @@
 
 #include <regex>
 
+#include "admin/ambiguous_clients.h"
 #include "lab/simulation/sequence/site.h"
 #include "lab/simulation/sequence/violation.h"
-#include "recovery/ambiguous_clients.h"
 #include "recovery/cleanup.h"
 #include "recovery/outside_writes.h"
 #include "recovery/publishable_job.h"
@@ -39,8 +39,7 @@ void run_command(const job::Backend& backend, const engine::WorkerOptions& optio
     if (command.infers_owners && !job.get_parameters().settings.infer_owners)
       throw Violation("job {} ignores --infer-owners", job.get_number());
     // Every simulated journal starts with a reset, which may have destroyed a session's only record.
-    if (request.kind == RequestKind::kRecover)
-      recovery::store_client_answer(job, recovery::ClientAnswer::kIgnore);
+    if (request.kind == RequestKind::kRecover) admin::store_client_answer(job, admin::ClientAnswer::kIgnore);
     recovery::run_request(job, request, options);
   };
   if (command.name == "cleanup") {
@@ -53,7 +52,7 @@ void run_command(const job::Backend& backend, const engine::WorkerOptions& optio
     recovery::JobOptions job_options{
         .infer_owners = command.infers_owners, .restart = command.restarts, .worker = options};
     bool is_new_job = false;
-    job_options.on_preflight = [&](const recovery::Preflight& /*preflight*/) { is_new_job = true; };
+    job_options.on_preflight = [&](const admin::Preflight& /*preflight*/) { is_new_job = true; };
     const job::RecoveryJob job = recovery::start_job(backend, selector, job_options);
     try {
       run_job(job);

@@ -46,7 +46,7 @@ class ProgressTest : public ::testing::Test {
   std::optional<ProgressPrinter> printer_{std::in_place, stream_};
   ProgressPrinter::Clock::time_point now_ = ProgressPrinter::Clock::now();
   engine::JobStatus status_{.state = engine::RequestState::kRunning,
-                            .progress = {.stages = {{.name = "scan", .phase = "scan"}}}};
+                            .progress = {.stages = {{.name = "scan", .progress_label = "scan"}}}};
   engine::Progress& progress_ = status_.progress;
   bool is_coordinator_live_ = true;
 };
@@ -55,7 +55,7 @@ TEST_F(ProgressTest, PhaseDurationIgnoresTheClockOffsetOfANewCoordinator) {
   constexpr uint64_t kDayUs = 86'400'000'000;
   const auto start_phase = [&](const std::string& phase, uint64_t time_us) {
     progress_.stages.back().end_time_us = time_us;
-    progress_.stages.push_back({.name = phase, .phase = phase, .start_time_us = time_us});
+    progress_.stages.push_back({.name = phase, .progress_label = phase, .start_time_us = time_us});
     run_for(120);
   };
   run_for(1);
@@ -70,7 +70,7 @@ TEST_F(ProgressTest, PhaseDurationIgnoresTheClockOffsetOfANewCoordinator) {
 
 TEST_F(ProgressTest, ShowsRateEtaHostsAndPhases) {
   progress_.stages[0] = {.name = "scan",
-                         .phase = "scan",
+                         .progress_label = "scan",
                          .progress_ppm = 456'000,
                          .remaining_us = 125'000'000,
                          .written_records = 1,
@@ -80,7 +80,7 @@ TEST_F(ProgressTest, ShowsRateEtaHostsAndPhases) {
   progress_.slowest_hosts = {{"b", 120'000}, {"c\033", 200'000}};
   run_for(6);
   progress_.stages[0].end_time_us = 7'500'000;
-  progress_.stages.push_back({.name = "resolve-inodes", .phase = "resolve", .records_per_second = 950});
+  progress_.stages.push_back({.name = "resolve-inodes", .progress_label = "resolve", .records_per_second = 950});
   run_for(1);
   const std::string scan = "] scan: 45% of stage scan, 1.23M objects/s, ETA 2 min 5 s, 638 agents";
   EXPECT_THAT(list_lines(),

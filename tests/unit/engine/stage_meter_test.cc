@@ -19,19 +19,19 @@ class StageMeterTest : public ::testing::Test {
   }
 
   const Stage& get_stage() const { return catalog_.get_stages().front(); }
-  void commit_piece(uint32_t task_index, uint64_t last_key, uint64_t object_count) {
+  void commit_task_range(uint32_t task_index, uint64_t last_key, uint64_t object_count) {
     catalog_.apply_entry(CommitAccepted{
-        .commit = {.pieces = {{task_index, {0, last_key}}}, .counters = {{"objects", object_count}}}});
+        .commit = {.task_ranges = {{task_index, {0, last_key}}}, .counters = {{"objects", object_count}}}});
   }
 
   Catalog catalog_;
 };
 
 TEST_F(StageMeterTest, RanksUnfinishedHostsAndExcludesEarlierWorkFromTheRate) {
-  commit_piece(0, 99, 1000);
+  commit_task_range(0, 99, 1000);
   StageMeter meter(get_stage(), std::chrono::seconds(10));
-  commit_piece(2, 24, 100);
-  commit_piece(3, 99, 300);
+  commit_task_range(2, 24, 100);
+  commit_task_range(3, 99, 300);
   Progress progress{.stages = {get_stage().get_status()}};
   meter.describe_stage(progress, std::chrono::seconds(12));
   EXPECT_EQ(progress.stages[0].counter_rates.at("objects"), 200);

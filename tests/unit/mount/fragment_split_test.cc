@@ -23,9 +23,9 @@ TEST_F(FragmentSplitTest, KeepsEveryEntryAfterACrashAtAnyWrite) {
     }
     write_file(*filesystem, expected["0"], "file", "text");
   }
-  const auto settle_writes = [&](store::ObjectStore& store) {
-    settle_mount_writes({job::RecoveryJob::open({store, cluster_}, {"cephfs"}), [](const job::Control&) {}},
-                        cluster_.get_filesystem("cephfs"));
+  const auto finalize_writes = [&](store::ObjectStore& store) {
+    finalize_mount_writes({job::RecoveryJob::open({store, cluster_}, {"cephfs"}), [](const job::Control&) {}},
+                          cluster_.get_filesystem("cephfs"));
   };
   const lab::MemoryStore written = fs_.get_store();
   for (int crash_index = 0, write_count = 1; crash_index < write_count; ++crash_index) {
@@ -38,10 +38,10 @@ TEST_F(FragmentSplitTest, KeepsEveryEntryAfterACrashAtAnyWrite) {
         throw store::StoreError("blocklisted", ESHUTDOWN);
     };
     try {
-      settle_writes(store);
+      finalize_writes(store);
     } catch (const store::StoreError&) {
       ++write_count;
-      settle_writes(fs_.get_store());
+      finalize_writes(fs_.get_store());
     }
     ASSERT_THAT(fs_.read_dentry(kRootInode, "directory").store.frag_tree.get_leaves(), ::testing::SizeIs(4));
     ASSERT_THAT(scrub_store(fs_.get_store()), ::testing::IsEmpty());

@@ -44,13 +44,13 @@ class LateWriteTest : public MountTest {
     }
   }
 
-  void settle_writes(store::ObjectStore& store) {
+  void finalize_writes(store::ObjectStore& store) {
     const job::FilesystemWriter writer(job::RecoveryJob::open({store, cluster_}, selector_),
                                        [&](const job::Control& /*control*/) {
                                          if (is_reopened_)
                                            throw Error("the filesystem is reopened", ExitCode::kRefused);
                                        });
-    settle_mount_writes(writer, cluster_.get_filesystem("cephfs"));
+    finalize_mount_writes(writer, cluster_.get_filesystem("cephfs"));
   }
 
   // Pauses a settlement before its write at `pause_index`. Meanwhile, another one completes, and clients
@@ -61,7 +61,7 @@ class LateWriteTest : public MountTest {
     HookedStore store(store_);
     store.before_write = [&](const store::WriteRequest& request) {
       if (!cluster_.get_filesystem("cephfs").uses_pool(request.object.pool) || pause_index-- != 0) return;
-      settle_writes(store_);
+      finalize_writes(store_);
       EXPECT_THAT(scrub_store(store_), testing::IsEmpty());
       is_reopened_ = true;
       // A client leaves most objects alone.
@@ -70,7 +70,7 @@ class LateWriteTest : public MountTest {
       expected = dump_filesystem();
     };
     try {
-      settle_writes(store);
+      finalize_writes(store);
     } catch (const Error& error) {
       EXPECT_TRUE(is_reopened_) << error.what();
     }

@@ -1,6 +1,6 @@
 // Attributes, access and the write fence follow the repaired tree, whichever name reaches an inode.
 #include "cephfs/purge_queue.h"
-#include "publish/fenced_subtrees.h"
+#include "publish/unpublished_subtrees.h"
 #include "tests/unit/mount/small_mount.h"
 
 namespace nsrebuild::mount::test {
@@ -111,8 +111,8 @@ TEST_F(RepairedTreeTest, AStrayDirectoryIsNotListedAsADamagedSubtree) {
     fs_.write_object({.object = nsrebuild::testing::get_dirfrag(directory), .remove = true});
   const job::RecoveryJob job = run_request(RequestKind::kPlan);
   ASSERT_EQ(job.read_plan_summary()->planned_directory_count, 2);
-  EXPECT_THAT(publish::list_fenced_directories(job, 10).directories,
-              ::testing::ElementsAre(::testing::Field(&publish::FencedDirectory::path, "/source")));
+  EXPECT_THAT(publish::list_unpublished_subtrees(job, 10).directories,
+              ::testing::ElementsAre(::testing::Field(&publish::UnpublishedSubtree::path, "/source")));
 }
 
 }  // namespace

@@ -76,9 +76,9 @@ TEST_F(ViewTest, NoListingIsMixedAndDamageStaysFencedAfterPublishingAnySubtree) 
 
   size_t fenced_count = 0;  // Of directories below a published root.
   const auto datasets = job.get_engine_job().open_datasets();
-  for (auto cursor = datasets->open_cursor(planner::kPlannedDirectoriesDataset, {}); cursor->is_valid();
+  for (auto cursor = datasets->open_cursor(plan::kPlannedDirectoriesDataset, {}); cursor->is_valid();
        cursor->advance()) {
-    const std::string path = deserialize<planner::PlannedDirectory>(cursor->get_payload()).path;
+    const std::string path = deserialize<plan::PlannedDirectory>(cursor->get_payload()).path;
     if (!path.starts_with('/')) continue;
     SCOPED_TRACE(path);
     store_ = planned;

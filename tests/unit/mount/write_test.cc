@@ -16,11 +16,11 @@ using testing::IsEmpty;
 
 class WriteTest : public MountTest {
  protected:
-  void settle_writes(store::ObjectStore& store, const job::RecoveryJob& job) {
+  void finalize_writes(store::ObjectStore& store, const job::RecoveryJob& job) {
     const job::FilesystemWriter writer(
         job::RecoveryJob::open({store, cluster_}, {"cephfs", "", job.get_number()}),
         [](const job::Control&) {});
-    settle_mount_writes(writer, cluster_.get_filesystem("cephfs"));
+    finalize_mount_writes(writer, cluster_.get_filesystem("cephfs"));
   }
 
   // Returns a directory with several fragments, and its entries. Looks up every inode.
@@ -158,7 +158,7 @@ TEST_F(WriteTest, ACrashAtAnyWriteLeavesAConsistentTree) {
     } catch (const store::StoreError&) {
       ++write_count;
     }
-    settle_writes(store_, job);
+    finalize_writes(store_, job);
     ASSERT_THAT(scrub_store(store_), IsEmpty());
     // No inode has an object without a dentry.
     std::set<InodeNumber> linked;
@@ -197,7 +197,7 @@ TEST_F(WriteTest, AnInterruptedTransactionCompletesBeforeTheNextOne) {
     }
     store.before_write = nullptr;
     write_file(*filesystem, directory, "after", "text");
-    settle_writes(store_, job);
+    finalize_writes(store_, job);
     ASSERT_THAT(scrub_store(store_), IsEmpty());
   }
 }
@@ -220,10 +220,10 @@ TEST_F(WriteTest, SettlementResumesAfterACrashAtAnyWrite) {
       if (write_count++ == crash_index) throw store::StoreError("blocklisted", ESHUTDOWN);
     };
     try {
-      settle_writes(store, job);
+      finalize_writes(store, job);
     } catch (const store::StoreError&) {
       ++write_count;
-      settle_writes(store_, job);
+      finalize_writes(store_, job);
     }
     ASSERT_THAT(scrub_store(store_), IsEmpty()) << crash_index;
   }
@@ -270,7 +270,7 @@ TEST_F(WriteTest, ACreationThatFailsWithErofsLeavesNoFile) {
       error_number = filesystem->handle_exception(error, true);
     }
     error_numbers.insert(error_number);
-    settle_writes(store_, job);
+    finalize_writes(store_, job);
     EXPECT_FALSE(error_number == EROFS && list_names(*start_mount(store_), kRootInode)->contains("file"));
   }
   EXPECT_THAT(error_numbers, testing::ElementsAre(0, EIO, EROFS));
@@ -313,7 +313,7 @@ TEST_F(WriteTest, ConcurrentWritersLeaveAConsistentTree) {
     });
   }
   threads.clear();
-  settle_writes(store_, job);
+  finalize_writes(store_, job);
   EXPECT_THAT(scrub_store(store_), IsEmpty());
 }
 

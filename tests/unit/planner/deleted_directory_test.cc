@@ -48,7 +48,7 @@ TEST_F(DeletedDirectoryTest, LeakedFileCountsAsInaccessible) {
   write_complete_journal();
   recover_and_verify();
   ASSERT_EQ(outcome.summary.finding_counts[Finding::kLeaked], 1);
-  EXPECT_EQ(outcome.summary.losses[planner::LossKind::kInaccessible].total.count, 1);
+  EXPECT_EQ(outcome.summary.losses[plan::LossKind::kInaccessible].total.count, 1);
 }
 
 TEST_F(DeletedDirectoryTest, PurgedDirectoryBelowADeletedOneHidesNoRename) {

@@ -4,7 +4,7 @@
 namespace nsrebuild::testing {
 namespace {
 
-using planner::LossKind;
+using plan::LossKind;
 using ::testing::Contains;
 using ::testing::Not;
 

@@ -1,7 +1,7 @@
 // Which data objects may change a file's size, truncate_seq and layout, and which may not.
 #include "finding_fixture.h"
-#include "merge/absent_objects.h"
-#include "merge/resolve.h"
+#include "rules/files/absent_objects.h"
+#include "rules/resolve.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -102,18 +102,18 @@ TEST(FileExtentRuleTest, BacktraceWriteShowsGrowthOnlyIfItsVersionIsNewer) {
   inode.size = 12;
   inode.version = 100;
   for (const auto& [version, expected_size] : {std::pair{100U, 12U}, {101U, 5000U}}) {
-    merge::InodeEvidence evidence{inode.number};
-    evidence.add_record(merge::StoredPrimary{{cephfs::kRootInode, {}, "file"},
-                                             merge::summarize_inode(cephfs::make_primary_dentry({inode}))});
-    evidence.add_record(merge::OwnBacktrace{.object_pool = kDataPool,
-                                            .parent = cephfs::kRootInode,
-                                            .name = "file",
-                                            .version = version,
-                                            .depth = 1});
-    evidence.add_record(merge::DataObject{
+    evidence::InodeEvidence evidence{inode.number};
+    evidence.add_record(evidence::StoredPrimary{
+        {cephfs::kRootInode, {}, "file"}, evidence::summarize_inode(cephfs::make_primary_dentry({inode}))});
+    evidence.add_record(evidence::OwnBacktrace{.object_pool = kDataPool,
+                                               .parent = cephfs::kRootInode,
+                                               .name = "file",
+                                               .version = version,
+                                               .depth = 1});
+    evidence.add_record(evidence::DataObject{
         .pool = kDataPool,
-        .stat = merge::ObjectStat{.size = 5000, .mtime_ns = 2000 * std::nano::den, .writer_id = 0}});
-    EXPECT_EQ(merge::resolve_inode(evidence, {.data_pools = {kDataPool}}).file.size, expected_size);
+        .stat = evidence::ObjectStat{.size = 5000, .mtime_ns = 2000 * std::nano::den, .writer_id = 0}});
+    EXPECT_EQ(rules::resolve_inode(evidence, {.data_pools = {kDataPool}}).file.size, expected_size);
   }
 }
 
@@ -224,10 +224,10 @@ TEST_F(FileExtentTest, EmptyFileFollowsForeignDataOnlyAfterALostJournalAndIsRoot
 }
 
 TEST(SparseFileTest, AbsentObjectsAreSampledOnceThereIsAFinding) {
-  const merge::IncompleteFile file{
+  const rules::IncompleteFile file{
       .layout = {kDataPool}, .size = (uint64_t{1} << 24) * kObjectSize, .object_indexes = {0}};
   size_t lookup_count = 0;
-  const auto note = merge::classify_absent_objects(file, [&](uint64_t index) {
+  const auto note = rules::classify_absent_objects(file, [&](uint64_t index) {
     ++lookup_count;
     return index % 64 == 0;
   });

@@ -28,7 +28,7 @@ class FindingTest : public ::testing::Test {
     }
     const RecoveryOutcome second = fs.recover(options);
     EXPECT_EQ(second.summary.object_change_count, 0);
-    for (const merge::AuditRecord& record : second.audit_log) {
+    for (const rules::AuditRecord& record : second.audit_log) {
       if (record.finding == Finding::kDataUncertain &&
           outcome.list_codes(record.inode).contains("data-uncertain"))
         continue;

@@ -164,12 +164,12 @@ TEST_F(FindingTest, IntactFileThatLosesItsNameHasEveryClaimAudited) {
   fs.write_journal(blob);
   fs.write_backtrace(kDataPool, file, {{directory_a, "file", 90}, {kRoot, "a", 90}});
   recover_and_verify();
-  using merge::Source;
+  using evidence::Source;
   EXPECT_THAT(outcome.get_record(file, Finding::kUnlinked).claims,
-              ElementsAre(merge::Claim{directory_a, "file", kInitialVersion, Source::kDentry},
-                          merge::Claim{directory_a, "file", 90, Source::kOwnBacktrace, kDataPool}));
+              ElementsAre(evidence::Claim{directory_a, "file", kInitialVersion, Source::kDentry},
+                          evidence::Claim{directory_a, "file", 90, Source::kOwnBacktrace, kDataPool}));
   EXPECT_THAT(outcome.get_record(nested, Finding::kUnlinked).claims,
-              Contains(merge::Claim{directory_c, "older", 7, Source::kJournal}));
+              Contains(evidence::Claim{directory_c, "older", 7, Source::kJournal}));
 }
 
 TEST_F(FindingTest, CleanJournalCopyDoesNotReviveADirectory) {

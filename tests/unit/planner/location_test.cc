@@ -4,7 +4,7 @@
 namespace nsrebuild::testing {
 namespace {
 
-using merge::Rule;
+using evidence::Rule;
 
 TEST_F(FindingTest, HealthyTreeHasNoFindings) {
   recover_and_verify();
@@ -24,7 +24,7 @@ TEST_F(FindingTest, LostDirfragIsRebuiltFromBacktraces) {
   EXPECT_EQ(get_inode("/a/file").size, 7);
   EXPECT_EQ(get_inode("/a").rstat.byte_count, 14);
   EXPECT_EQ(outcome.get_record(file, Finding::kAttributesLost).likely_ownership,
-            (merge::Ownership{1001, 2002, 0600}));
+            (evidence::Ownership{1001, 2002, 0600}));
   EXPECT_EQ(outcome.get_record(file, Finding::kAttributesLost).path, "/a/file");
 }
 
@@ -122,7 +122,7 @@ TEST_F(FindingTest, DeepChainIsRebuiltFromOneBacktrace) {
 TEST_F(FindingTest, CollisionLoserGoesToLostFoundWithItsSubtree) {
   fs.write_backtrace(kDataPool, file, {{directory_a, "b", 120}, {kRoot, "a", 100}});
   recover_and_verify();
-  const merge::AuditRecord& record = outcome.get_record(directory_b, Finding::kNameCollision);
+  const rules::AuditRecord& record = outcome.get_record(directory_b, Finding::kNameCollision);
   EXPECT_EQ(record.other_inode, file);
   EXPECT_EQ(record.previous_path, "/a/b");
   EXPECT_EQ(find_inode("/a/b"), file);

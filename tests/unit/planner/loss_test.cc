@@ -4,7 +4,7 @@
 namespace nsrebuild::testing {
 namespace {
 
-using planner::LossKind;
+using plan::LossKind;
 
 class LossTest : public FindingTest {
  protected:
@@ -147,7 +147,7 @@ TEST_F(LossTest, InfersTheOwnerOfASingleUserSubtree) {
   recover_and_verify({.infer_owners = true});
   EXPECT_EQ(get_owner_and_mode("/a/b"), OwnerAndMode(1001, 0700));
   EXPECT_EQ(outcome.get_record(directory_b, Finding::kOwnerInferred).likely_ownership,
-            (merge::Ownership{1001, 2002, 0700}));
+            (evidence::Ownership{1001, 2002, 0700}));
   // The group could enter /a, so the file may be any member's.
   EXPECT_EQ(get_owner_and_mode("/a/file"), OwnerAndMode(0, 0600));
   EXPECT_EQ(list_losses(LossKind::kInaccessible), (Losses{{"/a", {1, 7}}}));

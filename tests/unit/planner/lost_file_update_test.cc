@@ -1,7 +1,7 @@
 // What a plan keeps and reports where a lost journal entry or object may have changed a file.
 #include "finding_fixture.h"
-#include "merge/absent_objects.h"
-#include "merge/resolve.h"
+#include "rules/files/absent_objects.h"
+#include "rules/resolve.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -164,18 +164,18 @@ TEST_F(AbsentBacktraceCopyTest, EmptyPgOfTheFirstPoolMayHaveLostTheCopy) {
 }
 
 TEST(AbsentFirstObjectTest, DetailSaysThatAnUnprovenLossMayBeAHole) {
-  for (const auto state : {merge::BacktraceObject::kAbsent, merge::BacktraceObject::kLost}) {
-    merge::IncompleteFile file{.layout = {kDataPool}, .size = 100, .backtrace_object = state};
-    const auto first = merge::classify_absent_objects(file, [](uint64_t) { return true; }).value();
-    file.backtrace_object = merge::BacktraceObject::kPresent;
+  for (const auto state : {rules::BacktraceObject::kAbsent, rules::BacktraceObject::kLost}) {
+    rules::IncompleteFile file{.layout = {kDataPool}, .size = 100, .backtrace_object = state};
+    const auto first = rules::classify_absent_objects(file, [](uint64_t) { return true; }).value();
+    file.backtrace_object = rules::BacktraceObject::kPresent;
     file.has_loss_marker = true;
-    const auto repeated = merge::classify_absent_objects(
+    const auto repeated = rules::classify_absent_objects(
                               file, [](uint64_t) { return false; }, first.loss_marker)
                               .value();
-    for (const merge::FindingNote& note : {first, repeated}) {
+    for (const rules::FindingNote& note : {first, repeated}) {
       EXPECT_EQ(note.finding, audit::Finding::kDataMissing);
       EXPECT_EQ(note.detail.find("may be holes") != std::string::npos,
-                state == merge::BacktraceObject::kAbsent);
+                state == rules::BacktraceObject::kAbsent);
     }
   }
 }
@@ -202,31 +202,34 @@ TEST(EmptiedStrayTest, DoesNotGrowToTheStripeUnitsThatTheMdsLeft) {
   store.old_inodes[2] = {2, store.inode};
   store.inode.nlink = 0;
   store.snap_blob = cephfs::encode_snap_realm({.past_parent_snapshots = {2}});
-  merge::InodeEvidence evidence{store.inode.number};
-  evidence.add_record(merge::StoredPrimary{{cephfs::get_stray_inode(0, 0), {}, "stray"},
-                                           merge::summarize_inode(cephfs::make_primary_dentry(store, 3))});
-  evidence.add_record(merge::DataObject{.pool = kDataPool, .stat = merge::ObjectStat{kStripeUnit + 100, 1}});
-  const merge::Resolution resolution =
-      merge::resolve_inode(evidence, {.data_pools = {kDataPool}, .ranks = {0}});
+  evidence::InodeEvidence evidence{store.inode.number};
+  evidence.add_record(
+      evidence::StoredPrimary{{cephfs::get_stray_inode(0, 0), {}, "stray"},
+                              evidence::summarize_inode(cephfs::make_primary_dentry(store, 3))});
+  evidence.add_record(
+      evidence::DataObject{.pool = kDataPool, .stat = evidence::ObjectStat{kStripeUnit + 100, 1}});
+  const rules::Resolution resolution =
+      rules::resolve_inode(evidence, {.data_pools = {kDataPool}, .ranks = {0}});
   ASSERT_TRUE(resolution.is_retained_stray());
   EXPECT_EQ(resolution.file.size, 0);
   EXPECT_THAT(resolution.findings, ::testing::IsEmpty());
 
   // The MDS has not emptied the stray yet, and would leak object 1 if the size stayed 0.
-  evidence.add_record(merge::DataObject{.pool = kDataPool, .index = 1, .stat = merge::ObjectStat{1, 1}});
-  EXPECT_GT(merge::resolve_inode(evidence, {.data_pools = {kDataPool}, .ranks = {0}}).file.size, 0);
+  evidence.add_record(
+      evidence::DataObject{.pool = kDataPool, .index = 1, .stat = evidence::ObjectStat{1, 1}});
+  EXPECT_GT(rules::resolve_inode(evidence, {.data_pools = {kDataPool}, .ranks = {0}}).file.size, 0);
 }
 
 TEST(WhiteoutTest, RaisesTheTruncateSequence) {
   cephfs::Inode inode = cephfs::make_inode(cephfs::kFirstRegularInode, S_IFREG | 0600, {1000, 0},
                                            cephfs::make_default_layout(kDataPool));
   inode.size = 100;
-  merge::InodeEvidence evidence{inode.number};
-  evidence.add_record(merge::StoredPrimary{{cephfs::kRootInode, {}, "file"},
-                                           merge::summarize_inode(cephfs::make_primary_dentry({inode}))});
-  EXPECT_EQ(merge::resolve_inode(evidence, {.data_pools = {kDataPool}}).file.truncate_sequence, 0);
-  evidence.add_record(merge::Whiteout{kDataPool});
-  const merge::FileState file = merge::resolve_inode(evidence, {.data_pools = {kDataPool}}).file;
+  evidence::InodeEvidence evidence{inode.number};
+  evidence.add_record(evidence::StoredPrimary{
+      {cephfs::kRootInode, {}, "file"}, evidence::summarize_inode(cephfs::make_primary_dentry({inode}))});
+  EXPECT_EQ(rules::resolve_inode(evidence, {.data_pools = {kDataPool}}).file.truncate_sequence, 0);
+  evidence.add_record(evidence::Whiteout{kDataPool});
+  const rules::FileState file = rules::resolve_inode(evidence, {.data_pools = {kDataPool}}).file;
   EXPECT_EQ(file.size, 100);
   EXPECT_GT(file.truncate_sequence, inode.truncate_seq);
 }
@@ -244,18 +247,18 @@ class OpenFileTest : public ::testing::Test {
   // Returns the repaired mtime in seconds, and whether it is reported as uncertain.
   std::pair<uint64_t, bool> resolve_mtime(uint64_t first_seconds, uint64_t first_writer_id,
                                           uint64_t second_seconds) const {
-    merge::InodeEvidence evidence{inode.number};
-    evidence.add_record(merge::StoredPrimary{{cephfs::kRootInode, {}, "file"},
-                                             merge::summarize_inode(cephfs::make_primary_dentry({inode}))});
+    evidence::InodeEvidence evidence{inode.number};
+    evidence.add_record(evidence::StoredPrimary{
+        {cephfs::kRootInode, {}, "file"}, evidence::summarize_inode(cephfs::make_primary_dentry({inode}))});
     evidence.add_record(
-        merge::DataObject{.pool = kDataPool,
-                          .stat = merge::ObjectStat{1, first_seconds * std::nano::den, 0, first_writer_id,
-                                                    is_written_after_failure}});
-    evidence.add_record(merge::DataObject{
-        .pool = kDataPool, .index = 1, .stat = merge::ObjectStat{1, second_seconds * std::nano::den}});
-    const merge::Resolution resolution = merge::resolve_inode(evidence, settings);
-    return {std::max(inode.mtime, merge::make_time(resolution.file.mtime_ns)).seconds,
-            absl::c_any_of(resolution.findings, [](const merge::FindingNote& note) {
+        evidence::DataObject{.pool = kDataPool,
+                             .stat = evidence::ObjectStat{1, first_seconds * std::nano::den, 0,
+                                                          first_writer_id, is_written_after_failure}});
+    evidence.add_record(evidence::DataObject{
+        .pool = kDataPool, .index = 1, .stat = evidence::ObjectStat{1, second_seconds * std::nano::den}});
+    const rules::Resolution resolution = rules::resolve_inode(evidence, settings);
+    return {std::max(inode.mtime, evidence::make_time(resolution.file.mtime_ns)).seconds,
+            absl::c_any_of(resolution.findings, [](const rules::FindingNote& note) {
               return note.finding == Finding::kMtimeUncertain;
             })};
   }
@@ -264,7 +267,7 @@ class OpenFileTest : public ::testing::Test {
   using Result = std::pair<uint64_t, bool>;
   cephfs::Inode inode = cephfs::make_inode(cephfs::kFirstRegularInode, S_IFREG | 0600, {1000, 0},
                                            cephfs::make_default_layout(kDataPool));
-  merge::Settings settings{.data_pools = {kDataPool}, .incomplete_journal_ranks = {0}};
+  evidence::Settings settings{.data_pools = {kDataPool}, .incomplete_journal_ranks = {0}};
 };
 
 TEST_F(OpenFileTest, OnlyAWriteOfDataRaisesTheMtimeAfterALostJournal) {

@@ -1,16 +1,16 @@
 // Varies every field of a file's records, and compares the plain records and their shortcut with the general
 // records and the decision rules.
-#include "merge/plain_file.h"
+#include "evidence/plain_file.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <random>
 
-#include "merge/file_data.h"
-#include "merge/resolve.h"
+#include "rules/files/file_data.h"
+#include "rules/resolve.h"
 
-namespace nsrebuild::merge {
+namespace nsrebuild::rules {
 namespace {
 
 constexpr InodeNumber kParent = cephfs::kFirstRegularInode + 5;
@@ -26,15 +26,16 @@ class PlainFileTest : public testing::Test {
     return random_() % 16 != 0 ? usual : others.begin()[random_() % others.size()];
   }
 
-  CompactLayout generate_layout() {
-    return choose_value<CompactLayout>({kPool}, {{3}, {kPool, cephfs::FileLayout{65536, 4, 1 << 20, kPool}}});
+  evidence::CompactLayout generate_layout() {
+    return choose_value<evidence::CompactLayout>(
+        {kPool}, {{3}, {kPool, cephfs::FileLayout{65536, 4, 1 << 20, kPool}}});
   }
 
-  ObjectStat generate_stat() {
+  evidence::ObjectStat generate_stat() {
     return {choose_value<uint64_t>(100, {0, 101, kObjectSize}), random_(), choose_value<uint32_t>(1, {0, 2})};
   }
 
-  StoredPrimary generate_dentry(InodeNumber parent, const std::string& name, uint64_t last_index) {
+  evidence::StoredPrimary generate_dentry(InodeNumber parent, const std::string& name, uint64_t last_index) {
     const uint64_t size = last_index * kObjectSize + 100;
     const SnapId first = cephfs::kFirstSnapId + random_() % 3;
     const bool has_realm = choose_value(false, {true});
@@ -52,10 +53,10 @@ class PlainFileTest : public testing::Test {
              .newest_snap_id = first > cephfs::kFirstSnapId ? first - 1 : 0,
              .realm_sequence = has_realm ? 4U : 0U,
              .first = first,
-             .versions = has_realm ? std::optional(VersionSummary{}) : std::nullopt}};
+             .versions = has_realm ? std::optional(evidence::RealmSummary{}) : std::nullopt}};
   }
 
-  OwnBacktrace generate_backtrace(int64_t pool, InodeNumber parent, const std::string& name) {
+  evidence::OwnBacktrace generate_backtrace(int64_t pool, InodeNumber parent, const std::string& name) {
     return {.object_pool = pool,
             .is_corrupt = choose_value(false, {true}),
             .parent = parent,
@@ -63,7 +64,7 @@ class PlainFileTest : public testing::Test {
             .version = choose_value<uint64_t>(10, {9, 11}),
             .depth = choose_value<uint32_t>(3, {0, 1}),
             .inode_pool = choose_value<std::optional<int64_t>>({}, {3}),
-            .layout = choose_value<std::optional<CompactLayout>>(generate_layout(), {std::nullopt}),
+            .layout = choose_value<std::optional<evidence::CompactLayout>>(generate_layout(), {std::nullopt}),
             .symlink_target = choose_value<std::optional<std::string>>({}, {"target"})};
   }
 
@@ -81,29 +82,29 @@ class PlainFileTest : public testing::Test {
       add_first_object(generate_backtrace(pool, parent, name), {pool, "", 0, generate_stat()});
     }
     for (uint64_t index = 1; index <= last_index; ++index) {
-      add_records(
-          {DataObject{choose_value<int64_t>(kPool, {3}), choose_value<std::string>("", {"namespace"}), index,
-                      choose_value<std::optional<ObjectStat>>(generate_stat(), {std::nullopt})}});
+      add_records({evidence::DataObject{
+          choose_value<int64_t>(kPool, {3}), choose_value<std::string>("", {"namespace"}), index,
+          choose_value<std::optional<evidence::ObjectStat>>(generate_stat(), {std::nullopt})}});
     }
-    if (choose_value(false, {true})) add_records({Deletion{}});
+    if (choose_value(false, {true})) add_records({evidence::Deletion{}});
     std::sort(records_.begin(), records_.end());
     std::sort(payloads_.begin(), payloads_.end());
   }
 
-  void add_records(const std::vector<Evidence>& records,
+  void add_records(const std::vector<evidence::Evidence>& records,
                    std::optional<std::string_view> plain = std::nullopt) {
-    for (const Evidence& record : records) {
+    for (const evidence::Evidence& record : records) {
       records_.push_back(serialize(record));
       if (!plain) payloads_.push_back(records_.back());
     }
     if (plain) payloads_.emplace_back(*plain);
   }
 
-  void add_dentry(const StoredPrimary& dentry) {
+  void add_dentry(const evidence::StoredPrimary& dentry) {
     add_records({dentry}, encoder_.encode_dentry(kInode, dentry));
   }
 
-  void add_first_object(const OwnBacktrace& backtrace, const DataObject& object) {
+  void add_first_object(const evidence::OwnBacktrace& backtrace, const evidence::DataObject& object) {
     add_records({backtrace, object}, encoder_.encode_first_object(kInode, backtrace, object));
   }
 
@@ -111,7 +112,8 @@ class PlainFileTest : public testing::Test {
   std::optional<Resolution> resolve_payloads(const std::vector<std::string>& payloads) {
     InodeEvidence evidence{kInode};
     for (const std::string& payload : payloads) {
-      expand_payload(kInode, payload, [&](Evidence&& record) { evidence.add_record(std::move(record)); });
+      evidence::expand_payload(kInode, payload,
+                               [&](evidence::Evidence&& record) { evidence.add_record(std::move(record)); });
     }
     if (!list_needed_stats(evidence, settings_).empty()) return std::nullopt;
     return resolve_inode(evidence, settings_);
@@ -119,7 +121,7 @@ class PlainFileTest : public testing::Test {
 
   const Settings settings_{1, {kPool, 3}, {0}};
   std::mt19937_64 random_{1};
-  PlainEncoder encoder_;
+  evidence::PlainEncoder encoder_;
   std::vector<std::string> records_;
   std::vector<std::string> payloads_;
 };
@@ -129,7 +131,8 @@ TEST_F(PlainFileTest, PlainRecordsExpandToTheOriginalsAndResolveAlike) {
     generate_file();
     std::vector<std::string> expanded;
     for (const std::string& payload : payloads_) {
-      expand_payload(kInode, payload, [&](const Evidence& record) { expanded.push_back(serialize(record)); });
+      evidence::expand_payload(
+          kInode, payload, [&](const evidence::Evidence& record) { expanded.push_back(serialize(record)); });
     }
     std::sort(expanded.begin(), expanded.end());
     ASSERT_EQ(expanded, records_);
@@ -139,7 +142,7 @@ TEST_F(PlainFileTest, PlainRecordsExpandToTheOriginalsAndResolveAlike) {
 
 TEST_F(PlainFileTest, ShortcutAcceptsOnlyFilesThatTheRulesFindIntact) {
   int accepted_count = 0;
-  PlainFile file;
+  evidence::PlainFile file;
   for (int iteration = 0; iteration < 100'000; ++iteration) {
     generate_file();
     file.reset(kInode);
@@ -156,4 +159,4 @@ TEST_F(PlainFileTest, ShortcutAcceptsOnlyFilesThatTheRulesFindIntact) {
 }
 
 }  // namespace
-}  // namespace nsrebuild::merge
+}  // namespace nsrebuild::rules

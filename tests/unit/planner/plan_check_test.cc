@@ -53,14 +53,14 @@ class PlanCheckTest : public FindingTest {
   static auto make_extra_change(InodeNumber directory, const planner::EntryChange& change) {
     return [=](engine::TaskContext& context) {
       context.get_output(planner::kEntryChangesDataset)
-          .append_record(merge::get_inode_key(directory), change);
+          .append_record(evidence::get_inode_key(directory), change);
     };
   }
 
-  const merge::PutPrimary second_primary{.name = "second",
+  const rules::PutPrimary second_primary{.name = "second",
                                          .inode = file,
                                          .file_type = DT_REG,
-                                         .source = {merge::DentryAddress{directory_a, {}, "file"}},
+                                         .source = {evidence::DentryAddress{directory_a, {}, "file"}},
                                          .version = 200};
 };
 
@@ -73,7 +73,7 @@ TEST_F(PlanCheckTest, RejectsAnInsertionIntoAnUnreachableDirectory) {
 }
 
 TEST_F(PlanCheckTest, RejectsAnInsertionThatAnotherOverwrites) {
-  const merge::PutRemote link{
+  const rules::PutRemote link{
       .name = "renamed",
       .inode = file,
       .file_type = DT_REG,

@@ -14,7 +14,7 @@ class Model {
   explicit Model(const Disk& disk) {
     collect_claims(disk);
     find_existing_inodes(disk);
-    settle_names();
+    resolve_name_conflicts();
     cut_cycles();
     promote_links();
   }
@@ -77,7 +77,7 @@ class Model {
     }
   }
 
-  void settle_names() {
+  void resolve_name_conflicts() {
     std::map<Location, std::tuple<uint64_t, InodeNumber, bool>>
         holders;  // Version, inode, and whether it is a link.
     for (const auto& [inode, location] : tree.primaries) {

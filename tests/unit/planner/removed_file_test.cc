@@ -1,7 +1,7 @@
 // A file's removal is in no journal, and an older journal entry still links it.
 #include "finding_fixture.h"
-#include "merge/inherited_dentries.h"
-#include "merge/resolve.h"
+#include "rules/location/inherited_dentries.h"
+#include "rules/resolve.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -114,17 +114,17 @@ TEST_F(RemovedFileTest, JournaledNameIsKeptIfItsDirfragLacksACountedKey) {
 
 // Other changes of the earlier job, or an MDS, may have raised the version of the move's target.
 TEST_F(RemovedFileTest, UnfinishedMoveIsNotDatedByTheDirfragOfItsTarget) {
-  merge::InodeEvidence evidence{.inode = file};
-  evidence.add_record(
-      merge::InheritedDentry{.parent = directory_c,
-                             .name = "moved",
-                             .version = kInitialVersion + 1,
-                             .proves_existence = true,
-                             .encoded_dentry = cephfs::encode_dentry(fs.read_dentry(directory_a, "file"))});
-  merge::adopt_inherited_dentries(evidence);
-  const merge::Resolution resolution = merge::resolve_inode(evidence, {kMetadataPool, {kDataPool}, {0}});
+  evidence::InodeEvidence evidence{.inode = file};
+  evidence.add_record(evidence::InheritedDentry{
+      .parent = directory_c,
+      .name = "moved",
+      .version = kInitialVersion + 1,
+      .proves_existence = true,
+      .encoded_dentry = cephfs::encode_dentry(fs.read_dentry(directory_a, "file"))});
+  rules::adopt_inherited_dentries(evidence);
+  const rules::Resolution resolution = rules::resolve_inode(evidence, {kMetadataPool, {kDataPool}, {0}});
   EXPECT_EQ(resolution.location.value().name, "moved");
-  EXPECT_EQ(resolution.absence_proof, merge::AbsenceProof::kNothing);
+  EXPECT_EQ(resolution.absence_proof, rules::AbsenceProof::kNothing);
 }
 
 TEST_F(RemovedFileTest, StrayOfAStoppedRankIsNotDatedByTheDirfragOfRankZero) {

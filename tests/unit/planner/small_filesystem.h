@@ -11,8 +11,8 @@
 #include "cephfs/journal_event.h"
 #include "lab/memory/memory_cluster.h"
 #include "lab/memory/memory_store.h"
-#include "merge/audit_record.h"
 #include "recovery/recovery.h"
+#include "rules/audit_record.h"
 #include "verify/verify.h"
 
 namespace nsrebuild::testing {
@@ -25,11 +25,11 @@ constexpr store::PoolId kSecondDataPool = 3;
 constexpr uint64_t kInitialVersion = 100;
 
 struct RecoveryOutcome {
-  planner::PlanSummary summary;
-  std::vector<merge::AuditRecord> audit_log;
+  plan::PlanSummary summary;
+  std::vector<rules::AuditRecord> audit_log;
 
   std::set<std::string> list_codes(InodeNumber inode) const;
-  const merge::AuditRecord& get_record(InodeNumber inode, audit::Finding finding) const;
+  const rules::AuditRecord& get_record(InodeNumber inode, audit::Finding finding) const;
 };
 
 // Reports an MDS or a deep scrub as the last writer of chosen objects, until they are written again.

@@ -42,7 +42,7 @@ TEST(SnapTableReplayTest, AppliesOnlyTheEventsAfterTheStoredVersion) {
         prepare_removal(6, 2), commit_previous_event(7), prepare_creation(8)}) {
     replay.apply_event(event);
   }
-  const merge::SnapTableReport report = replay.make_report(true);
+  const evidence::SnapTableReport report = replay.make_report(true);
   EXPECT_THAT(replay.get_snapshots(), ElementsAre(Key(3)));
   EXPECT_TRUE(report.is_complete);
   EXPECT_EQ(report.replayed_last_snap_id, 5);
@@ -64,7 +64,7 @@ TEST(SnapTableReplayTest, KeepsTheNameOfACommittedCreationAfterAMissingEvent) {
   scan::SnapTableReplay replay(cephfs::SnapTable{.version = 3});
   for (const auto& event : {prepare_creation(6), commit_previous_event(7), prepare_creation(8)})
     replay.apply_event(event);
-  const merge::SnapTableReport report = replay.make_report(true);
+  const evidence::SnapTableReport report = replay.make_report(true);
   EXPECT_THAT(report.unnumbered_snapshots, ElementsAre(::testing::Field(&cephfs::SnapInfo::name, "s")));
   EXPECT_EQ(report.replayed_version, 8);
 }

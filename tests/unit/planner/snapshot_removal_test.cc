@@ -42,7 +42,7 @@ TEST_F(SnapshotRemovalTest, SnapshotThatTheTableStillListsIsTrimmed) {
 TEST_F(SnapshotRemovalTest, SnapshotThatOnlyAnEarlierJournalEntryListsIsTrimmedAndNotReported) {
   fs.edit_dentry(kRoot, "c", [](cephfs::Dentry& dentry) { dentry.first = 4; });
   EXPECT_THAT(recover_with_realms({make_realm(3, {2, 3}), make_realm(4, {2})}), ElementsAre(3));
-  for (const merge::AuditRecord& record : outcome.audit_log)
+  for (const rules::AuditRecord& record : outcome.audit_log)
     EXPECT_FALSE(record.detail.starts_with("snapshot 3 "));
 }
 

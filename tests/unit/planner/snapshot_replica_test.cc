@@ -1,5 +1,5 @@
 // The snapshots of an inode whose newest copy is a replica in another rank's journal.
-#include "merge/inode_evidence.h"
+#include "evidence/inode_evidence.h"
 #include "snapshot_fixture.h"
 
 namespace nsrebuild::testing {
@@ -98,11 +98,11 @@ TEST(ReplicaTest, LaterCtimeWinsAtAnEqualVersionUnlessTheOtherCopyIsDirty) {
   const auto make_copy = [](uint32_t rank, uint32_t nanoseconds, bool is_dirty) {
     const cephfs::Dentry dentry = cephfs::make_primary_dentry(
         {cephfs::make_inode(cephfs::kFirstRegularInode, S_IFDIR | 0755, {1000, nanoseconds}, {})});
-    return merge::JournalPrimary{
-        cephfs::kRootInode,           "directory", merge::summarize_inode(dentry), is_dirty, rank, 0,
+    return evidence::JournalPrimary{
+        cephfs::kRootInode,           "directory", evidence::summarize_inode(dentry), is_dirty, rank, 0,
         cephfs::encode_dentry(dentry)};
   };
-  merge::InodeEvidence evidence{cephfs::kFirstRegularInode};
+  evidence::InodeEvidence evidence{cephfs::kFirstRegularInode};
   evidence.add_record(make_copy(1, 200, false));
   evidence.add_record(make_copy(2, 100, false));
   EXPECT_EQ(evidence.journal_primary.value().rank, 1);

@@ -9,8 +9,8 @@
 namespace nsrebuild::publish {
 namespace {
 
-using planner::ObjectChange;
-using planner::ValueChange;
+using plan::ObjectChange;
+using plan::ValueChange;
 using testing::PoolContents;
 
 constexpr store::PoolId kPool = 1;

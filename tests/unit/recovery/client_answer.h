@@ -1,7 +1,7 @@
 // Requests on a test's filesystem whose journals are destroyed or reset, and which has never had a client.
 #pragma once
 
-#include "recovery/ambiguous_clients.h"
+#include "admin/ambiguous_clients.h"
 #include "recovery/recovery.h"
 
 namespace nsrebuild::testing {
@@ -9,7 +9,7 @@ namespace nsrebuild::testing {
 inline std::string run_answered_request(const job::RecoveryJob& job, const recovery::Request& request,
                                         const engine::WorkerOptions& options = {}) {
   if (request.kind == recovery::RequestKind::kRecover)
-    recovery::store_client_answer(job, recovery::ClientAnswer::kIgnore);
+    admin::store_client_answer(job, admin::ClientAnswer::kIgnore);
   return recovery::run_request(job, request, options);
 }
 

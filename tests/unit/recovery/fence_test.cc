@@ -1,11 +1,10 @@
 // How the records of the filesystem and the monitors' sessions decide which clients are blocklisted.
-#include "recovery/fence.h"
-
 #include <netinet/in.h>
 
+#include "admin/ambiguous_clients.h"
+#include "admin/former_clients.h"
 #include "cephfs/journal.h"
 #include "job_fixture.h"
-#include "recovery/ambiguous_clients.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -44,7 +43,7 @@ TEST_F(FenceTest, GlobalIdIdentifiesAClientUnlessItIsOnRecordWithAnotherAddress)
   const job::RecoveryJob job = recovery::start_job({store_, cluster}, selector_, {});
   run_request(job, RequestKind::kPlan);
   EXPECT_THAT(cluster.get_state().blocklist, ::testing::ElementsAre("127.0.0.1:0/1", "127.0.0.1:0/3"));
-  EXPECT_THAT(recovery::list_ambiguous_clients(job),
+  EXPECT_THAT(admin::list_ambiguous_clients(job),
               ::testing::ElementsAre(::testing::Field(&store::ClientInstance::address, "127.0.0.1:0/2")));
 }
 
@@ -96,7 +95,7 @@ TEST_F(AmbiguousClientTest, WatermarkAppliesOnlyToTheIdsOfItsMonitor) {
                         {{103, "reconnected"}, false, ""}};
   const job::RecoveryJob job = start_own_job();
   expect_pause(job);
-  recovery::store_client_answer(job, recovery::ClientAnswer::kBlocklist);
+  admin::store_client_answer(job, admin::ClientAnswer::kBlocklist);
   run_request(job, RequestKind::kRecover);
   EXPECT_THAT(monitors_.get_state().blocklist,
               ::testing::UnorderedElementsAre("earlier", "other monitor", "reconnected"));
@@ -120,7 +119,7 @@ TEST_F(AmbiguousClientTest, ClientThatReconnectsAfterThePlanNeedsAnAnswer) {
   run_request(job, RequestKind::kRepair);
   monitors_.sessions = {{{7, "reconnected"}}};
   expect_pause(job);
-  EXPECT_THAT(recovery::list_ambiguous_clients(job), ::testing::SizeIs(1));
+  EXPECT_THAT(admin::list_ambiguous_clients(job), ::testing::SizeIs(1));
 }
 
 TEST_F(AmbiguousClientTest, ReconnectedClientAloneNeedsAnAnswer) {
@@ -129,7 +128,7 @@ TEST_F(AmbiguousClientTest, ReconnectedClientAloneNeedsAnAnswer) {
   const job::RecoveryJob job = start_own_job();
   run_request(job, RequestKind::kRepair);
   monitors_.update_state([](lab::MemoryClusterState& state) { state.blocklist.insert("unrecorded"); });
-  ASSERT_FALSE(recovery::needs_client_answer(job));
+  ASSERT_FALSE(admin::needs_client_answer(job));
   monitors_.sessions = {{{8, "reconnected"}}};
   expect_pause(job);
 }
@@ -143,7 +142,7 @@ TEST_F(AmbiguousClientTest, LossOutlivesAJobThatHasResetTheJournals) {
   const job::RecoveryJob job = start_own_job();
   EXPECT_EQ(job.get_number(), 2);
   expect_pause(job);
-  EXPECT_THAT(recovery::list_ambiguous_clients(job), ::testing::SizeIs(2));
+  EXPECT_THAT(admin::list_ambiguous_clients(job), ::testing::SizeIs(2));
 }
 
 TEST_F(AmbiguousClientTest, KeyOfTheFilesystemCountsAlthoughTheRecordsLookComplete) {
@@ -191,7 +190,7 @@ TEST_F(AmbiguousClientTest, LostSessionMapNeedsAnAnswerAlsoFromTheNextJob) {
   ASSERT_EQ(job.get_number(), 2);
   expect_error(ExitCode::kPaused, "session map of rank 1 is lost",
                [&] { run_request(job, RequestKind::kRecover); });
-  recovery::store_client_answer(job, recovery::ClientAnswer::kIgnore);
+  admin::store_client_answer(job, admin::ClientAnswer::kIgnore);
   run_request(job, RequestKind::kRecover);
 
   // The next failure has complete records.

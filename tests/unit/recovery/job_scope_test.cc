@@ -1,11 +1,11 @@
 // Ranks and pools that the MDS map lacks.
-#include "recovery/job_scope.h"
+#include "admin/job_scope.h"
 
 #include <dirent.h>
 
 #include "cephfs/inode_table.h"
 #include "job_fixture.h"
-#include "merge/detached_pools.h"
+#include "rules/files/detached_pools.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -86,18 +86,18 @@ TEST_F(JobScopeTest, Format1PlanThatMissedARankIsRefused) {
 }
 
 TEST(DetachedPoolTest, PoolIdThatOtherEvidenceContradictsIsIgnored) {
-  const merge::Settings settings{
+  const evidence::Settings settings{
       .metadata_pool = 1, .data_pools = {2}, .detached_pools = {{kDetachedPool, "second"}}};
-  merge::InodeEvidence evidence{.inode = cephfs::kFirstRegularInode};
-  evidence.add_record(merge::StoredPrimary{{cephfs::kRootInode, {}, "file"},
-                                           {.version = 4, .file_type = DT_REG, .layout = {kDetachedPool}}});
+  evidence::InodeEvidence evidence{.inode = cephfs::kFirstRegularInode};
+  evidence.add_record(evidence::StoredPrimary{
+      {cephfs::kRootInode, {}, "file"}, {.version = 4, .file_type = DT_REG, .layout = {kDetachedPool}}});
   evidence.add_record(
-      merge::OwnBacktrace{.object_pool = 2, .parent = cephfs::kRootInode, .name = "file", .version = 2});
-  EXPECT_EQ(merge::find_detached_pool(evidence, settings), std::nullopt);
+      evidence::OwnBacktrace{.object_pool = 2, .parent = cephfs::kRootInode, .name = "file", .version = 2});
+  EXPECT_EQ(rules::find_detached_pool(evidence, settings), std::nullopt);
   evidence.stored_primaries.front().summary.size = 1;
-  EXPECT_EQ(merge::find_detached_pool(evidence, settings).value().pool, kDetachedPool);
-  evidence.add_record(merge::DataObject{.pool = 2, .stat = merge::ObjectStat{.size = 1}});
-  EXPECT_EQ(merge::find_detached_pool(evidence, settings), std::nullopt);
+  EXPECT_EQ(rules::find_detached_pool(evidence, settings).value().pool, kDetachedPool);
+  evidence.add_record(evidence::DataObject{.pool = 2, .stat = evidence::ObjectStat{.size = 1}});
+  EXPECT_EQ(rules::find_detached_pool(evidence, settings), std::nullopt);
 }
 
 }  // namespace

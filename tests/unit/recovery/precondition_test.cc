@@ -284,9 +284,9 @@ TEST_F(PreconditionTest, ReadOnlyHeaderIsNoDamageToTheNextJob) {
   run_request(start_job(), RequestKind::kRepair);
   start_mds();
   stop_mds();
-  const planner::PlanSummary summary = make_plan().read_plan_summary().value();
+  const plan::PlanSummary summary = make_plan().read_plan_summary().value();
   EXPECT_FALSE(summary.journals.empty());
-  for (const merge::JournalReport& report : summary.journals) EXPECT_FALSE(report.is_header_lost);
+  for (const evidence::JournalReport& report : summary.journals) EXPECT_FALSE(report.is_header_lost);
 }
 
 TEST_F(PreconditionTest, EvictedMountIsBlocklistedAgain) {
@@ -364,7 +364,7 @@ TEST_F(PreconditionTest, CleanupRefusesAJobThatScans) {
 
 TEST_F(PreconditionTest, CommandThatJoinsAJobWithOtherOptionsIsRefused) {
   for (const bool is_first_inferring : {false, true}) {
-    const auto start_other_job = [&](const recovery::Preflight& /*preflight*/) {
+    const auto start_other_job = [&](const admin::Preflight& /*preflight*/) {
       run_request(start_job({.infer_owners = is_first_inferring, .restart = true}), RequestKind::kPlan);
     };
     expect_error(ExitCode::kRefused, "other options", [&] {

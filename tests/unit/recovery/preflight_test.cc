@@ -1,4 +1,4 @@
-#include "recovery/preflight.h"
+#include "admin/preflight.h"
 
 #include <fmt/format.h>
 
@@ -17,8 +17,8 @@ TEST_F(PreflightTest, SampleEstimatesTheObjectCount) {
         {.object = {parameters_.data_pool, "", fmt::format("2000000{:04x}.00000001", index)}});
   }
   const auto expected = static_cast<double>(store_.dump_pool(parameters_.data_pool).size());
-  const recovery::Preflight preflight =
-      recovery::run_preflight(backend_, cluster_.get_filesystem("cephfs"), "state");
+  const admin::Preflight preflight =
+      admin::run_preflight(backend_, cluster_.get_filesystem("cephfs"), "state");
   EXPECT_NEAR(preflight.pools[1].object_count, expected, 0.1 * expected);
   EXPECT_NEAR(preflight.pools[1].inode_count, 1500, 750);
 }
@@ -32,13 +32,13 @@ TEST_F(PreflightTest, RefusesTooLittleSpaceUnlessTheEstimateIsIgnored) {
 }
 
 TEST(PreflightTimeTest, IsBoundByTheBusiestOsdOrByTheThreads) {
-  recovery::PoolSurvey survey{.object_count = 4 * 56'000};
+  admin::PoolReport survey{.object_count = 4 * 56'000};
   for (uint32_t index = 0; index < 4; ++index) {
     survey.placements.push_back({.range = store::compute_pg_range(index, 4),
                                  .primary_osd = static_cast<int32_t>(index % 3),
                                  .is_rotational = true});
   }
-  const recovery::Preflight preflight{.pools = {survey}};
+  const admin::Preflight preflight{.pools = {survey}};
   EXPECT_NEAR(preflight.estimate_seconds(100), 200, 10);  // OSD 0 has two PGs of 100 s each.
   EXPECT_NEAR(preflight.estimate_seconds(1), 400, 10);
 }

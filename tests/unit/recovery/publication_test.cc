@@ -4,14 +4,14 @@
 #include "base/path.h"
 #include "job_fixture.h"
 #include "publish/commit_table.h"
-#include "publish/fenced_subtrees.h"
-#include "publish/object_claim.h"
+#include "publish/object_lock.h"
+#include "publish/unpublished_subtrees.h"
 
 namespace nsrebuild::testing {
 namespace {
 
-using planner::ObjectChange;
-using planner::PlannedDirectory;
+using plan::ObjectChange;
+using plan::PlannedDirectory;
 
 class PublicationTest : public JobFixture {
  protected:
@@ -64,8 +64,8 @@ class PublicationTest : public JobFixture {
   }
 
   bool is_fenced(const std::string& path) {
-    const auto fenced = publish::list_fenced_directories(job_, 1000).directories;
-    return std::any_of(fenced.begin(), fenced.end(), [&](const publish::FencedDirectory& directory) {
+    const auto fenced = publish::list_unpublished_subtrees(job_, 1000).directories;
+    return std::any_of(fenced.begin(), fenced.end(), [&](const publish::UnpublishedSubtree& directory) {
       return directory.includes_descendants ? is_within_subtree(path, directory.path)
                                             : path == directory.path;
     });
@@ -81,8 +81,8 @@ class PublicationTest : public JobFixture {
 
   const job::RecoveryJob job_ = make_plan();
   const std::vector<PlannedDirectory> directories_ =
-      read_dataset<PlannedDirectory>(job_, planner::kPlannedDirectoriesDataset);
-  const std::vector<ObjectChange> changes_ = read_dataset<ObjectChange>(job_, planner::kObjectChangesDataset);
+      read_dataset<PlannedDirectory>(job_, plan::kPlannedDirectoriesDataset);
+  const std::vector<ObjectChange> changes_ = read_dataset<ObjectChange>(job_, plan::kObjectChangesDataset);
 };
 
 TEST_F(PublicationTest, IsConsistentAfterEveryWrite) {
@@ -127,13 +127,13 @@ TEST_F(PublicationTest, ClaimedObjectKeepsTheWritesOfTheMount) {
   publish::MountLease lease(job_, "mount-host");
   lease.record_client_writes();
   const ObjectChange& change = find_statistics_change();
-  publish::claim_object(lease, {&change, 1});
+  publish::lock_object(lease, {&change, 1});
   EXPECT_TRUE(has_planned_contents(change));
   lease.get_writer().update_objects({{change.object}},
                                     [](size_t /*index*/, const store::ReadResult& /*object*/) {
                                       return store::WriteRequest{.omap_header = "written by the mount"};
                                     });
-  publish::claim_object(lease, {&change, 1});
+  publish::lock_object(lease, {&change, 1});
 
   expect_error(ExitCode::kRefused, "a client has written", [&] { run_request(job_, RequestKind::kUndo); });
   run_request(job_, RequestKind::kRepair);

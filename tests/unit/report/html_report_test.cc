@@ -9,7 +9,7 @@ namespace nsrebuild::report {
 namespace {
 
 std::string render_report(audit::Finding finding, const std::string& path) {
-  merge::AuditRecord record;
+  rules::AuditRecord record;
   record.finding = finding;
   record.path = path;
   std::ostringstream html;

@@ -20,7 +20,7 @@ TEST_F(LargeJournalEntryTest, EntryAboveTheBufferLimitIsRead) {
                                                          {cephfs::encode_journal_event({event})})) {
     write_metadata(name, std::move(data));
   }
-  EXPECT_THAT(scan_store(store_).find_records<merge::JournalPrimary>(kFile), testing::SizeIs(1));
+  EXPECT_THAT(scan_store(store_).find_records<evidence::JournalPrimary>(kFile), testing::SizeIs(1));
 }
 
 }  // namespace

@@ -43,21 +43,21 @@ TEST_F(PoolScanTest, EachListedObjectHasOneCategory) {
                                    Pair("base_inode", 1), Pair("corrupt_base_inode", 1),
                                    Pair("journal_or_purge_queue", 1), Pair("table", 2)));
   EXPECT_THAT(result.system_objects, UnorderedElementsAre("200.00000007", "mds0_openfiles.0"));
-  EXPECT_THAT(result.find_records<merge::StoredPrimary>(cephfs::kRootInode), SizeIs(1));
-  EXPECT_THAT(result.find_records<merge::FragmentSummary>(kDirectory + 1), IsEmpty());
-  const merge::DataObject namespaced = result.find_records<merge::DataObject>(kFile + 2).at(0);
+  EXPECT_THAT(result.find_records<evidence::StoredPrimary>(cephfs::kRootInode), SizeIs(1));
+  EXPECT_THAT(result.find_records<evidence::FragmentSummary>(kDirectory + 1), IsEmpty());
+  const evidence::DataObject namespaced = result.find_records<evidence::DataObject>(kFile + 2).at(0);
   EXPECT_EQ(namespaced.rados_namespace, "project");
-  EXPECT_EQ(namespaced.stat.value_or(merge::ObjectStat{}).size, 4);
+  EXPECT_EQ(namespaced.stat.value_or(evidence::ObjectStat{}).size, 4);
 }
 
 TEST_F(PoolScanTest, BacktraceYieldsAClaimForEachEntry) {
   write_backtrace(kFile, {{kDirectory, "file", 3}, {kDirectory + 1, "directory", 8}});
   const ScanResult result = scan_store(store_);
-  const merge::OwnBacktrace own = result.find_records<merge::OwnBacktrace>(kFile).at(0);
+  const evidence::OwnBacktrace own = result.find_records<evidence::OwnBacktrace>(kFile).at(0);
   EXPECT_EQ(std::tie(own.parent, own.name, own.version, own.depth), std::tuple(kDirectory, "file", 3, 2));
-  EXPECT_EQ(result.find_records<merge::AncestorClaim>(kDirectory).at(0).tie_fields(),
+  EXPECT_EQ(result.find_records<evidence::AncestorClaim>(kDirectory).at(0).tie_fields(),
             std::tuple(kDirectory + 1, "directory", 8, kFile));
-  EXPECT_THAT(result.find_records<merge::ParentReference>(kDirectory + 1), SizeIs(1));
+  EXPECT_THAT(result.find_records<evidence::ParentReference>(kDirectory + 1), SizeIs(1));
 }
 
 TEST_F(PoolScanTest, ImplausibleBacktracesAreCorrupt) {
@@ -67,8 +67,8 @@ TEST_F(PoolScanTest, ImplausibleBacktracesAreCorrupt) {
   write_backtrace(kFile + 3, {{cephfs::kRootInode, "name", 1}, {kDirectory, "root", 1}});
   const ScanResult result = scan_store(store_);
   EXPECT_THAT(result.totals.object_counts, ElementsAre(Pair("data_with_corrupt_backtrace", 4)));
-  EXPECT_TRUE(result.find_records<merge::OwnBacktrace>(kFile + 2).at(0).is_corrupt);
-  EXPECT_THAT(result.find_records<merge::AncestorClaim>(kDirectory), IsEmpty());
+  EXPECT_TRUE(result.find_records<evidence::OwnBacktrace>(kFile + 2).at(0).is_corrupt);
+  EXPECT_THAT(result.find_records<evidence::AncestorClaim>(kDirectory), IsEmpty());
 }
 
 TEST_F(PoolScanTest, DirfragIsSummarizedAcrossOmapPages) {
@@ -86,27 +86,27 @@ TEST_F(PoolScanTest, DirfragIsSummarizedAcrossOmapPages) {
   write_dirfrag({kDirectory, {0x01000000}}, entries);
 
   const ScanResult result = scan_store(store_);
-  const merge::FragmentSummary summary = result.find_records<merge::FragmentSummary>(kDirectory).at(0);
+  const evidence::FragmentSummary summary = result.find_records<evidence::FragmentSummary>(kDirectory).at(0);
   EXPECT_EQ(summary.key_count, 35);
   EXPECT_EQ(summary.usage.entry_files, 31);
   EXPECT_EQ(summary.max_entry_version, 39);
   EXPECT_EQ(summary.newest_snap_id, 0x1f);
   EXPECT_EQ(summary.misplaced_hashes, 6);
-  EXPECT_EQ(summary.common_owner, (merge::Ownership{.uid = 8}));
-  EXPECT_THAT(result.find_records<merge::CorruptEntry>(kDirectory), SizeIs(3));
-  EXPECT_EQ(result.find_records<merge::StoredRemote>(kFile).at(0).fnode_version, 77);
-  EXPECT_THAT(result.find_records<merge::SnapshotReference>(kFile + 100), SizeIs(1));
+  EXPECT_EQ(summary.common_owner, (evidence::Ownership{.uid = 8}));
+  EXPECT_THAT(result.find_records<evidence::CorruptEntry>(kDirectory), SizeIs(3));
+  EXPECT_EQ(result.find_records<evidence::StoredRemote>(kFile).at(0).fnode_version, 77);
+  EXPECT_THAT(result.find_records<evidence::SnapshotReference>(kFile + 100), SizeIs(1));
   for (uint32_t index = 0; index < 30; ++index) {
-    EXPECT_THAT(result.find_records<merge::StoredPrimary>(kFile + index), SizeIs(1));
+    EXPECT_THAT(result.find_records<evidence::StoredPrimary>(kFile + index), SizeIs(1));
   }
 }
 
 TEST_F(PoolScanTest, CorruptFnodeKeepsTheDentries) {
   write_dirfrag({kDirectory}, {{"file_head", encode_primary(make_inode_store(kFile))}}, "garbage");
   const ScanResult result = scan_store(store_);
-  const merge::FragmentSummary summary = result.find_records<merge::FragmentSummary>(kDirectory).at(0);
+  const evidence::FragmentSummary summary = result.find_records<evidence::FragmentSummary>(kDirectory).at(0);
   EXPECT_FALSE(summary.fnode);
-  EXPECT_THAT(result.find_records<merge::StoredPrimary>(kFile), SizeIs(1));
+  EXPECT_THAT(result.find_records<evidence::StoredPrimary>(kFile), SizeIs(1));
 }
 
 TEST_F(PoolScanTest, NewerEncodingStopsTheJobAndNamesTheObject) {
@@ -129,18 +129,18 @@ TEST_F(PoolScanTest, TablesAreReportedWhetherReadableOrNot) {
                                       {.last_snap = 9, .snapshots = {{4, {.id = 4, .inode = kDirectory}}}}));
   const ScanResult result = scan_store(store_);
   EXPECT_THAT(
-      result.find_report<merge::InodeTableReport>([](auto& table) { return table.rank == 0; }).free_ranges,
+      result.find_report<evidence::InodeTableReport>([](auto& table) { return table.rank == 0; }).free_ranges,
       SizeIs(1));
-  EXPECT_FALSE(
-      result.find_report<merge::InodeTableReport>([](auto& table) { return table.rank == 1; }).is_readable);
-  EXPECT_EQ(result.find_report<merge::SnapTableReport>([](auto&) { return true; }).last_snap_id, 9);
-  EXPECT_THAT(result.find_records<merge::TableSnapshot>(kDirectory), SizeIs(1));
+  EXPECT_FALSE(result.find_report<evidence::InodeTableReport>([](auto& table) { return table.rank == 1; })
+                   .is_readable);
+  EXPECT_EQ(result.find_report<evidence::SnapTableReport>([](auto&) { return true; }).last_snap_id, 9);
+  EXPECT_THAT(result.find_records<evidence::TableSnapshot>(kDirectory), SizeIs(1));
 }
 
 class ClaimCollector : public engine::Output {
  public:
   void append_payload(uint64_t, std::string_view payload) override {
-    const auto claim = std::get<merge::AncestorClaim>(deserialize<merge::Evidence>(payload));
+    const auto claim = std::get<evidence::AncestorClaim>(deserialize<evidence::Evidence>(payload));
     claims.push_back(fmt::format("{} v{} from {}", claim.name, claim.version, claim.descendant));
   }
 
@@ -166,7 +166,7 @@ TEST(AncestorCacheTest, WritesOnlyTheClaimsThatBeatEarlierOnes) {
 struct StrongestClaims : engine::Output {
   void append_payload(uint64_t key, std::string_view payload) override {
     std::vector<cephfs::BackpointerView> links;
-    add_chain(decode_chain(merge::get_key_inode(key), payload, links));
+    add_chain(decode_chain(evidence::get_key_inode(key), payload, links));
   }
 
   void add_chain(const AncestorChain& chain) {

@@ -5,9 +5,9 @@
 
 #include "cephfs/backtrace.h"
 #include "engine/job.h"
+#include "evidence/plain_file.h"
 #include "lab/memory/memory_cluster.h"
 #include "lab/memory/memory_store.h"
-#include "merge/plain_file.h"
 #include "scan/scan.h"
 
 namespace nsrebuild::scan {
@@ -22,7 +22,7 @@ constexpr InodeNumber kFile = cephfs::kFirstRegularInode + 0x1000;
 struct ScanResult {
   ScanTotals totals;
   std::vector<std::pair<InodeNumber, std::string>> evidence;  // Expanded, in dataset order.
-  std::vector<merge::SystemEvidence> reports;
+  std::vector<evidence::SystemEvidence> reports;
   std::vector<std::string> system_objects;
 
   template <class Record>
@@ -30,7 +30,7 @@ struct ScanResult {
     std::vector<Record> records;
     for (const auto& [key_inode, payload] : evidence) {
       if (key_inode != inode) continue;
-      const auto record = deserialize<merge::Evidence>(payload);
+      const auto record = deserialize<evidence::Evidence>(payload);
       if (const auto* typed = std::get_if<Record>(&record)) records.push_back(*typed);
     }
     return records;
@@ -38,7 +38,7 @@ struct ScanResult {
 
   template <class Report>
   Report find_report(const std::function<bool(const Report&)>& matches) const {
-    for (const merge::SystemEvidence& report : reports) {
+    for (const evidence::SystemEvidence& report : reports) {
       if (const auto* typed = std::get_if<Report>(&report); typed && matches(*typed)) return *typed;
     }
     throw Error("no report matches");
@@ -59,16 +59,16 @@ inline ScanResult scan_store(store::ObjectStore& store, const ScanOptions& optio
   const engine::Job job = engine::Job::create_or_join(store, {99, "scan"}, "");
   job.run_request(program, "scan", worker);
   const auto datasets = job.open_datasets();
-  for (auto cursor = datasets->open_cursor(merge::kEvidenceDataset, {}); cursor->is_valid();
+  for (auto cursor = datasets->open_cursor(evidence::kEvidenceDataset, {}); cursor->is_valid();
        cursor->advance()) {
-    const InodeNumber inode = merge::get_key_inode(cursor->get_key());
-    merge::expand_payload(inode, cursor->get_payload(), [&](const merge::Evidence& record) {
+    const InodeNumber inode = evidence::get_key_inode(cursor->get_key());
+    evidence::expand_payload(inode, cursor->get_payload(), [&](const evidence::Evidence& record) {
       result.evidence.emplace_back(inode, serialize(record));
     });
   }
-  for (auto cursor = datasets->open_cursor(merge::kSystemEvidenceDataset, {}); cursor->is_valid();
+  for (auto cursor = datasets->open_cursor(evidence::kSystemEvidenceDataset, {}); cursor->is_valid();
        cursor->advance()) {
-    result.reports.push_back(deserialize<merge::SystemEvidence>(cursor->get_payload()));
+    result.reports.push_back(deserialize<evidence::SystemEvidence>(cursor->get_payload()));
   }
   for (auto cursor = datasets->open_cursor(kSystemObjectsDataset, {}); cursor->is_valid();
        cursor->advance()) {

@@ -1,0 +1,358 @@
+#include "admin/former_clients.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "admin/ambiguous_clients.h"
+#include "admin/deleted_job_fence.h"
+#include "job/interlock_keys.h"
+#include "job/other_state_pools.h"
+#include "job/staleness.h"
+#include "planner/records.h"
+#include "scan/client_survey.h"
+
+namespace nsrebuild::admin {
+namespace {
+
+constexpr char kFormerClientsValue[] = "client_fence";
+constexpr char kIdWatermarksValue[] = "id_watermarks";
+
+FormerClients decode_former_clients(const std::optional<std::string>& value) {
+  return value ? deserialize<FormerClients>(*value) : FormerClients{};
+}
+
+// Omits the sessions that are known to have begun after the failure. If this client may not list the
+// sessions, it notes that in `fence`.
+std::vector<store::MonitorSession> query_sessions(engine::Coordinator& coordinator,
+                                                  const job::RecoveryJob& job,
+                                                  spdlog::level::level_enum level, FormerClients& fence) {
+  store::Cluster& cluster = job.get_backend().cluster;
+  const store::FilesystemInfo filesystem = job::require_not_stale(job);
+  try {
+    const auto watermarks = deserialize<store::IdWatermarks>(coordinator.memoize_value(
+        kIdWatermarksValue, [&] { return serialize(cluster.query_id_watermarks(filesystem)); }));
+    std::vector<store::MonitorSession> sessions = cluster.list_possible_clients(filesystem);
+    for (const std::string& name : cluster.get_unreachable_monitors()) {
+      const std::string reason = fmt::format("mon.{} is in the quorum but did not list its sessions", name);
+      spdlog::log(level, "{}; check this host's connection to it", reason);
+      if (fence.unlisted_reason.empty()) fence.unlisted_reason = reason;
+    }
+    std::erase_if(sessions, [&](const store::MonitorSession& session) {
+      const auto watermark = watermarks.find(session.allocating_monitor);
+      return watermark != watermarks.end() && session.client.global_id > watermark->second;
+    });
+    return sessions;
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != EPERM) throw;
+    spdlog::log(
+        level,
+        "connected clients whose address no record has are neither blocklisted nor listed: that needs the "
+        "capability mon 'allow command sessions' ({})",
+        error.what());
+    if (fence.has_lost_records && fence.unlisted_reason.empty())
+      fence.unlisted_reason = "session records are lost, and this key lacks mon 'allow command sessions'";
+    return {};
+  }
+}
+
+// Sets the pending and the ambiguous clients. `is_former_client` judges a session whose address `recorded`
+// lacks. An ambiguous client that has disconnected stays ambiguous: it may only be cut off.
+void classify_clients(const job::RecoveryJob& job, const scan::RecordedClients& recorded,
+                      const std::vector<store::MonitorSession>& sessions,
+                      const std::function<bool(const store::MonitorSession&)>& is_former_client,
+                      FormerClients& fence) {
+  std::map<std::string, store::ClientInstance> former;
+  std::map<std::string, store::ClientInstance> ambiguous;
+  for (const store::ClientInstance& client : fence.pending) former[client.address] = client;
+  for (const store::ClientInstance& client : fence.ambiguous) ambiguous[client.address] = client;
+  for (const auto& [id, addresses] : recorded) {
+    for (const std::string& address : addresses)
+      former.try_emplace(address, store::ClientInstance{id, address});
+  }
+  for (const store::MonitorSession& session : sessions) {
+    const bool is_former = former.contains(session.client.address) || is_former_client(session);
+    (is_former ? former : ambiguous)[session.client.address] = session.client;
+    // A journal that has lost its tail looks complete, so such a session may be the only trace of the loss.
+    fence.has_lost_records |=
+        !is_former && session.may_be_confined &&
+        std::ranges::count(fence.blocklisted, session.client.address, &store::ClientInstance::address) == 0;
+  }
+  if (read_client_answer(job) == ClientAnswer::kBlocklist) former.merge(ambiguous);
+  for (const auto& [address, client] : former) ambiguous.erase(address);
+  for (const store::ClientInstance& client : fence.blocklisted) {
+    former.erase(client.address);
+    ambiguous.erase(client.address);
+  }
+  fence.pending.clear();
+  fence.ambiguous.clear();
+  for (const auto& [address, client] : former) fence.pending.push_back(client);
+  for (const auto& [address, client] : ambiguous) fence.ambiguous.push_back(client);
+}
+
+// The check follows the caller's reads, so even a process that was frozen blocklists no client of a later
+// MDS.
+void blocklist_pending_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                               FormerClients fence) {
+  spdlog::debug("phase fence: blocklisting {} clients", fence.pending.size());
+  std::vector<std::string> addresses;
+  for (store::ClientInstance& client : std::exchange(fence.pending, {}))
+    addresses.push_back(fence.blocklisted.emplace_back(std::move(client)).address);
+  std::ranges::sort(fence.blocklisted, {}, &store::ClientInstance::address);
+  if (!addresses.empty()) {
+    job::require_not_stale(job);
+    coordinator.confirm_lease();
+    job.get_backend().cluster.blocklist_addresses(addresses, kClientBlocklistDuration);
+    spdlog::info("former clients blocklisted: {}; `nsrebuild status` names them", addresses.size());
+  }
+  fence.is_enforced = true;
+  coordinator.set_value(kFormerClientsValue, serialize(fence));
+}
+
+// Whether an MDS has failed between the creations of `earlier` and `job`, other than at the interlock.
+bool has_later_failure(const job::RecoveryJob& earlier, const job::Control& control,
+                       const job::RecoveryJob& job) {
+  const uint64_t failure_id = job.get_parameters().last_failure_id;
+  return failure_id != earlier.get_parameters().last_failure_id && failure_id != control.blocked_failure_id;
+}
+
+// Such a client may have lost its monitor session since. classify_clients removes the duplicates.
+void inherit_ambiguous_clients(const FormerClients& earlier_fence, FormerClients& fence) {
+  if (earlier_fence.has_lost_records)
+    std::ranges::copy(earlier_fence.ambiguous, std::back_inserter(fence.ambiguous));
+}
+
+// A replaced job may have reset the journals and session maps, after which the records look complete.
+void inherit_lost_records(const job::RecoveryJob& job, FormerClients& fence) {
+  const auto note_loss = [&](const std::string& reason) {
+    fence.has_lost_records = true;
+    if (fence.unlisted_reason.empty()) fence.unlisted_reason = reason;
+  };
+  bool is_writer_known = false;
+  for (const job::RecoveryJob& earlier : job::RecoveryJob::list_jobs(job.get_backend(), job.get_counter())) {
+    if (earlier.get_number() >= job.get_number()) continue;
+    if (has_served_clients(earlier, job)) break;
+    const job::Control control = earlier.get_control_object().read_control();
+    // It has left no reset records behind, and the filesystem has been in service since.
+    if (control.phase >= job::Phase::kUndone && !control.may_hold_evidence() &&
+        has_later_failure(earlier, control, job))
+      continue;
+    const FormerClients earlier_fence = read_former_clients(earlier);
+    inherit_ambiguous_clients(earlier_fence, fence);
+    if (!control.has_writes()) continue;
+    is_writer_known = true;
+    if (earlier_fence.has_lost_records) note_loss(earlier_fence.unlisted_reason);
+    // Earlier formats do not record whether the records were complete, and a damaged job may have lost that.
+    const bool is_recorded = earlier.get_parameters().format_version >= 3 && earlier_fence.is_enforced;
+    if (!is_recorded &&
+        (control.has_complete_tree || control.phase == job::Phase::kFinished || control.is_recreated))
+      note_loss(fmt::format(
+          "job {} may have reset the session records, and does not show whether they were complete",
+          earlier.get_number()));
+  }
+  // A job stores its record before it is deleted, so this read follows the listing.
+  for (const DeletedJobFence& deleted : read_deleted_job_fences(job)) {
+    inherit_ambiguous_clients(deleted.fence, fence);
+    if (deleted.has_writes) note_loss(deleted.fence.unlisted_reason);
+  }
+  if (!is_writer_known && job::count_interlocked_ranks(job.get_store(), job.get_parameters().settings) > 0)
+    note_loss("a job whose state is lost may have reset the session records");
+}
+
+// A record may name a client only by its global id, which cannot be blocklisted.
+std::string describe_client_without_address(const scan::RecordedClients& recorded,
+                                            const FormerClients& fence) {
+  for (const auto& [id, addresses] : recorded) {
+    if (addresses.empty() && std::ranges::count(fence.pending, id, &store::ClientInstance::global_id) == 0)
+      return fmt::format("no record has the address of the former client.{}", id);
+  }
+  return "";
+}
+
+// Whether one of `inodes` may have had an open descriptor when an MDS last saved its open file table.
+bool may_include_open_file(const job::RecoveryJob& job, const std::vector<cephfs::InodeNumber>& inodes) {
+  const evidence::Settings& settings = job.get_parameters().settings;
+  store::ReadRequest request;
+  for (const cephfs::InodeNumber inode : inodes) request.omap_keys.push_back(fmt::format("{:x}", inode));
+  for (const cephfs::Rank rank : settings.ranks) {
+    if (std::ranges::binary_search(settings.inactive_ranks, rank)) continue;
+    for (uint32_t index = 0;; ++index) {
+      request.object = {settings.metadata_pool, "", fmt::format("mds{}_openfiles.{:x}", rank, index)};
+      const store::ReadResult result = job.get_store().read_object(request);
+      if (!result.exists && index > 0) break;
+      if (!result.exists || !result.omap.empty()) return true;
+    }
+  }
+  return false;
+}
+
+// The range of an ended session stays in a file that was not cached, so a range alone shows no session.
+// An MDS saves its open file table before it trims the journal entry that granted a range.
+std::optional<uint64_t> find_unrecorded_writer(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                               const FormerClients& fence) {
+  constexpr size_t kInodesPerRead = 1024;
+  std::set<uint64_t> blocklisted_ids;
+  for (const store::ClientInstance& client : fence.blocklisted) blocklisted_ids.insert(client.global_id);
+  std::vector<cephfs::InodeNumber> inodes;
+  for (auto cursor = coordinator.open_cursor(planner::kWritableFilesDataset, {}); cursor->is_valid();) {
+    const uint64_t id = cursor->get_key();
+    const auto file = deserialize<planner::WritableFile>(cursor->get_payload());
+    cursor->advance();
+    if (blocklisted_ids.contains(id)) continue;
+    if (file.is_journaled) return id;
+    inodes.push_back(file.inode);
+    if (inodes.size() < kInodesPerRead && cursor->is_valid() && cursor->get_key() == id) continue;
+    if (may_include_open_file(job, std::exchange(inodes, {}))) return id;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+// Earlier formats do not record has_reopened.
+bool has_served_clients(const job::RecoveryJob& earlier, const job::RecoveryJob& job) {
+  const job::Control control = earlier.get_control_object().read_control();
+  const bool has_reopened = control.phase == job::Phase::kFinished &&
+                            (control.has_reopened || earlier.get_parameters().format_version < 3);
+  return has_reopened && has_later_failure(earlier, control, job);
+}
+
+FormerClients read_former_clients(const job::RecoveryJob& job) {
+  return decode_former_clients(job.get_engine_job().get_value(kFormerClientsValue));
+}
+
+std::vector<store::ClientInstance> list_ambiguous_clients(const job::RecoveryJob& job) {
+  std::vector<store::ClientInstance> clients = read_former_clients(job).ambiguous;
+  if (clients.empty()) return clients;
+  const std::set<std::string> blocklist = job.get_backend().cluster.list_blocklisted_addresses();
+  std::erase_if(clients, [&](const auto& client) { return blocklist.contains(client.address); });
+  return clients;
+}
+
+void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
+  if (fence.is_enforced) return;
+  store::Cluster& cluster = job.get_backend().cluster;
+  const scan::ClientSurvey survey =
+      scan::survey_recorded_clients(coordinator, cluster, job.get_parameters().settings);
+  const scan::RecordedClients& recorded = survey.clients;
+  fence.has_lost_records = survey.has_lost_records;
+  fence.unlisted_reason = survey.lost_session_map
+                              ? fmt::format("the session map of rank {} is lost", *survey.lost_session_map)
+                              : "";
+  inherit_lost_records(job, fence);
+  const store::FilesystemInfo filesystem = job::require_not_stale(job);
+  const std::vector<std::string> unreadable_pool_names = job::visit_jobs_in_other_pools(
+      job.get_backend(), filesystem, job.get_location().pool, [&](const job::RecoveryJob& earlier) {
+        inherit_ambiguous_clients(read_former_clients(earlier), fence);
+      });
+  // Global ids start again in a rebuilt monitor store.
+  const bool are_ids_current = !filesystem.is_recreated;
+  const auto is_former_client = [&](const store::MonitorSession& session) {
+    const auto record = recorded.find(session.client.global_id);
+    return session.is_confined || (are_ids_current && record != recorded.end() && record->second.empty());
+  };
+  classify_clients(job, recorded, query_sessions(coordinator, job, spdlog::level::warn, fence),
+                   is_former_client, fence);
+  if (fence.has_lost_records && fence.unlisted_reason.empty())
+    fence.unlisted_reason = describe_client_without_address(recorded, fence);
+  // The MDS saves its session map lazily, so the lost entries may have been a client's only record.
+  if (survey.lost_journal && fence.unlisted_reason.empty())
+    fence.unlisted_reason = fmt::format(
+        "the journal of rank {} is damaged or was reset, or may have been reverted", *survey.lost_journal);
+  if (survey.torn_journal && fence.unlisted_reason.empty())
+    fence.unlisted_reason =
+        fmt::format("the journal of rank {} ends inside an entry, and may have lost its newest object",
+                    *survey.torn_journal);
+  if (!unreadable_pool_names.empty() && fence.unlisted_reason.empty())
+    fence.unlisted_reason = fmt::format("an earlier job may have listed it in pool '{}', which is unreadable",
+                                        unreadable_pool_names.front());
+  fence.manager_id = cluster.query_active_manager();
+  coordinator.set_value(kFormerClientsValue, serialize(fence));
+}
+
+void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  job::disable_joinable(coordinator, job);
+  find_former_clients(coordinator, job);
+  const FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
+  if (!fence.is_enforced) blocklist_pending_clients(coordinator, job, fence);
+}
+
+void blocklist_scanned_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
+  std::unique_ptr<engine::Table> writers;
+  const bool are_ids_current = !job::require_not_stale(job).is_recreated;
+  // A confined key proves nothing now: its client may have started since, and be waiting for an MDS.
+  const auto is_writer = [&](const store::MonitorSession& session) {
+    if (!are_ids_current) return false;
+    if (std::ranges::count(fence.blocklisted, session.client.global_id, &store::ClientInstance::global_id) >
+        0)
+      return false;  // That id is on record with another address.
+    if (!writers) writers = coordinator.open_table(scan::kWritersDataset);
+    bool is_found = false;
+    writers->lookup_keys({&session.client.global_id, 1},
+                         [&](uint64_t, std::string_view) { is_found = true; });
+    return is_found;
+  };
+  classify_clients(job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence), is_writer, fence);
+  blocklist_pending_clients(coordinator, job, fence);
+}
+
+void detect_unrecorded_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
+  if (fence.has_lost_records && !fence.unlisted_reason.empty()) return;
+  const std::optional<uint64_t> id = find_unrecorded_writer(coordinator, job, fence);
+  if (!id) return;
+  fence.has_lost_records = true;
+  fence.unlisted_reason =
+      fmt::format("no record has the address of client.{}, which may have a file open for writing", *id);
+  coordinator.set_value(kFormerClientsValue, serialize(fence));
+}
+
+void blocklist_ambiguous_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
+  if (!fence.has_lost_records && read_client_answer(job) != ClientAnswer::kBlocklist) return;
+  classify_clients(
+      job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence),
+      [](const store::MonitorSession& /*session*/) { return false; }, fence);
+  blocklist_pending_clients(coordinator, job, fence);
+}
+
+std::optional<uint64_t> find_outdated_manager(const job::RecoveryJob& job) {
+  const FormerClients fence = read_former_clients(job);
+  if (!fence.is_enforced || fence.manager_id == 0) return std::nullopt;
+  if (job.get_backend().cluster.query_active_manager() != fence.manager_id) return std::nullopt;
+  return fence.manager_id;
+}
+
+bool restart_outdated_manager(const job::RecoveryJob& job) {
+  const std::optional<uint64_t> manager_id = find_outdated_manager(job);
+  if (!manager_id) return false;
+  try {
+    job.get_backend().cluster.fail_manager(*manager_id);
+    spdlog::info("failed the active manager over, so that its modules mount the filesystem again");
+    return true;
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != EPERM) throw;
+    spdlog::warn("run `ceph mgr fail {}`, or `ceph fs subvolume` may fail ({})", *manager_id, error.what());
+    return false;
+  }
+}
+
+void wait_for_manager(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  constexpr std::chrono::seconds kTimeout{60};
+  constexpr std::chrono::milliseconds kPollInterval{250};
+  const job::Backend& backend = job.get_backend();
+  const engine::Duration deadline = backend.runtime.get_monotonic_time() + kTimeout;
+  while (!backend.cluster.is_manager_ready()) {
+    if (backend.runtime.get_monotonic_time() > deadline) {
+      spdlog::warn("no manager has started its modules within {} s; check `ceph status`", kTimeout.count());
+      return;
+    }
+    coordinator.wait_with_reason("the manager to restart; all MDS ranks are active", kPollInterval);
+  }
+}
+
+}  // namespace nsrebuild::admin

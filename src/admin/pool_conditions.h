@@ -1,0 +1,32 @@
+// The states of a filesystem's pools from which no right tree can be planned. Each function throws
+// Error(kRefused) with the remedy.
+#pragma once
+
+#include "job/recovery_job.h"
+
+namespace nsrebuild::admin {
+
+class InconsistentPgsError : public Error {
+ public:
+  InconsistentPgsError(const store::PoolInfo& pool, const std::set<std::string>& pg_ids);
+  // Refuses the first write of `job`, and its successor until the PGs are repaired.
+  void store_refusal(const job::RecoveryJob& job) const;
+
+ private:
+  std::set<std::string> pg_ids_;
+};
+
+// Refuses if another filesystem uses a pool of `filesystem`, and is in service or has files of its own.
+void require_exclusive_pools(const job::Backend& backend, const store::FilesystemInfo& filesystem);
+
+// Refuses if a scrub has found errors in a PG of `pool`: a scan reads only the primary's copy.
+void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool);
+// The same for all pools of `job`. The refusal is stored, because a PG's repair changes no object version and
+// would leave the plan valid.
+void require_consistent_pgs(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem);
+// Refuses a new job until a deep scrub has found no error in the PGs that `previous_job`, which may be null,
+// or a job in another state pool has refused. Ceph can forget an error without a repair.
+void require_repaired_pgs(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                          const job::RecoveryJob* previous_job);
+
+}  // namespace nsrebuild::admin

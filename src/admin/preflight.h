@@ -1,0 +1,42 @@
+// Checks a new job's preconditions, and estimates its size, space and time. It needs no ceph-mgr, and its
+// number of requests does not depend on the number of OSDs or PGs.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "job/recovery_job.h"
+
+namespace nsrebuild::admin {
+
+struct PoolReport {
+  store::PoolInfo pool;
+  bool is_metadata_pool = false;
+  std::vector<store::PgPlacement> placements;
+  // Both are extrapolated from a few listing pages.
+  uint64_t object_count = 0;
+  uint64_t inode_count = 0;                    // Objects with index 0.
+  std::optional<std::string> timeout_message;  // It names a PG that did not answer.
+};
+
+struct Preflight {
+  std::vector<PoolReport> pools;
+  std::vector<std::string> health_warnings;  // Those about OSDs, PGs and space.
+  uint64_t state_bytes = 0;  // The estimate for the state pool, spills included, before replication.
+  std::optional<uint64_t> available_bytes;  // Unknown without ceph-mgr, or if it reports 0.
+  bool has_manager = false;
+  bool has_full_osd = false;
+  bool refuses_client_sessions = false;
+
+  uint64_t count_objects() const;
+  uint64_t count_hosts() const;  // Those with a primary OSD of a pool. At least 1.
+  // For the whole job on `thread_count` threads, without the object class.
+  double estimate_seconds(uint64_t thread_count) const;
+};
+
+// Throws Error(kRefused) as the functions of admin/preconditions.h do. Changes nothing.
+Preflight run_preflight(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                        const std::string& state_pool_name);
+
+}  // namespace nsrebuild::admin

@@ -1,0 +1,43 @@
+// The planner's intermediate datasets about snapshots. In a filesystem that never had one they are empty,
+// apart from the realm records of damaged directories.
+#pragma once
+
+#include "plan/plan.h"
+#include "rules/snapshots/snapshot_state.h"
+
+namespace nsrebuild::planner {
+
+// Key: evidence::get_inode_key() of the directory. rules::RealmRecord, unless its DirectoryRow implies it.
+constexpr std::string_view kRealmRecordsDataset = "realm_records";
+// Key: evidence::get_inode_key() of the inode. rules::JournaledRemoval.
+constexpr std::string_view kJournaledRemovalsDataset = "journaled_removals";
+
+// Key: the snapshot id. DirectorySnapshot, for each snapshot that a directory has or gets back.
+constexpr std::string_view kDirectorySnapshotsDataset = "directory_snapshots";
+struct DirectorySnapshot {
+  InodeNumber directory = 0;
+  std::string name;
+  bool may_be_removed = false;  // The directory's realm predates a removal of an unknown snapshot.
+  cephfs::Time creation_time;
+  NSREBUILD_FIELDS(directory, name, may_be_removed, creation_time)
+};
+
+// Key: the snapshot id. SnapshotMarkCount; the counts of one mark add up.
+constexpr std::string_view kSnapshotMarksDataset = "snapshot_marks";
+enum class SnapshotMark : uint8_t {
+  kIncomplete,
+  kUncertain,
+  kUnlisted,  // A dentry or a realm shows that the id was used, and the snap table does not.
+  kRenamed,   // A newer snapshot of its directory has its name.
+  kRemoved,   // See rules::list_unfinished_removals.
+};
+struct SnapshotMarkCount {
+  SnapshotMark mark = SnapshotMark::kIncomplete;
+  uint64_t inode_count = 0;  // The inodes that are lost in part, or inferred.
+  NSREBUILD_FIELDS(mark, inode_count)
+};
+
+// The highest snapshot id in any evidence other than a head dentry's `first`.
+constexpr std::string_view kConfirmedSnapIdMaximum = "confirmed_snap_id";
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,132 @@
+#include "planner/stages/classify_absent_objects.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "engine/groups.h"
+#include "planner/stages.h"
+#include "planner/system_tables.h"
+#include "rules/resolve.h"
+#include "store/placement.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+using rules::BacktraceObject;
+
+constexpr std::string_view kAbsentFirstObjectCounter = "absent_first_objects";
+constexpr std::string_view kMarkedFileCounter = "files_with_loss_marker";
+// A lost backtrace object has this weight. One that may be unwritten has weight 1, if its PG is empty.
+constexpr uint64_t kDamagedPgWeight = 2;
+
+std::string format_pg_weight_counter(int64_t pool, uint32_t pg_index) {
+  return "pg_damage/" + store::format_pg_id(pool, pg_index);
+}
+
+uint32_t compute_object_pg(const rules::PoolOccupancy& pool, std::string_view rados_namespace,
+                           InodeNumber inode, uint64_t index) {
+  return store::compute_pg_index(
+      store::compute_position(rados_namespace, cephfs::format_object_name(inode, index)), pool.pg_count);
+}
+
+std::string read_loss_marker(InodeNumber inode, const rules::IncompleteFile& file,
+                             store::ObjectReader& reader) {
+  if (!file.has_loss_marker) return {};
+  store::ReadResult object = reader.read_object(
+      {.object = {file.layout.pool, "", cephfs::format_object_name(inode, 0)}, .xattrs = true});
+  return object.xattrs[evidence::kLossMarkerXattr];
+}
+
+// The MDS writes the backtrace of a file in another pool together with a copy in the first data pool. A file
+// whose object is kAbsent has no such copy, so that write had not happened if the copy's PG is intact.
+bool is_backtrace_unwritten(const StageParameters& parameters, InodeNumber inode,
+                            const rules::IncompleteFile& file) {
+  const int64_t first_pool = parameters.settings.data_pools.front();
+  if (file.backtrace_object != BacktraceObject::kAbsent || file.layout.pool == first_pool) return false;
+  const rules::PoolOccupancy& occupancy = parameters.pool_occupancies.at(first_pool);
+  return !absl::c_binary_search(occupancy.empty_pgs, compute_object_pg(occupancy, "", inode, 0)) &&
+         !is_in_damaged_pg(parameters, cephfs::make_default_layout(first_pool), inode, 0);
+}
+
+}  // namespace
+
+void emit_incomplete_file(const evidence::InodeEvidence& evidence, const rules::Resolution& resolution,
+                          engine::TaskContext& context, Emitter& emitter) {
+  if (const auto& summary = resolution.summary; resolution.file_type == DT_REG && summary &&
+                                                summary->size > 0 &&
+                                                (summary->flags & evidence::InodeSummary::kInlineData) != 0) {
+    context.add_counter(kInlineFileCounter, 1);
+  }
+  std::optional<rules::IncompleteFile> file =
+      rules::find_incomplete_file(evidence, resolution, emitter.get_settings());
+  if (!file) return;
+  const rules::PoolOccupancies& pools = emitter.get_parameters().pool_occupancies;
+  const auto pool = pools.find(file->layout.pool);
+  if (pool == pools.end()) return;
+  if (rules::is_intact_file(resolution)) file->dentry = evidence.stored_primaries.front();
+  if (file->may_have_finding()) emitter.emit_record(kIncompleteFilesDataset, evidence.inode, *file);
+  if (file->has_loss_marker) context.add_counter(kMarkedFileCounter, 1);
+
+  if (file->backtrace_object == BacktraceObject::kPresent) return;
+  if (file->may_have_finding()) context.add_counter(kAbsentFirstObjectCounter, 1);
+  const uint32_t pg_index = compute_object_pg(pool->second, "", evidence.inode, 0);
+  if (file->backtrace_object == BacktraceObject::kLost) {
+    context.add_counter(format_pg_weight_counter(pool->first, pg_index), kDamagedPgWeight);
+  } else if (file->backtrace_object == BacktraceObject::kAbsent &&
+             (file->is_first_object_recreated || absl::c_binary_search(pool->second.empty_pgs, pg_index))) {
+    context.add_counter(format_pg_weight_counter(pool->first, pg_index), 1);
+  }
+}
+
+bool find_damaged_pgs(const engine::StageResult& resolved, StageParameters& parameters) {
+  for (const auto& [pool, occupancy] : parameters.pool_occupancies) {
+    for (uint32_t pg_index = 0; pg_index < occupancy.pg_count; ++pg_index) {
+      if (get_count(resolved.counters, format_pg_weight_counter(pool, pg_index)) >= kDamagedPgWeight ||
+          (rules::expects_no_empty_pg(occupancy.object_count, occupancy.pg_count) &&
+           absl::c_binary_search(occupancy.empty_pgs, pg_index))) {
+        parameters.damaged_pgs[pool].push_back(pg_index);
+      }
+    }
+  }
+  return parameters.has_damaged_pgs() || get_count(resolved.counters, kAbsentFirstObjectCounter) > 0 ||
+         get_count(resolved.counters, kMarkedFileCounter) > 0;
+}
+
+bool is_in_damaged_pg(const StageParameters& parameters, const cephfs::FileLayout& layout, InodeNumber inode,
+                      uint64_t index) {
+  if (const auto gaps = parameters.pool_gaps.find(layout.pool); gaps != parameters.pool_gaps.end()) {
+    const uint32_t position =
+        store::compute_position(layout.pool_namespace, cephfs::format_object_name(inode, index));
+    const auto next_gap = gaps->second.upper_bound(position);
+    if (next_gap != gaps->second.begin() && position <= std::prev(next_gap)->second) return true;
+  }
+  const auto damaged = parameters.damaged_pgs.find(layout.pool);
+  return damaged != parameters.damaged_pgs.end() &&
+         absl::c_binary_search(damaged->second, compute_object_pg(parameters.pool_occupancies.at(layout.pool),
+                                                                  layout.pool_namespace, inode, index));
+}
+
+void check_objects(engine::TaskContext& context) {
+  Emitter emitter(context);
+  const StageParameters& parameters = emitter.get_parameters();
+  engine::GroupReader<rules::IncompleteFile> files(context, kIncompleteFilesDataset);
+  engine::for_each_key_batch(context, {kIncompleteFilesDataset}, [&](std::span<const uint64_t> keys) {
+    for (const uint64_t key : keys) {
+      const InodeNumber inode = get_key_inode(key);
+      rules::IncompleteFile file = files.read_last(key).value();
+      if (file.size > 0 && is_backtrace_unwritten(parameters, inode, file))
+        file.backtrace_object = BacktraceObject::kUnwritten;
+      const cephfs::FileLayout layout = evidence::expand_layout(file.layout);
+      const std::optional<rules::FindingNote> note = rules::classify_absent_objects(
+          file, [&](uint64_t index) { return is_in_damaged_pg(parameters, layout, inode, index); },
+          read_loss_marker(inode, file, context.get_store()));
+      if (!note) continue;
+      if (note->loss_marker.empty()) context.add_counter(kReadOnlyVerdictCounter, 1);
+      emitter.emit_record(
+          kLinkDecisionsDataset, inode,
+          rules::LinkDecision{.kind = rules::LinkDecision::kNoted, .dentry = file.dentry, .note = *note});
+    }
+  });
+}
+
+}  // namespace nsrebuild::planner

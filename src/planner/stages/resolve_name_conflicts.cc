@@ -1,0 +1,514 @@
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <deque>
+
+#include "base/text.h"
+#include "engine/groups.h"
+#include "evidence/plausibility.h"
+#include "planner/backtrace_times.h"
+#include "planner/dirfrag_reader.h"
+#include "planner/emitter.h"
+#include "planner/renumbering.h"
+#include "planner/snapshots/snapshot_records.h"
+#include "planner/stages.h"
+#include "rules/fragments.h"
+#include "rules/location/committed_versions.h"
+#include "rules/snapshots/snapshot_views.h"
+#include "store/omap_paging.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+using evidence::FragmentSummary;
+using rules::Candidate;
+using rules::LinkDecision;
+
+constexpr size_t kNamesPerRead = 8192;
+
+struct StoredHead {
+  cephfs::Frag frag;
+  uint64_t fnode_version = 0;  // rules::get_committed_version()
+  std::string value;
+};
+
+// Everything that the planner knows about one name before it reads the name's leaf.
+struct NameState {
+  InodeNumber parent = 0;
+  std::string name;
+  rules::NameConflict conflict;
+  std::vector<ObsoleteDentry> obsolete;
+  std::vector<StoredHead> misplaced;
+  std::map<cephfs::SnapId, evidence::JournalSnapshotDentry> snapshot_dentries;  // The newest for each `last`.
+  std::optional<cephfs::Frag> stored_leaf;  // Absent if there is nothing to read.
+  uint64_t leaf_version = 0;                // This and the next field are as in LeafContest.
+  uint64_t directory_version = 0;
+  std::map<cephfs::SnapId, uint64_t>
+      journaled_versions;  // The newest of the head dentries with each `first`.
+  bool is_leaf_incomplete = false;
+  cephfs::Time mtime_before_rename;        // A record with no later mtime precedes a peer's rename.
+  std::optional<uint64_t> former_version;  // Of the newest FormerDentry.
+  std::shared_ptr<const std::vector<Renumbering>> renumberings;  // Null if the parent has none.
+  InodeNumber unconfirmed_inode = 0;                             // Of an UnconfirmedBacktrace.
+
+  bool has_conflict() const {
+    return !conflict.candidates.empty() || conflict.null_dentry || conflict.replacement ||
+           conflict.is_parent_deleted || !misplaced.empty() || renumberings;
+  }
+
+  bool has_dentry_of_contender() const {
+    return absl::c_any_of(obsolete, [&](const ObsoleteDentry& stored) {
+      return absl::c_any_of(conflict.candidates,
+                            [&](const Candidate& candidate) { return candidate.inode == stored.inode; });
+    });
+  }
+
+  void add_snapshot_dentry(evidence::JournalSnapshotDentry dentry) {
+    const auto [entry, is_new] = snapshot_dentries.try_emplace(dentry.last, dentry);
+    if (!is_new && dentry.version > entry->second.version) entry->second = std::move(dentry);
+  }
+
+  void add_record(NameRecord&& record) {
+    if (const auto* stored = std::get_if<ObsoleteDentry>(&record.value)) {
+      obsolete.push_back(*stored);
+    } else if (auto* candidate = std::get_if<Candidate>(&record.value)) {
+      candidate->claim.name = name;
+      // require_parents may have entered the same directory several times.
+      if (conflict.candidates.empty() || conflict.candidates.back().inode != candidate->inode) {
+        conflict.candidates.push_back(std::move(*candidate));
+      } else {
+        conflict.candidates.back().is_journal_only &= candidate->is_journal_only;
+      }
+    } else if (const auto* null_dentry = std::get_if<evidence::JournalNull>(&record.value)) {
+      const evidence::Claim claim{parent, name, null_dentry->version, evidence::Source::kJournal,
+                                  null_dentry->rank};
+      conflict.journaled_mtime = std::max(conflict.journaled_mtime, null_dentry->dirfrag_mtime);
+      uint64_t& version = journaled_versions[null_dentry->first];
+      version = std::max(version, null_dentry->version);
+      auto& newest = null_dentry->is_replacement ? conflict.replacement : conflict.null_dentry;
+      if (newest && !evidence::is_stronger_claim(claim, *newest)) return;
+      newest = claim;
+      if (null_dentry->is_replacement) conflict.replacement_target = null_dentry->remote_inode;
+    } else if (auto* snapshot = std::get_if<evidence::JournalSnapshotDentry>(&record.value)) {
+      add_snapshot_dentry(std::move(*snapshot));
+    } else if (const auto* former = std::get_if<FormerDentry>(&record.value)) {
+      former_version = std::max(former_version.value_or(0), former->version);
+    } else if (const auto* file = std::get_if<UnconfirmedBacktrace>(&record.value)) {
+      unconfirmed_inode = file->inode;
+    } else if (const auto* previous = std::get_if<MtimeBeforeRename>(&record.value)) {
+      mtime_before_rename = previous->mtime;
+    }
+  }
+};
+
+// Whether an inode has left the name, and neither the directory's journaled dentries nor `leaf` record that.
+bool has_unrecorded_departure(const NameState& state, const FragmentSummary* leaf) {
+  if (!state.former_version || !state.conflict.candidates.empty()) return false;
+  const auto is_later = [&](const std::optional<evidence::Claim>& claim) {
+    return claim && claim->version > *state.former_version;
+  };
+  const bool is_stored_later = state.obsolete.empty() && leaf != nullptr && leaf->fnode &&
+                               leaf->fnode->version >= *state.former_version &&
+                               !rules::lacks_counted_entries(*leaf);
+  return !is_stored_later && !is_later(state.conflict.null_dentry) && !is_later(state.conflict.replacement);
+}
+
+// Returns LeafContest::directory_version. The dirstat's mtime is a copy of an fnode's, so no clocks are
+// compared.
+uint64_t find_current_version(const rules::Resolution& resolution) {
+  const std::optional<evidence::InodeSummary>& summary = resolution.summary;
+  const bool is_current =
+      summary && summary->directory &&
+      summary->directory->dirstat.mtime <= rules::find_newest_fragment_mtime(resolution.directory);
+  return is_current ? summary->version : 0;
+}
+
+Candidate make_stored_candidate(const NameState& state, const StoredHead& stored) {
+  const cephfs::Dentry dentry = cephfs::decode_dentry(stored.value);
+  Candidate candidate{
+      dentry.get_inode_number(),
+      {state.parent, state.name, stored.fnode_version, evidence::Source::kDentry, stored.frag.value},
+      !dentry.is_primary()};
+  if (dentry.is_primary()) {
+    candidate.claim.version = dentry.store.inode.version;
+    candidate.dentry = {{state.parent, stored.frag, state.name}, evidence::summarize_inode(dentry)};
+  }
+  return candidate;
+}
+
+void emit_decision(InodeNumber inode, const LinkDecision& decision, Emitter& emitter) {
+  if (inode != 0) emitter.emit_record(kLinkDecisionsDataset, inode, decision);
+}
+
+void emit_name_verdicts(const std::vector<std::pair<InodeNumber, LinkDecision>>& decisions,
+                        Emitter& emitter) {
+  for (const auto& [inode, decision] : decisions) {
+    emit_decision(inode, decision, emitter);
+    if (decision.kind != LinkDecision::kEvicted && decision.kind != LinkDecision::kSuperseded) continue;
+    // The cycle check must not follow the lost link. fill_lost_found revises the row again.
+    if (!decision.is_remote && (!decision.dentry || decision.dentry->summary.directory)) {
+      emitter.emit_record(
+          plan::kDirectoryRowsDataset, inode,
+          DirectoryRow{.revision = DirectoryRow::kEvicted,
+                       .is_deleted = rules::proves_deletion(decision, emitter.get_settings())});
+    }
+  }
+}
+
+// Whether an inode without an UnconfirmedBacktrace for the name claims it, and no null dentry cancels that.
+bool has_confirmed_contender(const NameState& state) {
+  const std::optional<evidence::Claim>& null_dentry = state.conflict.null_dentry;
+  return absl::c_any_of(state.conflict.candidates, [&](const Candidate& candidate) {
+    return candidate.inode != state.unconfirmed_inode &&
+           (!null_dentry || candidate.claim.version >= null_dentry->version);
+  });
+}
+
+// Returns the number of entries that the directory's dirstat counts in its lost leaves.
+int64_t count_lost_entries(const rules::Resolution& directory) {
+  const auto count_entries = [](const cephfs::FragStat& stat) {
+    return stat.file_count + stat.subdirectory_count;
+  };
+  int64_t entry_count = count_entries(directory.summary->directory->dirstat);
+  for (const FragmentSummary& fragment : directory.directory.fragments) {
+    if (fragment.fnode && rules::is_leaf(directory.directory.frag_tree, fragment.frag))
+      entry_count -= count_entries(fragment.fnode->accounted_fragstat);
+  }
+  return entry_count;
+}
+
+// The dentry and the objects may be of two files if the dirfrag of `name` is lost. A rename lowers the
+// directory's count, so with complete journals only another file leaves it above `claimed_count`, the number
+// of lost names that other inodes claim.
+void check_backtrace_owner(const UnconfirmedBacktrace& file, const std::string& name,
+                           const rules::Resolution& directory, int64_t claimed_count, Emitter& emitter) {
+  if (!directory.summary || !rules::may_have_lost_entries(directory) ||
+      rules::find_fragment(directory.directory, rules::find_name_leaf(directory.directory, name)) !=
+          nullptr) {
+    return;
+  }
+  const evidence::Ownership& owner = directory.summary->directory->ownership;
+  if (file.uid == 0 || file.uid == owner.uid) return;
+  const bool is_root_only = emitter.get_settings().incomplete_journal_ranks.empty() &&
+                            count_lost_entries(directory) > claimed_count;
+  if (!is_root_only && (owner.permissions & (S_IWGRP | S_IWOTH)) != 0) return;
+  const std::string detail = fmt::format(
+      "its data may be that of the lost file '{}' in directory {:#x}; {} uid {}", escape_name(name),
+      directory.inode,
+      is_root_only ? "it belongs to root instead of" : "it is taken for a lost rename, and keeps", file.uid);
+  emit_decision(file.inode,
+                {.kind = is_root_only ? LinkDecision::kRootOnly : LinkDecision::kNoted,
+                 .note = {Finding::kInodeReused, detail}},
+                emitter);
+}
+
+class NameConflictResolver {
+ public:
+  explicit NameConflictResolver(engine::TaskContext& context)
+      : context_(context),
+        emitter_(context),
+        names_(context, kNamesDataset),
+        resolutions_(context, kResolutionsDataset),
+        rows_(context, plan::kDirectoryRowsDataset) {}
+
+  void separate_range() {
+    engine::for_each_key_batch(context_, {kNamesDataset}, [&](std::span<const uint64_t> keys) {
+      for (const uint64_t key : keys) collect_directory(key);
+      resolve_waiting_names();
+    });
+  }
+
+ private:
+  using NameStates = std::map<std::string, NameState, std::less<>>;
+
+  store::ObjectId get_object(InodeNumber directory, cephfs::Frag frag) const {
+    return get_dirfrag_object(emitter_.get_settings().metadata_pool, {directory, frag});
+  }
+
+  // Returns the number that the directory of the snapshot dentry `value` has after the repair.
+  InodeNumber find_snapshot_parent(const NameState& state, cephfs::SnapId last, const std::string& value) {
+    if (!state.renumberings) return state.parent;
+    if (cephfs::Dentry dentry; !evidence::try_decode_dentry(value, last, dentry)) return state.parent;
+    const InodeNumber new_parent =
+        find_new_parent(make_stored_candidate(state, {.value = value}), last, *state.renumberings,
+                        emitter_.get_settings(), context_.get_store());
+    return new_parent != 0 ? new_parent : state.parent;
+  }
+
+  // Collects the entries that are outside their leaf, and all head entries of a parent that can have none.
+  // With `lists_all_names`, every other name gets a state too.
+  NameStates read_misplaced_entries(InodeNumber parent, const rules::DirectoryState& directory,
+                                    const DirectoryRow& row, bool lists_all_names) {
+    NameStates states;
+    for (const FragmentSummary& fragment : directory.fragments) {
+      if (row.accepts_entries() && !lists_all_names && !rules::has_misplaced_keys(directory, fragment))
+        continue;
+      const auto collect_entry = [&](std::string& omap_key, std::string& value) {
+        const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
+        if (!key) return;
+        const bool is_in_leaf = rules::find_name_leaf(directory, key->name) == fragment.frag;
+        const bool is_well_placed = is_in_leaf && (row.accepts_entries() || !key->is_head());
+        if (is_well_placed && !lists_all_names) return;
+        const std::string name(key->name);
+        NameState& state = states.try_emplace(name, NameState{parent, name}).first->second;
+        state.renumberings = renumberings_;
+        if (is_well_placed && (key->is_head() || find_snapshot_parent(state, key->last, value) == parent))
+          return;
+        if (key->is_head()) {
+          state.misplaced.push_back(
+              {fragment.frag, rules::get_committed_version(directory, fragment), std::move(value)});
+        } else if (cephfs::Dentry dentry; evidence::try_decode_dentry(value, key->last, dentry)) {
+          emitter_.emit_entry_change(parent, rules::RemoveEntry{fragment.frag, omap_key});
+          state.add_snapshot_dentry({name, key->last, 0, std::move(value)});
+        }
+      };
+      store::for_each_omap_entry(context_.get_store(), get_object(parent, fragment.frag), "", collect_entry);
+    }
+    return states;
+  }
+
+  void collect_directory(uint64_t key) {
+    const InodeNumber parent = get_key_inode(key);
+    const DirectoryRow row = rows_.read_last(key).value_or(DirectoryRow{});
+    const rules::Resolution resolution = resolutions_.read_last(key).value_or(rules::Resolution{});
+    const rules::DirectoryState& directory = resolution.directory;
+    renumberings_.reset();
+    directory_version_ = find_current_version(resolution);
+    NameStates misplaced = read_misplaced_entries(parent, directory, row, row.is_deleted);
+    std::optional<NameState> current;
+    std::vector<std::pair<UnconfirmedBacktrace, std::string>> unconfirmed_files;
+    int64_t claimed_count = 0;
+    const auto finish_name = [&](NameState state) {
+      if (rules::find_fragment(directory, rules::find_name_leaf(directory, state.name)) == nullptr)
+        claimed_count += has_confirmed_contender(state) ? 1 : 0;
+      enqueue_name(std::move(state), directory, row);
+    };
+    names_.read_group(key, [&](NameRecord&& record) {
+      // Its empty name sorts before those of the entries.
+      if (auto* renumbering = std::get_if<Renumbering>(&record.value)) {
+        if (!renumberings_) renumberings_ = std::make_shared<std::vector<Renumbering>>();
+        renumberings_->push_back(std::move(*renumbering));
+        absl::c_sort(*renumberings_, [](const Renumbering& left, const Renumbering& right) {
+          return left.index < right.index;
+        });
+        misplaced = read_misplaced_entries(parent, directory, row, true);
+      }
+      if (const auto* file = std::get_if<UnconfirmedBacktrace>(&record.value);
+          file != nullptr && !row.is_deleted && rules::may_have_lost_entries(resolution))
+        unconfirmed_files.emplace_back(*file, record.name);
+      if (current && current->name != record.name) finish_name(*std::exchange(current, {}));
+      if (!current) {
+        auto node = misplaced.extract(record.name);
+        current = node ? std::move(node.mapped()) : NameState{parent, record.name};
+      }
+      current->add_record(std::move(record));
+    });
+    if (current) finish_name(std::move(*current));
+    for (const auto& [file, name] : unconfirmed_files)
+      check_backtrace_owner(file, name, resolution, claimed_count, emitter_);
+    for (auto& [name, state] : misplaced) enqueue_name(std::move(state), directory, row);
+  }
+
+  void enqueue_name(NameState state, const rules::DirectoryState& directory, const DirectoryRow& row) {
+    state.renumberings = renumberings_;
+    if (!row.is_in_tree()) {
+      std::erase_if(state.snapshot_dentries, [&](const auto& entry) {
+        return find_snapshot_parent(state, entry.first, entry.second.encoded_dentry) == state.parent;
+      });
+    }
+    state.conflict.is_parent_deleted = row.is_deleted;
+    const FragmentSummary* leaf =
+        rules::find_fragment(directory, rules::find_name_leaf(directory, state.name));
+    if (has_unrecorded_departure(state, leaf))
+      emitter_.emit_record(kDepartedEntriesDataset, state.parent, state.name);
+    if (!state.has_conflict() && state.snapshot_dentries.empty()) return;
+    state.conflict.is_parent_closed = !row.accepts_entries();
+    state.conflict.is_spelling_lost = row.has_character_map() && !state.has_dentry_of_contender();
+    if (leaf != nullptr && leaf->fnode) {
+      state.conflict.stored_fnode_version = rules::get_committed_version(directory, *leaf);
+      state.conflict.stored_mtime = leaf->fnode->fragstat.mtime;
+      state.leaf_version = leaf->fnode->version;
+    }
+    if (const auto journaled = directory.journal_fnodes.find(rules::find_name_leaf(directory, state.name));
+        journaled != directory.journal_fnodes.end())
+      state.leaf_version = std::max(state.leaf_version, journaled->second.version);
+    state.directory_version = directory_version_;
+    state.is_leaf_incomplete = leaf != nullptr && rules::lacks_counted_entries(*leaf);
+    if (leaf != nullptr && leaf->key_count > 0) {
+      state.stored_leaf = leaf->frag;
+      std::vector<std::string> keys;
+      if (needs_stored_head(state)) keys.push_back(cephfs::format_dentry_key(state.name));
+      for (const auto& [last, dentry] : state.snapshot_dentries)
+        keys.push_back(cephfs::format_dentry_key(state.name, last));
+      if (!keys.empty()) {
+        absl::c_move(keys,
+                     std::back_inserter(reads_.get_request(get_object(state.parent, leaf->frag)).omap_keys));
+      }
+    }
+    waiting_.push_back(std::move(state));
+    if (waiting_.size() == kNamesPerRead) resolve_waiting_names();
+  }
+
+  static bool is_obsolete(const NameState& state, cephfs::Frag frag) {
+    return absl::c_any_of(state.obsolete, [&](const ObsoleteDentry& stored) { return stored.frag == frag; });
+  }
+
+  static bool needs_stored_head(const NameState& state) {
+    return state.stored_leaf && state.has_conflict() && !state.conflict.is_parent_closed &&
+           !is_obsolete(state, *state.stored_leaf);
+  }
+
+  const std::string* find_stored_value(const NameState& state, cephfs::SnapId last) const {
+    if (!state.stored_leaf) return nullptr;
+    return find_omap_value(reads_.get_result(get_object(state.parent, *state.stored_leaf)),
+                           cephfs::format_dentry_key(state.name, last));
+  }
+
+  void resolve_waiting_names() {
+    reads_.execute(context_.get_store());
+    std::vector<LeafContest> contests;
+    for (NameState& state : waiting_) {
+      restore_snapshot_dentries(state);
+      add_stored_contenders(state);
+      contests.push_back({&state.conflict, state.leaf_version, state.directory_version});
+    }
+    mark_outdated_backtraces(contests, emitter_.get_settings(), context_.get_store());
+    for (NameState& state : waiting_) resolve_head(state);
+    waiting_.clear();
+    reads_ = {};
+  }
+
+  // The fnode and the row may be those of the other inode, so they decide nothing.
+  std::vector<std::pair<InodeNumber, LinkDecision>> settle_renumbered_name(const NameState& state) {
+    auto decisions = rules::resolve_name_conflict({state.conflict.candidates, state.conflict.null_dentry});
+    for (const Candidate& candidate : state.conflict.candidates) {
+      if (absl::c_any_of(decisions, [&](const auto& entry) { return entry.first == candidate.inode; }))
+        continue;
+      const InodeNumber new_parent = find_new_parent(candidate, cephfs::kHeadSnapId, *state.renumberings,
+                                                     emitter_.get_settings(), context_.get_store());
+      if (new_parent == 0) continue;
+      decisions.emplace_back(candidate.inode, rules::make_decision(LinkDecision::kReparented, candidate));
+      decisions.back().second.winner_inode = new_parent;
+    }
+    return decisions;
+  }
+
+  void add_stored_contenders(NameState& state) {
+    rules::NameConflict& conflict = state.conflict;
+    const std::string* value =
+        needs_stored_head(state) ? find_stored_value(state, cephfs::kHeadSnapId) : nullptr;
+    if (value != nullptr) {
+      conflict.candidates.push_back(
+          make_stored_candidate(state, {*state.stored_leaf, conflict.stored_fnode_version, *value}));
+    }
+    for (const StoredHead& stored : state.misplaced) {
+      if (absl::c_any_of(state.obsolete,
+                         [&](const auto& entry) { return entry.is_corrupt && entry.frag == stored.frag; })) {
+        continue;
+      }
+      Candidate candidate = make_stored_candidate(state, stored);
+      emit_decision(candidate.inode, rules::make_decision(LinkDecision::kMisplaced, candidate), emitter_);
+      if (!is_obsolete(state, stored.frag)) conflict.candidates.push_back(std::move(candidate));
+    }
+  }
+
+  void resolve_head(NameState& state) {
+    rules::NameConflict& conflict = state.conflict;
+    if (emitter_.get_parameters().snapshot_history.has_snapshots) emit_journaled_removals(state);
+    if (state.is_leaf_incomplete || absl::c_any_of(state.obsolete, std::mem_fn(&ObsoleteDentry::is_corrupt)))
+      conflict.stored_fnode_version = 0;
+    for (cephfs::Time* mtime : {&conflict.stored_mtime, &conflict.journaled_mtime}) {
+      if (*mtime <= state.mtime_before_rename) *mtime = {};
+    }
+    if (state.renumberings) return emit_name_verdicts(settle_renumbered_name(state), emitter_);
+    conflict.has_incomplete_journal = !emitter_.get_settings().incomplete_journal_ranks.empty();
+    const auto decisions = rules::resolve_name_conflict(conflict);
+    const auto is_possibly_deleted = [](const auto& entry) {
+      return entry.second.note.finding == Finding::kPossiblyDeleted;
+    };
+    if (!conflict.has_incomplete_journal && absl::c_any_of(decisions, is_possibly_deleted)) {
+      emitter_.emit_record(kDeferredNamesDataset, state.parent, conflict);
+    } else {
+      emit_name_verdicts(decisions, emitter_);
+    }
+  }
+
+  // Tells the inodes of the name's stored dentries if a later journal event removed or replaced them.
+  void emit_journaled_removals(const NameState& state) {
+    const rules::NameConflict& conflict = state.conflict;
+    const auto emit_removal = [&](InodeNumber inode, uint64_t stored_version) {
+      const auto is_later_event = [&](const evidence::Claim& claim) {
+        return claim.source == evidence::Source::kJournal && claim.version > stored_version;
+      };
+      const bool is_replaced = absl::c_any_of(conflict.candidates, [&](const Candidate& candidate) {
+        return candidate.inode != inode && (candidate.rename_stamp || is_later_event(candidate.claim));
+      });
+      const bool is_removed = conflict.null_dentry && is_later_event(*conflict.null_dentry);
+      if (inode == 0 || (!is_replaced && !is_removed)) return;
+      rules::JournaledRemoval removal{state.parent, state.name, cephfs::kHeadSnapId};
+      for (const auto& [first, version] : state.journaled_versions) {
+        if (version > stored_version) removal.next_first = std::min(removal.next_first, first);
+      }
+      emitter_.emit_record(kJournaledRemovalsDataset, inode, removal);
+    };
+    for (const ObsoleteDentry& stored : state.obsolete)
+      emit_removal(stored.inode, conflict.stored_fnode_version);
+    if (emitter_.get_settings().incomplete_journal_ranks.empty()) return;
+    for (const Candidate& candidate : conflict.candidates) {
+      if (candidate.claim.source == evidence::Source::kDentry)
+        emit_removal(candidate.inode, std::max(conflict.stored_fnode_version, candidate.claim.version));
+    }
+  }
+
+  void restore_snapshot_dentries(NameState& state) {
+    for (auto& [last, candidate] : state.snapshot_dentries) {
+      const InodeNumber parent = find_snapshot_parent(state, last, candidate.encoded_dentry);
+      const std::string* value = parent == state.parent ? find_stored_value(state, last) : nullptr;
+      cephfs::Dentry stored;
+      if (value != nullptr && evidence::try_decode_dentry(*value, last, stored) &&
+          (!stored.is_primary() || stored.store.inode.version >=
+                                       cephfs::decode_dentry(candidate.encoded_dentry).store.inode.version)) {
+        continue;
+      }
+      if (!cephfs::is_valid_dentry_name(state.name)) continue;
+      emitter_.emit_entry_change(
+          parent, rules::PutSnapshotDentry{state.name, last, std::move(candidate.encoded_dentry)});
+      const Finding finding =
+          candidate.version == 0 ? Finding::kDentryMisplaced : Finding::kSnapshotDentryRestored;
+      emitter_.emit_findings({{parent,
+                               state.name,
+                               {.inode = parent, .file_type = DT_DIR},
+                               {{finding, "last snapshot " + std::to_string(last)}}}});
+    }
+  }
+
+  engine::TaskContext& context_;
+  Emitter emitter_;
+  engine::GroupReader<NameRecord> names_;
+  engine::GroupReader<rules::Resolution> resolutions_;
+  engine::GroupReader<DirectoryRow> rows_;
+  std::shared_ptr<std::vector<Renumbering>> renumberings_;  // Of the directory that is being collected.
+  uint64_t directory_version_ = 0;                          // Likewise.
+  std::deque<NameState> waiting_;
+  ReadBatch reads_;
+};
+
+}  // namespace
+
+void resolve_name_conflicts(engine::TaskContext& context) { NameConflictResolver(context).separate_range(); }
+
+void settle_deferred_names(engine::TaskContext& context) {
+  Emitter emitter(context);
+  engine::GroupReader<rules::NameConflict> contests(context, kDeferredNamesDataset);
+  engine::for_each_key_batch(context, {kDeferredNamesDataset}, [&](std::span<const uint64_t> keys) {
+    for (const uint64_t key : keys) {
+      contests.read_group(key, [&](rules::NameConflict&& conflict) {
+        conflict.may_have_lost_renames = emitter.get_parameters().may_have_lost_renames;
+        emit_name_verdicts(rules::resolve_name_conflict(std::move(conflict)), emitter);
+      });
+    }
+  });
+}
+
+}  // namespace nsrebuild::planner

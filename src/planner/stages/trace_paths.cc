@@ -1,0 +1,261 @@
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include "cephfs/backtrace.h"
+#include "engine/groups.h"
+#include "planner/emitter.h"
+#include "planner/losses.h"
+#include "planner/lost_attributes.h"
+#include "planner/missing_entry_report.h"
+#include "planner/stages.h"
+#include "planner/stages/check_dentry_counts.h"
+#include "rules/fragments.h"
+#include "rules/missing_entries.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+using Chain = std::span<const Ancestor>;
+
+using evidence::Usage;
+
+// Returns the stored dentry that the inode leaves, if the plan moves it or removes a duplicate.
+const evidence::Claim* find_former_location(const rules::FindingGroup& findings) {
+  if (!findings.record.path.empty() || absl::c_none_of(findings.notes, [](const rules::FindingNote& note) {
+        return note.finding == Finding::kMoved || note.finding == Finding::kDuplicatePrimary;
+      })) {
+    return nullptr;
+  }
+  const auto claim = absl::c_find_if(findings.record.claims, [&](const evidence::Claim& candidate) {
+    return candidate.source == evidence::Source::kDentry &&
+           (candidate.parent != findings.parent || candidate.name != findings.name);
+  });
+  return claim == findings.record.claims.end() ? nullptr : &*claim;
+}
+
+// Audit records that still lack their previous path.
+struct MovedInode {
+  evidence::Claim former_location;
+  std::vector<rules::AuditRecord> records;
+};
+
+// The effect of a directory's entry changes.
+struct EntryTotals {
+  Usage usage;
+  const rules::DirectoryState* directory = nullptr;
+  std::map<cephfs::Frag, Usage> fragment_changes;
+  std::vector<uint32_t> new_entry_hashes;
+  DirectoryMark mark;
+
+  void add_entry(std::string_view name, const Usage& entry_usage, bool is_repair) {
+    usage += entry_usage;
+    fragment_changes[rules::find_name_leaf(*directory, name)] += entry_usage;
+    new_entry_hashes.push_back(cephfs::hash_dentry_name(directory->dir_hash, name));
+    mark.is_repair |= is_repair;
+  }
+
+  void add_change(const EntryChange& change) {
+    if (const auto* removal = std::get_if<rules::RemoveEntry>(&change)) {
+      usage -= removal->usage;
+      fragment_changes[removal->frag] -= removal->usage;
+      mark.is_repair |= removal->is_repair;
+    } else if (const auto* primary = std::get_if<rules::PutPrimary>(&change)) {
+      add_entry(primary->name, primary->usage, primary->is_repair);
+    } else if (const auto* remote = std::get_if<rules::PutRemote>(&change)) {
+      add_entry(remote->name, {.entry_files = 1}, true);
+    } else if (const auto* snapshot = std::get_if<rules::PutSnapshotDentry>(&change)) {
+      add_entry(snapshot->name, {}, true);
+    } else if (const auto* own = std::get_if<DirectoryMark>(&change)) {
+      mark.is_repair |= own->is_repair || own->is_relocated;
+      mark.is_relocated = own->is_relocated;
+    }
+  }
+};
+
+class PathTracer {
+ public:
+  explicit PathTracer(engine::TaskContext& context)
+      : context_(context),
+        emitter_(context),
+        ancestry_(context, context.get_memory_budget() / 2),
+        former_ancestry_(context, context.get_memory_budget() / 2),
+        changes_(context, kEntryChangesDataset),
+        requests_(context, kPathRequestsDataset),
+        resolutions_(context, kResolutionsDataset),
+        departures_(context, kDepartedEntriesDataset) {}
+
+  void trace_range() {
+    engine::for_each_key_batch(
+        context_, {kEntryChangesDataset, kPathRequestsDataset}, [&](std::span<const uint64_t> keys) {
+          ancestry_.load_ancestors(keys);
+          for (const uint64_t key : keys) trace_directory(key);
+          flush_moved_inodes();
+          losses_.flush_losses(context_);
+          for (const auto& [inode, delta] : std::exchange(deltas_, {})) {
+            emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{SubtreeDelta{delta}});
+          }
+          for (auto& [name, project] : std::exchange(projects_, {})) {
+            project.name = name;
+            append_project_summary(project, context_);
+          }
+        });
+  }
+
+ private:
+  // Key 0 holds the requests of inodes that have no parent; its chain is empty.
+  void trace_directory(uint64_t key) {
+    const std::vector<Ancestor> chain = ancestry_.list_chain(get_key_inode(key));
+    if (is_reachable(chain)) {
+      total_entry_changes(key, chain);
+    } else {
+      changes_.read_group(key, [&](const EntryChange& change) { check_unreachable_change(chain, change); });
+    }
+    requests_.read_group(key, [&](PathRequest&& request) {
+      std::visit([&](auto& alternative) { serve_request(alternative, chain); }, request);
+    });
+  }
+
+  void total_entry_changes(uint64_t key, Chain chain) {
+    std::optional<rules::Resolution> resolution;
+    EntryTotals totals;
+    changes_.read_group(key, [&](EntryChange&& change) {
+      if (!resolution) {
+        resolution = resolutions_.read_last(key).value();
+        totals = {rules::sum_stored_usage(*resolution), &resolution->directory};
+      }
+      totals.add_change(change);
+    });
+    if (!resolution) return;
+
+    uint64_t departed_count = 0;
+    departures_.read_group(key, [&](const std::string&) { ++departed_count; });
+    emit_entry_deficit(rules::count_missing_entries(*resolution, totals.fragment_changes, departed_count,
+                                                    emitter_.get_settings()),
+                       chain, context_, emitter_);
+    Usage delta = totals.usage;
+    if (resolution->summary) delta -= evidence::get_summary_usage(*resolution->summary);
+    for (const Ancestor& ancestor : chain) deltas_[ancestor.inode] += delta;
+    const InodeNumber inode = resolution->inode;
+    const cephfs::FragTree frag_tree = rules::split_rebuilt_leaves(*resolution, totals.new_entry_hashes);
+    emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{RepairedEntries{totals.usage, frag_tree}});
+    if (!totals.mark.is_repair) return;
+    plan::PlannedDirectory planned{inode, format_path(chain, ""), {}, totals.mark.is_relocated, frag_tree};
+    for (const Ancestor& ancestor : chain.subspan(1)) planned.ancestors.push_back(ancestor.inode);
+    emitter_.emit_entry_change(inode, std::move(planned));
+  }
+
+  // `chain` leads to the inode's parent, or to its previous one if it goes to lost+found.
+  void count_losses(const rules::FindingGroup& findings, Chain chain) {
+    const rules::AuditRecord& record = findings.record;
+    const auto get_directory_path = [&] {
+      return chain.empty() ? record.path
+                           : format_path(chain, record.file_type == DT_DIR ? findings.name : "");
+    };
+    uint64_t lost_bytes = 0;
+    for (const rules::FindingNote& note : findings.notes) lost_bytes = std::max(lost_bytes, note.lost_bytes);
+    if (lost_bytes > 0) losses_.add_loss(plan::LossKind::kLostData, get_directory_path(), {1, lost_bytes});
+    if (lost_bytes == 0 && may_have_lost_data(findings))
+      losses_.add_loss(plan::LossKind::kUncertainData, get_directory_path(), {1});
+    if (!starts_inaccessible_subtree(findings, chain)) return;
+    if (record.file_type == DT_DIR) {
+      emitter_.emit_record(kTotalsDataset, record.inode,
+                           TotalsRecord{InaccessibleSubtree{get_directory_path(), !record.path.empty()}});
+    } else {
+      losses_.add_loss(plan::LossKind::kInaccessible, get_directory_path(), {1, record.size});
+    }
+  }
+
+  void serve_request(const BacktraceRequest& request, Chain chain) {
+    cephfs::Backtrace backtrace{.inode = request.inode, .pool = request.object_pool};
+    if (!chain.empty()) backtrace.ancestors.push_back({chain.front().inode, request.name, request.version});
+    for (size_t index = 0; index + 1 < chain.size(); ++index) {
+      const evidence::Claim& link = chain[index].row->link;
+      backtrace.ancestors.push_back({link.parent, link.name, link.version});
+    }
+    XattrEdit edit{request.file ? chain.front().inode : request.inode};
+    if (request.file) {
+      backtrace.pool = request.file->layout.pool;
+      backtrace.old_pools = request.file->old_pools;
+      if (backtrace.pool == request.object_pool) {
+        edit.xattrs[cephfs::kLayoutXattr] =
+            cephfs::encode_layout(evidence::expand_layout(request.file->layout));
+        if (request.file->symlink_target)
+          edit.xattrs[cephfs::kSymlinkXattr] = cephfs::encode_symlink_target(*request.file->symlink_target);
+        if (!request.loss_marker.empty()) edit.xattrs[evidence::kLossMarkerXattr] = request.loss_marker;
+      }
+    } else if (request.directory_layout.pool >= 0) {
+      edit.xattrs[cephfs::kLayoutXattr] =
+          cephfs::encode_layout(evidence::expand_layout(request.directory_layout));
+    }
+    edit.xattrs[cephfs::kBacktraceXattr] = cephfs::encode_backtrace(backtrace);
+    emitter_.emit_object_edit({request.inode, 0, request.object_pool}, std::move(edit));
+  }
+
+  void serve_request(AuditRequest& request, Chain chain) {
+    rules::AuditRecord& record = request.findings.record;
+    const std::string path = chain.empty() ? "" : format_path(chain, request.findings.name);
+    const bool is_lost = !record.path.empty();
+    const std::string project =
+        get_project_name(path.empty() ? record.path : path, record.file_type == DT_DIR);
+    add_lost_attribute_findings(request, chain, emitter_);
+    count_losses(request.findings, chain);
+    const std::optional<evidence::Ownership> likely_ownership = record.likely_ownership;
+    const evidence::Claim* former_location = find_former_location(request.findings);
+    if (former_location != nullptr) moved_inodes_.push_back({*former_location});
+    for (rules::FindingNote& note : request.findings.notes) {
+      (is_lost || note.finding == Finding::kDentryRemoved ? record.previous_path : record.path) = path;
+      record.finding = note.finding;
+      record.detail = std::move(note.detail);
+      record.lost_bytes = note.lost_bytes;
+      const bool is_about_owner =
+          note.finding == Finding::kAttributesLost || note.finding == Finding::kOwnerInferred;
+      record.likely_ownership = is_about_owner ? likely_ownership : std::nullopt;
+      if (former_location != nullptr) {
+        moved_inodes_.back().records.push_back(record);
+      } else {
+        emitter_.emit_audit_record(record);
+      }
+      plan::ProjectSummary& summary = projects_[project];
+      ++summary.finding_counts[note.finding];
+      if (note.finding == Finding::kAttributesLost && record.file_type == DT_REG && record.size == 0)
+        ++summary.possible_symlink_count;
+    }
+    constexpr size_t kMaxPendingInodeCount = 256;
+    if (moved_inodes_.size() >= kMaxPendingInodeCount) flush_moved_inodes();
+  }
+
+  void flush_moved_inodes() {
+    std::vector<uint64_t> keys;
+    keys.reserve(moved_inodes_.size());
+    for (const MovedInode& moved : moved_inodes_)
+      keys.push_back(evidence::get_inode_key(moved.former_location.parent));
+    former_ancestry_.load_ancestors(keys);
+    for (MovedInode& moved : std::exchange(moved_inodes_, {})) {
+      const std::vector<Ancestor> chain = former_ancestry_.list_chain(moved.former_location.parent);
+      for (rules::AuditRecord& record : moved.records) {
+        if (!chain.empty()) record.previous_path = format_path(chain, moved.former_location.name);
+        emitter_.emit_audit_record(record);
+      }
+    }
+  }
+
+  engine::TaskContext& context_;
+  Emitter emitter_;
+  Ancestry ancestry_;
+  Ancestry former_ancestry_;  // Loading rows invalidates the chains of an Ancestry.
+  std::vector<MovedInode> moved_inodes_;
+  LossCounter losses_;
+  engine::GroupReader<EntryChange> changes_;
+  engine::GroupReader<PathRequest> requests_;
+  engine::GroupReader<rules::Resolution> resolutions_;
+  engine::GroupReader<std::string> departures_;
+  absl::flat_hash_map<InodeNumber, Usage> deltas_;
+  absl::flat_hash_map<std::string, plan::ProjectSummary> projects_;
+};
+
+}  // namespace
+
+void trace_paths(engine::TaskContext& context) { PathTracer(context).trace_range(); }
+
+}  // namespace nsrebuild::planner

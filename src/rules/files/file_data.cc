@@ -1,0 +1,423 @@
+#include "rules/files/file_data.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "rules/attributes.h"
+#include "rules/files/file_layout.h"
+#include "rules/files/open_file_mtime.h"
+
+namespace nsrebuild::rules {
+namespace {
+
+// A whiteout that was not read may have a higher truncate_seq than the objects.
+constexpr uint32_t kTruncateSequenceStep = 1U << 20;
+constexpr uint32_t kTruncating = InodeSummary::kTruncatePending | InodeSummary::kTruncateUntrimmed;
+
+// The objects of the layout from the last one down to the last object set that holds data, and object 0.
+struct DataEnd {
+  uint64_t offset = 0;
+  uint32_t truncate_sequence = 0;
+  bool has_foreign_data = false;  // Some bytes beyond the recorded size are not the file's.
+  std::vector<size_t> needed_stats;
+  bool needs_all_stats = false;
+};
+
+// Finds where the data of a regular file ends.
+class DataEndFinder {
+ public:
+  // `summary` is null if the attributes are lost.
+  DataEndFinder(const InodeEvidence& evidence, const cephfs::FileLayout& layout, const InodeSummary* summary,
+                const Settings& settings)
+      : objects_(evidence.data_objects), layout_(layout), summary_(summary) {
+    if (summary == nullptr) return;
+    if (summary->size <= settings.max_file_size) max_offset_ = std::min(settings.max_file_size, max_offset_);
+    write_ceiling_ = evidence.write_ceiling.value_or(summary->ctime_ceiling);
+    has_larger_file_ = evidence.reuse && evidence.reuse->has_larger_file;
+    // The MDS sets the size of a stray to 0 before it removes the data.
+    is_size_final_ = settings.incomplete_journal_ranks.empty() && !summary->open_file &&
+                     summary->link_count > 0 &&
+                     absl::c_none_of(evidence.backtraces, [&](const evidence::OwnBacktrace& backtrace) {
+                       return backtrace.version > summary->version;
+                     });
+  }
+
+  DataEnd find_end() const {
+    DataEnd end;
+    uint64_t object_set = UINT64_MAX;
+    size_t known_count = 0;
+    bool is_complete = false;
+    for (size_t position = objects_.size(); position-- > 0;) {
+      const evidence::DataObject& object = objects_[position];
+      if (!is_in_layout(object, layout_)) continue;
+      if (object.index / layout_.stripe_count != object_set) {
+        // Requesting as many objects as were empty so far keeps the number of rounds logarithmic.
+        is_complete |= end.offset > 0 || end.needed_stats.size() > known_count;
+        object_set = object.index / layout_.stripe_count;
+      }
+      if (is_complete && object.index > 0) continue;
+      if (!object.stat) {
+        end.needed_stats.push_back(position);
+        continue;
+      }
+      ++known_count;
+      add_object(position, end);
+    }
+    return end;
+  }
+
+ private:
+  void add_object(size_t position, DataEnd& end) const {
+    const evidence::DataObject& object = objects_[position];
+    uint64_t offset = cephfs::get_object_end_offset(layout_, object.index, object.stat->size);
+    if (offset > max_offset_) {
+      end.has_foreign_data = true;
+      return;
+    }
+    if (summary_ != nullptr && offset > summary_->size) {
+      const uint32_t truncate_sequence = std::max(object.stat->truncate_sequence, 1U);
+      // A write that races with a truncation can leave bytes beyond the size, which the OSD hides.
+      const bool is_hidden = truncate_sequence < summary_->truncate_sequence;
+      const bool is_foreign =
+          has_larger_file_ || (is_size_final_ && truncate_sequence == summary_->truncate_sequence &&
+                               !is_written_after_record(position, end.needed_stats));
+      end.has_foreign_data |= is_foreign;
+      if (is_hidden || is_foreign) offset = starts_beyond_size(object) ? 0 : summary_->size;
+    }
+    end.offset = std::max(end.offset, offset);
+    end.truncate_sequence = std::max(end.truncate_sequence, object.stat->truncate_sequence);
+  }
+
+  bool starts_beyond_size(const evidence::DataObject& object) const {
+    return cephfs::get_object_end_offset(layout_, object.index, 1) > summary_->size;
+  }
+
+  // That shows a rollback of the metadata pool, or a journal reset. Earlier bytes are of a former user of the
+  // inode number, or a recorded write has superseded them. If an MDS wrote last, it wrote a backtrace, and
+  // none is newer than the record.
+  bool is_written_after_record(size_t position, std::vector<size_t>& needed_stats) const {
+    const evidence::DataObject& object = objects_[position];
+    const cephfs::Time mtime = evidence::make_time(object.stat->mtime_ns);
+    // A write need not set an mtime.
+    if (mtime.seconds != 0 && evidence::round_up_seconds(mtime) <= write_ceiling_) return false;
+    if (!can_hold_backtrace(object)) return true;
+    if (!object.stat->writer_id) needed_stats.push_back(position);
+    // A repair tool or a rolled-back job hides who has set the mtime.
+    return object.stat->writer_id != uint64_t{0} && !object.stat->is_written_after_failure;
+  }
+
+  const std::vector<evidence::DataObject>& objects_;
+  const cephfs::FileLayout& layout_;
+  const InodeSummary* summary_;
+  uint32_t write_ceiling_ = 0;
+  uint64_t max_offset_ = INT64_MAX;
+  bool has_larger_file_ = false;  // See NumberReuse.
+  bool is_size_final_ = false;  // No client could write to the file, and no later record is known to be lost.
+};
+
+// Whether the objects show a change that `summary` lacks, or there is no `summary`.
+bool contradicts_size(const InodeSummary* summary, const DataEnd& end) {
+  return summary == nullptr || end.truncate_sequence > summary->truncate_sequence ||
+         end.offset > summary->size;
+}
+
+// Whether the objects may have been written after the mtime in `summary`. Any of them may be the newest.
+bool needs_object_mtimes(const InodeSummary* summary, const DataEnd& end) {
+  return contradicts_size(summary, end) || (end.offset > 0 && summary->open_file);
+}
+
+// A truncation inside a hole touches no object, but each later write gives its object the new truncate_seq.
+bool may_hide_truncation(const std::vector<evidence::DataObject>& objects, const cephfs::FileLayout& layout,
+                         const InodeSummary* summary, const Settings& settings) {
+  if (summary == nullptr || settings.incomplete_journal_ranks.empty()) return false;
+  const uint64_t object_count = cephfs::get_object_count(layout, summary->size);
+  return std::cmp_less(absl::c_count_if(objects,
+                                        [&](const evidence::DataObject& object) {
+                                          return is_in_layout(object, layout) && object.index < object_count;
+                                        }),
+                       object_count);
+}
+
+DataEnd find_data_end(const InodeEvidence& evidence, const cephfs::FileLayout& layout,
+                      const InodeSummary* summary, const Settings& settings) {
+  DataEnd end = DataEndFinder(evidence, layout, summary, settings).find_end();
+  if (!needs_object_mtimes(summary, end) &&
+      !may_hide_truncation(evidence.data_objects, layout, summary, settings))
+    return end;
+  end.needs_all_stats = true;
+  for (const evidence::DataObject& object : evidence.data_objects) {
+    if (is_in_layout(object, layout) && object.stat)
+      end.truncate_sequence = std::max(end.truncate_sequence, object.stat->truncate_sequence);
+  }
+  return end;
+}
+
+uint64_t find_newest_mtime(const std::vector<evidence::DataObject>& objects,
+                           const cephfs::FileLayout& layout) {
+  uint64_t mtime_ns = 0;
+  for (const evidence::DataObject& object : objects) {
+    if (is_in_layout(object, layout) && object.stat) mtime_ns = std::max(mtime_ns, object.stat->mtime_ns);
+  }
+  return mtime_ns;
+}
+
+uint32_t raise_truncate_sequence(uint32_t highest) {
+  return highest + std::min(kTruncateSequenceStep, UINT32_MAX - highest);
+}
+
+std::optional<uint64_t> find_first_whiteout(const InodeEvidence& evidence, const cephfs::FileLayout& layout) {
+  std::optional<uint64_t> index;
+  for (const evidence::DataObject& whiteout : evidence.whiteouts) {
+    if (is_in_layout(whiteout, layout)) index = std::min(index.value_or(UINT64_MAX), whiteout.index);
+  }
+  return index;
+}
+
+// An OSD discards writes with a lower truncate_seq than the object's. In an erasure-coded pool, a higher one
+// can zero the last stripe of a full object, to which no MDS sends a truncation. So foreign data beyond such
+// an object stays as reachable as it was.
+uint32_t choose_truncate_sequence(const InodeEvidence& evidence, const cephfs::FileLayout& layout,
+                                  const DataEnd& end, uint32_t recorded) {
+  const uint32_t highest =
+      std::max({end.truncate_sequence, evidence.whiteout_sequence.value_or(0), recorded});
+  const bool has_unread_whiteout = !evidence.whiteout_sequence && find_first_whiteout(evidence, layout);
+  const bool hides_foreign_data = end.has_foreign_data && (!evidence.is_erasure_coded ||
+                                                           end.offset < layout.object_size || evidence.reuse);
+  return hides_foreign_data || has_unread_whiteout || end.offset == 0 ? raise_truncate_sequence(highest)
+                                                                      : highest;
+}
+
+// A whiteout above index 0 is known only if its object was read, as all are if the size changes.
+void resolve_recorded_size(const InodeEvidence& evidence, const cephfs::FileLayout& layout,
+                           const DataEnd& end, const Settings& settings, Resolution& resolution) {
+  const InodeSummary& summary = *resolution.summary;
+  const auto describe_change = [&] {
+    return fmt::format("size {} -> {}", summary.size, resolution.file.size);
+  };
+  const bool is_inline = (summary.flags & InodeSummary::kInlineData) != 0;
+  // A client that moves inline data to object 0 tells the MDS afterwards.
+  const bool is_converted = is_inline && end.offset > 0 && !settings.incomplete_journal_ranks.empty();
+  const uint32_t truncate_sequence =
+      choose_truncate_sequence(evidence, layout, end, summary.truncate_sequence);
+  if (end.truncate_sequence > summary.truncate_sequence && (!is_inline || is_converted)) {
+    resolution.file.size = end.offset;
+    resolution.findings.push_back({Finding::kTruncateSequence, describe_change()});
+    resolution.file.truncate_sequence = truncate_sequence;
+  } else if (end.offset > summary.size) {
+    resolution.file.size = end.offset;
+    resolution.findings.push_back({Finding::kSizeGrown, describe_change()});
+    // The truncation may have finished for only some objects. The MDS repeats it, and an object that has its
+    // truncate_seq ignores that.
+    if ((summary.flags & kTruncating) == 0) resolution.file.truncate_sequence = truncate_sequence;
+  } else if (end.truncate_sequence > summary.truncate_sequence) {
+    // The inline data is the last that is known, but the OSD would discard the writes after its conversion.
+    resolution.findings.push_back(
+        {Finding::kDataUncertain, "a later truncation may have removed its inline data"});
+    resolution.findings.push_back({Finding::kTruncateSequence, "it keeps its inline data"});
+    resolution.file.truncate_sequence = raise_truncate_sequence(end.truncate_sequence);
+    resolution.file.sequence_change = SequenceChange::kKeepsInlineData;
+  } else if (is_converted) {
+    resolution.findings.push_back({Finding::kSizeGrown, "its inline data was moved to an object"});
+    resolution.file.truncate_sequence = truncate_sequence;
+  } else if (find_first_whiteout(evidence, layout) == uint64_t{0} && (summary.flags & kTruncating) == 0 &&
+             evidence.whiteout_sequence.value_or(UINT32_MAX) > summary.truncate_sequence) {
+    // A whiteout keeps the truncate_seq of the removed object. The OSD would discard each write with a lower
+    // one.
+    resolution.file.truncate_sequence = raise_truncate_sequence(summary.truncate_sequence);
+    if (is_inline) resolution.file.sequence_change = SequenceChange::kKeepsInlineData;
+  }
+  if ((summary.flags & InodeSummary::kOpenForWriting) != 0)
+    resolution.findings.push_back({Finding::kOpenForWriting});
+  if ((summary.flags & kTruncating) != 0) {
+    resolution.findings.push_back({Finding::kTruncateInterrupted});
+  }
+}
+
+// Whether `object` has exactly the bytes that lie below `file_size`.
+bool has_exact_size(const evidence::DataObject& object, const cephfs::FileLayout& layout,
+                    uint64_t file_size) {
+  const uint64_t size = object.stat->size;
+  return cephfs::get_object_end_offset(layout, object.index, size) <= file_size &&
+         (size >= layout.object_size ||
+          cephfs::get_object_end_offset(layout, object.index, size + 1) > file_size);
+}
+
+// Looks for data in the file's last object set that lacks the new truncate_seq. The first write resizes such
+// an object but keeps its data digest, so in any pool an append can make it unreadable unless its size is
+// exact.
+void propose_truncation(const InodeEvidence& evidence, const cephfs::FileLayout& layout,
+                        Resolution& resolution) {
+  FileState& file = resolution.file;
+  if (file.truncate_sequence <= cephfs::Inode{}.truncate_seq ||
+      file.sequence_change != SequenceChange::kPlain)
+    return;
+  const uint64_t set_bytes = uint64_t{layout.object_size} * layout.stripe_count;
+  if (file.size % set_bytes == 0) return;
+  for (const evidence::DataObject& object : evidence.data_objects) {
+    if (!is_in_layout(object, layout) || object.index / layout.stripe_count != file.size / set_bytes ||
+        !object.stat || object.stat->size == 0 || object.stat->truncate_sequence >= file.truncate_sequence)
+      continue;
+    file.sequence_change = SequenceChange::kSchedulesTruncation;
+    if (has_exact_size(object, layout, file.size)) continue;
+    resolution.findings.push_back({Finding::kTruncateScheduled});
+    return;
+  }
+}
+
+// To empty a stray that only snapshots use, the MDS zeroes the first object_size bytes of the file and
+// removes the objects after object 0. In a striped layout, that leaves the later stripe units of object 0. If
+// other objects remain, the request was still in the purge queue, and the size must grow so that the MDS
+// repeats it.
+bool is_emptied_stray(const InodeEvidence& evidence, const cephfs::FileLayout& layout,
+                      const Resolution& resolution) {
+  return resolution.is_retained_stray() && resolution.summary->size == 0 && layout.stripe_count > 1 &&
+         (resolution.summary->flags & (InodeSummary::kOpenForWriting | kTruncating)) == 0 &&
+         absl::c_none_of(evidence.data_objects, [&](const evidence::DataObject& object) {
+           return object.index > 0 && is_in_layout(object, layout);
+         });
+}
+
+std::vector<int64_t> list_old_pools(const InodeEvidence& evidence, int64_t own_pool,
+                                    const Settings& settings) {
+  std::vector<int64_t> pools;
+  for (const int64_t pool : settings.data_pools) {
+    const auto is_in_pool = [&](const evidence::OwnBacktrace& backtrace) {
+      return backtrace.object_pool == pool;
+    };
+    if (pool != own_pool &&
+        (pool == settings.data_pools.front() || absl::c_any_of(evidence.backtraces, is_in_pool))) {
+      pools.push_back(pool);
+    }
+  }
+  absl::c_sort(pools);
+  return pools;
+}
+
+std::vector<size_t> list_absent_stats(const InodeEvidence& evidence, const InodeSummary* summary,
+                                      const Settings& settings) {
+  const std::vector<evidence::DataObject>& objects = evidence.data_objects;
+  if (summary == nullptr || summary->file_type == DT_REG) {
+    const LayoutChoice choice = choose_layout(evidence, summary, settings);
+    DataEnd end = find_data_end(evidence, choice.layout, summary, settings);
+    const bool needs_all_stats =
+        choice.needs_all_stats || end.needs_all_stats || (end.offset == 0 && end.needed_stats.empty());
+    if (!needs_all_stats ||
+        absl::c_all_of(objects, [](const evidence::DataObject& object) { return object.stat.has_value(); }))
+      return std::move(end.needed_stats);
+  }
+  // has_file_data must not depend on which sizes the scan happened to give.
+  std::vector<size_t> needed_stats;
+  for (size_t position = 0; position < objects.size(); ++position) {
+    if (!objects[position].stat) needed_stats.push_back(position);
+  }
+  return needed_stats;
+}
+
+}  // namespace
+
+std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& settings) {
+  absl::c_sort(evidence.data_objects,
+               [](const evidence::DataObject& left, const evidence::DataObject& right) {
+                 return std::tie(left.pool, left.rados_namespace, left.index) <
+                        std::tie(right.pool, right.rados_namespace, right.index);
+               });
+  const InodeSummary* summary = choose_attributes(evidence).summary;
+  std::vector<size_t> needed_stats = list_absent_stats(evidence, summary, settings);
+  if (summary == nullptr || !summary->open_file) return needed_stats;
+  if (const auto position = find_unknown_writer(evidence.data_objects, *summary))
+    needed_stats.push_back(*position);
+  return needed_stats;
+}
+
+bool needs_write_ceiling(const InodeEvidence& evidence, const Settings& settings) {
+  const InodeSummary* summary = choose_attributes(evidence).summary;
+  return !evidence.write_ceiling && summary != nullptr && summary->file_type == DT_REG &&
+         settings.incomplete_journal_ranks.empty() &&
+         DataEndFinder(evidence, choose_layout(evidence, summary, settings).layout, summary, settings)
+             .find_end()
+             .has_foreign_data;
+}
+
+// A client that sets the mtime raises time_warp_seq. Then only the ctime bounds its writes.
+uint32_t get_write_ceiling(const cephfs::Inode& inode) {
+  const bool is_explicit = inode.time_warp_seq != 0 || inode.btime == cephfs::Time{};
+  return evidence::round_up_seconds(is_explicit ? inode.ctime : inode.mtime);
+}
+
+bool has_file_data(const InodeEvidence& evidence) {
+  return absl::c_any_of(evidence.data_objects, [](const evidence::DataObject& object) {
+    return object.stat && object.stat->size > 0;
+  });
+}
+
+void resolve_file_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
+  const InodeSummary* summary = resolution.summary ? &*resolution.summary : nullptr;
+  const LayoutChoice choice = choose_layout(evidence, summary, settings);
+  const cephfs::FileLayout& layout = choice.layout;
+  if (choice.is_inferred) {
+    resolution.findings.push_back(
+        {Finding::kObjectSizeInferred, fmt::format("object_size {}", layout.object_size)});
+  }
+  FileState& file = resolution.file;
+  file.layout = evidence::compact_layout(layout);
+  file.old_pools = list_old_pools(evidence, layout.pool, settings);
+  if (summary != nullptr) {
+    file.size = summary->size;
+    if (summary->file_type == DT_LNK) file.symlink_target = summary->symlink_target;
+    if (const cephfs::FileLayout recorded = evidence::expand_layout(summary->layout); !(layout == recorded)) {
+      // The data may be another tenant's, who would also read what the owner writes later.
+      file.is_root_only = choice.follows_data && !recorded.pool_namespace.empty() &&
+                          recorded.pool_namespace != layout.pool_namespace;
+      resolution.findings.push_back({Finding::kLayoutChanged, fmt::format("pool {}", layout.pool)});
+      if (file.is_root_only) {
+        resolution.findings.push_back(
+            {Finding::kDataUncertain, fmt::format("its data is in another RADOS namespace, and may be "
+                                                  "foreign, so it belongs to root instead of uid {}",
+                                                  summary->uid)});
+      }
+    }
+  }
+
+  const bool is_regular = resolution.file_type == DT_REG;
+  const bool has_size = summary == nullptr || (is_regular && !is_emptied_stray(evidence, layout, resolution));
+  const DataEnd end = has_size ? find_data_end(evidence, layout, summary, settings) : DataEnd{};
+  if (end.has_foreign_data || absl::c_any_of(evidence.data_objects, [&](const evidence::DataObject& object) {
+        return was_written(object) && !(is_regular && is_in_layout(object, layout));
+      })) {
+    resolution.findings.push_back({Finding::kDataUnreferenced});
+  }
+  if (!has_size) return;
+  if (summary != nullptr && summary->open_file && !contradicts_size(summary, end)) {
+    // An MDS that recovers the file copies it for its snapshots even if its mtime stays: see changes_data.
+    if (settings.incomplete_journal_ranks.empty() && end.offset > 0)
+      file.mtime_ns =
+          std::min(summary->open_file->mtime_ns, find_newest_mtime(evidence.data_objects, layout));
+    resolve_open_file_mtime(evidence.data_objects, resolution);
+  } else if (needs_object_mtimes(summary, end)) {
+    file.mtime_ns = find_newest_mtime(evidence.data_objects, layout);
+  }
+  if (summary == nullptr) {
+    file.size = file.symlink_target ? file.symlink_target->size() : end.offset;
+    file.truncate_sequence = choose_truncate_sequence(evidence, layout, end, cephfs::Inode{}.truncate_seq);
+  } else {
+    resolve_recorded_size(evidence, layout, end, settings, resolution);
+  }
+  if (is_regular) propose_truncation(evidence, layout, resolution);
+}
+
+void schedule_truncation(Resolution& resolution, bool is_erasure_coded) {
+  if (absl::c_any_of(resolution.findings,
+                     [](const FindingNote& note) { return note.finding == Finding::kTruncateScheduled; }))
+    return;
+  if (is_erasure_coded) {
+    resolution.findings.push_back({Finding::kTruncateScheduled});
+  } else {
+    resolution.file.sequence_change = SequenceChange::kPlain;
+  }
+}
+
+}  // namespace nsrebuild::rules

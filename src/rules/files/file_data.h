@@ -1,0 +1,38 @@
+// The rules for a non-directory's layout, size and truncation state.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "evidence/inode_evidence.h"
+#include "evidence/settings.h"
+#include "rules/resolution.h"
+
+namespace nsrebuild::rules {
+
+// Sorts evidence.data_objects, and returns the indexes of those whose `stat` is missing or incomplete but
+// needed. For a file that agrees with its attributes, those are only the last object set that holds data. The
+// caller reads those objects, removes the ones that do not exist, and repeats until nothing is returned.
+std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& settings);
+
+// Whether the size depends on evidence.write_ceiling, which is absent. list_needed_stats must have returned
+// nothing, and may return more once it is set.
+bool needs_write_ceiling(const InodeEvidence& evidence, const Settings& settings);
+// Returns an upper bound, in seconds, for the time of the last write that `inode` records.
+uint32_t get_write_ceiling(const cephfs::Inode& inode);
+
+// Whether any data object is known to be nonempty.
+bool has_file_data(const InodeEvidence& evidence);
+
+// Sets `file` from `summary` and the evidence, for which list_needed_stats must return nothing.
+void resolve_file_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution);
+
+// Key: the id of an erasure-coded data pool. No payload.
+constexpr std::string_view kErasureCodedPoolsDataset = "erasure_coded_pools";
+
+// Confirms or cancels the SequenceChange::kSchedulesTruncation of resolve_file_state. An OSD combines a write
+// that has a higher truncate_seq than its object with a truncation, which in an erasure-coded pool can zero
+// the rest of the last stripe. There the MDS must send the truncation first: see recovery/truncations.h.
+void schedule_truncation(Resolution& resolution, bool is_erasure_coded);
+
+}  // namespace nsrebuild::rules

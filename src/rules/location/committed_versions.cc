@@ -1,0 +1,71 @@
+#include "rules/location/committed_versions.h"
+
+#include <absl/algorithm/container.h>
+
+#include <tuple>
+
+#include "rules/fragments.h"
+
+namespace nsrebuild::rules {
+namespace {
+
+// Whether the rank has made every change of the dirfrag from the start of `earlier` to the end of `later`.
+bool is_continuation(const evidence::JournalVersions& earlier, const evidence::JournalVersions& later) {
+  return earlier.frag == later.frag && earlier.rank == later.rank &&
+         (earlier.epoch == later.epoch || later.first <= earlier.last + 1);
+}
+
+// Whether `stored` has the higher version, but is the earlier fnode. rctime and change_attr never decrease,
+// except that a split or merge restarts them and the mtime.
+bool has_damaged_version(const evidence::FragmentSummary::Fnode& stored,
+                         const evidence::FragmentSummary::Fnode& journaled) {
+  if (stored.version <= journaled.version || stored.rstat.ctime > journaled.rstat.ctime ||
+      stored.fragstat.mtime > journaled.fragstat.mtime) {
+    return false;
+  }
+  return stored.fragstat.change_attr < journaled.fragstat.change_attr ||
+         (stored.fragstat.mtime != cephfs::Time{} && stored.rstat.ctime < journaled.rstat.ctime);
+}
+
+// Whether the rank of `range` has written the fnode of `stored` before the end of that range. Before a split
+// it raises the version by one, with no event and no other change. Another rank's change takes two versions.
+bool is_from_range(const evidence::FragmentSummary& stored, const evidence::JournalVersions& range,
+                   const InodeEvidence& evidence) {
+  if (stored.fnode->version <= range.last) return true;
+  const auto journaled = evidence.journal_fnodes.find(stored.frag);
+  if (journaled == evidence.journal_fnodes.end()) return false;
+  // After an export, another rank may have split and merged the dirfrag.
+  return (absl::c_linear_search(evidence.retained_frags, stored.frag) &&
+          has_damaged_version(*stored.fnode, journaled->second)) ||
+         (stored.fnode->version == range.last + 1 &&
+          journaled->second.fragstat.mtime == stored.fnode->fragstat.mtime);
+}
+
+}  // namespace
+
+void find_committed_versions(const InodeEvidence& evidence, DirectoryState& directory) {
+  std::vector<evidence::JournalVersions> ranges = evidence.journal_versions;
+  absl::c_sort(ranges, [](const evidence::JournalVersions& left, const evidence::JournalVersions& right) {
+    return std::tie(left.frag, left.rank, left.epoch, left.first) <
+           std::tie(right.frag, right.rank, right.epoch, right.first);
+  });
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    evidence::JournalVersions& range = ranges[index];
+    if (index > 0 && is_continuation(ranges[index - 1], range)) {
+      range.first = std::min(range.first, ranges[index - 1].first);
+      range.last = std::max(range.last, ranges[index - 1].last);
+    }
+    const evidence::FragmentSummary* stored = find_fragment(directory, range.frag);
+    if (stored == nullptr || !stored->fnode || !is_from_range(*stored, range, evidence)) continue;
+    if (range.first <= get_committed_version(directory, *stored))
+      directory.committed_versions[range.frag] = range.first - 1;
+  }
+}
+
+uint64_t get_committed_version(const DirectoryState& directory, const evidence::FragmentSummary& fragment) {
+  const auto found = directory.committed_versions.find(fragment.frag);
+  if (found != directory.committed_versions.end()) return found->second;
+  return fragment.fnode ? fragment.fnode->version : 0;
+}
+
+}  // namespace nsrebuild::rules
