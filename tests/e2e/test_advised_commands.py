@@ -30,7 +30,7 @@ def test_advised_commands_have_the_original_options(cluster):
     refused = cluster.run_tool(NSREBUILD, "cleanup", "--job=1", *options, expected_code=faults.EXIT_REFUSED)
     arguments = find_advised_command(refused.stderr, "publish")
     assert arguments == ["publish", *options]
-    cluster.run_tool(NSREBUILD, *arguments, stdin_text="y\n")
+    cluster.run_tool(NSREBUILD, *arguments, "--ambiguous-clients=ignore", stdin_text="y\n")
 
     # This message has --fs already.
     refused = cluster.run_tool(NSREBUILD, "cleanup", *options, expected_code=faults.EXIT_REFUSED)

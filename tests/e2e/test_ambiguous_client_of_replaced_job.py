@@ -42,8 +42,7 @@ def disconnect_client(cluster, old_client):
 
 
 def assert_reopening_fences_client(cluster, old_client, descriptor, *options):
-    cluster.ignores_ambiguous_clients = False
-    if cluster.recover_filesystem(*options, expected_code=None).returncode == faults.EXIT_PAUSED:
+    if cluster.recover_without_answer(*options, expected_code=None).returncode == faults.EXIT_PAUSED:
         cluster.recover_filesystem(*options, "--ambiguous-clients=blocklist")
     with cluster.mount_client() as client:
         client.write_file("/directory/file", b"fresh")
@@ -58,7 +57,7 @@ def assert_reopening_fences_client(cluster, old_client, descriptor, *options):
 @pytest.mark.parametrize("replacement", ["restart", "undo", "control"])
 def test_client_stays_ambiguous_after_it_disconnects(cluster, former_client, replacement):
     old_client, descriptor, _ = former_client
-    cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED)
+    cluster.recover_without_answer()
     disconnect_client(cluster, old_client)
     assert old_client.address in list_ambiguous_addresses(cluster)
     if replacement == "restart":
@@ -71,7 +70,7 @@ def test_client_stays_ambiguous_after_it_disconnects(cluster, former_client, rep
 @pytest.mark.parametrize("deletes_job", [True, False], ids=["cleanup", "control"])
 def test_cleanup_of_a_stale_repair_keeps_the_need_for_an_answer(cluster, former_client, deletes_job):
     old_client, descriptor, other_inode = former_client
-    cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED)
+    cluster.recover_without_answer()
     assert old_client.address in list_ambiguous_addresses(cluster)
     cluster.open_pool(cluster.data_pool).write(objects.format_object_name(other_inode), b"later")
     cluster.run_nsrebuild("plan")

@@ -31,8 +31,7 @@ def test_client_of_a_reverted_journal_overwrites_nothing(start_cluster, is_delet
     if is_deleted:
         cluster.run_nsrebuild("cleanup", "--discard-audit-log", expected_code=None)
 
-    cluster.ignores_ambiguous_clients = False
-    if (result := cluster.recover_filesystem(expected_code=None)).returncode != 0:
+    if (result := cluster.recover_without_answer(expected_code=None)).returncode != 0:
         run_named_steps(cluster, result)
 
     assert_client_overwrites_nothing(cluster, old_client, descriptor)

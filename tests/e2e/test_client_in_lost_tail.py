@@ -36,8 +36,7 @@ def test_connected_client_with_a_mount_key_overwrites_nothing(start_cluster, tai
     elif tail == "garbage":
         pool.write(entries_name, damage.make_garbage(tail_size), flushed_size)
 
-    cluster.ignores_ambiguous_clients = False
-    if cluster.recover_filesystem(expected_code=None).returncode == faults.EXIT_PAUSED:
+    if cluster.recover_without_answer(expected_code=None).returncode == faults.EXIT_PAUSED:
         cluster.recover_filesystem("--ambiguous-clients=blocklist")
     with cluster.mount_client() as client:
         client.write_file("/file", b"newer")

@@ -24,4 +24,4 @@ def test_answer_of_a_declined_publication_does_not_cancel_the_stop(cluster):
     cluster.run_nsrebuild("plan")
     arguments = ("publish", "--ambiguous-clients=ignore")
     cluster.run_nsrebuild(*arguments, stdin_text="n\n", expected_code=faults.EXIT_PAUSED)
-    cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_PAUSED)
+    cluster.run_nsrebuild("publish", "--yes", client_answer=None, expected_code=faults.EXIT_PAUSED)

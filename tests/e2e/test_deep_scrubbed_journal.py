@@ -47,5 +47,4 @@ def test_recovery_with_an_intact_journal_reopens(start_cluster, history):
     if history != "control":
         deep_scrub_object(cluster, cluster.metadata_pool, "200.00000001")
     damage.delete_dirfrags(cluster, directory_inode)
-    cluster.ignores_ambiguous_clients = False
-    cluster.recover_filesystem()
+    cluster.recover_without_answer(expected_code=0)

@@ -45,8 +45,7 @@ def test_connected_client_without_a_record_overwrites_nothing(start_cluster):
         cluster.stop_daemons("mds")
         cluster.fail_filesystem()
         damage.overwrite_journal(cluster, 0)
-        cluster.ignores_ambiguous_clients = False
-        if cluster.recover_filesystem(expected_code=None).returncode == faults.EXIT_PAUSED:
+        if cluster.recover_without_answer(expected_code=None).returncode == faults.EXIT_PAUSED:
             cluster.recover_filesystem("--ambiguous-clients=blocklist")
     with cluster.mount_client() as client:
         client.write_file("/file", b"newer")

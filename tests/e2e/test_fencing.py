@@ -195,7 +195,7 @@ def test_ambiguous_client_keeps_the_filesystem_offline_until_the_answer(start_cl
     # Only a session that began after the restart of the rank's daemon is known to be later than the failure.
     wait_until(lambda: len(cluster.run_monitor_command("fs dump")["standbys"]) == 2, "both are standbys")
     with connect_idle_client(cluster) as later_address:
-        stopped = cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED)
+        stopped = cluster.recover_without_answer()
         assert "--ambiguous-clients" in stopped.stderr and not cluster.get_mds_map()["up"]
         status = cluster.query_nsrebuild("status")
         assert list_addresses(status, "ambiguous") == [old_client.address]
@@ -211,9 +211,9 @@ def test_agent_does_not_reopen_without_the_answer(cluster):
     cluster.mount_client()
     stop_filesystem(cluster)
     destroy_session_records(cluster)
-    cluster.ignores_ambiguous_clients = False
     faults.start_agent(cluster, "host0")
-    faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["scan"], "recover", "--yes").kill()
+    log_line = faults.PHASE_LOG_LINES["scan"]
+    faults.start_until_logged(cluster, log_line, "recover", "--yes", client_answer=None).kill()
     wait_until(lambda: cluster.query_nsrebuild("status")["state"] != "running", "the agent has stopped")
     status = cluster.query_nsrebuild("status")
     assert status["phase"] == "repaired" and "--ambiguous-clients" in status["outcome"]

@@ -10,7 +10,7 @@ import pytest
 
 from harness import golden
 from harness.checks import assert_usable
-from harness.faults import EXIT_PAUSED, EXIT_REFUSED, hash_pool
+from harness.faults import EXIT_REFUSED, hash_pool
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import E2E_DIRECTORY
 
@@ -82,7 +82,7 @@ def test_successor_of_a_kept_repair_stops_for_the_client_check(cluster, states):
     golden.import_state(cluster, states / "repaired")
     cluster.run_monitor_command("osd pool create", pool="further", pg_num=1)
     cluster.run_monitor_command("fs add_data_pool", fs_name=cluster.filesystem_name, pool="further")
-    assert "may be unlisted" in cluster.recover_filesystem(expected_code=EXIT_PAUSED).stderr
+    assert "may be unlisted" in cluster.recover_without_answer().stderr
 
 
 @pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")

@@ -34,7 +34,6 @@ def test_suspended_client_overwrites_nothing(start_cluster, is_scrubbed):
         "both OSDs have peered",
     )
     lose_dirfrag(cluster, pg_id, "revert")
-    cluster.ignores_ambiguous_clients = False
-    if (result := cluster.recover_filesystem(expected_code=None)).returncode != 0:
+    if (result := cluster.recover_without_answer(expected_code=None)).returncode != 0:
         run_named_steps(cluster, result)
     assert_client_overwrites_nothing(cluster, old_client, descriptor)

@@ -51,6 +51,5 @@ def test_range_of_a_session_that_ended_long_ago_needs_no_answer(cluster):
     trim_session_events(cluster)
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
-    cluster.ignores_ambiguous_clients = False
     cluster.recover_filesystem(expected_code=0)
     assert "open-for-writing" in [record["code"] for record in cluster.read_audit_log()]

@@ -28,7 +28,6 @@ def test_client_of_a_reverted_journal_overwrites_nothing(start_cluster, is_rever
     )
     if is_reverted:
         lose_dirfrag(cluster, pg_id, "revert")
-    cluster.ignores_ambiguous_clients = False
-    if (result := cluster.recover_filesystem(expected_code=None if is_reverted else 0)).returncode != 0:
+    if (result := cluster.recover_without_answer(expected_code=None if is_reverted else 0)).returncode != 0:
         run_named_steps(cluster, result)
     assert_client_overwrites_nothing(cluster, old_client, descriptor)

@@ -25,7 +25,7 @@ def test_advice_of_undo_returns_the_filesystem_to_service(start_cluster, has_blo
     result = cluster.run_nsrebuild("undo", "--yes", expected_code=None)
 
     for command in re.findall(r"run `nsrebuild ([^`]+)`", result.stdout + result.stderr):
-        cluster.run_tool(NSREBUILD, *command.split(), "--yes")
+        cluster.run_tool(NSREBUILD, *command.split(), "--yes", "--ambiguous-clients=ignore")
     for command in re.findall(r"^  (ceph .*)", result.stdout, re.MULTILINE):
         cluster.run_tool(*command.split())
     wait_until(lambda: cluster.get_active_daemons() or cluster.get_mds_map()["damaged"], "rank 0 settles")

@@ -59,7 +59,7 @@ def test_lost_session_map_stops_reopening_and_names_a_step_that_fences_the_host(
     old_client, descriptor = suspend_client_with_dirty_data(cluster, is_session_saved=True)
     damage.overwrite_journal(cluster, 0, include_header=True)
     damage.delete_objects(cluster, ["mds0_sessionmap"])
-    run_named_steps(cluster, cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED))
+    run_named_steps(cluster, cluster.recover_without_answer())
     assert_client_overwrites_nothing(cluster, old_client, descriptor)
 
 
@@ -70,7 +70,7 @@ def test_client_of_a_lost_journal_overwrites_nothing(cluster, is_session_saved):
     if is_session_saved:
         cluster.recover_filesystem("--ambiguous-clients=ignore", expected_code=0)
     else:
-        run_named_steps(cluster, cluster.recover_filesystem(expected_code=faults.EXIT_PAUSED))
+        run_named_steps(cluster, cluster.recover_without_answer())
     assert_client_overwrites_nothing(cluster, old_client, descriptor)
 
 
@@ -86,7 +86,6 @@ def test_client_of_a_journal_that_looks_complete_overwrites_nothing(cluster):
     old_client, descriptor = suspend_client_with_dirty_data(cluster, False, before_mount=save_journal)
     for name, data in saved_objects.items():
         cluster.open_pool(cluster.metadata_pool).write_full(name, data)
-    cluster.ignores_ambiguous_clients = False
-    if (result := cluster.recover_filesystem(expected_code=None)).returncode != 0:
+    if (result := cluster.recover_without_answer(expected_code=None)).returncode != 0:
         run_named_steps(cluster, result)
     assert_client_overwrites_nothing(cluster, old_client, descriptor)

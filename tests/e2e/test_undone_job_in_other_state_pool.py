@@ -29,8 +29,7 @@ def test_client_of_a_reverted_journal_overwrites_nothing(start_cluster, options)
     cluster.recover_filesystem("--keep-offline")
     cluster.run_nsrebuild("undo")
 
-    cluster.ignores_ambiguous_clients = False
-    if (result := cluster.recover_filesystem(*options, expected_code=None)).returncode != 0:
+    if (result := cluster.recover_without_answer(*options, expected_code=None)).returncode != 0:
         run_named_steps(cluster, result)
 
     assert_client_overwrites_nothing(cluster, old_client, descriptor)

@@ -46,8 +46,7 @@ def suspend_client_and_fail_filesystem(cluster, client, descriptor):
 
 def recover_and_fence_on_request(cluster):
     """Fences CLIENT_HOST_IP only if `recover` stops for the client check."""
-    cluster.ignores_ambiguous_clients = False
-    if cluster.recover_filesystem(expected_code=None).returncode != 0:
+    if cluster.recover_without_answer(expected_code=None).returncode != 0:
         cluster.run_tool("ceph", "osd", "blocklist", "add", CLIENT_HOST_IP)
         cluster.recover_filesystem("--ambiguous-clients=blocklist", expected_code=0)
 

@@ -35,7 +35,7 @@ def test_job_stops_for_the_clients_of_a_plan_that_it_cannot_read(start_cluster, 
     options = ("--state-pool", "spare", *key)
 
     exit_code = 0 if is_readable else faults.EXIT_PAUSED
-    result = cluster.recover_filesystem("--restart", *options, expected_code=exit_code)
+    result = cluster.recover_without_answer("--restart", *options, expected_code=exit_code)
 
     if not is_readable:
         assert f"pool '{STATE_POOL}'" in result.stderr.splitlines()[-1]

@@ -20,4 +20,4 @@ def test_undamaged_filesystem_is_reopened(start_cluster, state_pool):
     assert state_pool in cluster.run_monitor_command("osd pool ls")
     run_section(cluster, "Create the keys")
 
-    cluster.recover_filesystem("--id", "nsrebuild", expected_code=0)
+    cluster.recover_without_answer("--id", "nsrebuild", expected_code=0)

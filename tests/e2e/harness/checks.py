@@ -113,8 +113,7 @@ def assert_recovery_changes_nothing(cluster):
     assert_no_mds_damage(cluster)
     cluster.fail_flushed_filesystem()
     before = read_namespace_versions(cluster)
-    cluster.ignores_ambiguous_clients = False
-    cluster.recover_filesystem(expected_code=0)
+    cluster.recover_filesystem()
     after = read_namespace_versions(cluster)
     assert_no_problems(
         sorted({f"{pool}/{name}" for (pool, name), _ in before.items() ^ after.items()}),

@@ -54,10 +54,11 @@ def is_stopped(process):
     return Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
 
 
-def start_until_logged(cluster, log_line, command, *arguments):
+def start_until_logged(cluster, log_line, command, *arguments, **options):
     """Starts nsrebuild, and returns the process once it has stopped itself after logging `log_line`."""
     environment = {**SHIM_ENVIRONMENT, "FAULT_STOP_AT": log_line, "SPDLOG_LEVEL": "debug"}
-    process = cluster.start_nsrebuild(command, *WORKER_OPTIONS, *arguments, environment=environment)
+    arguments = (*WORKER_OPTIONS, *arguments)
+    process = cluster.start_nsrebuild(command, *arguments, environment=environment, **options)
 
     def has_logged():
         assert process.poll() is None, f"exited before logging {log_line!r}:\n{process.log_path.read_text()}"
