@@ -207,7 +207,8 @@ cephfs::Inode OpenFile::prepare_objects() {
   return entry_.store.inode;
 }
 
-// The data is stored before the size, so that no reader takes missing data for a hole.
+// The data is stored before the size, so that no reader takes missing data for a hole. An overwrite is
+// visible at once, so its mtime is stored before it.
 void OpenFile::store_dirty_extents() {
   const cephfs::Inode inode = prepare_objects();
   const uint64_t size = std::max(inode.size, dirty_end_offset_);
@@ -234,7 +235,15 @@ void OpenFile::store_dirty_extents() {
     store.inode.mtime = store.inode.ctime = written_at_;
     if (rollback) transaction.finish_extension(inode.number);
   };
+  const bool is_overwrite = std::ranges::any_of(
+      dirty_extents_, [&](const FileExtent& extent) { return extent.offset < inode.size; });
   run_with_unknown_outcome([&] {
+    if (is_overwrite) {
+      entry_ =
+          writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& /*transaction*/) {
+            store.inode.mtime = store.inode.ctime = written_at_;
+          });
+    }
     const bool has_truncate_size = raises_sequence || inode.truncate_size != UINT64_MAX;
     write_file_extents(filesystem_writer, inode, dirty_extents_,
                        has_truncate_size && !writer_.is_erasure_coded(inode));

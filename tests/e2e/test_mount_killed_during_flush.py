@@ -78,12 +78,13 @@ def test_overwrite_that_is_stored_changes_the_mtime(cluster, is_killed):
 
 
 @pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "control"])
-def test_write_across_the_end_is_complete_or_absent(cluster, is_killed):
+def test_interrupted_write_across_the_end_stores_a_prefix_and_its_mtime(cluster, is_killed):
     with cluster.mount_client() as client:
         client.make_directories("/project")
         layout = f"stripe_unit={STRIPE_UNIT} stripe_count=2"
         client.setxattr("/project", "ceph.dir.layout", layout.encode(), 0)
         client.write_file(PATH, b"a" * STRIPE_UNIT + b"old")
+        client.utime(PATH, (OLD_MTIME, OLD_MTIME))
         inode = client.get_inode(PATH)
     cluster.fail_flushed_filesystem()
     cluster.run_nsrebuild("plan", "--yes")
@@ -92,4 +93,6 @@ def test_write_across_the_end_is_complete_or_absent(cluster, is_killed):
     cluster.recover_filesystem()
 
     with cluster.mount_client() as client:
-        assert client.read_file(PATH, STRIPE_UNIT, len(b"replaced")) in (b"old", b"replaced")
+        expected = b"rep" if is_killed else b"replaced"
+        assert client.read_file(PATH, 0, STRIPE_UNIT + len(b"replaced")) == b"a" * STRIPE_UNIT + expected
+        assert client.lstat(PATH).st_mtime.timestamp() > OLD_MTIME

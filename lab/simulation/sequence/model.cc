@@ -38,7 +38,16 @@ void Model::add_successors(const State& state, uint64_t id, const Operation& ope
   State successor = state;
   if (!successor.tree.apply_operation(operation)) return;
   successor.effects.insert(id);
+  successor.mtime_effects.erase(id);
   add_state(std::move(successor));
+
+  if (operation.kind != OperationKind::kWrite) return;
+  State partial = state;
+  ModelInode& inode = partial.tree.inodes.at(operation.inode);
+  if (operation.offset >= inode.size || inode.mtime == operation.values.mtime) return;
+  inode.mtime = operation.values.mtime;
+  partial.mtime_effects.insert(id);
+  add_state(std::move(partial));
 }
 
 void Model::add_state(State state) {
@@ -49,7 +58,8 @@ void Model::end_operation(uint64_t id, Reply reply, InodeNumber created_inode) {
   open_operations_.erase(id);
   const auto is_contradicted = [&](const State& state) {
     const bool has_effect = state.effects.contains(id);
-    if (reply != Reply::kAcknowledged) return reply == Reply::kRefused && has_effect;
+    if (reply != Reply::kAcknowledged)
+      return reply == Reply::kRefused && (has_effect || state.mtime_effects.contains(id));
     const auto& inodes = state.tree.inodes;
     const bool reuses_number = inodes.contains(id) && inodes.contains(created_inode);
     return !has_effect || reuses_number;
@@ -61,6 +71,7 @@ void Model::end_operation(uint64_t id, Reply reply, InodeNumber created_inode) {
   for (State& state : std::exchange(states_, {})) {
     if (is_contradicted(state)) continue;
     state.effects.erase(id);
+    state.mtime_effects.erase(id);
     if (created_inode != 0) state.tree.renumber_inode(id, created_inode);
     add_state(std::move(state));
   }
@@ -72,7 +83,7 @@ void Model::check_tree(const ModelTree& actual) {
   for (const State& state : states_) {
     std::vector<std::string> differences = list_differences(state.tree, actual);
     if (differences.empty()) {
-      matches.push_back({actual, state.effects});
+      matches.push_back({actual, state.effects, state.mtime_effects});
     } else if (fewest_differences.empty() || differences.size() < fewest_differences.size()) {
       fewest_differences = std::move(differences);
     }

@@ -1,7 +1,8 @@
 // The trees that a filesystem may have, given what its users requested and which replies they received.
 //
 // An acknowledged operation is in every tree, and a refused one in none. One that is in progress, or that
-// ended with EIO, may or may not have taken effect. No command of nsrebuild is an input.
+// ended with EIO, may or may not have taken effect, and an overwrite may have changed only the mtime. No
+// command of nsrebuild is an input.
 #pragma once
 
 #include <functional>
@@ -37,7 +38,8 @@ class Model {
  private:
   struct State {
     ModelTree tree;
-    std::set<uint64_t> effects;  // The ids of the operations in progress that `tree` includes.
+    std::set<uint64_t> effects;        // The ids of the operations in progress that `tree` includes.
+    std::set<uint64_t> mtime_effects;  // Those of which it includes only the mtime.
 
     bool operator==(const State&) const = default;
   };

@@ -79,6 +79,19 @@ TEST(SequenceModelTest, InterruptedTruncationMayNotCutALaterWrite) {
   EXPECT_FALSE(is_possible(model, make_tree_after({write, truncation})));
 }
 
+TEST(SequenceModelTest, OnlyAnInterruptedOverwriteMayChangeTheMtimeAlone) {
+  ModelTree touched_tree = make_tree();
+  touched_tree.inodes.at(kFile).mtime = cephfs::Time{4};
+  for (const Reply reply : {Reply::kAcknowledged, Reply::kRefused, Reply::kUnknown}) {
+    for (const uint64_t offset : {8, 16}) {
+      Model model(make_tree());
+      const Operation write{.kind = OperationKind::kWrite, .inode = kFile, .offset = offset, .word = 7};
+      model.end_operation(model.begin_operation(write), reply);
+      EXPECT_EQ(is_possible(model, touched_tree), reply == Reply::kUnknown && offset == 8);
+    }
+  }
+}
+
 TEST(SequenceModelTest, TruncationIsNeverPartial) {
   ModelTree partial_tree = make_tree();
   partial_tree.inodes.at(kFile).words.clear();
