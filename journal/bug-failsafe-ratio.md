@@ -10,6 +10,6 @@ bytes or objects, and exempts the flag from its failsafe. So an existing omap co
 **Left.** The lease and the control keys keep `FULL_TRY`: otherwise a job could neither pause nor be cleaned up. They do not grow. A
 publisher can finish the shards of the commit table and the move log that exist, and pauses at its first new object.
 
-**Cost.** Above the failsafe the OSD drops the write without a reply, so the mount's operation fails only after the timeout.
+**Cost.** Above the failsafe the OSD drops the write without a reply, so the mount [probes the pool first](mount-writes.md).
 
 **Tests.** `test_failsafe_ratio.py`. Its case of an OSD that fills during the scan passed before the change.

@@ -17,6 +17,7 @@ constexpr std::string_view kSlotPrefix = "log/";
 constexpr std::string_view kModifiedPrefix = "modified/";
 constexpr char kReservedInodeCountKey[] = "reserved_inode_count";
 constexpr char kLastWriteIdKey[] = "last_write_id";
+constexpr std::chrono::seconds kSpaceCheckInterval{1};
 constexpr uint64_t kInodeReservationSize = 1024;
 
 std::string format_slot_key(size_t slot) { return fmt::format("{}{}", kSlotPrefix, slot); }
@@ -167,6 +168,7 @@ InodeNumber WriteLog::allocate_inode() {
   const std::lock_guard lock(allocation_mutex_);
   if (allocated_count_ >= range.length) throw ErrnoError(ENOSPC);
   if (allocated_count_ == reserved_count_) {
+    require_free_space();
     write_control_keys({{kReservedInodeCountKey, serialize(reserved_count_ + kInodeReservationSize)}});
     reserved_count_ += kInodeReservationSize;
   }
@@ -247,7 +249,22 @@ bool WriteLog::finish_transaction(size_t slot, TransactionRecord record) {
   return is_applied;
 }
 
+// A full pool refuses only a write that adds bytes. It accepts the log's keys until an OSD reaches
+// osd_failsafe_full_ratio, and that OSD then drops them without a reply.
+void WriteLog::require_free_space() {
+  const std::lock_guard lock(space_mutex_);
+  const engine::Duration now = lease_.get_job().get_backend().runtime.get_monotonic_time();
+  if (space_confirmed_at_ && now - *space_confirmed_at_ < kSpaceCheckInterval) return;
+  store::WriteRequest probe = lease_.make_guarded_write();
+  for (const uint64_t size : {0, 1}) {
+    probe.truncate_size = size;
+    store_.write_object(probe);
+  }
+  space_confirmed_at_ = now;
+}
+
 void WriteLog::record_client_writes() {
+  require_free_space();
   if (has_recorded_writes_) return;
   lease_.record_client_writes();
   has_recorded_writes_ = true;

@@ -63,10 +63,12 @@ class WriteLog {
   // Applies the rollback of the unfinished extension of `inode`, or its deferred truncation, if it has one.
   // Call it before the file's data or size changes again.
   void cut_file_objects(InodeNumber inode);
-  // Disables `undo`. Call it before the first write to the filesystem.
+  // Call it before each write to the filesystem. Throws StoreError if the state pool is full. Otherwise it
+  // disables `undo`.
   void record_client_writes();
 
  private:
+  void require_free_space();
   // Like MountLease::make_guarded_write, with a new value for read_last_write_id.
   store::WriteRequest make_log_write();
   void add_truncation(const Truncation& truncation);
@@ -83,6 +85,8 @@ class WriteLog {
   job::InspectFunction detect_outside_write_;
   std::atomic<bool> has_recorded_writes_ = false;
   std::atomic<uint64_t> log_write_count_ = 0;
+  std::mutex space_mutex_;
+  std::optional<engine::Duration> space_confirmed_at_;
   BoundedCache<std::pair<InodeNumber, uint64_t>, bool> locked_objects_{8 << 20};
 
   std::mutex truncations_mutex_;

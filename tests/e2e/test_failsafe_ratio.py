@@ -1,5 +1,6 @@
 """The job and the mount add nothing to an OSD that is above osd_failsafe_full_ratio."""
 
+import errno
 import subprocess
 
 import pytest
@@ -66,3 +67,24 @@ def test_mount_adds_no_key_to_a_full_osd(start_cluster):
         actual = list_modified_keys()
     rename.wait()
     assert expected and actual == expected
+
+
+@pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
+def test_mount_reports_a_full_state_pool(start_cluster):
+    cluster = start_cluster(manager=True)
+    cluster.fail_flushed_filesystem()
+    cluster.run_nsrebuild("plan")
+
+    def set_state_pool_full(is_full):
+        set_osd_full(cluster, is_full)
+        # The OSD answers only once it has the reader's OSD map.
+        cluster.connect_rados().wait_for_latest_osdmap()
+        cluster.open_pool(STATE_POOL, JOB_NAMESPACE).stat("recovery_control")
+
+    with Mount(cluster, "--read-write") as mount:
+        set_state_pool_full(True)
+        with pytest.raises(OSError) as raised:
+            (mount / "directory").mkdir()
+        assert raised.value.errno == errno.ENOSPC
+        set_state_pool_full(False)
+        (mount / "directory").mkdir()
