@@ -23,6 +23,8 @@ class FenceError : public ErrnoError {
   const char* reason_;
 };
 
+constexpr char kObsoleteNameReason[] = "the repaired tree does not have that name for it";
+
 // Whether the write that gave `error` is known to have had no effect, and the next one may succeed.
 inline bool is_refused_write(const store::StoreError& error) {
   const int error_number = error.get_error_number();

@@ -141,14 +141,19 @@ void Filesystem::require_current_permissions(InodeNumber inode) {
   if (!get_entry(inode).is_current) throw ErrnoError(EACCES);
 }
 
-std::string Filesystem::describe_write_state(InodeNumber inode) {
+std::string Filesystem::describe_write_state(InodeNumber inode, bool is_obsolete_name) {
   if (inode == cephfs::kRootInode || is_closed()) return describe_state();
   try {
+    if (is_obsolete_name) throw FenceError(kObsoleteNameReason);
     require_write_access();
     const Entry entry = load_write_target(inode);
     if (entry.store.inode.is_regular_file()) writer_.require_writable_data(entry.store.inode);
+    writer_.acquire_lease();
   } catch (const FenceError& error) {
     return fmt::format("It refuses writes: {}.", error.get_reason());
+  } catch (const Error& error) {
+    if (error.get_exit_code() != ExitCode::kRefused) throw;
+    return fmt::format("It refuses writes: {}.", error.what());
   }
   return "It accepts writes.";
 }

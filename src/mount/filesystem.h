@@ -74,8 +74,9 @@ class Filesystem {
   Entry get_entry(InodeNumber inode);
   // For an unprivileged user. Throws EACCES if the permissions that get_entry returns may be outdated.
   void require_current_permissions(InodeNumber inode);
-  // Returns whether `inode` accepts writes, or why it does not, as text for users.
-  std::string describe_write_state(InodeNumber inode);
+  // Returns whether `inode` accepts writes, or why it does not, as text for users. Like a write, it requests
+  // the lease.
+  std::string describe_write_state(InodeNumber inode, bool is_obsolete_name = false);
   Listing list_directory(InodeNumber directory);
   std::unique_ptr<FileHandle> open_file(InodeNumber inode, bool is_for_writing,
                                         bool is_obsolete_name = false);

@@ -22,7 +22,7 @@ InodeNumber get_inode(fuse_ino_t node_id) {
 }
 
 InodeNumber get_writable_inode(fuse_ino_t node_id) {
-  if (node_id >= kObsoleteNamePrefix) throw FenceError("the repaired tree does not have that name for it");
+  if (node_id >= kObsoleteNamePrefix) throw FenceError(kObsoleteNameReason);
   return node_id;
 }
 
@@ -295,9 +295,10 @@ void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
 
 void handle_getxattr(fuse_req_t request, fuse_ino_t node_id, const char* name, size_t capacity) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
+    const InodeNumber inode = get_inode(node_id);
     if (name == kStateXattr)
-      return reply_xattr(request, filesystem.describe_write_state(get_inode(node_id)), capacity);
-    const cephfs::XattrMap xattrs = filesystem.get_entry(get_inode(node_id)).store.xattrs;
+      return reply_xattr(request, filesystem.describe_write_state(inode, inode != node_id), capacity);
+    const cephfs::XattrMap xattrs = filesystem.get_entry(inode).store.xattrs;
     const auto found = xattrs.find(name);
     if (found == xattrs.end()) throw ErrnoError(ENODATA);
     reply_xattr(request, found->second, capacity);

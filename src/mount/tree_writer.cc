@@ -95,7 +95,7 @@ void TreeWriter::acquire_lease() {
   const std::shared_ptr<Plan> plan = monitor_.get_plan();
   if (!lease_) {
     if (refused_at_ && get_runtime().get_monotonic_time() - *refused_at_ < kLeaseRetryInterval)
-      throw ErrnoError(EROFS);
+      throw FenceError("this mount's latest request for the write lease was refused");
     try {
       lease_ = std::make_unique<publish::MountLease>(plan->get_job(), boost::asio::ip::host_name());
     } catch (const Error& error) {

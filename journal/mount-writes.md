@@ -1,0 +1,43 @@
+# Interrupted and refused writes of the mount
+
+Each case was found by a tester, a model. [The mount's design](mount.md) has the write log that they refer to.
+
+## An interrupted overwrite kept its old mtime
+
+**How it showed.** After a mount was killed, or closed by `plan --restart`, files had new contents with their former size and mtime, so a
+backup would skip them. A write of `replaced` over the last bytes `old` left `rep`. None of these writes had been synced.
+
+**Cause.** A flush stored the data before the inode, and logged only the removal of what lies beyond the former size.
+
+**Wrong guess.** A kill just before the dirfrag's write does not show it, because that transaction is already logged.
+
+| Option | Cost | Result |
+|---|---|---|
+| Log the data, so that a write is atomic | Every overwritten byte is written twice, once into an omap | Not built. POSIX promises no atomicity for an unsynced write |
+| Store the mtime before every flush | One more transaction per flush | Tried first, and undone: the simulation's model rejected a write that had changed only the mtime |
+| Store it only before a flush that overwrites | The same, but none for appends and new files | **Chosen** |
+
+The model was wrong, not the attempt. It now allows the mtime alone, but only for an overwrite whose reply is EIO or missing:
+`SequenceModelTest.OnlyAnInterruptedOverwriteMayChangeTheMtimeAlone`. A needless new mtime costs one backup of the file; a missing one loses the change.
+
+**Tests.** `test_mount_killed_during_flush.py`. Its test of a write across the file's end demanded atomicity. It now demands the exact
+prefix and a new mtime.
+
+## A full state pool gave EIO after 30 s
+
+**Cause.** The log's writes have `FULL_FORCE`, [so that the failsafe ratio stops them](bug-failsafe-ratio.md). The OSD then drops them
+without a reply. `FULL_TRY` would answer, but an OSD refuses only a write that adds bytes or objects, and omap keys count as neither.
+
+| Option | Why not |
+|---|---|
+| Read the pool's full flag from the OSD map | One more monitor command per second and mount, and a second opinion on what the OSD will do |
+| Make each log write grow the control object | Concurrent writes arrive in any order, so some would shrink it and pass |
+| **Probe:** at most once a second, before a write, truncate the control object to 0 bytes and then to 1, with `FULL_TRY` | Chosen. It costs two operations per second of writing |
+
+An operation can still time out if its OSD passes both ratios within that second. **Test.** `test_mount_reports_a_full_state_pool`.
+
+## The state xattr said "It accepts writes." where opening gave EROFS
+
+It omitted two of the checks of `open_file`: a name that the repaired tree lacks, and the lease. Reading the holder from the control object
+would be wrong for a dead holder, from whom a write takes over. So the xattr runs the same checks, and requests the lease as a write does. A
+read-write mount requests it at its start anyway, if there is a plan. **Test.** `test_mount_state_of_refused_file.py`.
