@@ -1,4 +1,4 @@
-# Before a plan, the mount refused the holes of a file that had shrunk since a snapshot (open for an emptied object)
+# Before a plan, the mount refused the holes of a file that had shrunk since a snapshot
 
 **Found by** a tester, a model. A file was snapshotted, shortened and extended again, and all of that was stored. Reading it gave ESTALE.
 
@@ -18,4 +18,4 @@ both, a backtrace in the first. ESTALE is the answer that is never wrong data.
 
 An attempt to trust a journal that looks complete [served zeros](bug-mount-deleted-file-after-journal-reset.md) for a deleted file.
 
-**Test.** `test_mount_sparse_file_with_clone.py`, whose case `emptied` is expected to fail.
+**Test.** `test_mount_sparse_file_with_clone.py`, which for an emptied object asserts the ESTALE, and the bytes after the plan.

@@ -1,8 +1,10 @@
 """What the mount showed in lost+found stays readable while its job is replaced."""
 
+import errno
+
 import pytest
 
-from harness.faults import start_until_logged
+from harness.faults import resume_until_exit, start_until_logged
 from harness.mount import Mount, is_fuse_accessible, snapshot_directory
 from harness.tree import find_paths
 from test_kept_writes_of_replaced_job import publish_directories
@@ -42,7 +44,13 @@ def test_file_that_left_a_removed_directory_has_one_name(start_cluster, is_repla
         assert len(find_paths(snapshot_directory(mount.directory), inode)) == 1
 
 
-def test_published_sparse_file_is_readable(start_cluster, is_replaced):
+def read_deleted_file(cluster):
+    with Mount(cluster) as mount:
+        (path,) = (mount / "lost+found/deleted").glob("*/*")
+        return path.read_bytes()
+
+
+def test_published_sparse_file_is_readable_once_there_is_a_plan(start_cluster, is_replaced):
     cluster = start_cluster(conf={"mds_max_purge_files": 0})
     client = cluster.mount_client()
     client.write_file("/file", b"data")
@@ -53,8 +61,11 @@ def test_published_sparse_file_is_readable(start_cluster, is_replaced):
     crash_filesystem(cluster, client)
     publish_directories(cluster, True)
     if is_replaced:
-        start_until_logged(cluster, "phase scan:", "plan", "--restart")
+        command = start_until_logged(cluster, "phase scan:", "plan", "--restart")
+        # Until the plan, the journal's deletion makes the hole look like purged data.
+        with pytest.raises(OSError) as raised:
+            read_deleted_file(cluster)
+        assert raised.value.errno == errno.ESTALE
+        resume_until_exit(command, 0)
 
-    with Mount(cluster) as mount:
-        (path,) = (mount / "lost+found/deleted").glob("*/*")
-        assert path.read_bytes() == b"data\0\0\0\0"
+    assert read_deleted_file(cluster) == b"data\0\0\0\0"

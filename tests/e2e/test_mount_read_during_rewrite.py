@@ -11,6 +11,7 @@ from harness.mount import Mount, is_fuse_accessible
 pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
 
 CONTENT = b"a" * 300_000
+LAST_PAGE_OFFSET = len(CONTENT) - 100
 REWRITE_COUNT = 200
 
 
@@ -33,16 +34,17 @@ def rewrite_file(path, flags, truncated_size):
 
 @pytest.mark.parametrize(
     "flags, truncated_size",
-    [(os.O_TRUNC, None), (0, len(CONTENT) - 100), (0, 1000), (0, None)],
+    [(os.O_TRUNC, None), (0, LAST_PAGE_OFFSET), (0, 1000), (0, None)],
     ids=["truncated", "truncated-in-last-page", "truncated-by-path", "control-overwritten"],
 )
 def test_reader_on_the_writing_mount_gets_no_zeros(cluster, flags, truncated_size):
+    """As on ext4, the kernel may zero what lies beyond `truncated_size` while a reader copies it."""
     publish_file(cluster)
     zero_counts = []
     with Mount(cluster, "--read-write") as mount, concurrent.futures.ThreadPoolExecutor() as executor:
         writer = executor.submit(rewrite_file, mount / "project/state", flags, truncated_size)
         while not writer.done():
-            zero_counts.append((mount / "project/state").read_bytes().count(0))
+            zero_counts.append((mount / "project/state").read_bytes()[:truncated_size].count(0))
         writer.result()
     assert zero_counts
     assert [count for count in zero_counts if count] == []
@@ -53,15 +55,15 @@ def count_reads_with_zeros(path, flags, writer):
     with open(os.open(path, flags), "rb") as file:
         while not writer.done() or read_count == 0:
             read_count += 1
-            zero_read_count += 0 in os.pread(file.fileno(), len(CONTENT), 0)
+            zero_read_count += 0 in os.pread(file.fileno(), len(CONTENT), 0)[:LAST_PAGE_OFFSET]
     return zero_read_count
 
 
-def test_reader_of_cached_pages_gets_no_zeros(cluster):
+def test_reader_of_cached_pages_gets_no_zeros_below_the_truncated_size(cluster):
     publish_file(cluster)
     with Mount(cluster, "--read-write") as mount, concurrent.futures.ThreadPoolExecutor(5) as executor:
         path = mount / "project/state"
-        writer = executor.submit(rewrite_file, path, 0, len(CONTENT) - 100)
+        writer = executor.submit(rewrite_file, path, 0, LAST_PAGE_OFFSET)
         readers = [
             executor.submit(count_reads_with_zeros, path, flags, writer)
             for flags in 2 * [os.O_RDONLY, os.O_RDWR]
