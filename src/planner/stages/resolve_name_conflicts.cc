@@ -39,6 +39,7 @@ struct NameState {
   std::string name;
   rules::NameConflict conflict;
   std::vector<ObsoleteDentry> obsolete;
+  std::vector<JournaledSource> journaled_sources;
   std::vector<StoredHead> misplaced;
   std::map<cephfs::SnapId, evidence::JournalSnapshotDentry> snapshot_dentries;  // The newest for each `last`.
   std::optional<cephfs::Frag> stored_leaf;  // Absent if there is nothing to read.
@@ -72,6 +73,8 @@ struct NameState {
   void add_record(NameRecord&& record) {
     if (const auto* stored = std::get_if<ObsoleteDentry>(&record.value)) {
       obsolete.push_back(*stored);
+    } else if (const auto* source = std::get_if<JournaledSource>(&record.value)) {
+      journaled_sources.push_back(*source);
     } else if (auto* candidate = std::get_if<Candidate>(&record.value)) {
       candidate->claim.name = name;
       // require_parents may have entered the same directory several times.
@@ -434,7 +437,7 @@ class NameConflictResolver {
     }
   }
 
-  // Tells the inodes of the name's stored dentries if a later journal event removed or replaced them.
+  // Tells the inodes of the name's surviving dentries if a later journal event removed or replaced them.
   void emit_journaled_removals(const NameState& state) {
     const rules::NameConflict& conflict = state.conflict;
     const auto emit_removal = [&](InodeNumber inode, uint64_t stored_version) {
@@ -454,6 +457,7 @@ class NameConflictResolver {
     };
     for (const ObsoleteDentry& stored : state.obsolete)
       emit_removal(stored.inode, conflict.stored_fnode_version);
+    for (const JournaledSource& source : state.journaled_sources) emit_removal(source.inode, source.version);
     if (emitter_.get_settings().incomplete_journal_ranks.empty()) return;
     for (const Candidate& candidate : conflict.candidates) {
       if (candidate.claim.source == evidence::Source::kDentry)
