@@ -14,7 +14,7 @@ from harness.faults import EXIT_REFUSED, hash_pool
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import E2E_DIRECTORY
 
-ARCHIVE_NAMES = ["format-1", "format-2", "format-3"]
+ARCHIVE_NAMES = ["format-1", "format-2", "format-3", "format-3-released"]
 
 
 @pytest.fixture(params=ARCHIVE_NAMES)

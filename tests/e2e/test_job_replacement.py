@@ -107,7 +107,7 @@ def import_interrupted_job(cluster, version, state):
 
 
 @pytest.mark.parametrize("state", ["publishing", "reopening", "rolling-back", "replaced"])
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 2, 3, "3-released"])
 def test_interrupted_job_of_an_earlier_format_is_replaced_without_loss(cluster, version, state):
     expected = import_interrupted_job(cluster, version, state)
     # In the other states, the operator has already asked for a new job, which has no usable plan.
