@@ -77,7 +77,8 @@ std::optional<std::string> find_effective_path(const AuditRecord& record, engine
 // that job had not existed.
 class WrittenDirectories {
  public:
-  explicit WrittenDirectories(const job::RecoveryJob& job) : intents_(publish::read_write_intents(job)) {
+  explicit WrittenDirectories(const job::RecoveryJob& job)
+      : intents_(publish::read_write_intents(job.get_store(), job.get_location())) {
     const job::ControlObject control_object = job.get_control_object();
     bool has_orphans = false;
     for (const cephfs::InodeNumber inode :

@@ -14,7 +14,7 @@ namespace nsrebuild::publish {
 void store_write_intent(const job::RecoveryJob& job, std::optional<Subtree> subtree);
 
 // Returns the whole tree for a job that an earlier release has published.
-std::vector<Subtree> read_write_intents(const job::RecoveryJob& job);
+std::vector<Subtree> read_write_intents(store::ObjectStore& store, const engine::JobLocation& location);
 
 // `directory_path` is as in plan::PlannedDirectory.
 bool has_write_intent(std::span<const Subtree> intents, std::string_view directory_path);

@@ -61,6 +61,11 @@ class EarlierPlan {
 
   engine::JobLocation get_location() const { return job_.get_counter().get_job_location(job_number_); }
 
+  const std::vector<publish::Subtree>& get_write_intents() {
+    if (!write_intents_) write_intents_ = publish::read_write_intents(job_.get_store(), get_location());
+    return *write_intents_;
+  }
+
   // Calls `consume` for each readable record in `range`. Damage to its plan is a reason for replacing a job.
   template <class Record>
   void read_records(std::string_view dataset, engine::KeyRange range,
@@ -100,6 +105,7 @@ class EarlierPlan {
   const job::RecoveryJob& job_;
   uint64_t job_number_;
   std::unique_ptr<engine::DatasetReader> datasets_;
+  std::optional<std::vector<publish::Subtree>> write_intents_;
   bool has_warned_ = false;
 };
 
@@ -120,8 +126,7 @@ uint64_t read_next_fnode_version(store::ObjectReader& reader, store::PoolId pool
 struct ServedSuccessor {
   uint64_t job_number = 0;
   std::vector<job::CommitBand> commit_bands;
-  std::vector<publish::Subtree> write_intents;
-  NSREBUILD_FIELDS(job_number, commit_bands, write_intents)
+  NSREBUILD_FIELDS(job_number, commit_bands)
 };
 
 struct MoveLogTask {
@@ -132,11 +137,8 @@ struct MoveLogTask {
   std::vector<job::CommitBand> served_bands;
   bool has_mds_run = false;
   std::vector<uint64_t> current_successors;  // The numbers of the later jobs since which no MDS has run.
-  std::vector<publish::Subtree> write_intents;
   std::vector<ServedSuccessor> served_successors;
-  static constexpr size_t kRequiredFieldCount = 3;
-  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors, write_intents,
-                   served_successors)
+  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors, served_successors)
 };
 
 // Whether `plan` has a readable evidence record of `inode` for which `is_match` holds.
@@ -162,14 +164,13 @@ bool has_inherited_dentry(EarlierPlan& plan, InodeNumber inode, const InheritedD
 }
 
 // Whether a publisher or a mount may have applied the planned change to the dirfrag of `position`.
-bool may_be_written(store::ObjectReader& reader, store::PoolId pool,
-                    std::span<const publish::Subtree> write_intents, EarlierPlan& plan,
+bool may_be_written(store::ObjectReader& reader, store::PoolId pool, EarlierPlan& plan,
                     const publish::DentryPosition& position) {
   std::string path = "/";
   const uint64_t key = evidence::get_inode_key(position.directory);
   plan.read_records<plan::PlannedDirectory>(plan::kPlannedDirectoriesDataset, {key, key},
                                             [&](const auto& directory) { path = directory.path; });
-  if (publish::has_write_intent(write_intents, path)) return true;
+  if (publish::has_write_intent(plan.get_write_intents(), path)) return true;
   const plan::ObjectChange change{.object =
                                       planner::get_dirfrag_object(pool, {position.directory, position.frag})};
   return publish::read_object_claims(reader, plan.get_location(), std::array{&change}).front();
@@ -247,10 +248,10 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
     return later_plans.try_emplace(number, job, number).first->second;
   };
   const auto may_be_served = [&](const publish::Move& move) {
-    return may_be_written(context.get_store(), pool, task.write_intents, plan, move.target) ||
+    return may_be_written(context.get_store(), pool, plan, move.target) ||
            std::ranges::any_of(task.served_successors, [&](const ServedSuccessor& successor) {
              EarlierPlan& later_plan = get_later_plan(successor.job_number);
-             return may_be_written(context.get_store(), pool, successor.write_intents, later_plan,
+             return may_be_written(context.get_store(), pool, later_plan,
                                    find_planned_position(later_plan, move).value_or(move.target));
            });
   };
@@ -651,8 +652,7 @@ void add_successors(const job::RecoveryJob& job, MoveLogTask& task) {
     if (!successor->has_mds_run(filesystem)) {
       if (successor->get_parameters().format_version >= 3) task.current_successors.push_back(number);
     } else if (task.has_mds_run && control.may_hold_evidence()) {
-      task.served_successors.push_back(
-          {number, control.commit_bands, publish::read_write_intents(*successor)});
+      task.served_successors.push_back({number, control.commit_bands});
     }
   }
 }
@@ -801,7 +801,6 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
       predecessor.get_control_object().update_control(
           [](job::Control& control) { control.holds_interlock = false; });
       task.served_bands = bands;
-      task.write_intents = publish::read_write_intents(predecessor);
     }
     add_purge_tasks(predecessor, has_mds_run, purges.tasks);
     for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor)) {

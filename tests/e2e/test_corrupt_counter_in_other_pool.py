@@ -4,7 +4,7 @@ import pytest
 
 from harness import faults
 from harness.cluster import Cluster
-from harness.interrupted_jobs import create_lost_renames
+from harness.interrupted_jobs import commit_source_alone, create_lost_renames
 from harness.tree import assert_trees_equal
 from test_corrupt_control_record import corrupt_state
 
@@ -13,7 +13,7 @@ from test_corrupt_control_record import corrupt_state
 def test_inodes_in_transit_keep_their_attributes(cluster, fault):
     expected = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan")
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source")
+    commit_source_alone(cluster, expected)
     corrupt_state(cluster, fault)
 
     options = ("--restart", "--ambiguous-clients=ignore")

@@ -5,7 +5,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.faults import EXIT_REFUSED
 from harness.golden import STATE_POOL
-from harness.interrupted_jobs import create_lost_renames
+from harness.interrupted_jobs import commit_source_alone, create_lost_renames
 from harness.mount import Mount, is_fuse_accessible
 from harness.tree import assert_trees_equal
 
@@ -17,7 +17,7 @@ def create_half_published_job(cluster):
     expected = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan")
     cluster.run_nsrebuild("plan", "--restart")
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source")
+    commit_source_alone(cluster, expected)
     return expected
 
 

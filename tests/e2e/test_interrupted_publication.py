@@ -11,7 +11,7 @@ from harness import damage, faults, objects
 from harness.cluster import Cluster
 from harness.golden import STATE_POOL
 from harness.interlock import remove_interlock, wait_until_mds_is_stopped
-from harness.interrupted_jobs import create_files, create_lost_renames
+from harness.interrupted_jobs import commit_source_alone, create_files, create_lost_renames
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import run_program, wait_until
 from harness.tree import find_paths, list_differences
@@ -137,7 +137,7 @@ def test_no_mds_serves_under_a_publisher_that_is_paused_before_a_dirfrag(start_c
 def check_move_log(cluster, corrupts_move_log, before_corruption=lambda: None):
     tree = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan")
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source")
+    commit_source_alone(cluster, tree)
     remove_interlock(cluster)
     cluster.run_monitor_command("fs set", fs_name=cluster.filesystem_name, var="joinable", val="true")
     cluster.wait_until_active()

@@ -5,7 +5,7 @@ import pytest
 from harness import faults
 from harness.cluster import Cluster
 from harness.golden import STATE_POOL
-from harness.interrupted_jobs import create_lost_renames
+from harness.interrupted_jobs import commit_source_alone, create_lost_renames
 from harness.tree import assert_trees_equal
 
 
@@ -13,7 +13,7 @@ from harness.tree import assert_trees_equal
 def test_inodes_in_transit_keep_their_attributes(cluster, object_name):
     expected = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan")
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source")
+    commit_source_alone(cluster, expected)
     if object_name:
         cluster.open_pool(STATE_POOL, "fs1.job1").remove_object(object_name)
 

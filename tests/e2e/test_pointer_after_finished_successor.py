@@ -9,7 +9,7 @@ import pytest
 from harness import damage, faults
 from harness.cluster import Cluster
 from harness.golden import STATE_POOL
-from harness.interrupted_jobs import create_lost_renames, write_through_mount
+from harness.interrupted_jobs import commit_source_alone, create_lost_renames, write_through_mount
 from harness.mount import is_fuse_accessible
 from harness.process import wait_until
 from test_outdated_move_log import SECRET, list_findings
@@ -35,7 +35,7 @@ def interrupt_activation(cluster):
 def test_earlier_owner_and_mode_do_not_return(cluster, is_job_object_lost):
     tree = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan")
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source")
+    commit_source_alone(cluster, tree)
     write_through_mount(cluster, tree)
     cluster.run_nsrebuild("plan", "--restart", "--ambiguous-clients=ignore")
     interrupt_activation(cluster)

@@ -3,7 +3,7 @@
 import pytest
 
 from harness.cluster import Cluster
-from harness.interrupted_jobs import create_lost_renames, write_through_mount
+from harness.interrupted_jobs import commit_source_alone, create_lost_renames, write_through_mount
 from harness.mount import is_fuse_accessible
 from harness.tree import assert_trees_equal
 
@@ -19,7 +19,7 @@ STATE_POOL = "spare"
 def test_evidence_is_read_after_the_successor_has_ended(cluster, command):
     expected = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan", "--state-pool", STATE_POOL)
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source", "--state-pool", STATE_POOL)
+    commit_source_alone(cluster, expected, STATE_POOL)
     write_through_mount(cluster, expected)
     cluster.run_nsrebuild("plan", "--restart")
     cluster.open_pool(STATE_POOL, "fs1.job1").remove_object("job")

@@ -8,7 +8,7 @@ from harness import faults
 from harness.checks import assert_usable
 from harness.cluster import Cluster
 from harness.interlock import remove_interlock
-from harness.interrupted_jobs import create_lost_renames
+from harness.interrupted_jobs import commit_source_alone, create_lost_renames
 from harness.mds_map import recreate_mds_map
 from harness.objects import read_namespace_versions
 from harness.process import wait_until
@@ -25,7 +25,7 @@ def test_recover_finds_the_job_that_holds_half_done_moves(cluster, change):
     expected = create_lost_renames(cluster, Cluster.fail_filesystem)
     options = ("--state-pool", "spare") * (change == "state-pool")
     cluster.run_nsrebuild("plan", *options)
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source", *options)
+    commit_source_alone(cluster, expected, *options[1:])
     if change == "mds-map":
         recreate_mds_map(cluster)
     cluster.recover_filesystem()

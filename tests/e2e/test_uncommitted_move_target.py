@@ -9,7 +9,7 @@ from cases import stop_unflushed
 from harness import damage, faults, objects
 from harness.cluster import Cluster
 from harness.interlock import remove_interlock
-from harness.interrupted_jobs import create_lost_renames
+from harness.interrupted_jobs import commit_source_alone, create_lost_renames
 
 STATE_POOL = "nsrebuild.cephfs"
 
@@ -58,7 +58,7 @@ def create_moves_from_nonempty_directories(cluster):
         client.make_directories("/target/remaining")
     tree = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan")
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source")
+    commit_source_alone(cluster, tree)
     return tree
 
 
@@ -93,7 +93,7 @@ def test_earlier_mode_does_not_return_after_a_replayed_rename(cluster):
     client.rename("/source/file", "/target/file")
     tree = stop_unflushed(cluster, client)
     cluster.run_nsrebuild("plan")
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source")
+    commit_source_alone(cluster, tree)
     assert_lost_chmod_is_not_reverted(cluster, tree["/target"].inode)
 
 

@@ -7,7 +7,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.faults import EXIT_REFUSED
 from harness.interlock import remove_interlock
-from harness.interrupted_jobs import create_lost_renames, write_through_mount
+from harness.interrupted_jobs import commit_source_alone, create_lost_renames, write_through_mount
 from harness.mount import is_fuse_accessible
 from harness.tree import assert_trees_equal
 
@@ -15,7 +15,7 @@ from harness.tree import assert_trees_equal
 def publish_source_from_spare_pool(cluster):
     tree = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan", "--state-pool", "spare")
-    cluster.run_nsrebuild("publish", "--state-pool", "spare", "--yes", "--subtree", "/source")
+    commit_source_alone(cluster, tree, "spare")
     return tree
 
 
@@ -47,7 +47,7 @@ def test_earlier_plan_in_the_default_pool_does_not_hide_the_job(cluster):
     tree = create_lost_renames(cluster, Cluster.fail_filesystem)
     cluster.run_nsrebuild("plan")
     cluster.run_nsrebuild("plan", "--state-pool", "spare")
-    cluster.run_nsrebuild("publish", "--state-pool", "spare", "--yes", "--subtree", "/source")
+    commit_source_alone(cluster, tree, "spare")
     cluster.open_pool(cluster.metadata_pool, "nsrebuild").remove_object("state_pointer")
     assert_recovery_restores_tree(cluster, tree)
 

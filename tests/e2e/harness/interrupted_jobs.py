@@ -1,6 +1,11 @@
 """A filesystem whose repair moves inodes between directories, and ways to leave that repair half done."""
 
+import ctypes
+
+import rados
+
 from harness import damage, faults, objects
+from harness.golden import STATE_POOL
 from harness.mount import Mount, read_entry
 from harness.tree import ALL_FIELDS
 
@@ -55,6 +60,37 @@ def publish_source(cluster, tree):
     pool = cluster.open_pool(cluster.metadata_pool)
     for path in ("/source", "/target"):
         assert not objects.read_omap(pool, objects.format_object_name(tree[path].inode))
+
+
+def encode_write_intent(path):
+    """Returns the stored value of a write intent that covers only the subtree `path`."""
+    body = b"p" + 2 * (bytes([len(path)]) + path.encode())
+    compute_hash = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    compute_hash.restype = ctypes.c_uint64
+    return compute_hash(body, ctypes.c_size_t(len(body))).to_bytes(8, "big") + body
+
+
+def commit_source_alone(cluster, tree, state_pool=STATE_POOL):
+    """Leaves the state after `publish --subtree /source` of 0.3.0, which did not write /target.
+
+    /source is committed, and /target has its prior bytes and no write intent. A copy keeps the
+    object's version and mtime, so the restoration does not count as another program's write.
+    """
+    target, metadata_pool = objects.format_object_name(tree["/target"].inode), cluster.metadata_pool
+    cluster.run_tool("rados", "--pool", metadata_pool, "cp", target, "--target-pool", state_pool)
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/source", "--state-pool", state_pool)
+    cluster.run_tool("rados", "--pool", state_pool, "cp", target, "--target-pool", metadata_pool)
+    cluster.open_pool(state_pool).remove_object(target)
+    for path in ("/source", "/target"):
+        name = objects.format_object_name(tree[path].inode)
+        assert "file_head" not in objects.read_omap(cluster.open_pool(metadata_pool), name)
+
+    namespace = cluster.query_nsrebuild("status", "--state-pool", state_pool)["rados_namespace"]
+    job_pool = cluster.open_pool(state_pool, namespace)
+    (key,) = (key for key in objects.read_omap(job_pool, "recovery_control") if key.startswith("intent/"))
+    with rados.WriteOpCtx() as operation:
+        job_pool.set_omap(operation, (key,), (encode_write_intent("/source"),))
+        job_pool.operate_write_op(operation, "recovery_control")
 
 
 def write_through_mount(cluster, tree):
