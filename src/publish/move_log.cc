@@ -176,9 +176,9 @@ void write_move_log_range(engine::TaskContext& context) {
       const store::ObjectId shard = select_shard(stage.shards, key);
       for (const auto& [identity, move] : moves) {
         if (!needs_log_entry(move, stage.is_plan_damaged)) continue;
-        if (request.object != shard || request_bytes >= kMaxBatchBytes) flush_request();
-        request.object = shard;
         std::string value = engine::encode_record(move);
+        if (request.object != shard || request_bytes + value.size() > kMaxBatchBytes) flush_request();
+        request.object = shard;
         request_bytes += value.size();
         request.set_omap.emplace(format_move_key(identity), std::move(value));
       }
