@@ -53,6 +53,11 @@ def pytest_addoption(parser):
         help="the seeds of test_feature_workload.py, whose crashes vary from run to run (default: none)",
     )
     parser.addoption(
+        "--require-snapshots",
+        action="store_true",
+        help="give every feature seed snapshots (default: three seeds in four)",
+    )
+    parser.addoption(
         "--crash-images",
         type=Path,
         default=BUILD_DIRECTORY / "crash-images",

@@ -1,10 +1,12 @@
 """The loss checkers accept the findings of a real recovery, and fail on each missing or false one."""
 
+import copy
 import dataclasses
 import posixpath
 import time
 
 from harness import damage
+from harness.crashed_cluster import list_problems_after_damage
 from harness.evidence import Evidence
 from harness.false_losses import FalseLossChecker
 from harness.losses import LossChecker, read_findings
@@ -36,6 +38,9 @@ def create_files(client):
     client.write_file("/intact/file", b"data")
     client.write_file("/data/linked", b"data")
     client.link("/data/linked", "/owned/link")
+    client.make_directories("/links")
+    client.write_file("/links/file", b"data")
+    client.link("/links/file", "/links/link")
     client.write_file("/snapshotted/deleted")
     client.sync_fs()
     client.mkdir(SNAPSHOT, 0o755)
@@ -115,13 +120,14 @@ def test_checker_fails_on_a_false_loss_and_on_an_uncertain_snapshot(cluster):
     assert FalseLossChecker(checker).list_false_findings(findings + false_findings) == false_findings
 
     path = f"{INTACT_SNAPSHOT}/file"
-    snapshot.tree[path] = dataclasses.replace(snapshot.tree[path], uid=1)
+    snapshot.tree[path] = dataclasses.replace(snapshot.tree[path], mode=0o600)
+    del checker.surviving.dentries[head.tree["/intact"].inode, "file"]
     findings += [
         make_finding("snapshot-uncertain", "review", snapshot, INTACT_SNAPSHOT),
         make_finding("snapshot-entry-inferred", "review", head, "/intact", snapshots_detail),
         make_finding("snapshot-entry-inferred", "review", head, "/intact/file", "snapshots 999"),
     ]
-    assert_unexplained(checker, findings, "uid", path)
+    assert_unexplained(checker, findings, "mode", path)
     findings.append(make_finding("snapshot-entry-inferred", "review", head, "/intact/file", snapshots_detail))
     assert checker.classify_differences(findings)[None] == []
 
@@ -141,14 +147,90 @@ def test_uncertain_findings_explain_only_times_in_range_and_names_of_their_direc
         for changes in ({"severity": "repaired"}, {"inode": "0x2", "path": "/other"}):
             assert_unexplained(checker, [*findings, {**finding, **changes}], kind, "/intact/file")
 
-    entry = head.tree["/intact/file"]
+    entry, expected_tree = head.tree["/intact/file"], checker.expected_views[HEAD].tree
     finding = make_finding("mtime-uncertain", "review", head, "/intact/file")
     for field in ("mtime", "ctime"):
         head.tree["/intact/file"] = dataclasses.replace(entry, **{field: checker.crash_time})
+        assert_unexplained(checker, [*findings, finding], field, "/intact/file")
+        # No record has this time, as after a write to an open file.
+        expected_tree["/intact/file"] = dataclasses.replace(entry, **{field: checker.crash_time - 1})
         assert_explained_only_by(finding, field)
         for value in (0, getattr(entry, field) - 1, checker.crash_time + 1):
             head.tree["/intact/file"] = dataclasses.replace(entry, **{field: value})
             assert_unexplained(checker, [*findings, finding], field, "/intact/file")
+        expected_tree["/intact/file"] = entry
 
     del head.tree["/intact/file"]
+    del checker.surviving.dentries[head.tree["/intact"].inode, "file"]
     assert_explained_only_by(make_finding("entries-uncertain", "review", head, "/intact"), "missing name")
+
+
+PUBLIC = {"uid": 1234, "mode": 0o777}
+SNAPSHOT_FILE = f"{INTACT_SNAPSHOT}/file"
+INCOMPLETE = ("snapshot-incomplete", "lost", INTACT_SNAPSHOT)
+# (path, its new fields or None to remove it, the finding that names the change or None, the expected problem)
+FALSIFICATIONS = [
+    ("/intact/file", PUBLIC, ("attributes-lost", "lost", "/intact/file"), "unexplained uid"),
+    ("/intact/file", {"mode": 0o600}, ("attributes-lost", "lost", "/intact/file"), "false finding"),
+    ("/owned/file", PUBLIC, None, "guessed access"),
+    ("/owned/file", {"mode": 0o644}, None, "guessed access"),
+    ("/owned/file", {"uid": 1000}, ("owner-inferred", "review", "/owned/file"), "guessed access"),
+    (SNAPSHOT_FILE, PUBLIC, INCOMPLETE, "unexplained uid"),
+    (SNAPSHOT_FILE, {"mode": 0o600}, INCOMPLETE, "unexplained mode"),
+    (SNAPSHOT_FILE, {"size": 0}, INCOMPLETE, "unexplained size"),
+    (SNAPSHOT_FILE, None, INCOMPLETE, "unexplained missing name"),
+    ("/links/link", None, ("link-count", "lost", "/links/file"), "unexplained missing name"),
+    ("/links/link", None, ("entries-uncertain", "review", "/links"), "unexplained missing name"),
+    ("/intact/file", None, ("entries-uncertain", "review", "/intact"), "unexplained missing name"),
+    ("/intact/file", {}, ("plan-corrected", "review", "/intact/file"), "plan corrected"),
+    ("/links/link", {}, ("link-removed", "review", "/links/link"), "false doubt"),
+    ("/intact", {}, ("entries-uncertain", "review", "/intact"), "false doubt"),
+    *(
+        ("/intact/file", {}, (code, "review", "/intact/file"), "false doubt")
+        for code in ("data-uncertain", "location-uncertain", "mtime-uncertain", "snapshot-entry-inferred")
+    ),
+    (SNAPSHOT_FILE, {}, ("snapshot-uncertain", "review", INTACT_SNAPSHOT), "false doubt"),
+]
+
+
+def assert_problem(checker, findings, prefix):
+    problems = list_problems_after_damage(checker, findings, has_snapshots=True)
+    assert any(problem.startswith(prefix) for problem in problems), (prefix, findings[-1], problems)
+
+
+def test_no_finding_excuses_a_surviving_record_or_a_broken_guarantee(cluster):
+    checker = damage_and_recover(cluster)
+    findings = read_findings(cluster)
+    assert list_problems_after_damage(checker, findings, has_snapshots=True) == []
+
+    for path, fields, finding, expected_problem in FALSIFICATIONS:
+        changed = copy.deepcopy(checker)
+        view = changed.actual_views[posixpath.basename(INTACT_SNAPSHOT) if path == SNAPSHOT_FILE else HEAD]
+        added_findings = [make_finding(*finding[:2], view, finding[2])] if finding else []
+        entry = view.tree.pop(path)
+        if fields is not None:
+            view.tree[path] = dataclasses.replace(entry, **fields)
+        assert_problem(changed, findings + added_findings, expected_problem)
+
+    # On request, an inferred owner gets owner-only permissions.
+    changed = dataclasses.replace(copy.deepcopy(checker), infers_owners=True)
+    head = changed.actual_views[HEAD]
+    inferred_findings = [*findings, make_finding("owner-inferred", "review", head, "/owned/file")]
+    head.tree["/owned/file"] = dataclasses.replace(head.tree["/owned/file"], uid=1000, gid=1000)
+    assert list_problems_after_damage(changed, inferred_findings, has_snapshots=True) == []
+    head.tree["/owned/file"] = dataclasses.replace(head.tree["/owned/file"], mode=0o640)
+    assert_problem(changed, inferred_findings, "guessed access")
+
+    # The snapshot's entry has its true attributes, but no dentry shows that it belongs there.
+    changed, location = copy.deepcopy(checker), (head.tree["/intact"].inode, "file")
+    del changed.surviving.dentries[location]
+    assert_problem(changed, findings, f"guessed access: {SNAPSHOT_FILE!r}")
+
+    # /data/file has no object. It now stands for a deleted file, whose name a file with data has taken.
+    changed = copy.deepcopy(checker)
+    expected_tree, inode = changed.expected_views[HEAD].tree, head.tree["/data/file"].inode
+    rival = expected_tree["/data/file"] = expected_tree.pop("/owned/file")
+    changed.surviving.versions[rival.inode] = changed.surviving.versions[inode]
+    assert_problem(changed, findings, "a file without data has the name")
+    changed.surviving.whiteout_inodes.add(inode)
+    assert_problem(changed, findings, "a purged file reads as zeros")

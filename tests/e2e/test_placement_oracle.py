@@ -6,8 +6,9 @@ import types
 import pytest
 
 from harness import decoding, objects
+from harness.differences import UNEXPECTED_NAME, Difference
 from harness.evidence import STRAY_DIRECTORIES, Evidence, list_placement_problems
-from harness.losses import UNEXPECTED_NAME, Difference, LossChecker
+from harness.losses import LossChecker
 from harness.name_hash import list_covering_dirfrags
 from harness.views import HEAD, HEAD_SNAP_ID, ROOT_INODE, View
 

@@ -12,6 +12,7 @@ import pytest
 from harness import random_damage
 from harness.checks import assert_usable
 from harness.evidence import Evidence, list_placement_problems
+from harness.guarantees import list_guessed_access, list_plan_corrections
 from harness.scenario import replay_without_dentry_check
 from harness.tree import assert_no_problems, assert_trees_equal, exclude_subtree
 from harness.views import HEAD, compute_content_digest, read_views
@@ -38,6 +39,7 @@ def assert_recovery_equals_replay(cluster, replayed_tree):
     cluster.restore_checkpoint()
     cluster.fail_filesystem()
     cluster.recover_filesystem()
+    assert_no_problems(list_plan_corrections(cluster.read_audit_log()), "broken guarantees")
     assert_trees_equal(exclude_subtree(cluster.snapshot_tree()), replayed_tree)
     assert_usable(cluster)
 
@@ -75,6 +77,8 @@ def test_recovery_after_random_crash(start_cluster, workload_seed):
     cluster.recover_filesystem()
     views = read_views(cluster)
     assert_no_problems(list_placement_problems(evidence, views, replayed_views, False), "misplaced inodes")
+    problems = list_plan_corrections(cluster.read_audit_log()) + list_guessed_access(evidence, views)
+    assert_no_problems(problems, "broken guarantees")
     replayed_entries = {entry.inode: entry for entry in replayed_views[HEAD].tree.values() if entry.digest}
     for path, entry in views[HEAD].tree.items():
         if entry.digest and (expected := replayed_entries.get(entry.inode)):

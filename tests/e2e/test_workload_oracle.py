@@ -10,9 +10,10 @@ import pytest
 from harness import stock_defects
 from harness.crashed_cluster import CrashedCluster
 from harness.decoding import Dentry, InodeCopy
+from harness.differences import UNEXPECTED_NAME, Difference
 from harness.evidence import Evidence, select_uncommitted_copies
 from harness.later_use import LaterResult, judge_later_use
-from harness.losses import UNEXPECTED_NAME, Difference, LossChecker
+from harness.losses import LossChecker
 from harness.views import HEAD, HEAD_SNAP_ID, ROOT_INODE, View, ViewEntry, mask_new_values
 
 LINKED_INODE, STRAY_DIRECTORY = 0x10000000000, 0x600
@@ -249,15 +250,17 @@ RESULTS = {
     "recovered_runs, stock_runs, is_own",
     [
         (".", "a", False),
-        ("a", "a", False),
-        ("aaaaaa", ".....a", False),
+        ("aa", "aa", False),
+        ("aaaaaa", "....aa", False),
+        ("aaaaa.", "....a", False),
+        ("aaaaaa", ".....a", True),
         ("a...", "...", False),
         ("aaaaaa", "......", True),
         ("a..aaa", "......", True),
         ("ababab", "......", True),
         ("aaaaaa", "bbbbbb", True),
         ("axxxxx", "......", True),
-        ("x", "x", False),
+        ("xx", "xx", False),
         ("xxxxxx", "yyyyyy", True),
     ],
 )

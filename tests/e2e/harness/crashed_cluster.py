@@ -11,7 +11,9 @@ import traceback
 from harness import damage, random_damage, stock_defects
 from harness.checks import assert_usable
 from harness.evidence import Evidence, list_placement_problems
+from harness.false_doubts import FalseDoubtChecker
 from harness.false_losses import FalseLossChecker
+from harness.guarantees import list_broken_guarantees
 from harness.later_use import judge_later_use, read_baseline, run_later_use
 from harness.losses import LossChecker, read_findings, read_removed_snap_ids
 from harness.mds_map import attach_data_pool, recreate_mds_map
@@ -33,6 +35,26 @@ REFUSED = 3
 
 def format_finding(finding):
     return " ".join(finding.get(key, "") for key in ("severity", "code", "inode", "path", "detail"))
+
+
+def list_unconditional_problems(checker, findings):
+    """The checks that apply with and without damage."""
+    false_doubts = FalseDoubtChecker(checker).list_false_findings(findings)
+    return list_broken_guarantees(checker, findings) + [
+        f"false doubt: {format_finding(finding)}" for finding in false_doubts
+    ]
+
+
+def list_problems_after_damage(checker, findings, has_snapshots):
+    false_losses = FalseLossChecker(checker).list_false_findings(findings)
+    views, expected_views = checker.actual_views, checker.expected_views
+    return [
+        *list_placement_problems(checker.surviving, views, expected_views, has_snapshots),
+        *(f"wrong {difference}" for difference in checker.list_wrong_contents()),
+        *(f"unexplained {difference}" for difference in checker.classify_differences(findings)[None]),
+        *(f"false finding: {format_finding(finding)}" for finding in false_losses),
+        *list_unconditional_problems(checker, findings),
+    ]
 
 
 class CrashedCluster:
@@ -169,7 +191,9 @@ class CrashedCluster:
             self.replayed_views, views, self.original, open_files, reported_inodes
         )
         differences = list_view_differences(views, expected_views)
-        assert_no_problems(differences + losses, "differences from replay and reported losses")
+        checker = LossChecker(views, expected_views, self.original, self.original, set(), self.replay_time)
+        problems = differences + losses + list_unconditional_problems(checker, self.findings)
+        assert_no_problems(problems, "differences from replay and false findings")
         self.assert_usable()
 
     def check_snapshot_records(self):
@@ -203,6 +227,7 @@ class CrashedCluster:
             "recovered": [result.has_own_problem for result in verdict.recovered_results],
             "stock": [result.has_own_problem for result in verdict.stock_results],
             "is_compared": any(result.is_complete for result in verdict.recovered_results),
+            "excused_problems": verdict.list_problems(is_own=False),
         }
         print("on a stock copy too, or too rare:", *verdict.list_problems(is_own=False), sep="\n  ")
         assert_no_problems(verdict.list_problems(is_own=True), "problems of later use that no stock copy has")
@@ -242,13 +267,6 @@ class CrashedCluster:
         )
         classes = checker.classify_differences(self.findings)
         print("differences:", {name: len(differences) for name, differences in classes.items()})
-        has_snapshots = self.scenario.options.has_snapshots
-        false_findings = FalseLossChecker(checker).list_false_findings(self.findings)
-        assert_no_problems(
-            list_placement_problems(evidence, views, self.replayed_views, has_snapshots)
-            + [f"wrong {difference}" for difference in checker.list_wrong_contents()]
-            + [f"unreported {difference}" for difference in classes[None]]
-            + [f"false finding: {format_finding(finding)}" for finding in false_findings],
-            "problems after damage",
-        )
+        problems = list_problems_after_damage(checker, self.findings, self.scenario.options.has_snapshots)
+        assert_no_problems(problems, "problems after damage")
         self.assert_usable()

@@ -3,7 +3,8 @@
 import posixpath
 import re
 
-from harness.losses import ENTRY_KINDS, compare_views, list_snap_ids, names_snapshot
+from harness.differences import ENTRY_KINDS, compare_views
+from harness.losses import list_snap_ids, names_snapshot
 from harness.views import HEAD_SNAP_ID
 
 
@@ -34,6 +35,8 @@ class FalseLossChecker:
 
     def has_difference(self, finding):
         inode = int(finding["inode"], 16)
+        if finding["code"] == "attributes-lost" and self.checker.surviving.get_copy(inode, HEAD_SNAP_ID):
+            return False
         if any(self.checker.is_explained_by(difference, finding) for difference in self.differences):
             return True
         if finding["code"] == "snapshot-incomplete":
@@ -67,8 +70,7 @@ class FalseLossChecker:
             return inode in surviving.corrupt_directories
         if code == "snapshot-entries-lost":
             # A directory without a dirfrag may have had dentries in any lost journal entry.
-            is_journal_damaged = original.journal_objects != surviving.journal_objects
-            is_unverifiable = is_journal_damaged and not surviving.dirfrags[inode]
+            is_unverifiable = self.checker.is_journal_damaged() and not surviving.dirfrags[inode]
             return is_unverifiable or self.checker.has_lost_fnode(inode)
         if code == "entries-missing":
             # An outdated count includes a name whose removal is lost, and so is its dentry or its dirfrag.

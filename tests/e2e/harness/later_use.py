@@ -11,10 +11,12 @@ from harness.scenario import CEPH_FAILURES
 from harness.views import HEAD, list_view_differences, mask_new_values, read_views
 
 COMMAND_TIMEOUT = 60
-# After a problem, each copy is used up to REPEAT_COUNT more times. A problem that is equally likely on both
-# copies then recurs MIN_RECURRENCE_COUNT times, and on no stock copy, with a probability below 3%.
+# After a problem, each copy is used up to REPEAT_COUNT more times. The problem counts if it recurs
+# MIN_RECURRENCE_COUNT times, and STOCK_RUN_WEIGHT more for each stock run that has it. If it is equally
+# likely on both copies, the probability of that is below 1%.
 REPEAT_COUNT = 5
 MIN_RECURRENCE_COUNT = 3
+STOCK_RUN_WEIGHT = 2
 
 
 @dataclasses.dataclass(frozen=True)
@@ -80,7 +82,7 @@ def make_problem_key(description):
 def judge_later_use(use_recovered_copy, use_stock_copy):
     """Each argument returns a LaterResult. Both are called at least once. Returns a Verdict.
 
-    A problem of the first run counts if it recurs, and no stock copy has it with the same values.
+    A problem of the first run counts if it recurs far more often than stock copies have it with its values.
     """
     results, stock_results = [use_recovered_copy()], [use_stock_copy()]
 
@@ -88,11 +90,10 @@ def judge_later_use(use_recovered_copy, use_stock_copy):
         variants = collections.defaultdict(set)
         for problem in (problem for result in results for problem in result.problems):
             variants[make_problem_key(problem)].add(remove_run_details(problem).partition("\n")[0])
-        stock_variants = {
-            remove_run_details(problem).partition("\n")[0]
+        stock_variants = [
+            {remove_run_details(problem).partition("\n")[0] for problem in result.problems}
             for result in stock_results
-            for problem in result.problems
-        }
+        ]
         refuting_keys = [
             set(map(make_problem_key, result.problems))
             for result in select_comparable_runs(results, results[0])
@@ -100,8 +101,9 @@ def judge_later_use(use_recovered_copy, use_stock_copy):
         return {
             key
             for key in map(make_problem_key, results[0].problems)
-            if variants[key].isdisjoint(stock_variants)
-            and sum(key not in keys for keys in refuting_keys) <= REPEAT_COUNT - MIN_RECURRENCE_COUNT
+            if sum(key not in keys for keys in refuting_keys)
+            + STOCK_RUN_WEIGHT * sum(not variants[key].isdisjoint(run) for run in stock_variants)
+            <= REPEAT_COUNT - MIN_RECURRENCE_COUNT
         }
 
     for _ in range(REPEAT_COUNT):

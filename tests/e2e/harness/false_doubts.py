@@ -1,0 +1,69 @@
+"""Checks that the evidence shows the doubt that each finding of severity `review` reports."""
+
+import posixpath
+
+from harness.tree import find_paths
+from harness.views import HEAD, HEAD_SNAP_ID, get_location
+
+
+def has_data_in_first_object(contents):
+    return any(data for (_, _, index), data in contents.items() if index == 0)
+
+
+class FalseDoubtChecker:
+    """A doubt need not match a difference, since the recovery cannot know what a lost record held."""
+
+    def __init__(self, loss_checker):
+        self.checker = loss_checker
+        self.evidence = loss_checker.surviving
+        self.is_journal_damaged = loss_checker.is_journal_damaged()
+
+    def list_false_findings(self, findings):
+        doubts = [finding for finding in findings if finding["severity"] == "review"]
+        true_doubts = list(filter(self.has_cause, doubts))
+        return [
+            finding
+            for finding in doubts
+            if finding not in true_doubts and not self.summarizes_doubt(finding, true_doubts)
+        ]
+
+    def has_cause(self, finding):
+        code, inode = finding["code"], int(finding["inode"], 16)
+        if code == "entries-uncertain":
+            may_lack_dentries = self.checker.has_lost_fnode(inode) or not self.evidence.dirfrags[inode]
+            return self.is_journal_damaged and may_lack_dentries
+        if code == "owner-inferred":
+            return self.checker.infers_owners
+        return self.is_journal_damaged or self.is_near_damage(inode) or self.is_ambiguous(code, inode)
+
+    def is_near_damage(self, inode):
+        directories = {inode, *self.checker.original.list_parents(inode)}
+        return self.checker.has_lost_record(inode) or any(map(self.checker.has_lost_fnode, directories))
+
+    def is_ambiguous(self, code, inode):
+        """Returns whether complete records of `inode` can leave the doubt `code`."""
+        evidence, copies, views = self.evidence, self.evidence.copies[inode], self.checker.actual_views
+        if code == "mtime-uncertain":
+            return any(copy.writer_count for copy in copies)
+        if code == "data-uncertain":
+            is_nonempty = any(copy.size for copy in copies) or evidence.has_data(inode)
+            contents = (evidence.data_objects[inode, view.snap_id] for view in views.values())
+            return is_nonempty and not all(map(has_data_in_first_object, contents))
+        if code == "link-removed":
+            locations = {get_location(views[HEAD], path) for path in find_paths(views[HEAD].tree, inode)}
+            return any(
+                dentry.last == HEAD_SNAP_ID and not dentry.copies and dentry.location not in locations
+                for dentry in evidence.list_inode_dentries(inode)
+            )
+        if code == "location-uncertain":
+            versions, copy = evidence.versions[inode].values(), evidence.get_copy(inode, HEAD_SNAP_ID)
+            return len(versions) > 1 and copy is not None and max(versions) > copy.version
+        return False
+
+    def summarizes_doubt(self, finding, true_doubts):
+        """`snapshot-uncertain` repeats the findings of the inodes in its snapshot."""
+        view = self.checker.actual_views.get(posixpath.basename(finding.get("path", "")))
+        inodes = {entry.inode for entry in view.tree.values()} if view else ()
+        return finding["code"] == "snapshot-uncertain" and any(
+            int(other["inode"], 16) in inodes for other in true_doubts
+        )

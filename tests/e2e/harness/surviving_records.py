@@ -1,0 +1,120 @@
+"""Decides whether a difference contradicts a record that survived the damage. No finding excuses that."""
+
+import stat
+
+from harness.differences import (
+    DATA_KINDS,
+    LOST_FOUND_NAME,
+    MISSING_NAME,
+    MISSING_SNAPSHOT,
+    UNEXPECTED_NAME,
+    UNEXPECTED_SNAPSHOT,
+)
+from harness.evidence import DELETED_DIRECTORY
+from harness.tree import find_paths, is_within
+from harness.views import HEAD, HEAD_SNAP_ID
+
+
+def has_owner_only_permissions(entry):
+    """The mode of a symlink has no effect."""
+    return entry.file_type == stat.S_IFLNK or entry.mode & ~0o700 == 0
+
+
+def is_root_only(entry):
+    return (entry.uid, entry.gid) == (0, 0) and has_owner_only_permissions(entry) and not entry.xattrs
+
+
+def is_inferred_entry(evidence, view, location, inode):
+    """Returns whether no dentry puts `inode` at `location` in the snapshot `view`."""
+    is_entry = view.snap_id != HEAD_SNAP_ID and location[0] != 0
+    return is_entry and not evidence.list_covering_dentries(location, inode, view.snap_id)
+
+
+class SurvivingRecords:
+    def __init__(self, loss_checker):
+        self.checker = loss_checker
+        self.original, self.surviving = loss_checker.original, loss_checker.surviving
+
+    def contradicts_record(self, difference):
+        checks = {
+            MISSING_NAME: self.is_name_recorded,
+            UNEXPECTED_NAME: self.is_absence_recorded,
+            LOST_FOUND_NAME: lambda _: False,  # The inode's missing name is a difference of its own.
+            MISSING_SNAPSHOT: self.is_realm_recorded,
+            UNEXPECTED_SNAPSHOT: self.is_realm_recorded,
+        }
+        return checks.get(difference.kind, self.is_value_recorded)(difference)
+
+    def is_realm_recorded(self, difference):
+        key = difference.entry.inode, HEAD_SNAP_ID
+        return self.surviving.get_copy(*key) == self.original.get_copy(*key) is not None
+
+    def is_name_recorded(self, difference):
+        evidence, snap_id = self.surviving, difference.view.snap_id
+        inode, location = difference.entry.inode, difference.location
+        has_objects = inode in evidence.existing_inodes
+        if not has_objects and not evidence.copies[inode]:
+            return False  # A hard link to nothing.
+        if snap_id != HEAD_SNAP_ID:
+            dentries = evidence.list_covering_dentries(location, inode, snap_id)
+        elif self.is_treated_as_purged(inode):
+            return False
+        else:
+            dentry = evidence.get_dentry(location, HEAD_SNAP_ID)
+            is_current = dentry and (not dentry.copies or evidence.get_newest_locations(inode) == {location})
+            dentries = [dentry] if is_current and dentry.inode == inode else []
+        # A clean journaled dentry may be the outdated replica of a deleted inode.
+        return any(dentry.is_dirty or has_objects for dentry in dentries)
+
+    def is_treated_as_purged(self, inode):
+        """Complete journals would have the unlink, so only a whiteout can then contradict a dentry."""
+        paths = find_paths(self.checker.actual_views[HEAD].tree, inode)
+        return (
+            any(is_within(path, DELETED_DIRECTORY) for path in paths)
+            and self.surviving.may_be_purged(inode)
+            and (self.checker.is_journal_damaged() or inode in self.surviving.whiteout_inodes)
+        )
+
+    def is_absence_recorded(self, difference):
+        """Either the dentry that has replaced the name survives, or nothing about the name is lost."""
+        inode, location, snap_id = difference.entry.inode, difference.location, difference.view.snap_id
+        dentry = self.surviving.get_dentry(location, snap_id)
+        if dentry and dentry.inode != inode and dentry == self.original.get_dentry(location, snap_id):
+            return True
+        return not (
+            self.original.dentries[location] != self.surviving.dentries[location]
+            or self.checker.has_lost_fnode(location[0])
+            or self.checker.has_lost_record(inode)
+        )
+
+    def is_owner_uncertain(self, difference):
+        """A replica's copy of a directory lacks the old_inodes that date a change of the owner or mode."""
+        entry, view = difference.entry, difference.view
+        if is_inferred_entry(self.surviving, view, difference.location, entry.inode):
+            return True
+        copy = self.surviving.get_copy(entry.inode, view.snap_id)
+        return (
+            entry.is_directory
+            and view.snap_id < copy.last == HEAD_SNAP_ID
+            and self.checker.is_journal_damaged()
+            and len(self.surviving.list_ownerships(entry.inode)) > 1
+        )
+
+    def is_value_recorded(self, difference):
+        """Returns whether the newest surviving copy of the inode has the expected value."""
+        entry, field, view = difference.entry, difference.kind, difference.view
+        copy = self.surviving.get_copy(entry.inode, view.snap_id)
+        if copy is None:
+            return False
+        if is_root_only(entry) and self.is_owner_uncertain(difference):
+            return False
+        if field in DATA_KINDS | {"mtime", "ctime"} and self.checker.list_lost_objects(difference):
+            return False
+        head_tree = self.checker.actual_views[HEAD].tree
+        if field == "nlink" and entry.nlink == len(find_paths(head_tree, entry.inode)):
+            return False
+        values = self.surviving.list_recorded_values(copy)
+        fields = ("size", "layout") if field in DATA_KINDS else (field,)
+        if not values.keys() >= set(fields):
+            return not self.checker.is_newest_copy_lost(difference)
+        return all(values[name] == getattr(difference.expected, name) for name in fields)
