@@ -1,4 +1,5 @@
-// The operator's answer for the sessions that may be former clients, and the check that waits for it.
+// The operator's answer about former clients. No evidence can rule out an unlisted one, so every reopening
+// needs it: see journal/client-fencing.md.
 #pragma once
 
 #include "job/recovery_job.h"
@@ -12,11 +13,10 @@ enum class ClientAnswer : uint8_t { kNone, kBlocklist, kIgnore };
 void store_client_answer(const job::RecoveryJob& job, ClientAnswer answer);
 ClientAnswer read_client_answer(const job::RecoveryJob& job);
 
-// Whether session records are lost, and a session is neither blocklisted nor ignored, or there is no answer
-// although a former client may be unlisted.
+// Whether the job has yet to reopen, and has no answer or has not carried out ClientAnswer::kBlocklist.
 bool needs_client_answer(const job::RecoveryJob& job);
-// Returns the operator's steps for unlisted clients as sentences, or nothing if the job needs none.
-std::string describe_unlisted_clients(const job::RecoveryJob& job);
+// Returns the operator's steps for unlisted clients as sentences. `unlisted_reason` is that of FormerClients.
+std::string describe_client_check(std::string_view unlisted_reason = {});
 // Throws Error(kPaused) if needs_client_answer.
 void require_client_answer(const job::RecoveryJob& job);
 

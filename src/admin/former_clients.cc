@@ -7,11 +7,9 @@
 #include <cerrno>
 
 #include "admin/ambiguous_clients.h"
-#include "admin/deleted_job_fence.h"
-#include "job/interlock_keys.h"
+#include "admin/deleted_job_clients.h"
 #include "job/other_state_pools.h"
 #include "job/staleness.h"
-#include "planner/records.h"
 #include "scan/client_survey.h"
 
 namespace nsrebuild::admin {
@@ -52,8 +50,7 @@ std::vector<store::MonitorSession> query_sessions(engine::Coordinator& coordinat
         "connected clients whose address no record has are neither blocklisted nor listed: that needs the "
         "capability mon 'allow command sessions' ({})",
         error.what());
-    if (fence.has_lost_records && fence.unlisted_reason.empty())
-      fence.unlisted_reason = "session records are lost, and this key lacks mon 'allow command sessions'";
+    if (fence.unlisted_reason.empty()) fence.unlisted_reason = "this key lacks mon 'allow command sessions'";
     return {};
   }
 }
@@ -75,10 +72,6 @@ void classify_clients(const job::RecoveryJob& job, const scan::RecordedClients& 
   for (const store::MonitorSession& session : sessions) {
     const bool is_former = former.contains(session.client.address) || is_former_client(session);
     (is_former ? former : ambiguous)[session.client.address] = session.client;
-    // A journal that has lost its tail looks complete, so such a session may be the only trace of the loss.
-    fence.has_lost_records |=
-        !is_former && session.may_be_confined &&
-        std::ranges::count(fence.blocklisted, session.client.address, &store::ClientInstance::address) == 0;
   }
   if (read_client_answer(job) == ClientAnswer::kBlocklist) former.merge(ambiguous);
   for (const auto& [address, client] : former) ambiguous.erase(address);
@@ -118,19 +111,13 @@ bool has_later_failure(const job::RecoveryJob& earlier, const job::Control& cont
   return failure_id != earlier.get_parameters().last_failure_id && failure_id != control.blocked_failure_id;
 }
 
-// Such a client may have lost its monitor session since. classify_clients removes the duplicates.
-void inherit_ambiguous_clients(const FormerClients& earlier_fence, FormerClients& fence) {
-  if (earlier_fence.has_lost_records)
-    std::ranges::copy(earlier_fence.ambiguous, std::back_inserter(fence.ambiguous));
-}
-
-// A replaced job may have reset the journals and session maps, after which the records look complete.
-void inherit_lost_records(const job::RecoveryJob& job, FormerClients& fence) {
-  const auto note_loss = [&](const std::string& reason) {
-    fence.has_lost_records = true;
-    if (fence.unlisted_reason.empty()) fence.unlisted_reason = reason;
+// An ambiguous client of an earlier job may have lost its monitor session since. classify_clients removes
+// the duplicates.
+void inherit_ambiguous_clients(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem,
+                               FormerClients& fence) {
+  const auto add_clients = [&](const std::vector<store::ClientInstance>& clients) {
+    std::ranges::copy(clients, std::back_inserter(fence.ambiguous));
   };
-  bool is_writer_known = false;
   for (const job::RecoveryJob& earlier : job::RecoveryJob::list_jobs(job.get_backend(), job.get_counter())) {
     if (earlier.get_number() >= job.get_number()) continue;
     if (has_served_clients(earlier, job)) break;
@@ -139,74 +126,16 @@ void inherit_lost_records(const job::RecoveryJob& job, FormerClients& fence) {
     if (control.phase >= job::Phase::kUndone && !control.may_hold_evidence() &&
         has_later_failure(earlier, control, job))
       continue;
-    const FormerClients earlier_fence = read_former_clients(earlier);
-    inherit_ambiguous_clients(earlier_fence, fence);
-    if (!control.has_writes()) continue;
-    is_writer_known = true;
-    if (earlier_fence.has_lost_records) note_loss(earlier_fence.unlisted_reason);
-    // Earlier formats do not record whether the records were complete, and a damaged job may have lost that.
-    const bool is_recorded = earlier.get_parameters().format_version >= 3 && earlier_fence.is_enforced;
-    if (!is_recorded &&
-        (control.has_complete_tree || control.phase == job::Phase::kFinished || control.is_recreated))
-      note_loss(fmt::format(
-          "job {} may have reset the session records, and does not show whether they were complete",
-          earlier.get_number()));
+    add_clients(read_former_clients(earlier).ambiguous);
   }
-  // A job stores its record before it is deleted, so this read follows the listing.
-  for (const DeletedJobFence& deleted : read_deleted_job_fences(job)) {
-    inherit_ambiguous_clients(deleted.fence, fence);
-    if (deleted.has_writes) note_loss(deleted.fence.unlisted_reason);
-  }
-  if (!is_writer_known && job::count_interlocked_ranks(job.get_store(), job.get_parameters().settings) > 0)
-    note_loss("a job whose state is lost may have reset the session records");
-}
-
-// A record may name a client only by its global id, which cannot be blocklisted.
-std::string describe_client_without_address(const scan::RecordedClients& recorded,
-                                            const FormerClients& fence) {
-  for (const auto& [id, addresses] : recorded) {
-    if (addresses.empty() && std::ranges::count(fence.pending, id, &store::ClientInstance::global_id) == 0)
-      return fmt::format("no record has the address of the former client.{}", id);
-  }
-  return "";
-}
-
-// Whether one of `inodes` may have had an open descriptor when an MDS last saved its open file table.
-bool may_include_open_file(const job::RecoveryJob& job, const std::vector<cephfs::InodeNumber>& inodes) {
-  const evidence::Settings& settings = job.get_parameters().settings;
-  store::ReadRequest request;
-  for (const cephfs::InodeNumber inode : inodes) request.omap_keys.push_back(fmt::format("{:x}", inode));
-  for (const cephfs::Rank rank : settings.ranks) {
-    if (std::ranges::binary_search(settings.inactive_ranks, rank)) continue;
-    for (uint32_t index = 0;; ++index) {
-      request.object = {settings.metadata_pool, "", fmt::format("mds{}_openfiles.{:x}", rank, index)};
-      const store::ReadResult result = job.get_store().read_object(request);
-      if (!result.exists && index > 0) break;
-      if (!result.exists || !result.omap.empty()) return true;
-    }
-  }
-  return false;
-}
-
-// The range of an ended session stays in a file that was not cached, so a range alone shows no session.
-// An MDS saves its open file table before it trims the journal entry that granted a range.
-std::optional<uint64_t> find_unrecorded_writer(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                                               const FormerClients& fence) {
-  constexpr size_t kInodesPerRead = 1024;
-  std::set<uint64_t> blocklisted_ids;
-  for (const store::ClientInstance& client : fence.blocklisted) blocklisted_ids.insert(client.global_id);
-  std::vector<cephfs::InodeNumber> inodes;
-  for (auto cursor = coordinator.open_cursor(planner::kWritableFilesDataset, {}); cursor->is_valid();) {
-    const uint64_t id = cursor->get_key();
-    const auto file = deserialize<planner::WritableFile>(cursor->get_payload());
-    cursor->advance();
-    if (blocklisted_ids.contains(id)) continue;
-    if (file.is_journaled) return id;
-    inodes.push_back(file.inode);
-    if (inodes.size() < kInodesPerRead && cursor->is_valid() && cursor->get_key() == id) continue;
-    if (may_include_open_file(job, std::exchange(inodes, {}))) return id;
-  }
-  return std::nullopt;
+  // A job stores its list before it is deleted, so this read follows the listing.
+  add_clients(read_clients_of_deleted_jobs(job));
+  const std::vector<std::string> unreadable_pool_names = job::visit_jobs_in_other_pools(
+      job.get_backend(), filesystem, job.get_location().pool,
+      [&](const job::RecoveryJob& earlier) { add_clients(read_former_clients(earlier).ambiguous); });
+  if (!unreadable_pool_names.empty())
+    fence.unlisted_reason = fmt::format("an earlier job may have a list in pool '{}', which is unreadable",
+                                        unreadable_pool_names.front());
 }
 
 }  // namespace
@@ -235,19 +164,11 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
   FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
   if (fence.is_enforced) return;
   store::Cluster& cluster = job.get_backend().cluster;
-  const scan::ClientSurvey survey =
+  const scan::RecordedClients recorded =
       scan::survey_recorded_clients(coordinator, cluster, job.get_parameters().settings);
-  const scan::RecordedClients& recorded = survey.clients;
-  fence.has_lost_records = survey.has_lost_records;
-  fence.unlisted_reason = survey.lost_session_map
-                              ? fmt::format("the session map of rank {} is lost", *survey.lost_session_map)
-                              : "";
-  inherit_lost_records(job, fence);
   const store::FilesystemInfo filesystem = job::require_not_stale(job);
-  const std::vector<std::string> unreadable_pool_names = job::visit_jobs_in_other_pools(
-      job.get_backend(), filesystem, job.get_location().pool, [&](const job::RecoveryJob& earlier) {
-        inherit_ambiguous_clients(read_former_clients(earlier), fence);
-      });
+  fence.unlisted_reason.clear();
+  inherit_ambiguous_clients(job, filesystem, fence);
   // Global ids start again in a rebuilt monitor store.
   const bool are_ids_current = !filesystem.is_recreated;
   const auto is_former_client = [&](const store::MonitorSession& session) {
@@ -256,19 +177,6 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
   };
   classify_clients(job, recorded, query_sessions(coordinator, job, spdlog::level::warn, fence),
                    is_former_client, fence);
-  if (fence.has_lost_records && fence.unlisted_reason.empty())
-    fence.unlisted_reason = describe_client_without_address(recorded, fence);
-  // The MDS saves its session map lazily, so the lost entries may have been a client's only record.
-  if (survey.lost_journal && fence.unlisted_reason.empty())
-    fence.unlisted_reason = fmt::format(
-        "the journal of rank {} is damaged or was reset, or may have been reverted", *survey.lost_journal);
-  if (survey.torn_journal && fence.unlisted_reason.empty())
-    fence.unlisted_reason =
-        fmt::format("the journal of rank {} ends inside an entry, and may have lost its newest object",
-                    *survey.torn_journal);
-  if (!unreadable_pool_names.empty() && fence.unlisted_reason.empty())
-    fence.unlisted_reason = fmt::format("an earlier job may have listed it in pool '{}', which is unreadable",
-                                        unreadable_pool_names.front());
   fence.manager_id = cluster.query_active_manager();
   coordinator.set_value(kFormerClientsValue, serialize(fence));
 }
@@ -300,20 +208,8 @@ void blocklist_scanned_writers(engine::Coordinator& coordinator, const job::Reco
   blocklist_pending_clients(coordinator, job, fence);
 }
 
-void detect_unrecorded_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
-  FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
-  if (fence.has_lost_records && !fence.unlisted_reason.empty()) return;
-  const std::optional<uint64_t> id = find_unrecorded_writer(coordinator, job, fence);
-  if (!id) return;
-  fence.has_lost_records = true;
-  fence.unlisted_reason =
-      fmt::format("no record has the address of client.{}, which may have a file open for writing", *id);
-  coordinator.set_value(kFormerClientsValue, serialize(fence));
-}
-
 void blocklist_ambiguous_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
-  if (!fence.has_lost_records && read_client_answer(job) != ClientAnswer::kBlocklist) return;
   classify_clients(
       job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence),
       [](const store::MonitorSession& /*session*/) { return false; }, fence);

@@ -21,18 +21,17 @@ struct FormerClients {
   // They may have begun before the failure, with a key that permits this filesystem, and no record names
   // them.
   std::vector<store::ClientInstance> ambiguous;
-  uint64_t manager_id = 0;        // Of the manager that was active, or 0.
-  bool has_lost_records = false;  // A former client may have no record.
-  // Unless it is empty, why a former client may be in none of the lists.
+  uint64_t manager_id = 0;   // Of the manager that was active, or 0.
+  bool unused_flag = false;  // Only 0.3.0 reads it.
+  // Unless it is empty, why the lists may also lack a client that is, or was, connected.
   std::string unlisted_reason;
   static constexpr size_t kRequiredFieldCount = 5;
-  NSREBUILD_FIELDS(is_enforced, pending, blocklisted, ambiguous, manager_id, has_lost_records,
-                   unlisted_reason)
+  NSREBUILD_FIELDS(is_enforced, pending, blocklisted, ambiguous, manager_id, unused_flag, unlisted_reason)
 };
 
 // It is empty before find_former_clients, and for a job of format 1.
 FormerClients read_former_clients(const job::RecoveryJob& job);
-// ClientFence::ambiguous, without those that the operator has blocklisted.
+// FormerClients::ambiguous, without those that the operator has blocklisted.
 std::vector<store::ClientInstance> list_ambiguous_clients(const job::RecoveryJob& job);
 
 // Whether an MDS may have served the repair of `earlier` before `job` was created. The clients of `earlier`
@@ -49,10 +48,6 @@ void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& 
 // Blocklists the connected clients to which a stored inode grants a writable range. Only the scan finds
 // those.
 void blocklist_scanned_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job);
-
-// Notes that session records are lost if a client that is not blocklisted had a file open for writing. Call
-// it after build_plan.
-void detect_unrecorded_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
 // Adds the sessions that have reconnected since the scan, and carries out the operator's ClientAnswer.
 void blocklist_ambiguous_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job);

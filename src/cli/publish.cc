@@ -21,6 +21,8 @@ void run_publish(const CommonOptions& options, const PublishCommandOptions& own)
                                         : own.publish.make_request();
   const job::RecoveryJob job =
       recovery::open_job_for_publication(connection.get_backend(), options.selector, request);
+  if (request.kind == recovery::RequestKind::kRecover)
+    own.client_answer.announce_missing_answer(job, own.publish.is_confirmed);
   if (!own.publish.is_confirmed) confirm_publication(job, request, own.client_answer);
   own.client_answer.store_if_given(job);
   print_outcome(job, run_with_progress(job, request, options), options, false);

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "cli/client_list.h"
 #include "cli/commands.h"
 #include "cli/request.h"
@@ -12,10 +14,16 @@ struct RecoverOptions {
 };
 
 void recover_job(const job::RecoveryJob& job, const CommonOptions& options, const RecoverOptions& recover) {
+  const bool reopens = !recover.publish.keeps_offline;
+  if (reopens) recover.client_answer.announce_missing_answer(job, recover.publish.is_confirmed);
   // With --yes, one request covers all phases, so the agents finish the job if this process dies.
   if (!recover.publish.is_confirmed) {
     if (!job.read_plan_summary()) {
-      confirm_blocklisting(job, options, recover.client_answer);
+      if (confirm_blocklisting(job, options, recover.client_answer) && reopens &&
+          recover.client_answer.should_ask(job)) {
+        fmt::print(stderr, "{}", format_ambiguous_clients(job));
+        ask_client_answer(job, "answer after the scan");
+      }
       recover.client_answer.store_if_given(job);
       run_with_progress(job, {recovery::RequestKind::kPlan}, options);
     }

@@ -35,11 +35,12 @@ std::string run_with_progress(const job::RecoveryJob& job, const recovery::Reque
                               const CommonOptions& options);
 
 // If stdin is a terminal and the job has yet to blocklist clients, names them on stderr and asks whether to.
-void confirm_blocklisting(const job::RecoveryJob& job, const CommonOptions& options,
+// Returns whether it has asked.
+bool confirm_blocklisting(const job::RecoveryJob& job, const CommonOptions& options,
                           const ClientAnswerOption& client_answer);
 
-// Shows the committed plan on stderr and asks whether to run `request`. The caller stores `client_answer`
-// only after such a question.
+// Shows the committed plan on stderr, and asks whether to run `request` and for a missing answer about former
+// clients. The caller stores `client_answer` only after such a question.
 void confirm_publication(const job::RecoveryJob& job, const recovery::Request& request,
                          const ClientAnswerOption& client_answer);
 

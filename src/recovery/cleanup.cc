@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "admin/deleted_job_fence.h"
+#include "admin/deleted_job_clients.h"
 #include "engine/job_salvage.h"
 #include "job/job_owner.h"
 #include "publish/mount_lease.h"
@@ -136,7 +136,7 @@ void clean_up_job(const job::RecoveryJob& job, bool discards_audit_log, const en
     prepare_deletion(job, discards_audit_log);
   }
   publish::revoke_mount_lease(job);
-  admin::store_deleted_job_fence(job);
+  admin::store_clients_of_deleted_job(job);
   job.delete_state();
 }
 

@@ -8,7 +8,6 @@
 #include "cephfs/journal.h"
 #include "scan/pool_walker.h"
 #include "scan/stream_reader.h"
-#include "scan/torn_tail.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::scan {
@@ -20,7 +19,6 @@ constexpr char kListStage[] = "list_journal_objects";
 constexpr char kFindListedStage[] = "find_clients_in_listed_objects";
 constexpr char kClientsDataset[] = "recorded_clients";        // Key: a global id. An address, or empty.
 constexpr char kJournalObjectsDataset[] = "journal_objects";  // Key: a journal's inode. An object index.
-constexpr char kLossCounter[] = "ranks_with_lost_records";
 
 // A journal ends before this many consecutive absent objects.
 constexpr uint64_t kProbeCount = 64;
@@ -34,20 +32,6 @@ std::array<cephfs::InodeNumber, 2> list_journal_inodes(cephfs::Rank rank) {
 }
 
 std::string format_listing_counter(cephfs::Rank rank) { return fmt::format("needs_listing.{}", rank); }
-std::string format_lost_map_counter(cephfs::Rank rank) { return fmt::format("lost_session_map.{}", rank); }
-std::string format_lost_journal_counter(cephfs::Rank rank) { return fmt::format("lost_journal.{}", rank); }
-std::string format_torn_journal_counter(cephfs::Rank rank) { return fmt::format("torn_journal.{}", rank); }
-// These two are set only if a deep scrub is the last writer of the journal's newest object.
-std::string format_write_epoch_maximum(cephfs::Rank rank) { return fmt::format("write_epoch.{}", rank); }
-std::string format_change_epoch_maximum(cephfs::Rank rank) { return fmt::format("change_epoch.{}", rank); }
-
-// A primary that reverts its own copy replaces only the object's version, so a revert to the version of a
-// scrub looks like a later scrub. But no object becomes unfound without peering.
-bool may_be_reverted(const engine::StageResult& located, cephfs::Rank rank, store::Cluster& cluster) {
-  const auto write_epoch = located.maxima.find(format_write_epoch_maximum(rank));
-  return write_epoch != located.maxima.end() &&
-         cluster.may_have_peered(write_epoch->second, located.maxima.at(format_change_epoch_maximum(rank)));
-}
 
 // The scan reports the bytes that are corrupt, and refuses those of a newer release.
 bool try_decoding(const std::function<void()>& decode) {
@@ -71,26 +55,12 @@ class RankSurvey {
   void read_located_objects() {
     read_session_map();
     bool has_header = false;
-    bool is_trimmed = false;
     for (const cephfs::InodeNumber inode : list_journal_inodes(rank_)) {
       const std::optional<cephfs::JournalHeader> header = read_header(inode);
       if (header) read_journal(inode, header->layout.object_size, probe_journal(inode, *header), header);
       has_header |= header.has_value();
-      is_trimmed |= header && header->trimmed_position > header->layout.object_size;
     }
     if (!has_header || is_restarted_) context_.add_counter(format_listing_counter(rank_), 1);
-    // `cephfs-table-tool reset session` leaves version 0, but so do a new rank and a repair. Their journals
-    // have each session's address, and the MDS saves the map before it trims one.
-    const bool is_map_reset = is_map_unsaved_ && (ends_with_reset_ || is_trimmed);
-    const bool lacks_address = is_map_unsaved_ && std::ranges::any_of(records_, [](const auto& record) {
-                                 return record.second == std::set<std::string>{""};
-                               });
-    if (is_map_damaged_ || is_map_reset) context_.add_counter(format_lost_map_counter(rank_), 1);
-    const bool is_journal_lost = !has_header || is_journal_damaged_ || is_journal_reset_;
-    if (is_journal_lost) context_.add_counter(format_lost_journal_counter(rank_), 1);
-    if (is_tail_torn_) context_.add_counter(format_torn_journal_counter(rank_), 1);
-    if (is_map_damaged_ || is_session_corrupt_ || lacks_address || is_journal_lost || is_tail_torn_)
-      context_.add_counter(kLossCounter, 1);
   }
 
   void read_listed_objects() {
@@ -115,21 +85,12 @@ class RankSurvey {
   void read_session_map() {
     constexpr std::string_view kKeyPrefix = "client.";
     const store::ObjectId object{pool_, "", cephfs::format_session_map_object_name(rank_)};
-    const std::string header =
-        context_.get_store().read_object({.object = object, .omap_header = true}).omap_header;
-    is_map_damaged_ =
-        !try_decoding([&] { is_map_unsaved_ = cephfs::decode_session_map_header(header).version == 0; });
     store::for_each_omap_entry(
         context_.get_store(), object, "", [&](const std::string& key, const std::string& value) {
           uint64_t id = 0;
-          const bool has_id =
-              key.starts_with(kKeyPrefix) && absl::SimpleAtoi(key.substr(kKeyPrefix.size()), &id);
-          if (has_id) add_record(id, "");
-          // The key of the MDS interlock has no value.
-          if (!try_decoding([&] { add_client(cephfs::decode_session(value).client); }) && !has_id &&
-              !value.empty())
-            is_map_damaged_ = true;
-          is_session_corrupt_ |= has_id && records_[id].size() == 1;
+          if (key.starts_with(kKeyPrefix) && absl::SimpleAtoi(key.substr(kKeyPrefix.size()), &id))
+            add_record(id, "");
+          try_decoding([&] { add_client(cephfs::decode_session(value).client); });
         });
   }
 
@@ -167,55 +128,33 @@ class RankSurvey {
     return indexes;
   }
 
-  // With `header`, it notes what is lost of the live entries.
   void read_journal(cephfs::InodeNumber inode, uint64_t object_size, const ObjectIndexes& indexes,
                     const std::optional<cephfs::JournalHeader>& header) {
-    const uint64_t live_begin = header ? header->expire_position : UINT64_MAX;
-    const uint64_t live_end = header ? header->write_position : 0;
-    if (live_begin < live_end && !indexes.contains(live_begin / object_size)) is_journal_damaged_ = true;
     if (indexes.empty()) return;
     const uint8_t stream_format = header ? std::min(header->stream_format, cephfs::kResilientStreamFormat)
                                          : cephfs::kResilientStreamFormat;
     // The legacy format has no sentinels, so it can be parsed only from the start of an entry.
-    const uint64_t begin_position =
-        stream_format == cephfs::kLegacyStreamFormat ? live_begin : *indexes.begin() * object_size;
+    const uint64_t begin_position = stream_format == cephfs::kLegacyStreamFormat
+                                        ? header->expire_position
+                                        : *indexes.begin() * object_size;
     cephfs::JournalParser parser(
         begin_position,
         [&](uint64_t position, std::string_view payload) {
-          const bool is_decoded = try_decoding([&] {
+          try_decoding([&] {
             const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
             const bool is_reset = std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
             // A reset without the old header starts a new stream in the first objects, far from the old one.
             is_restarted_ |= is_reset && position / object_size < kProbeCount;
-            is_journal_reset_ |=
-                (is_reset || std::holds_alternative<cephfs::NoOpEvent>(event.body)) && position >= live_begin;
-            if (position >= live_begin) ends_with_reset_ = is_reset;
             add_event(event);
           });
-          is_journal_damaged_ |= !is_decoded && position >= live_begin;
         },
         stream_format, make_stream_reader(context_.get_store(), pool_, inode, object_size));
     for (const uint64_t index : indexes) {
       if (index < begin_position / object_size) continue;
-      const store::ReadResult object =
-          context_.get_store().read_object({.object = get_object(inode, index),
-                                            .data = store::ByteRange{0, object_size},
-                                            .truncate_sequence = true});
-      // `mark_unfound_lost revert` removes whole entries, so the bytes show no loss.
-      is_journal_damaged_ |= object.is_trimmed_since_write && index >= live_begin / object_size;
-      if (object.is_writer_unknown && header && index == *indexes.rbegin()) {
-        context_.raise_maximum(format_write_epoch_maximum(rank_), object.write_epoch);
-        context_.raise_maximum(format_change_epoch_maximum(rank_), object.change_epoch);
-      }
-      parser.add_chunk(index * object_size, object.data);
+      const store::ReadRequest request{get_object(inode, index), store::ByteRange{0, object_size}};
+      parser.add_chunk(index * object_size, context_.get_store().read_object(request).data);
     }
-    for (const cephfs::ByteRange& range : parser.finish(live_end)) {
-      if (range.end <= live_begin) continue;
-      const uint64_t begin = std::max(range.begin, live_begin);
-      const bool is_tail = begin >= std::max(live_end, parser.get_end_position());
-      const bool is_torn = is_tail && is_tail_torn(context_.get_store(), pool_, inode, object_size, begin);
-      (is_torn ? is_tail_torn_ : is_journal_damaged_) = true;
-    }
+    parser.finish(header ? header->write_position : 0);
   }
 
   // A closed session counts too: its client may have been evicted with dirty data.
@@ -261,13 +200,6 @@ class RankSurvey {
   cephfs::Rank rank_;
   RecordedClients records_;
   bool is_restarted_ = false;
-  bool is_map_damaged_ = false;
-  bool is_map_unsaved_ = false;
-  bool is_session_corrupt_ = false;
-  bool is_journal_damaged_ = false;
-  bool is_tail_torn_ = false;  // By a crash, or by the loss of the newest objects.
-  bool is_journal_reset_ = false;
-  bool ends_with_reset_ = false;  // No MDS has run since.
 };
 
 void list_journal_objects(engine::TaskContext& context) {
@@ -306,8 +238,8 @@ void register_client_survey_tasks(engine::TaskRegistry& registry) {
   };
 }
 
-ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
-                                     const evidence::Settings& settings) {
+RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
+                                        const evidence::Settings& settings) {
   std::vector<cephfs::Rank> ranks = settings.ranks;
   const engine::StageResult located =
       runner.run_stage(make_rank_stage(kFindStage, settings.metadata_pool, ranks));
@@ -320,22 +252,12 @@ ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster
                       .tasks = make_pool_tasks(cluster, {.metadata_pool = settings.metadata_pool})});
     runner.run_stage(make_rank_stage(kFindListedStage, settings.metadata_pool, ranks));
   }
-  ClientSurvey survey{.has_lost_records = located.counters.contains(kLossCounter)};
-  for (const cephfs::Rank rank : settings.ranks) {
-    if (!survey.lost_session_map && located.counters.contains(format_lost_map_counter(rank)))
-      survey.lost_session_map = rank;
-    if (!survey.lost_journal && (located.counters.contains(format_lost_journal_counter(rank)) ||
-                                 may_be_reverted(located, rank, cluster)))
-      survey.lost_journal = rank;
-    if (!survey.torn_journal && located.counters.contains(format_torn_journal_counter(rank)))
-      survey.torn_journal = rank;
-  }
-  survey.has_lost_records |= survey.lost_journal.has_value();
+  RecordedClients clients;
   for (auto cursor = runner.open_cursor(kClientsDataset, {}); cursor->is_valid(); cursor->advance()) {
-    std::set<std::string>& addresses = survey.clients[cursor->get_key()];
+    std::set<std::string>& addresses = clients[cursor->get_key()];
     if (!cursor->get_payload().empty()) addresses.emplace(cursor->get_payload());
   }
-  return survey;
+  return clients;
 }
 
 }  // namespace nsrebuild::scan

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 
@@ -16,20 +15,11 @@ namespace nsrebuild::scan {
 // requests or a corrupt session name has none.
 using RecordedClients = std::map<uint64_t, std::set<std::string>>;
 
-struct ClientSurvey {
-  RecordedClients clients;
-  bool has_lost_records = false;  // A session map or the live part of a journal is damaged or was reset.
-  std::optional<uint32_t> lost_session_map;  // The lowest rank whose session map is.
-  std::optional<uint32_t> lost_journal;      // The lowest rank whose journal may have lost a session.
-  // The lowest rank whose journal ends inside an entry, as after a crash or the loss of its newest object.
-  std::optional<uint32_t> torn_journal;
-};
-
 void register_client_survey_tasks(engine::TaskRegistry& registry);
 
 // Reads every surviving journal entry, even if it has expired or precedes a reset. Lists the metadata pool
 // only if a journal's header does not locate its objects.
-ClientSurvey survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
-                                     const evidence::Settings& settings);
+RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
+                                        const evidence::Settings& settings);
 
 }  // namespace nsrebuild::scan

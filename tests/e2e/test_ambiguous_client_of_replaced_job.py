@@ -1,4 +1,4 @@
-"""A job must not reopen without an answer for a client that an earlier job of the incident listed."""
+"""A job must blocklist a client that an earlier job of the incident listed, if the answer is `blocklist`."""
 
 import contextlib
 import os
@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from harness import damage, faults, objects
+from harness import damage, objects
 
 
 def list_ambiguous_addresses(cluster):
@@ -42,8 +42,7 @@ def disconnect_client(cluster, old_client):
 
 
 def assert_reopening_fences_client(cluster, old_client, descriptor, *options):
-    if cluster.recover_without_answer(*options, expected_code=None).returncode == faults.EXIT_PAUSED:
-        cluster.recover_filesystem(*options, "--ambiguous-clients=blocklist")
+    cluster.recover_filesystem(*options, client_answer="blocklist")
     with cluster.mount_client() as client:
         client.write_file("/directory/file", b"fresh")
     old_client._process.send_signal(signal.SIGCONT)
@@ -68,10 +67,11 @@ def test_client_stays_ambiguous_after_it_disconnects(cluster, former_client, rep
 
 
 @pytest.mark.parametrize("deletes_job", [True, False], ids=["cleanup", "control"])
-def test_cleanup_of_a_stale_repair_keeps_the_need_for_an_answer(cluster, former_client, deletes_job):
+def test_cleanup_of_a_stale_repair_keeps_the_list(cluster, former_client, deletes_job):
     old_client, descriptor, other_inode = former_client
     cluster.recover_without_answer()
     assert old_client.address in list_ambiguous_addresses(cluster)
+    disconnect_client(cluster, old_client)
     cluster.open_pool(cluster.data_pool).write(objects.format_object_name(other_inode), b"later")
     cluster.run_nsrebuild("plan")
     if deletes_job:

@@ -1,63 +1,90 @@
-"""Commands around the stop for the client check, which follows a destroyed journal."""
+"""Every reopening needs the operator's answer about former clients."""
 
 import pytest
 
-from harness import damage
+from harness import damage, faults
+from harness.golden import STATE_POOL
+from test_fencing import connect_idle_client, read_blocklist, run_on_terminal, stop_filesystem
 from test_suspended_client import (
     assert_client_overwrites_nothing,
     run_named_steps,
     suspend_client_with_dirty_data,
 )
 
+ANNOUNCEMENT = "Without --ambiguous-clients"
+CLIENT_QUESTION = "type `blocklist` or `ignore`"
 
-def destroy_journal(cluster):
-    with cluster.mount_client() as client:
-        client.write_file("/file", b"data")
+
+def test_undamaged_filesystem_stays_offline_until_the_answer(cluster):
     cluster.fail_flushed_filesystem()
-    damage.overwrite_journal(cluster, 0)
+    stopped = cluster.recover_without_answer()
+    assert stopped.stderr.index(ANNOUNCEMENT) < stopped.stderr.index("finished scan")
+    status = cluster.query_nsrebuild("status")
+    assert status["phase"] == "repaired" and status["clients"]["needs_answer"]
+
+    options = {"client_answer": None, "expected_code": faults.EXIT_PAUSED}
+    assert ANNOUNCEMENT in cluster.run_nsrebuild("publish", "--yes", **options).stderr
+    # A script's input answers only the confirmation.
+    assert ANNOUNCEMENT in cluster.run_nsrebuild("publish", stdin_text="y\nignore\n", **options).stderr
+    assert not cluster.get_mds_map()["up"]
+
+    assert ANNOUNCEMENT not in cluster.run_nsrebuild("publish", "--yes", client_answer="ignore").stderr
+    assert cluster.get_active_daemons()
+    assert not cluster.query_nsrebuild("status")["clients"]["needs_answer"]
+
+
+@pytest.mark.parametrize(
+    "typed_lines, question_count, is_blocklisted",
+    [
+        (["y", "yes", "Blocklist", "y"], 2, True),
+        (["y", "", "y", "ignore"], 2, False),
+        (["y", "ignore", "y"], 1, False),
+    ],
+    ids=["mistyped", "deferred", "first-question"],
+)
+def test_recover_asks_on_a_terminal(cluster, typed_lines, question_count, is_blocklisted):
+    cluster.mount_client()
+    with connect_idle_client(cluster) as ambiguous_address:
+        stop_filesystem(cluster)
+        result = run_on_terminal(cluster, "recover", "".join(f"{line}\n" for line in typed_lines).encode())
+    assert result.returncode == 0, result.stderr
+    assert result.stderr.count(CLIENT_QUESTION) == question_count and ANNOUNCEMENT not in result.stderr
+    positions = [result.stderr.index(text) for text in (ambiguous_address, CLIENT_QUESTION, "finished scan")]
+    assert positions == sorted(positions)
+    assert (ambiguous_address in read_blocklist(cluster)) == is_blocklisted
+
+
+def test_publish_names_the_ambiguous_sessions_before_it_asks(cluster):
+    with connect_idle_client(cluster) as ambiguous_address:
+        stop_filesystem(cluster)
+        cluster.run_nsrebuild("plan")
+        assert run_on_terminal(cluster, "publish", b"y\n\n").returncode == faults.EXIT_PAUSED
+        assert cluster.query_nsrebuild("status")["phase"] == "repaired"
+        result = run_on_terminal(cluster, "publish", b"y\nblocklist\n")
+    assert result.returncode == 0, result.stderr
+    assert result.stderr.index(ambiguous_address) < result.stderr.index(CLIENT_QUESTION)
+    assert ambiguous_address in read_blocklist(cluster)
 
 
 @pytest.mark.parametrize("is_stopped", [True, False], ids=["stopped", "control"])
 def test_recover_with_yes_shows_the_summary(cluster, is_stopped):
-    destroy_journal(cluster)
-    results = [cluster.recover_without_answer()] if is_stopped else []
-    command = "publish" if is_stopped else "recover"
-    results.append(cluster.run_nsrebuild(command, "--yes", "--ambiguous-clients=ignore", expected_code=0))
-    assert any("Lost for good" in result.stdout + result.stderr for result in results)
-
-
-@pytest.mark.parametrize("is_job_kept", [True, False], ids=["undone-job", "control"])
-def test_later_incident_without_damage_needs_no_answer(cluster, is_job_kept):
-    destroy_journal(cluster)
-    cluster.recover_without_answer()
-    cluster.run_nsrebuild("undo")
-    if not is_job_kept:
-        cluster.run_nsrebuild("cleanup", "--discard-audit-log")
-    cluster.reset_journal()
-    cluster.replay_journals()
     with cluster.mount_client() as client:
-        client.write_file("/later", b"data")
+        client.write_file("/file", b"data")
     cluster.fail_flushed_filesystem()
-    cluster.recover_filesystem(expected_code=0)
+    damage.overwrite_journal(cluster, 0)
+    result = cluster.recover_without_answer() if is_stopped else cluster.recover_filesystem()
+    assert "Lost for good" in result.stdout
 
 
-@pytest.mark.parametrize("loss", ["job-object", "all-objects", "control"])
+@pytest.mark.parametrize("loss", ["job-object", "all-objects"])
 def test_stop_outlives_the_loss_of_the_job_object(cluster, loss):
     old_client, descriptor = suspend_client_with_dirty_data(cluster, is_session_saved=False)
     damage.overwrite_journal(cluster, 0)
     cluster.recover_without_answer()
     if loss == "all-objects":
-        cluster.run_tool("rados", "purge", "nsrebuild.cephfs", "--yes-i-really-really-mean-it")
-    elif loss == "job-object":
+        cluster.run_tool("rados", "purge", STATE_POOL, "--yes-i-really-really-mean-it")
+    else:
         namespace = cluster.query_nsrebuild("status")["rados_namespace"]
-        cluster.open_pool("nsrebuild.cephfs", namespace).remove_object("job")
-    if (result := cluster.recover_without_answer(expected_code=None)).returncode != 0:
-        run_named_steps(cluster, result)
+        cluster.open_pool(STATE_POOL, namespace).remove_object("job")
+    run_named_steps(cluster, cluster.recover_without_answer())
     assert_client_overwrites_nothing(cluster, old_client, descriptor)
-
-
-def test_lost_dirfrags_alone_need_no_answer(cluster):
-    """The harness answers for any damage by the lab, so no other test would notice a needless stop there."""
-    cluster.run_lab("generate", "--objects", 5000)
-    cluster.run_lab("damage", "--destroyed-journals", 0)
-    cluster.recover_filesystem(expected_code=0)

@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from harness import damage, faults, objects
+from harness import damage, objects
 
 MOUNT_CAPABILITIES = ("mon", "allow r", "mds", "allow rw", "osd", "allow rw tag cephfs data=cephfs")
 
@@ -36,8 +36,7 @@ def test_connected_client_with_a_mount_key_overwrites_nothing(start_cluster, tai
     elif tail == "garbage":
         pool.write(entries_name, damage.make_garbage(tail_size), flushed_size)
 
-    if cluster.recover_without_answer(expected_code=None).returncode == faults.EXIT_PAUSED:
-        cluster.recover_filesystem("--ambiguous-clients=blocklist")
+    cluster.recover_filesystem(client_answer="ignore")
     with cluster.mount_client() as client:
         client.write_file("/file", b"newer")
     old_client.timeout = 5  # With no session, the call may never return.

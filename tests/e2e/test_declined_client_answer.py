@@ -3,7 +3,7 @@
 import pytest
 
 from harness import damage, faults
-from test_fencing import connect_idle_client, read_blocklist, run_plan_on_terminal, stop_filesystem
+from test_fencing import connect_idle_client, read_blocklist, run_on_terminal, stop_filesystem
 
 
 @pytest.mark.parametrize("arguments", [["--ambiguous-clients=blocklist"], []], ids=["declined", "control"])
@@ -13,7 +13,7 @@ def test_ignore_replaces_a_declined_blocklist(cluster, arguments):
     with connect_idle_client(cluster) as unrelated_address:
         stop_filesystem(cluster)
         damage.overwrite_journal(cluster, 0)
-        assert run_plan_on_terminal(cluster, b"n\n", *arguments).returncode == faults.EXIT_PAUSED
+        assert run_on_terminal(cluster, "plan", b"n\n", *arguments).returncode == faults.EXIT_PAUSED
         cluster.recover_filesystem("--ambiguous-clients=ignore", expected_code=0)
         assert unrelated_address not in read_blocklist(cluster)
 

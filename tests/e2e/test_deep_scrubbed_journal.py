@@ -1,6 +1,4 @@
-"""A deep scrub stores a journal object's data digest, which is no loss of session records."""
-
-import pytest
+"""A deep scrub stores a journal object's data digest, which is no damage."""
 
 from harness import damage
 from harness.process import wait_until
@@ -34,17 +32,18 @@ def repeer_pg(cluster, pool_name, object_name):
     wait_until(has_peered, f"PG {mapping['pgid']} has peered")
 
 
-@pytest.mark.parametrize("history", ["scrubbed", "peered-and-scrubbed", "control"])
-def test_recovery_with_an_intact_journal_reopens(start_cluster, history):
+def test_journal_is_intact_after_peering_and_a_deep_scrub(start_cluster):
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
     with cluster.mount_client() as client:
         client.make_directories("/project")
         client.write_file("/project/file", b"data")
         directory_inode = client.get_inode("/project")
     cluster.fail_flushed_filesystem()
-    if history == "peered-and-scrubbed":
-        repeer_pg(cluster, cluster.metadata_pool, "200.00000001")
-    if history != "control":
-        deep_scrub_object(cluster, cluster.metadata_pool, "200.00000001")
+    repeer_pg(cluster, cluster.metadata_pool, "200.00000001")
+    deep_scrub_object(cluster, cluster.metadata_pool, "200.00000001")
     damage.delete_dirfrags(cluster, directory_inode)
-    cluster.recover_without_answer(expected_code=0)
+
+    result = cluster.recover_filesystem()
+
+    assert "journal-damaged" not in result.stdout and "reverted" not in result.stdout + result.stderr
+    assert cluster.snapshot_tree()["/project/file"].size == 4

@@ -4,7 +4,7 @@ import contextlib
 import os
 import signal
 
-from harness import damage, faults
+from harness import damage
 from harness.process import wait_until
 
 MOUNT_CAPABILITIES = ("mon", "allow r", "mds", "allow rw", "osd", "allow rw tag cephfs data=cephfs")
@@ -45,8 +45,7 @@ def test_connected_client_without_a_record_overwrites_nothing(start_cluster):
         cluster.stop_daemons("mds")
         cluster.fail_filesystem()
         damage.overwrite_journal(cluster, 0)
-        if cluster.recover_without_answer(expected_code=None).returncode == faults.EXIT_PAUSED:
-            cluster.recover_filesystem("--ambiguous-clients=blocklist")
+        cluster.recover_filesystem(client_answer="ignore")
     with cluster.mount_client() as client:
         client.write_file("/file", b"newer")
     old_client.timeout = 5  # With no session, the call may never return.

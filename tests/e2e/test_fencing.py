@@ -221,7 +221,7 @@ def test_agent_does_not_reopen_without_the_answer(cluster):
 
 
 @pytest.mark.parametrize("is_session_old", [True, False], ids=["intact-records", "later-session"])
-def test_unrecorded_session_needs_no_answer(start_cluster, is_session_old):
+def test_mount_key_is_blocklisted_if_its_session_precedes_the_failure(start_cluster, is_session_old):
     cluster = start_cluster(cephx=True)
     key = {"mon": "allow r", "mds": "allow rw", "osd": "allow rw tag cephfs data=cephfs"}
     cluster.mount_client().write_file("/file", b"data")
@@ -234,18 +234,18 @@ def test_unrecorded_session_needs_no_answer(start_cluster, is_session_old):
     ) as address:
         if is_session_old:
             stop_filesystem(cluster)
-        cluster.recover_filesystem(expected_code=0)
+        cluster.recover_filesystem()
     # A journal that has lost its tail looks intact, so an older session with a key for mounting is fenced.
     assert read_blocklist(cluster) & {admin_address, address} == ({address} if is_session_old else set())
     if not is_session_old:
         assert list_addresses(cluster.query_nsrebuild("status"), "ambiguous") == []
 
 
-def run_plan_on_terminal(cluster, answer, *arguments):
+def run_on_terminal(cluster, command, answer, *arguments):
     controller, terminal = pty.openpty()
     try:
         os.write(controller, answer)
-        command_line = [NSREBUILD, "plan", "--fs", cluster.filesystem_name, *arguments]
+        command_line = [NSREBUILD, command, "--fs", cluster.filesystem_name, *arguments]
         return subprocess.run(
             command_line, env=cluster.environment, stdin=terminal, capture_output=True, text=True, timeout=120
         )
@@ -258,11 +258,11 @@ def run_plan_on_terminal(cluster, answer, *arguments):
 def test_plan_asks_on_a_terminal_before_it_blocklists(cluster, confirmation):
     client = cluster.mount_client()
     stop_filesystem(cluster)
-    declined = run_plan_on_terminal(cluster, b"n\n")
+    declined = run_on_terminal(cluster, "plan", b"n\n")
     assert client.address not in read_blocklist(cluster)
     assert declined.returncode == faults.EXIT_PAUSED and client.address in declined.stderr
     assert list_addresses(cluster.query_nsrebuild("status"), "pending") == [client.address]
-    confirmed = run_plan_on_terminal(cluster, *confirmation)
+    confirmed = run_on_terminal(cluster, "plan", *confirmation)
     assert confirmed.returncode == 0 and client.address in confirmed.stdout
     assert client.address in read_blocklist(cluster)
     assert list_addresses(cluster.query_nsrebuild("status"), "blocklisted") == [client.address]

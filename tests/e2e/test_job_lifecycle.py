@@ -238,7 +238,11 @@ def test_pg_split_does_not_make_a_plan_stale(damaged_cluster):
     assert_recovered(cluster)
 
 
-@pytest.mark.parametrize("monitor_capability", ["allow *", "allow rw, allow command sessions"])
+@pytest.mark.parametrize(
+    "monitor_capability",
+    ["allow rw, allow command sessions, allow command 'auth get'", "allow rw, allow command sessions"],
+    ids=["readable-key", "unreadable-key"],
+)
 def test_client_of_a_destroyed_journal_is_blocklisted(start_cluster, monitor_capability):
     cluster = start_cluster(cephx=True)
     cluster.flush_journals()
@@ -252,13 +256,13 @@ def test_client_of_a_destroyed_journal_is_blocklisted(start_cluster, monitor_cap
     cluster.run_tool("ceph", "osd", "pool", "create", STATE_POOL)
     operator_key = cluster.create_key("operator", monitor_capability, "allow rw")
     ambiguous = cluster.query_nsrebuild("plan", *operator_key)["clients"]["ambiguous"]
-    if monitor_capability != "allow *":
-        # The client's key is unreadable, so the operator decides.
+    if "auth get" not in monitor_capability:
+        # An unreadable key may also serve RBD, so the operator decides.
         assert client.address in [entry["address"] for entry in ambiguous]
         assert client.address not in cluster.run_monitor_command("osd dump")["blocklist"]
-        cluster.run_nsrebuild(
-            "publish", "--yes", "--keep-offline", "--ambiguous-clients=blocklist", *operator_key
-        )
+        cluster.recover_without_answer(*operator_key)
+        assert not cluster.get_mds_map()["up"]
+        cluster.recover_filesystem(*operator_key, client_answer="blocklist")
     # The test's own connection has a key for other pools too, or began after the failure, so it is spared.
     assert list(cluster.run_monitor_command("osd dump")["blocklist"]).count(client.address) == 1
     assert cluster.list_objects(cluster.metadata_pool)

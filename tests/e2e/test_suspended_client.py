@@ -86,6 +86,5 @@ def test_client_of_a_journal_that_looks_complete_overwrites_nothing(cluster):
     old_client, descriptor = suspend_client_with_dirty_data(cluster, False, before_mount=save_journal)
     for name, data in saved_objects.items():
         cluster.open_pool(cluster.metadata_pool).write_full(name, data)
-    if (result := cluster.recover_without_answer(expected_code=None)).returncode != 0:
-        run_named_steps(cluster, result)
+    run_named_steps(cluster, cluster.recover_without_answer())
     assert_client_overwrites_nothing(cluster, old_client, descriptor)

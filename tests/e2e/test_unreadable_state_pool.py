@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness import faults
 from harness.golden import STATE_POOL
 from test_job_of_other_filesystem import create_mds_map
 
@@ -26,7 +25,7 @@ def test_default_state_pool_of_another_filesystem_is_not_read(start_cluster):
 
 
 @pytest.mark.parametrize("is_readable", [False, True], ids=["unreadable", "control"])
-def test_job_stops_for_the_clients_of_a_plan_that_it_cannot_read(start_cluster, is_readable):
+def test_client_check_names_a_plan_that_the_job_cannot_read(start_cluster, is_readable):
     cluster = start_cluster(cephx=True)
     cluster.fail_flushed_filesystem()
     cluster.run_nsrebuild("plan")
@@ -34,10 +33,8 @@ def test_job_stops_for_the_clients_of_a_plan_that_it_cannot_read(start_cluster, 
     key = cluster.create_key("own", "allow *", ", ".join(f"allow rwx pool={pool}" for pool in pools))
     options = ("--state-pool", "spare", *key)
 
-    exit_code = 0 if is_readable else faults.EXIT_PAUSED
-    result = cluster.recover_without_answer("--restart", *options, expected_code=exit_code)
+    message = cluster.recover_without_answer("--restart", *options).stderr.splitlines()[-1]
 
-    if not is_readable:
-        assert f"pool '{STATE_POOL}'" in result.stderr.splitlines()[-1]
-        cluster.recover_filesystem(*options, "--ambiguous-clients=blocklist")
+    assert (f"pool '{STATE_POOL}'" in message) != is_readable
+    cluster.recover_filesystem(*options, client_answer="blocklist")
     assert cluster.get_active_daemons()

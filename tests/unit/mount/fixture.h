@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/ambiguous_clients.h"
 #include "lab/damage/injector.h"
 #include "lab/memory/memory_cluster.h"
 #include "lab/memory/memory_store.h"
@@ -68,6 +69,8 @@ class MountTest : public testing::Test {
   job::RecoveryJob run_request(store::ObjectStore& store, recovery::RequestKind kind,
                                std::string subtree_path = {}) {
     job::RecoveryJob job = recovery::start_job({store, cluster_}, selector_, {});
+    if (kind == recovery::RequestKind::kRecover)
+      admin::store_client_answer(job, admin::ClientAnswer::kIgnore);
     recovery::run_request(job, {kind, std::move(subtree_path)}, {});
     return job;
   }

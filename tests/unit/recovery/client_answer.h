@@ -1,4 +1,4 @@
-// Requests on a test's filesystem whose journals are destroyed or reset, and which has never had a client.
+// Requests on a test's filesystem that has never had a client.
 #pragma once
 
 #include "admin/ambiguous_clients.h"

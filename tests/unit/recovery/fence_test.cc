@@ -5,6 +5,7 @@
 #include "admin/former_clients.h"
 #include "cephfs/journal.h"
 #include "job_fixture.h"
+#include "recovery/cleanup.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -66,20 +67,6 @@ class AmbiguousClientTest : public JobFixture {
     monitors_.fail_filesystem("cephfs");
   }
 
-  // Appends the first bytes of an entry that spans two objects to the journal of rank 0.
-  void append_partial_entry(uint64_t object_size) {
-    const store::PoolId pool = parameters_.metadata_pool;
-    const uint64_t position = cephfs::decode_journal_header(
-                                  store_.read_object({{pool, "", "200.00000000"}, store::ByteRange{}}).data)
-                                  .write_position;
-    const store::ObjectId object{pool, "",
-                                 cephfs::format_object_name(0x200, position / cephfs::kJournalObjectSize)};
-    const std::string data =
-        store_.read_object({object, store::ByteRange{}}).data +
-        cephfs::encode_journal_entry(position, std::string(cephfs::kJournalObjectSize, 'x'));
-    store_.write_object({.object = object, .replace_data = data.substr(0, object_size)});
-  }
-
   void expect_pause(const job::RecoveryJob& job) {
     expect_error(ExitCode::kPaused, "--ambiguous-clients", [&] { run_request(job, RequestKind::kRecover); });
     EXPECT_FALSE(monitors_.get_filesystem("cephfs").joinable);
@@ -101,19 +88,53 @@ TEST_F(AmbiguousClientTest, WatermarkAppliesOnlyToTheIdsOfItsMonitor) {
               ::testing::UnorderedElementsAre("earlier", "other monitor", "reconnected"));
 }
 
-TEST_F(AmbiguousClientTest, ClientThatIsCutOffStaysAmbiguousUntilItIsBlocklisted) {
+TEST_F(AmbiguousClientTest, CompleteRecordsWithoutAnySessionNeedAnAnswer) {
   repair_and_fail_filesystem();
-  monitors_.sessions = {{.client = {7, "cut off"}, .may_be_confined = true}};
   const job::RecoveryJob job = start_own_job();
-  run_request(job, RequestKind::kPlan);
-  monitors_.sessions.clear();
+  EXPECT_TRUE(admin::needs_client_answer(job));
   expect_pause(job);
-  monitors_.update_state([](lab::MemoryClusterState& state) { state.blocklist.insert("cut off"); });
+  admin::store_client_answer(job, admin::ClientAnswer::kIgnore);
+  EXPECT_FALSE(admin::needs_client_answer(job));
   run_request(job, RequestKind::kRecover);
   EXPECT_TRUE(monitors_.get_filesystem("cephfs").are_all_ranks_active());
 }
 
-TEST_F(AmbiguousClientTest, ClientThatReconnectsAfterThePlanNeedsAnAnswer) {
+TEST_F(AmbiguousClientTest, CorruptAnswerIsNoAnswer) {
+  const job::RecoveryJob job = start_own_job();
+  store_.write_object(
+      {.object = {job.get_location().pool, job.get_location().rados_namespace, "client_answer"},
+       .replace_data = "\x07"});
+  expect_pause(job);
+}
+
+TEST_F(AmbiguousClientTest, AnswerOfAReplacedJobDoesNotApply) {
+  const job::RecoveryJob first = start_own_job();
+  admin::store_client_answer(first, admin::ClientAnswer::kIgnore);
+  run_request(first, RequestKind::kRepair);
+  expect_pause(start_own_job({.restart = true}));
+}
+
+TEST_F(AmbiguousClientTest, UndoneJobNeedsNoAnswer) {
+  const job::RecoveryJob job = start_own_job();
+  expect_pause(job);
+  run_request(job, RequestKind::kUndo);
+  EXPECT_FALSE(admin::needs_client_answer(job));
+  EXPECT_FALSE(monitors_.get_filesystem("cephfs").joinable);
+}
+
+TEST_F(AmbiguousClientTest, ClientThatIsCutOffStaysAmbiguousUntilItIsBlocklisted) {
+  repair_and_fail_filesystem();
+  monitors_.sessions = {{{7, "cut off"}}};
+  const job::RecoveryJob job = start_own_job();
+  run_request(job, RequestKind::kPlan);
+  monitors_.sessions.clear();
+  expect_pause(job);
+  EXPECT_THAT(admin::list_ambiguous_clients(job), ::testing::SizeIs(1));
+  monitors_.update_state([](lab::MemoryClusterState& state) { state.blocklist.insert("cut off"); });
+  EXPECT_THAT(admin::list_ambiguous_clients(job), ::testing::IsEmpty());
+}
+
+TEST_F(AmbiguousClientTest, ClientThatReconnectsAfterTheRepairIsListed) {
   monitors_.sessions.clear();
   const job::RecoveryJob job = start_own_job();
   run_request(job, RequestKind::kRepair);
@@ -122,18 +143,7 @@ TEST_F(AmbiguousClientTest, ClientThatReconnectsAfterThePlanNeedsAnAnswer) {
   EXPECT_THAT(admin::list_ambiguous_clients(job), ::testing::SizeIs(1));
 }
 
-TEST_F(AmbiguousClientTest, ReconnectedClientAloneNeedsAnAnswer) {
-  repair_and_fail_filesystem();
-  monitors_.sessions = {{.client = {7, "unrecorded"}, .may_be_confined = true}};
-  const job::RecoveryJob job = start_own_job();
-  run_request(job, RequestKind::kRepair);
-  monitors_.update_state([](lab::MemoryClusterState& state) { state.blocklist.insert("unrecorded"); });
-  ASSERT_FALSE(admin::needs_client_answer(job));
-  monitors_.sessions = {{{8, "reconnected"}}};
-  expect_pause(job);
-}
-
-TEST_F(AmbiguousClientTest, LossOutlivesAJobThatHasResetTheJournals) {
+TEST_F(AmbiguousClientTest, ListOutlivesAJobThatHasResetTheJournals) {
   expect_pause(start_own_job());
   monitors_.sessions.clear();
   // After an outside write, the next job keeps the repair.
@@ -145,65 +155,33 @@ TEST_F(AmbiguousClientTest, LossOutlivesAJobThatHasResetTheJournals) {
   EXPECT_THAT(admin::list_ambiguous_clients(job), ::testing::SizeIs(2));
 }
 
+TEST_F(AmbiguousClientTest, ListOutlivesADeletedJobAlthoughTheRecordsLookComplete) {
+  repair_and_fail_filesystem();
+  monitors_.sessions = {{{7, "cut off"}}};
+  const job::RecoveryJob deleted = start_own_job();
+  run_request(deleted, RequestKind::kPlan);
+  recovery::clean_up_job(deleted, true, {});
+  monitors_.sessions.clear();
+  const job::RecoveryJob job = start_own_job();
+  admin::store_client_answer(job, admin::ClientAnswer::kBlocklist);
+  run_request(job, RequestKind::kRecover);
+  EXPECT_THAT(monitors_.get_state().blocklist, ::testing::ElementsAre("cut off"));
+}
+
+TEST_F(AmbiguousClientTest, ListOfAnEarlierIncidentIsNotInherited) {
+  run_answered_request(start_own_job(), {});
+  monitors_.fail_filesystem("cephfs");
+  monitors_.sessions.clear();
+  const job::RecoveryJob job = start_own_job();
+  run_request(job, RequestKind::kPlan);
+  EXPECT_THAT(admin::list_ambiguous_clients(job), ::testing::IsEmpty());
+}
+
 TEST_F(AmbiguousClientTest, KeyOfTheFilesystemCountsAlthoughTheRecordsLookComplete) {
   repair_and_fail_filesystem();
   monitors_.sessions = {{.client = {7, "mount"}, .is_confined = true}, {.client = {8, "admin"}}};
-  run_request(start_own_job(), RequestKind::kRecover);
+  run_answered_request(start_own_job(), {});
   EXPECT_THAT(monitors_.get_state().blocklist, ::testing::ElementsAre("mount"));
-
-  monitors_.fail_filesystem("cephfs");
-  monitors_.sessions = {{.client = {9, "unreadable key"}, .may_be_confined = true}};
-  expect_pause(start_own_job());
-  EXPECT_FALSE(monitors_.get_state().blocklist.contains("unreadable key"));
-}
-
-TEST_F(AmbiguousClientTest, LostJournalNeedsAnAnswer) {
-  monitors_.sessions.clear();
-  expect_pause(start_own_job());
-}
-
-TEST_F(AmbiguousClientTest, TruncatedEntryAfterTheWritePositionNeedsAnAnswer) {
-  repair_and_fail_filesystem();
-  append_partial_entry(cephfs::kJournalObjectSize / 2);
-  expect_pause(start_own_job());
-}
-
-TEST_F(AmbiguousClientTest, EntryWhoseNextObjectIsAbsentNeedsAnAnswer) {
-  repair_and_fail_filesystem();
-  append_partial_entry(cephfs::kJournalObjectSize);
-  expect_pause(start_own_job());
-}
-
-TEST_F(AmbiguousClientTest, CompleteJournalNeedsNoAnswer) {
-  repair_and_fail_filesystem();
-  run_request(start_own_job(), RequestKind::kRecover);
-  EXPECT_TRUE(monitors_.get_filesystem("cephfs").are_all_ranks_active());
-}
-
-TEST_F(AmbiguousClientTest, LostSessionMapNeedsAnAnswerAlsoFromTheNextJob) {
-  monitors_.sessions.clear();
-  store_.write_object({.object = {parameters_.metadata_pool, "", "mds1_sessionmap"}, .remove = true});
-  expect_pause(start_own_job());
-  // The first job's repair stays, with its new session map.
-  monitors_.update_state([](lab::MemoryClusterState& state) { ++state.filesystems[0].id; });
-  const job::RecoveryJob job = start_own_job();
-  ASSERT_EQ(job.get_number(), 2);
-  expect_error(ExitCode::kPaused, "session map of rank 1 is lost",
-               [&] { run_request(job, RequestKind::kRecover); });
-  admin::store_client_answer(job, admin::ClientAnswer::kIgnore);
-  run_request(job, RequestKind::kRecover);
-
-  // The next failure has complete records.
-  monitors_.fail_filesystem("cephfs");
-  run_request(start_own_job(), RequestKind::kRecover);
-  EXPECT_TRUE(monitors_.get_filesystem("cephfs").are_all_ranks_active());
-}
-
-TEST_F(AmbiguousClientTest, CorruptSessionOfAClientThatIsNotConnectedNeedsAnAnswer) {
-  monitors_.sessions.clear();
-  store_.write_object(
-      {.object = {parameters_.metadata_pool, "", "mds0_sessionmap"}, .set_omap = {{"client.9", "x"}}});
-  expect_error(ExitCode::kPaused, "client.9", [&] { run_request(start_own_job(), RequestKind::kRecover); });
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ class HalfWrittenDirectoryTest : public ReplacementTest {
 
   void run_in_pool(const std::string& state_pool_name, RequestKind kind, const std::string& path = "") {
     run_command([&](const job::Backend& backend) {
-      recovery::run_request(recovery::start_job(backend, {"cephfs", state_pool_name}, {}), {kind, path}, {});
+      run_answered_request(recovery::start_job(backend, {"cephfs", state_pool_name}, {}), {kind, path});
     });
   }
 

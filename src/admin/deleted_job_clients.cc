@@ -1,13 +1,22 @@
-#include "admin/deleted_job_fence.h"
+#include "admin/deleted_job_clients.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/former_clients.h"
+#include "base/text.h"
 #include "engine/envelope.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::admin {
 namespace {
+
+// Stored.
+struct DeletedJobRecord {
+  bool unused_flag = false;  // Only 0.3.0 reads it.
+  FormerClients clients;     // Only FormerClients::ambiguous is read.
+  NSREBUILD_FIELDS(unused_flag, clients)
+};
 
 store::ObjectId get_counter_object(const job::RecoveryJob& job) {
   const job::JobSeries& series = job.get_counter().get_series();
@@ -18,19 +27,17 @@ std::string format_key_prefix(uint64_t failure_id) { return fmt::format("fence/{
 
 }  // namespace
 
-void store_deleted_job_fence(const job::RecoveryJob& job) {
-  const job::Control control = job.get_control_object().read_control();
-  DeletedJobFence record{control.has_writes()};
+void store_clients_of_deleted_job(const job::RecoveryJob& job) {
+  DeletedJobRecord record;
   try {
-    record.fence = read_former_clients(job);
+    record.clients.ambiguous = read_former_clients(job).ambiguous;
   } catch (const store::StoreError&) {
     throw;
   } catch (const Error& error) {
     spdlog::debug("the client fence of job {} is corrupt: {}", job.get_number(), error.what());
   }
-  if (!record.fence.has_lost_records) return;
-  record.fence.pending.clear();
-  record.fence.blocklisted.clear();
+  if (record.clients.ambiguous.empty()) return;
+  const job::Control control = job.get_control_object().read_control();
   store::WriteRequest request{.object = get_counter_object(job)};
   for (const uint64_t failure_id : {job.get_parameters().last_failure_id, control.blocked_failure_id})
     request.set_omap[format_key_prefix(failure_id) + std::to_string(job.get_number())] =
@@ -38,17 +45,19 @@ void store_deleted_job_fence(const job::RecoveryJob& job) {
   job.get_store().write_object(request);
 }
 
-std::vector<DeletedJobFence> read_deleted_job_fences(const job::RecoveryJob& job) {
-  const DeletedJobFence corrupt_record{
-      true,
-      {.has_lost_records = true, .unlisted_reason = "a deleted job's record of lost sessions is corrupt"}};
-  std::vector<DeletedJobFence> records;
+std::vector<store::ClientInstance> read_clients_of_deleted_jobs(const job::RecoveryJob& job) {
+  std::vector<store::ClientInstance> clients;
   store::for_each_omap_entry(
       job.get_store(), get_counter_object(job), format_key_prefix(job.get_parameters().last_failure_id),
-      [&](const std::string& /*key*/, const std::string& value) {
-        records.push_back(engine::decode_record<DeletedJobFence>(value).value_or(corrupt_record));
+      [&](const std::string& key, const std::string& value) {
+        if (const auto record = engine::decode_record<DeletedJobRecord>(value)) {
+          std::ranges::copy(record->clients.ambiguous, std::back_inserter(clients));
+        } else {
+          spdlog::warn("the ambiguous sessions of a deleted job are not listed: the key '{}' is corrupt",
+                       escape_name(key));
+        }
       });
-  return records;
+  return clients;
 }
 
 }  // namespace nsrebuild::admin
