@@ -6,6 +6,7 @@
 #include "cephfs/inode_table.h"
 #include "engine/groups.h"
 #include "planner/stages.h"
+#include "scan/journal_diagnosis.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -17,9 +18,22 @@ constexpr uint64_t kSkippedInodeCount = 10'000'000;
 
 using InodeTables = std::map<cephfs::Rank, cephfs::InodeTable>;
 
-void check_journal(const evidence::JournalReport& report, std::vector<rules::FindingNote>& findings) {
+void check_journal(const evidence::JournalReport& report, engine::DatasetReader& reader,
+                   std::vector<rules::FindingNote>& findings) {
+  scan::JournalDiagnosis diagnosis;
+  if (!report.is_purge_queue) {
+    diagnosis = engine::GroupReader<scan::JournalDiagnosis>(reader, scan::kJournalDiagnosesDataset, {})
+                    .read_last(report.rank)
+                    .value_or(diagnosis);
+  }
+  if (const auto& range = diagnosis.torn_range) {
+    findings.push_back(
+        {Finding::kJournalTorn, fmt::format("rank {}: the entry at bytes {:#x}-{:#x} is incomplete",
+                                            report.rank, range->first, range->second)});
+  }
   if (!report.is_header_lost && report.lost_ranges.empty()) return;
   std::string detail = fmt::format("rank {}: {} entries salvaged", report.rank, report.entry_count);
+  if (diagnosis.foreign_rank) detail += fmt::format(", entries of rank {} ignored", *diagnosis.foreign_rank);
   if (report.is_header_lost) detail += ", header lost";
   for (const auto& [begin, end] : report.lost_ranges)
     detail += fmt::format(", bytes {:#x}-{:#x} lost", begin, end);
@@ -91,7 +105,7 @@ void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult
   engine::GroupReader<evidence::SystemEvidence>(reader, evidence::kSystemEvidenceDataset, {})
       .read_group(0, [&](evidence::SystemEvidence&& record) {
         if (const auto* journal = std::get_if<evidence::JournalReport>(&record)) {
-          check_journal(*journal, findings);
+          check_journal(*journal, reader, findings);
           summary.journals.push_back(*journal);
         } else if (const auto* table = std::get_if<evidence::InodeTableReport>(&record)) {
           tables[table->rank] = load_inode_table(

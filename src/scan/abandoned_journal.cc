@@ -60,8 +60,7 @@ class SubtreeTracker {
 std::optional<cephfs::Time> find_last_authority_time(const LogReader& journal) {
   SubtreeTracker subtrees;
   cephfs::Time last_stamp;
-  journal.read_entries([&](uint64_t, std::string_view payload) {
-    const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+  journal.read_events([&](cephfs::ByteRange, const cephfs::JournalEvent& event) {
     last_stamp = std::max(last_stamp, find_event_stamp(event).value_or(cephfs::Time{}));
     subtrees.apply_event(event);
   });
@@ -75,8 +74,7 @@ cephfs::Time find_sole_service_time(const LogReader& first_rank_journal) {
   bool is_first_entry = true;
   cephfs::Time whole_tree_time;
   cephfs::Time service_time;
-  first_rank_journal.read_entries([&](uint64_t, std::string_view payload) {
-    const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+  first_rank_journal.read_events([&](cephfs::ByteRange, const cephfs::JournalEvent& event) {
     if (const auto* map = std::get_if<cephfs::SubtreeMapEvent>(&event.body)) {
       const bool has_bounds = absl::c_any_of(
           map->subtrees, [](const auto& entry) { return absl::c_any_of(entry.second, is_tree_subtree); });
@@ -95,8 +93,7 @@ bool is_journal_abandoned(const LogReader& journal, const LogReader& first_rank_
 
 evidence::JournalReport extract_abandoned_journal(const LogReader& journal, MetablobExtractor& extractor) {
   const auto visit_primaries = [&](const auto& visit) {
-    return journal.read_entries([&](uint64_t position, std::string_view payload) {
-      const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+    return journal.read_events([&](cephfs::ByteRange entry, const cephfs::JournalEvent& event) {
       const auto* update = std::get_if<cephfs::UpdateEvent>(&event.body);
       if (update == nullptr) return;
       check_metablob(update->metablob);
@@ -104,7 +101,7 @@ evidence::JournalReport extract_abandoned_journal(const LogReader& journal, Meta
         for (const cephfs::FullBit& bit : lump.full_bits) {
           if (bit.last == cephfs::kHeadSnapId && bit.is_dirty() &&
               cephfs::is_regular_inode(bit.store.inode.number))
-            visit(cephfs::ByteRange{position, journal.get_entry_end(position, payload)}, dirfrag, bit);
+            visit(entry, dirfrag, bit);
         }
       }
     });

@@ -13,8 +13,8 @@ struct ContiguousEntries {
   bool operator==(const ContiguousEntries&) const = default;
 };
 
-// Key: the rank. Each result of find_diverged_entries. A dirfrag that a job has written contradicts no
-// entries, even after a rollback, so the job stores the results for its successors.
+// Key: the rank. Each result of find_diverged_entries. A job's writes can raise the versions that
+// contradicted the entries, so the job stores the results for its successors.
 constexpr char kDivergedEntriesDataset[] = "diverged_entries";
 
 // Returns the last contiguous entries that are in `earlier_results`, or that the stored dirfrags contradict.

@@ -48,4 +48,5 @@ def test_only_complete_journals_prove_that_an_absent_object_is_lost(cluster, tai
 def test_entry_that_a_crash_has_torn_is_not_reported_as_damage(cluster):
     crash_with_tail(cluster, "torn")
     cluster.recover_filesystem()
-    assert "journal-damaged" not in [record["code"] for record in cluster.read_audit_log()]
+    codes = [record["code"] for record in cluster.read_audit_log()]
+    assert "journal-torn" in codes and "journal-damaged" not in codes

@@ -119,6 +119,6 @@ def test_recovery_equals_the_record_of_the_clients(start_cluster, random_seed):
             if path.startswith("/rank") and not stat.S_ISDIR(status.st_mode)
         )
     assert actual == sorted(item for inodes in records for item in inodes.items())
-    # A crash can tear the last journal entry, which is reported as lost bytes.
+    # A crash can store a journal object without the end of the previous one, which counts as lost bytes.
     losses = [finding for finding in read_findings(cluster) if finding["severity"] == "lost"]
     assert [finding for finding in losses if finding["code"] != "journal-damaged"] == []

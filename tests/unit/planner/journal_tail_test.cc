@@ -40,11 +40,15 @@ class JournalTailTest : public FindingTest {
         fs.write_object({.object = object, .remove = true});
       }
     }
-    return fs.recover().list_codes(new_file);
+    outcome = fs.recover();
+    Codes codes = outcome.list_codes(new_file);
+    codes.merge(outcome.list_codes(0));
+    return codes;
   }
 
   const Codes complete_codes{"backtrace-missing", "data-missing"};
-  const Codes incomplete_codes{"backtrace-missing", "data-uncertain"};
+  const Codes incomplete_codes{"backtrace-missing", "data-uncertain", "journal-damaged"};
+  const Codes torn_codes{"backtrace-missing", "data-missing", "journal-torn"};
   const std::string first_entry = encode_entry(0, 1000);
   unsigned file_count = 0;
 };
@@ -92,11 +96,14 @@ TEST_F(JournalTailTest, EntryThatIsTornAtAnObjectBoundaryLeavesTheJournalComplet
     const size_t offset = kJournalObjectSize - written_size;
     const std::string stream = first_entry + encode_entry(first_entry.size(), offset - first_entry.size()) +
                                encode_entry(offset, 1000);
-    EXPECT_EQ(recover_with_stream(stream, 2), complete_codes) << written_size;
+    EXPECT_EQ(recover_with_stream(stream, 2), torn_codes) << written_size;
   }
   const std::string stream = first_entry + encode_entry(first_entry.size(), 2 * kJournalObjectSize);
-  for (const uint64_t absent_index : {2, 3})
-    EXPECT_EQ(recover_with_stream(stream, absent_index), complete_codes) << absent_index;
+  EXPECT_EQ(recover_with_stream(stream, 3), torn_codes);
+  EXPECT_THAT(outcome.summary.journals,
+              ::testing::Each(::testing::Field(&evidence::JournalReport::lost_ranges, ::testing::IsEmpty())));
+  // The MDS acts on no entry before the earlier objects are written, but a later object suggests a loss.
+  EXPECT_EQ(recover_with_stream(stream, 2), (Codes{"backtrace-missing", "data-missing", "journal-damaged"}));
 }
 
 }  // namespace

@@ -1,0 +1,26 @@
+// What the scan has found out about a journal besides its evidence::JournalReport. That struct is part of the
+// stored plan summary, so it cannot gain fields.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "base/serialize.h"
+#include "cephfs/types.h"
+
+namespace nsrebuild::scan {
+
+// Key: the rank.
+constexpr std::string_view kJournalDiagnosesDataset = "journal_diagnoses";
+
+struct JournalDiagnosis {
+  // Only the header excludes the entries that a reset has discarded.
+  bool may_have_discarded_entries = false;
+  // The stream offsets of a torn last entry, if the journal has no other damage. The report omits them.
+  std::optional<std::pair<uint64_t, uint64_t>> torn_range;
+  std::optional<cephfs::Rank> foreign_rank;  // See LogReader::read_events.
+  NSREBUILD_FIELDS(may_have_discarded_entries, torn_range, foreign_rank)
+};
+
+}  // namespace nsrebuild::scan
