@@ -3,11 +3,12 @@
 import pytest
 
 from harness import damage
+from harness.findings import list_path_findings
 from harness.objects import format_object_name
 
 
 @pytest.mark.parametrize("had_snapshot", [True, False], ids=["snapshot", "control"])
-def test_newer_backtrace_wins_over_an_outdated_dentry(cluster, had_snapshot):
+def test_newer_backtrace_wins_or_is_reported(cluster, had_snapshot):
     with cluster.mount_client() as client:
         for path in ("/unrelated", "/source", "/staging/results", "/archive"):
             client.make_directories(path)
@@ -31,4 +32,10 @@ def test_newer_backtrace_wins_over_an_outdated_dentry(cluster, had_snapshot):
     cluster.recover_filesystem()
 
     (path,) = (path for path, entry in cluster.snapshot_tree().items() if entry.content == b"data")
-    assert path.endswith("results/file")
+    if had_snapshot:
+        # The backtrace may be that of the removed snapshot's inode, in a directory that has been purged.
+        assert path == "/source/file"
+        detail = list_path_findings(cluster, path)["location-uncertain"]["detail"]
+        assert detail == f"it may be 'file' in directory {lost_inodes[0]:#x}"
+    else:
+        assert path.endswith("results/file")

@@ -6,8 +6,9 @@ import time
 import pytest
 
 from harness import damage
+from harness.findings import list_path_findings
 from harness.process import wait_until
-from harness.tree import assert_trees_equal
+from harness.tree import assert_trees_equal, find_paths
 
 pytestmark = pytest.mark.parametrize("has_failover", [True, False], ids=["failover", "control"])
 
@@ -46,16 +47,23 @@ def test_moved_file_keeps_its_path(cluster, has_failover):
     assert_trees_equal(cluster.snapshot_tree("/project"), expected)
 
 
-def test_lost_former_dirfrag_moves_no_file(cluster, has_failover):
+def test_lost_former_dirfrag_moves_no_file_without_a_finding(cluster, has_failover):
     move_open_file(cluster, has_failover)
-    directory_inode = cluster.snapshot_tree("/project")["/project/staging"].inode
-    expected = cluster.snapshot_tree("/project/results")
+    expected = cluster.snapshot_tree("/project")
+    expected_file = expected["/project/results/file"]
     cluster.fail_flushed_filesystem()
-    damage.delete_dirfrags(cluster, directory_inode)
+    damage.delete_dirfrags(cluster, expected["/project/staging"].inode)
 
     cluster.recover_filesystem()
 
-    assert_trees_equal(cluster.snapshot_tree("/project/results"), expected)
+    tree = cluster.snapshot_tree("/project")
+    (path,) = find_paths(tree, expected_file.inode)
+    assert_trees_equal({path: tree[path]}, {path: expected_file})
+    # After a failover, the MDS writes the backtraces of the head and of the snapshot in either order.
+    if path != "/project/results/file":
+        assert has_failover and path == "/project/staging/file"
+        detail = list_path_findings(cluster, path)["location-uncertain"]["detail"]
+        assert detail == f"it may be 'file' in directory {expected['/project/results'].inode:#x}"
 
 
 @pytest.mark.parametrize("is_directory_renamed", [False, True], ids=["snapshot", "renamed-directory"])

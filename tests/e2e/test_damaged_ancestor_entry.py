@@ -5,8 +5,9 @@ import struct
 import pytest
 
 from harness import damage
+from harness.findings import list_path_findings
 from harness.objects import format_object_name
-from harness.tree import assert_trees_equal
+from harness.tree import assert_trees_equal, find_paths
 
 ANCESTOR_NAME = "results"
 
@@ -53,10 +54,21 @@ def test_intact_inodes_keep_their_paths(cluster, field):
 
 
 @pytest.mark.parametrize("field", ["directory_number", "control"])
-def test_intact_directory_keeps_its_path_if_the_ancestors_dentry_is_lost(cluster, field):
+def test_intact_directory_keeps_its_path_or_is_reported_if_the_ancestors_dentry_is_lost(cluster, field):
     expected = create_filesystem(cluster, is_directory=True)
     flip_backtrace_bit(cluster, expected, field)
     damage.delete_dirfrags(cluster, expected["/bob"].inode)
     cluster.recover_filesystem()
-    paths = {entry.inode: path for path, entry in cluster.snapshot_tree().items()}
-    assert paths[expected["/alice/thesis"].inode] == "/alice/thesis"
+    tree = cluster.snapshot_tree()
+    (path,) = find_paths(tree, expected["/alice/thesis"].inode)
+    assert_trees_equal({path: tree[path]}, {path: expected["/alice/thesis"]})
+    (table_path,) = find_paths(tree, expected[f"/bob/{ANCESTOR_NAME}/table"].inode)
+    assert tree[table_path].content == b"public"
+    if field == "control":
+        assert path == "/alice/thesis"
+    else:
+        # A rename and a rollback of the metadata pool leave the same claims.
+        assert path.startswith("/lost+found/name-collision/")
+        finding = list_path_findings(cluster, path)["descendant-override"]
+        assert finding["previous_path"] == "/alice/thesis"
+        assert finding["detail"] == f"it may still be 'thesis' in directory {expected['/alice'].inode:#x}"

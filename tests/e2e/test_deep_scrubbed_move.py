@@ -3,6 +3,7 @@
 import pytest
 
 from harness import damage
+from harness.findings import list_path_findings
 from harness.objects import format_object_name
 from harness.tree import find_paths
 from test_deep_scrubbed_journal import DIGEST_SCRUB_CONF, deep_scrub_object
@@ -10,7 +11,7 @@ from test_secondary_pool_claims import create_tree
 
 
 @pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
-def test_rename_after_a_metadata_backup_is_restored(start_cluster, is_scrubbed):
+def test_rename_after_a_metadata_backup_is_restored_or_reported(start_cluster, is_scrubbed):
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
     create_tree(cluster, uses_secondary_pool=True)
     cluster.fail_flushed_filesystem()
@@ -20,13 +21,21 @@ def test_rename_after_a_metadata_backup_is_restored(start_cluster, is_scrubbed):
     with cluster.mount_client() as client:
         client.write_file("/bulk/output", b"x", 1)  # A partial write clears the data digest.
         client.rename("/bulk/output", "/results/output")
-        inode = client.get_inode("/results/output")
+        expected = client.snapshot_tree()["/results/output"]
     cluster.fail_flushed_filesystem()
     if is_scrubbed:
-        deep_scrub_object(cluster, "bulk", format_object_name(inode))
+        deep_scrub_object(cluster, "bulk", format_object_name(expected.inode))
     damage.delete_objects(cluster, cluster.list_objects(cluster.metadata_pool))
     cluster.run_tool("rados", "--pool", cluster.metadata_pool, "import", backup_path)
 
     cluster.recover_filesystem()
 
-    assert find_paths(cluster.snapshot_tree(), inode) == ["/results/output"]
+    tree = cluster.snapshot_tree()
+    (path,) = find_paths(tree, expected.inode)
+    assert (tree[path].content, tree[path].mode) == (b"oxtput", expected.mode)
+    if is_scrubbed:
+        # A client of the pool could have written that backtrace.
+        assert path.startswith("/lost+found/backtrace-untrusted/")
+        assert list_path_findings(cluster, path)["backtrace-untrusted"]["previous_path"] == "/results/output"
+    else:
+        assert path == "/results/output"

@@ -20,10 +20,13 @@ using Chain = std::span<const Ancestor>;
 
 using evidence::Usage;
 
-// Returns the stored dentry that the inode leaves, if the plan moves it or removes a duplicate.
+// Returns the stored dentry that the inode leaves, if the plan moves it or removes a duplicate. An inode that
+// descendants' backtraces send to lost+found may never have had the name that they claim.
 const evidence::Claim* find_former_location(const rules::FindingGroup& findings) {
-  if (!findings.record.path.empty() || absl::c_none_of(findings.notes, [](const rules::FindingNote& note) {
-        return note.finding == Finding::kMoved || note.finding == Finding::kDuplicatePrimary;
+  const bool is_lost = !findings.record.path.empty();
+  if (absl::c_none_of(findings.notes, [&](const rules::FindingNote& note) {
+        return is_lost ? note.finding == Finding::kDescendantOverride
+                       : note.finding == Finding::kMoved || note.finding == Finding::kDuplicatePrimary;
       })) {
     return nullptr;
   }

@@ -93,10 +93,13 @@ const Claim* find_rename_after_version_reset(const InodeEvidence& evidence, cons
   return is_earlier ? journal : nullptr;
 }
 
+std::string format_location(const Claim& claim) {
+  return fmt::format("'{}' in directory {:#x}", escape_name(claim.name), claim.parent);
+}
+
 void report_possible_rename(const Claim& destination, Resolution& resolution) {
   resolution.findings.push_back(
-      {Finding::kDescendantOverride, fmt::format("it may have been renamed to '{}' in directory {:#x}",
-                                                 escape_name(destination.name), destination.parent)});
+      {Finding::kDescendantOverride, "it may have been renamed to " + format_location(destination)});
 }
 
 // Whether a lost journal entry may have renamed the directory away from `winner` while a peer rank had a
@@ -148,9 +151,7 @@ void report_ambiguous_claim(const Claim& ambiguous, Resolution& resolution) {
       absl::c_find_if(resolution.claims, [](const Claim& claim) { return claim.source <= Source::kDentry; });
   if (dentry == resolution.claims.end() || have_same_location(*dentry, ambiguous)) return;
   const Claim& other = have_same_location(*resolution.location, ambiguous) ? *dentry : ambiguous;
-  resolution.findings.push_back(
-      {Finding::kLocationUncertain,
-       fmt::format("it may be '{}' in directory {:#x}", escape_name(other.name), other.parent)});
+  resolution.findings.push_back({Finding::kLocationUncertain, "it may be " + format_location(other)});
 }
 
 }  // namespace
@@ -205,8 +206,11 @@ void resolve_location(const InodeEvidence& evidence, const Settings& settings, R
     resolution.location = *journal;
     resolution.rule = evidence::Rule::kLatestChange;
   } else if (const Claim* dentry = find_overridden_dentry(claims, winner)) {
-    resolution.findings.push_back({Finding::kDescendantOverride});
-    if (settings.prefer_dentries) {
+    if (!settings.prefer_dentries) {
+      resolution.findings.push_back(
+          {Finding::kDescendantOverride, "it may still be " + format_location(*dentry)});
+    } else {
+      report_possible_rename(winner, resolution);
       resolution.location = *dentry;
       resolution.rule = evidence::Rule::kPreferDentries;
     }

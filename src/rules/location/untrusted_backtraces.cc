@@ -110,16 +110,18 @@ void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings
     };
     if (backtrace.version <= summary->version || has_dentry(summary->version)) return false;
     const bool has_snapshot_name = is_name_of_earlier_snapshot(backtrace, evidence, *summary);
-    if (!has_snapshot_name && may_be_of_removed_snapshot(backtrace, *summary))
-      evidence.ambiguous_claim = {backtrace.parent, backtrace.name, backtrace.version, Source::kOwnBacktrace};
+    const bool has_complete_journals = settings.incomplete_journal_ranks.empty();
+    if (has_complete_journals &&
+        (has_snapshot_name || (!has_dentry(0) && precedes_file(backtrace, evidence, *summary))))
+      return true;
     // A lost journal entry that has moved the file back has a version of its own.
-    if (!settings.incomplete_journal_ranks.empty()) {
-      return has_snapshot_name && !has_dentry(0) &&
-             absl::c_linear_search(evidence.snapshot_inode_versions,
-                                   std::pair(backtrace.parent, backtrace.version));
+    if (has_snapshot_name) {
+      return !has_dentry(0) && absl::c_linear_search(evidence.snapshot_inode_versions,
+                                                     std::pair(backtrace.parent, backtrace.version));
     }
-    return has_snapshot_name || (!has_dentry(0) && precedes_file(backtrace, evidence, *summary)) ||
-           (may_be_of_removed_snapshot(backtrace, *summary) && is_superseded(backtrace));
+    if (!may_be_of_removed_snapshot(backtrace, *summary)) return false;
+    evidence.ambiguous_claim = {backtrace.parent, backtrace.name, backtrace.version, Source::kOwnBacktrace};
+    return has_complete_journals && is_superseded(backtrace);
   };
   for (evidence::OwnBacktrace& backtrace : evidence.backtraces) {
     if (!is_earlier(backtrace)) continue;

@@ -34,6 +34,7 @@ class SnapshotBacktraceTest : public SnapshotFixture {
 TEST_F(SnapshotBacktraceTest, NameOfAnEarlierSnapshotDoesNotMoveAFile) {
   write_history("former", 3);
   EXPECT_EQ(recover_and_find("/a/file"), file);
+  EXPECT_FALSE(outcome.list_codes(file).contains("location-uncertain"));
   // Without the rewritten backtrace, the former name would now win.
   fs.write_journal({});
   EXPECT_EQ(recover_and_find("/a/file"), file);
@@ -95,6 +96,11 @@ class RemovedSnapshotBacktraceTest : public SnapshotBacktraceTest {
     write_backtrace({{directory, "former", kBacktraceVersion}, {directory_c, "d", kDirectoryVersion}});
   }
 
+  void expect_alternative(InodeNumber directory, std::string_view name) const {
+    EXPECT_EQ(outcome.get_record(file, Finding::kLocationUncertain).detail,
+              fmt::format("it may be '{}' in directory {:#x}", name, directory));
+  }
+
   static constexpr uint64_t kDirectoryVersion = 1000;
   const cephfs::Backpointer former_link{directory_c, "former", kBacktraceVersion};
 };
@@ -115,9 +121,11 @@ TEST_F(RemovedSnapshotBacktraceTest, LaterFileKeepsTheFormerName) {
 }
 
 TEST_F(RemovedSnapshotBacktraceTest, PurgedDirectoryKeepsTheDentry) {
-  write_nested_backtrace(fs.allocate_inode());
+  const InodeNumber purged = fs.allocate_inode();
+  write_nested_backtrace(purged);
   store_fnode(kDirectoryVersion + 2);
   EXPECT_EQ(recover_and_find("/a/file"), file);
+  expect_alternative(purged, "former");
 }
 
 TEST_F(RemovedSnapshotBacktraceTest, JournaledRmdirKeepsTheDentry) {
@@ -152,6 +160,15 @@ TEST_F(RemovedSnapshotBacktraceTest, LostDirfragIsNotTakenForAPurgedOne) {
   write_backtrace({former_link});
   fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
   EXPECT_EQ(recover_and_find("/c/former"), file);
+  expect_alternative(directory_a, "file");
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, BacktraceFromBeforeTheFilesCreationIsNoAlternative) {
+  write_backtrace({former_link});
+  fs.write_object(
+      {.object = get_data_object(file), .replace_data = "content", .mtime_ns = 500 * std::nano::den});
+  EXPECT_EQ(recover_and_find("/a/file"), file);
+  EXPECT_FALSE(outcome.list_codes(file).contains("location-uncertain"));
 }
 
 TEST_F(RemovedSnapshotBacktraceTest, DentryThatPrecedesEverySnapshotLoses) {
