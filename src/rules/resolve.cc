@@ -166,7 +166,8 @@ RemoteLink make_journaled_link(const evidence::JournalRemote& remote) {
 // Adds the links that only an import has journaled, unless they would exceed the `link_count` hard links that
 // nlink counts.
 void add_imported_links(const InodeEvidence& evidence, int64_t link_count, std::vector<RemoteLink>& links) {
-  if (evidence.clean_remotes.empty()) return;
+  // A link does not tell which of two inodes with one number it had.
+  if (evidence.clean_remotes.empty() || evidence.reuse) return;
   std::set<std::pair<InodeNumber, std::string>> known_names;
   for (const RemoteLink& link : links) known_names.emplace(link.claim.parent, link.claim.name);
   std::set<std::pair<InodeNumber, std::string>> names = known_names;
@@ -314,7 +315,7 @@ void resolve_directory_state(const InodeEvidence& evidence, const Settings& sett
   }
   replace_deleted_pool(settings, resolution);
   restore_table_snapshots(evidence, resolution);
-  if (has_file_data(evidence)) resolution.findings.push_back({Finding::kDataUnreferenced});
+  if (has_file_data(evidence)) report_unreferenced_data(evidence, nullptr, {}, resolution);
   if (!summary && absl::c_any_of(evidence.fragments, [](const evidence::FragmentSummary& fragment) {
         return fragment.has_alternate_names || fragment.has_encrypted_files;
       })) {

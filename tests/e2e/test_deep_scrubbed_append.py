@@ -1,15 +1,16 @@
-"""A deep scrub becomes the last writer of object 0, which must not hide a client's synced append."""
+"""A deep scrub becomes the last writer of object 0, so that an append looks like an earlier inode's bytes."""
 
 import time
 
 import pytest
 
-from harness.objects import format_object_name
+from harness.findings import list_path_findings
+from harness.objects import format_object_name, read_object
 from test_deep_scrubbed_journal import DIGEST_SCRUB_CONF, deep_scrub_object
 
 
 @pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
-def test_append_is_restored_after_a_journal_reset(start_cluster, is_scrubbed):
+def test_append_is_restored_or_reported_after_a_journal_reset(start_cluster, is_scrubbed):
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
     with cluster.mount_client() as client:
         client.write_file("/log", b"one")
@@ -26,5 +27,9 @@ def test_append_is_restored_after_a_journal_reset(start_cluster, is_scrubbed):
     if is_scrubbed:
         deep_scrub_object(cluster, cluster.data_pool, object_name)
     cluster.recover_filesystem()
-    with cluster.mount_client() as client:
-        assert client.read_file("/log") == b"onetwo", [record["code"] for record in cluster.read_audit_log()]
+    assert cluster.snapshot_tree()["/log"].content == (b"one" if is_scrubbed else b"onetwo")
+    if is_scrubbed:
+        pool = cluster.open_pool(cluster.data_pool)
+        detail = list_path_findings(cluster, "/log")["data-unreferenced"]["detail"]
+        assert detail == f"object {object_name} in pool {pool.get_pool_id()}, which ends at file offset 6"
+        assert read_object(pool, object_name) == b"onetwo"

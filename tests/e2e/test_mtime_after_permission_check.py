@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.findings import list_path_findings
 from harness.process import wait_until
 
 EXPLICIT_MTIME = 1_000_000_000
@@ -12,7 +13,7 @@ OBJECT_SIZE = 4 << 20
 
 
 @pytest.mark.parametrize("data_offset", [OBJECT_SIZE, 0], ids=["sparse", "control"])
-def test_read_keeps_the_mtime_of_an_open_file(cluster, data_offset):
+def test_read_keeps_the_mtime_of_an_open_file_or_is_reported(cluster, data_offset):
     with cluster.mount_client() as client:
         client.write_file("/other", b"data")  # Receives this client's permission check.
         client.write_file("/image", b"data", data_offset)
@@ -24,12 +25,14 @@ def test_read_keeps_the_mtime_of_an_open_file(cluster, data_offset):
     assert client.read(descriptor, data_offset, 4) == b"data"
     client.mkdir("/directory", 0o755)  # With sync_fs, this makes the journal durable.
     client.sync_fs()
-    expected_mtime = client.lstat("/image").st_mtime
+    assert client.lstat("/image").st_mtime.timestamp() == EXPLICIT_MTIME
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
 
     cluster.recover_filesystem()
 
-    codes = [record["code"] for record in cluster.read_audit_log() if record.get("path") == "/image"]
-    with cluster.mount_client() as reader:
-        assert reader.lstat("/image").st_mtime == expected_mtime, codes
+    # The mtime stays if the MDS has written the backtrace before the crash.
+    if cluster.snapshot_tree()["/image"].mtime.timestamp() != EXPLICIT_MTIME:
+        assert data_offset > 0
+        detail = list_path_findings(cluster, "/image")["mtime-uncertain"]["detail"]
+        assert detail == f"if only a read has created its empty object 0, its mtime was {EXPLICIT_MTIME}"

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.findings import assert_mtime_is_current_or_uncertain
 from harness.objects import format_object_name
 from harness.process import wait_until
 
@@ -31,23 +32,33 @@ def crash_after_overwrite(cluster):
     return inode, start_time
 
 
-@pytest.mark.parametrize("history", ["undo", "restart", "two-restarts", "cleanup", "control"])
+@pytest.mark.parametrize("history", ["undo", "restart", "two-restarts", "control"])
 def test_synced_overwrite_advances_the_mtime(cluster, history):
     _, start_time = crash_after_overwrite(cluster)
     if history != "control":
         cluster.recover_filesystem("--keep-offline")
     if history == "two-restarts":
         cluster.recover_filesystem("--keep-offline", "--restart")
-    if history in ("undo", "cleanup"):
+    if history == "undo":
         cluster.run_nsrebuild("undo")
-    if history == "cleanup":
-        cluster.run_nsrebuild("cleanup", "--discard-audit-log")
 
     cluster.recover_filesystem("--restart")
 
     with cluster.mount_client() as reader:
         assert reader.read_file("/table") == b"bbbb"
         assert reader.lstat("/table").st_mtime.timestamp() >= start_time
+
+
+def test_overwrite_is_reported_if_cleanup_has_deleted_its_writer(cluster):
+    _, start_time = crash_after_overwrite(cluster)
+    cluster.recover_filesystem("--keep-offline")
+    cluster.run_nsrebuild("undo")
+    cluster.run_nsrebuild("cleanup", "--discard-audit-log")
+
+    cluster.recover_filesystem()
+
+    assert cluster.snapshot_tree()["/table"].content == b"bbbb"
+    assert_mtime_is_current_or_uncertain(cluster, "/table", start_time)
 
 
 def test_write_of_a_tool_after_undo_does_not_advance_the_mtime(cluster):

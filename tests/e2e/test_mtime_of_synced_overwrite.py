@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.findings import assert_mtime_is_current_or_uncertain, list_path_findings
 from harness.process import wait_until
 from test_erasure_coded_last_object import PUNCH_HOLE
 
@@ -40,7 +41,11 @@ def test_synced_change_advances_the_mtime(cluster, change):
 
     cluster.recover_filesystem()
 
-    codes = [record["code"] for record in cluster.read_audit_log() if record.get("path") == path]
     with cluster.mount_client() as reader:
         assert reader.read_file(path, 0, 1) == b"\0"
-        assert reader.lstat(path).st_mtime.timestamp() >= start_time, codes
+        mtime = reader.lstat(path).st_mtime.timestamp()
+    if change == "trimmed_rename":
+        # No surviving record shows whether the write or utime came first.
+        assert_mtime_is_current_or_uncertain(cluster, path, start_time)
+    else:
+        assert mtime >= start_time, list(list_path_findings(cluster, path))

@@ -8,6 +8,17 @@ from harness import damage
 FILE_COUNT = 40  # Several for each PG.
 
 
+def assert_holes_are_uncertain(cluster):
+    """The loss of the files' first objects would leave the same evidence."""
+    paths = {f"/images/{index}" for index in range(FILE_COUNT)}
+    tree = cluster.snapshot_tree("/images")
+    sizes = {path: entry.size for path, entry in tree.items() if not entry.is_directory}
+    assert sizes == dict.fromkeys(paths, 1 << 20)
+    records = cluster.read_audit_log()
+    findings = {(record["path"], record["code"]) for record in records if record["code"].startswith("data-")}
+    assert findings == {(path, "data-uncertain") for path in paths}
+
+
 @pytest.mark.parametrize("is_journal_lost", [True, False], ids=["lost-journal", "control"])
 def test_leading_hole_is_not_missing_data(start_cluster, is_journal_lost):
     cluster = start_cluster(conf=NO_MERGING)
@@ -24,5 +35,4 @@ def test_leading_hole_is_not_missing_data(start_cluster, is_journal_lost):
     if is_journal_lost:
         damage.delete_journal(cluster, 0)
     cluster.recover_filesystem()
-    assert len(cluster.snapshot_tree("/images")) == FILE_COUNT + 1
-    assert "data-missing" not in [record["code"] for record in cluster.read_audit_log()]
+    assert_holes_are_uncertain(cluster)

@@ -6,8 +6,7 @@ from cases import create_files
 from cases.fragments import NO_MERGING, split_directory
 from harness import damage
 from harness.mds_map import attach_data_pool
-
-FILE_COUNT = 40  # Several for each PG.
+from test_unwritten_first_object import FILE_COUNT, assert_holes_are_uncertain
 
 
 @pytest.mark.parametrize("first_pool_file_count", [1, 80], ids=["empty-pgs", "control"])
@@ -27,5 +26,4 @@ def test_leading_hole_is_not_missing_data(start_cluster, first_pool_file_count):
     cluster.fail_filesystem()
     damage.delete_journal(cluster, 0)
     cluster.recover_filesystem()
-    assert len(cluster.snapshot_tree("/images")) == FILE_COUNT + 1
-    assert "data-missing" not in [record["code"] for record in cluster.read_audit_log()]
+    assert_holes_are_uncertain(cluster)

@@ -190,9 +190,11 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
     detail += fmt::format(" and {} more", object_count - listed_indexes.size());
   marker.may_be_hole = (first == BacktraceObject::kAbsent && is_in_damaged_pg(0)) ||
                        (stored.may_be_hole && marker.covers_index(0));
-  if (marker.may_be_hole) detail += "; these may be holes if a lost journal entry created the file";
-  marker.is_first_object_lost = first == BacktraceObject::kLost || marker.may_be_hole ||
-                                (stored.is_first_object_lost && marker.covers_index(0));
+  if (marker.may_be_hole) detail += "; the PG of object 0 seems to have lost objects, but these may be holes";
+  // The markers of earlier releases have both is_first_object_lost and may_be_hole.
+  marker.is_first_object_lost =
+      first == BacktraceObject::kLost ||
+      (stored.is_first_object_lost && !stored.may_be_hole && marker.covers_index(0));
   std::string new_marker = has_unmarked_object ? format_loss_marker(marker) : "";
   // In a RADOS namespace, the data has an object 0 of its own, which a hole does not create.
   if (marker.is_first_object_lost && layout.pool_namespace.empty())

@@ -2,11 +2,13 @@
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <tuple>
 #include <utility>
 
+#include "base/text.h"
 #include "rules/attributes.h"
 #include "rules/files/file_layout.h"
 #include "rules/files/open_file_mtime.h"
@@ -22,7 +24,8 @@ constexpr uint32_t kTruncating = InodeSummary::kTruncatePending | InodeSummary::
 struct DataEnd {
   uint64_t offset = 0;
   uint32_t truncate_sequence = 0;
-  bool has_foreign_data = false;  // Some bytes beyond the recorded size are not the file's.
+  // The positions, descending, of the objects whose bytes beyond the recorded size are not the file's.
+  std::vector<size_t> foreign_objects;
   std::vector<size_t> needed_stats;
   bool needs_all_stats = false;
 };
@@ -75,7 +78,7 @@ class DataEndFinder {
     const evidence::DataObject& object = objects_[position];
     uint64_t offset = cephfs::get_object_end_offset(layout_, object.index, object.stat->size);
     if (offset > max_offset_) {
-      end.has_foreign_data = true;
+      end.foreign_objects.push_back(position);
       return;
     }
     if (summary_ != nullptr && offset > summary_->size) {
@@ -85,7 +88,7 @@ class DataEndFinder {
       const bool is_foreign =
           has_larger_file_ || (is_size_final_ && truncate_sequence == summary_->truncate_sequence &&
                                !is_written_after_record(position, end.needed_stats));
-      end.has_foreign_data |= is_foreign;
+      if (is_foreign) end.foreign_objects.push_back(position);
       if (is_hidden || is_foreign) offset = starts_beyond_size(object) ? 0 : summary_->size;
     }
     end.offset = std::max(end.offset, offset);
@@ -185,8 +188,9 @@ uint32_t choose_truncate_sequence(const InodeEvidence& evidence, const cephfs::F
   const uint32_t highest =
       std::max({end.truncate_sequence, evidence.whiteout_sequence.value_or(0), recorded});
   const bool has_unread_whiteout = !evidence.whiteout_sequence && find_first_whiteout(evidence, layout);
-  const bool hides_foreign_data = end.has_foreign_data && (!evidence.is_erasure_coded ||
-                                                           end.offset < layout.object_size || evidence.reuse);
+  const bool hides_foreign_data =
+      !end.foreign_objects.empty() &&
+      (!evidence.is_erasure_coded || end.offset < layout.object_size || evidence.reuse);
   return hides_foreign_data || has_unread_whiteout || end.offset == 0 ? raise_truncate_sequence(highest)
                                                                       : highest;
 }
@@ -337,9 +341,9 @@ bool needs_write_ceiling(const InodeEvidence& evidence, const Settings& settings
   const InodeSummary* summary = choose_attributes(evidence).summary;
   return !evidence.write_ceiling && summary != nullptr && summary->file_type == DT_REG &&
          settings.incomplete_journal_ranks.empty() &&
-         DataEndFinder(evidence, choose_layout(evidence, summary, settings).layout, summary, settings)
-             .find_end()
-             .has_foreign_data;
+         !DataEndFinder(evidence, choose_layout(evidence, summary, settings).layout, summary, settings)
+              .find_end()
+              .foreign_objects.empty();
 }
 
 // A client that sets the mtime raises time_warp_seq. Then only the ctime bounds its writes.
@@ -352,6 +356,33 @@ bool has_file_data(const InodeEvidence& evidence) {
   return absl::c_any_of(evidence.data_objects, [](const evidence::DataObject& object) {
     return object.stat && object.stat->size > 0;
   });
+}
+
+void report_unreferenced_data(const InodeEvidence& evidence, const cephfs::FileLayout* layout,
+                              std::span<const size_t> foreign_objects, Resolution& resolution) {
+  constexpr size_t kMaxListedObjectCount = 3;
+  std::vector<std::string> descriptions;
+  size_t object_count = 0;
+  for (size_t position = 0; position < evidence.data_objects.size(); ++position) {
+    const evidence::DataObject& object = evidence.data_objects[position];
+    const bool is_foreign = absl::c_binary_search(foreign_objects, position, std::greater());
+    if (!is_foreign && (!was_written(object) || (layout != nullptr && is_in_layout(object, *layout))))
+      continue;
+    if (++object_count > kMaxListedObjectCount) continue;
+    std::string& text = descriptions.emplace_back(fmt::format(
+        "object {} in pool {}", cephfs::format_object_name(evidence.inode, object.index), object.pool));
+    if (!object.rados_namespace.empty())
+      text += fmt::format(", namespace '{}'", escape_name(object.rados_namespace));
+    if (is_foreign) {
+      text += fmt::format(", which ends at file offset {}",
+                          cephfs::get_object_end_offset(*layout, object.index, object.stat->size));
+    }
+  }
+  if (object_count > kMaxListedObjectCount)
+    descriptions.push_back(fmt::format("{} more", object_count - kMaxListedObjectCount));
+  if (object_count > 0)
+    resolution.findings.push_back(
+        {Finding::kDataUnreferenced, fmt::to_string(fmt::join(descriptions, "; "))});
 }
 
 void resolve_file_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
@@ -385,18 +416,14 @@ void resolve_file_state(const InodeEvidence& evidence, const Settings& settings,
   const bool is_regular = resolution.file_type == DT_REG;
   const bool has_size = summary == nullptr || (is_regular && !is_emptied_stray(evidence, layout, resolution));
   const DataEnd end = has_size ? find_data_end(evidence, layout, summary, settings) : DataEnd{};
-  if (end.has_foreign_data || absl::c_any_of(evidence.data_objects, [&](const evidence::DataObject& object) {
-        return was_written(object) && !(is_regular && is_in_layout(object, layout));
-      })) {
-    resolution.findings.push_back({Finding::kDataUnreferenced});
-  }
+  report_unreferenced_data(evidence, is_regular ? &layout : nullptr, end.foreign_objects, resolution);
   if (!has_size) return;
   if (summary != nullptr && summary->open_file && !contradicts_size(summary, end)) {
     // An MDS that recovers the file copies it for its snapshots even if its mtime stays: see changes_data.
     if (settings.incomplete_journal_ranks.empty() && end.offset > 0)
       file.mtime_ns =
           std::min(summary->open_file->mtime_ns, find_newest_mtime(evidence.data_objects, layout));
-    resolve_open_file_mtime(evidence.data_objects, resolution);
+    resolve_open_file_mtime(evidence, resolution);
   } else if (needs_object_mtimes(summary, end)) {
     file.mtime_ns = find_newest_mtime(evidence.data_objects, layout);
   }

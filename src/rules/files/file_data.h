@@ -1,6 +1,7 @@
 // The rules for a non-directory's layout, size and truncation state.
 #pragma once
 
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -23,6 +24,11 @@ uint32_t get_write_ceiling(const cephfs::Inode& inode);
 
 // Whether any data object is known to be nonempty.
 bool has_file_data(const InodeEvidence& evidence);
+
+// Names the written objects outside `layout`, which is null unless the inode is a regular file, and those at
+// the descending positions `foreign_objects` of evidence.data_objects. Only `rados` can read their data.
+void report_unreferenced_data(const InodeEvidence& evidence, const cephfs::FileLayout* layout,
+                              std::span<const size_t> foreign_objects, Resolution& resolution);
 
 // Sets `file` from `summary` and the evidence, for which list_needed_stats must return nothing.
 void resolve_file_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution);

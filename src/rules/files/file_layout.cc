@@ -110,11 +110,7 @@ LayoutChoice infer_object_size(const InodeEvidence& evidence, const cephfs::File
   inferred.stripe_count = 1;
   inferred.stripe_unit = inferred.object_size = largest_size;
   if (!cephfs::is_valid_layout(inferred) || !is_full_object_size(objects, largest_size)) {
-    // A sparse file with objects of `largest_size` would look the same, so keeping the default is a guess
-    // too.
-    const bool is_ambiguous =
-        cephfs::is_valid_layout(inferred) && std::has_single_bit(largest_size) && objects.back()->index > 0;
-    if (!is_exceeded) return {.layout = layout, .is_inferred = is_ambiguous};
+    if (!is_exceeded) return {layout};
     inferred.stripe_unit = inferred.object_size = std::bit_ceil(largest_size);
   }
   return {.layout = std::move(inferred), .is_inferred = true};
@@ -203,6 +199,11 @@ LayoutChoice choose_layout(const InodeEvidence& evidence, const InodeSummary* su
   choice.is_inferred |=
       (recorded && elsewhere != nullptr) ||
       (may_have_lost_layout_change(summary, settings) && has_holes(evidence, choice.layout));
+  // Objects show neither a stripe unit nor whether they are full, so even the default layout is a guess.
+  choice.is_inferred |= !recorded && (summary == nullptr || summary->layout.pool < 0) &&
+                        absl::c_any_of(evidence.data_objects, [&](const evidence::DataObject& object) {
+                          return object.index > 0 && is_in_layout(object, layout);
+                        });
   return choice;
 }
 

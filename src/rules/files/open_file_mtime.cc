@@ -36,6 +36,20 @@ bool is_last_write_of_data(const evidence::DataObject& object, const evidence::O
          (!object.stat->is_written_after_failure || absl::c_linear_search(file.writer_ids, writer_id));
 }
 
+// A client's check of its pool permissions creates an absent object 0. A hole that it punches before the
+// first backtrace write leaves the same empty object.
+bool may_be_permission_check(const evidence::DataObject& object, const InodeEvidence& evidence) {
+  return object.index == 0 && object.stat->size == 0 &&
+         (!can_hold_backtrace(object) ||
+          absl::c_none_of(evidence.backtraces, [&](const evidence::OwnBacktrace& backtrace) {
+            return backtrace.object_pool == object.pool;
+          }));
+}
+
+uint32_t round_up_to_seconds(uint64_t time_ns) {
+  return evidence::round_up_seconds(evidence::make_time(time_ns));
+}
+
 }  // namespace
 
 std::optional<size_t> find_unknown_writer(const std::vector<evidence::DataObject>& objects,
@@ -47,23 +61,33 @@ std::optional<size_t> find_unknown_writer(const std::vector<evidence::DataObject
   return found == objects.end() ? std::nullopt : std::optional<size_t>(found - objects.begin());
 }
 
-void resolve_open_file_mtime(const std::vector<evidence::DataObject>& objects, Resolution& resolution) {
+void resolve_open_file_mtime(const InodeEvidence& evidence, Resolution& resolution) {
+  const std::vector<evidence::DataObject>& objects = evidence.data_objects;
   const InodeSummary& summary = *resolution.summary;
   if (!has_any_data(objects, summary)) return;
   uint64_t& write_mtime_ns = resolution.file.mtime_ns;
   uint64_t newest_mtime_ns = 0;
+  uint64_t certain_mtime_ns = summary.open_file->mtime_ns;
   for (const evidence::DataObject& object : objects) {
     if (holds_file_data(object, summary)) newest_mtime_ns = std::max(newest_mtime_ns, object.stat->mtime_ns);
-    if (has_unrecorded_mtime(object, summary) && is_last_write_of_data(object, *summary.open_file))
-      write_mtime_ns = std::max(write_mtime_ns, object.stat->mtime_ns);
+    if (!has_unrecorded_mtime(object, summary) || !is_last_write_of_data(object, *summary.open_file))
+      continue;
+    write_mtime_ns = std::max(write_mtime_ns, object.stat->mtime_ns);
+    if (!may_be_permission_check(object, evidence))
+      certain_mtime_ns = std::max(certain_mtime_ns, object.stat->mtime_ns);
   }
   // A rename, link or chmod raises the ctime without recording the client's writes. So a write before the
   // ctime may still be later than the call that set the mtime.
-  if (newest_mtime_ns <= std::max(write_mtime_ns, summary.open_file->mtime_ns)) return;
-  resolution.findings.push_back(
-      {Finding::kMtimeUncertain,
-       fmt::format("its last write was no later than {}",
-                   evidence::round_up_seconds(evidence::make_time(newest_mtime_ns)))});
+  if (newest_mtime_ns > std::max(write_mtime_ns, certain_mtime_ns)) {
+    resolution.findings.push_back(
+        {Finding::kMtimeUncertain,
+         fmt::format("its last write was no later than {}", round_up_to_seconds(newest_mtime_ns))});
+  } else if (write_mtime_ns > certain_mtime_ns) {
+    resolution.findings.push_back(
+        {Finding::kMtimeUncertain,
+         fmt::format("if only a read has created its empty object 0, its mtime was {}",
+                     evidence::make_time(certain_mtime_ns).seconds)});
+  }
 }
 
 }  // namespace nsrebuild::rules

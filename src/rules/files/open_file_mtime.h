@@ -17,7 +17,7 @@ std::optional<size_t> find_unknown_writer(const std::vector<evidence::DataObject
                                           const InodeSummary& summary);
 
 // Sets file.mtime_ns to that of the newest write that `summary` does not record, and reports an object whose
-// later mtime may be of one.
-void resolve_open_file_mtime(const std::vector<evidence::DataObject>& objects, Resolution& resolution);
+// later mtime may or may not be of one.
+void resolve_open_file_mtime(const InodeEvidence& evidence, Resolution& resolution);
 
 }  // namespace nsrebuild::rules

@@ -131,13 +131,26 @@ TEST_F(LostFileUpdateTest, StripingIsReportedAsInferredIfAnEmptyFileBecomesSpars
   }
 }
 
+// The first two full objects of a striped file look the same.
+TEST_F(LostFileUpdateTest, StripingIsReportedAsInferredIfSeveralObjectsHaveNoLayout) {
+  for (const uint64_t object_count : {1, 2}) {
+    const InodeNumber inode = fs.allocate_inode();
+    for (uint64_t index = 0; index < object_count; ++index)
+      fs.write_object(
+          {.object = get_data_object(inode, index), .replace_data = std::string(kObjectSize, 'x')});
+    recover_and_verify();
+    EXPECT_EQ(outcome.list_codes(inode).contains("object-size-inferred"), object_count > 1);
+  }
+}
+
 // Files in the second data pool have neither an object 0 nor a copy of their backtrace, and a journal is
 // lost.
 class AbsentBacktraceCopyTest : public LostFileUpdateTest {
  protected:
   static constexpr int kFileCount = 100;  // Several for each PG.
 
-  std::set<std::string> list_data_codes(bool has_intact_first_pool) {
+  // Returns the number of files whose detail suspects a damaged PG.
+  int count_suspected_losses(bool has_intact_first_pool) {
     std::vector<InodeNumber> inodes;
     for (int index = 0; index < kFileCount; ++index) {
       const std::string name = std::to_string(index);
@@ -148,22 +161,24 @@ class AbsentBacktraceCopyTest : public LostFileUpdateTest {
     }
     lose_journal();
     outcome = fs.recover();
-    Codes codes;
-    for (const InodeNumber inode : inodes) codes.merge(outcome.list_codes(inode));
-    std::erase_if(codes, [](const std::string& code) { return !code.starts_with("data-"); });
-    return codes;
+    int count = 0;
+    for (const InodeNumber inode : inodes) {
+      EXPECT_FALSE(outcome.list_codes(inode).contains("data-missing"));
+      count += outcome.get_record(inode, Finding::kDataUncertain).detail.find("PG") != std::string::npos;
+    }
+    return count;
   }
 };
 
 TEST_F(AbsentBacktraceCopyTest, IntactPgOfTheFirstPoolShowsThatObjectZeroMayBeAHole) {
-  EXPECT_EQ(list_data_codes(true), Codes{"data-uncertain"});
+  EXPECT_EQ(count_suspected_losses(true), 0);
 }
 
 TEST_F(AbsentBacktraceCopyTest, EmptyPgOfTheFirstPoolMayHaveLostTheCopy) {
-  EXPECT_THAT(list_data_codes(false), Contains("data-missing"));
+  EXPECT_GT(count_suspected_losses(false), 0);
 }
 
-TEST(AbsentFirstObjectTest, DetailSaysThatAnUnprovenLossMayBeAHole) {
+TEST(AbsentFirstObjectTest, LossThatMayBeAHoleStaysUncertain) {
   for (const auto state : {rules::BacktraceObject::kAbsent, rules::BacktraceObject::kLost}) {
     rules::IncompleteFile file{.layout = {kDataPool}, .size = 100, .backtrace_object = state};
     const auto first = rules::classify_absent_objects(file, [](uint64_t) { return true; }).value();
@@ -173,11 +188,19 @@ TEST(AbsentFirstObjectTest, DetailSaysThatAnUnprovenLossMayBeAHole) {
                               file, [](uint64_t) { return false; }, first.loss_marker)
                               .value();
     for (const rules::FindingNote& note : {first, repeated}) {
-      EXPECT_EQ(note.finding, audit::Finding::kDataMissing);
-      EXPECT_EQ(note.detail.find("may be holes") != std::string::npos,
-                state == rules::BacktraceObject::kAbsent);
+      const bool is_proven = state == rules::BacktraceObject::kLost;
+      EXPECT_EQ(note.finding, is_proven ? Finding::kDataMissing : Finding::kDataUncertain);
+      EXPECT_EQ(note.lost_bytes, is_proven ? 100 : 0);
+      EXPECT_EQ(note.detail.find("may be holes") == std::string::npos, is_proven);
     }
   }
+}
+
+TEST(AbsentFirstObjectTest, UnprovenMarkerOfAnEarlierReleaseIsUncertain) {
+  const rules::IncompleteFile file{.layout = {kDataPool}, .size = 100, .has_loss_marker = true};
+  const auto note = rules::classify_absent_objects(
+      file, [](uint64_t) { return false; }, "missing 0 unproven");
+  EXPECT_EQ(note.value().finding, Finding::kDataUncertain);
 }
 
 TEST_F(LostFileUpdateTest, RepeatedDataFindingLeavesPendingStatistics) {
@@ -305,6 +328,22 @@ TEST_F(OpenFileTest, OnlyAWriteOfDataRaisesTheMtimeIfTheJournalsAreComplete) {
   settings.incomplete_journal_ranks.clear();
   EXPECT_EQ(resolve_mtime(1152, 0, 1000), Result(1000, true));
   EXPECT_EQ(resolve_mtime(1152, kWriterId, 1000), Result(1152, false));
+}
+
+TEST_F(OpenFileTest, BytesBeyondTheSizeOfAClosedFileStayUnreferencedAfterAToolsWrite) {
+  settings.incomplete_journal_ranks.clear();
+  inode.client_ranges.clear();
+  inode.size = 10;
+  for (const bool is_tool : {false, true}) {
+    evidence::InodeEvidence evidence{inode.number};
+    evidence.add_record(evidence::StoredPrimary{
+        {cephfs::kRootInode, {}, "file"}, evidence::summarize_inode(cephfs::make_primary_dentry({inode}))});
+    evidence.add_record(evidence::DataObject{
+        .pool = kDataPool, .stat = evidence::ObjectStat{30, 2000 * std::nano::den, 0, kWriterId, is_tool}});
+    const rules::Resolution resolution = rules::resolve_inode(evidence, settings);
+    EXPECT_EQ(resolution.file.size, is_tool ? 10 : 30);
+    EXPECT_EQ(resolution.findings.back().finding, is_tool ? Finding::kDataUnreferenced : Finding::kSizeGrown);
+  }
 }
 
 }  // namespace

@@ -33,6 +33,20 @@ TEST_F(LostGrowthTest, LaterObjectBeforeAChmodIsRestored) {
 TEST_F(LostGrowthTest, LaterObjectBeforeARewriteIsUnreferenced) {
   EXPECT_EQ(recover_size(1, 1500), 7);
   EXPECT_EQ(outcome.list_codes(file), Codes{"data-unreferenced"});
+  EXPECT_EQ(
+      outcome.get_record(file, Finding::kDataUnreferenced).detail,
+      fmt::format("object {:x}.00000001 in pool 2, which ends at file offset {}", file, kObjectSize + 16));
+}
+TEST_F(LostGrowthTest, DetailListsTheFirstObjectsOutsideTheLayout) {
+  for (uint64_t index = 1; index <= 5; ++index) {
+    fs.write_object({.object = {kSecondDataPool, "tenant", cephfs::format_object_name(file, index)},
+                     .replace_data = "foreign"});
+  }
+  recover_and_verify();
+  EXPECT_EQ(
+      outcome.get_record(file, Finding::kDataUnreferenced).detail,
+      fmt::format("object {0:x}.00000001 {1}; object {0:x}.00000002 {1}; object {0:x}.00000003 {1}; 2 more",
+                  file, "in pool 3, namespace 'tenant'"));
 }
 TEST_F(LostGrowthTest, LaterObjectBeforeTheCreationIsForeign) { EXPECT_EQ(recover_size(1, 900), 7); }
 // `cp -p` sets an mtime before its own writes.

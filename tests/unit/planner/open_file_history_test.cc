@@ -67,6 +67,15 @@ TEST_F(OpenFileHistoryTest, MtimeThatIsSetAgainAfterTheWriteStays) {
 TEST_F(OpenFileHistoryTest, ObjectThatAClientHasEmptiedRaisesTheMtime) {
   empty_first_object();
   EXPECT_EQ(recover_mtime(0), 2000);
+  EXPECT_FALSE(outcome.list_codes(file).contains("mtime-uncertain"));
+}
+
+TEST_F(OpenFileHistoryTest, EmptyObjectWithoutABacktraceMayBeOfAPermissionCheck) {
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  empty_first_object();
+  EXPECT_EQ(recover_mtime(0), 2000);
+  EXPECT_THAT(outcome.get_record(file, Finding::kMtimeUncertain).detail,
+              ::testing::EndsWith("its mtime was 500"));
 }
 
 // A client's check of its pool permissions creates such an object.
