@@ -1,6 +1,6 @@
 # A rollback gives a new hard link's name to a lost file (open)
 
-**Found by** a tester, a model, who tested [a fix](bug-mtime-after-undo.md) by adding `undo` to existing tests. The bug is older than that
+**Found by** a tester, a model, who tested [a fix](last-writer.md#an-open-file-loses-its-mtime-after-a-rollback) by adding `undo` to existing tests. The bug is older than that
 fix.
 
 **How it showed.** An MDS serves a directory after the loss of its dirfrag, and a client creates a hard link with a lost file's name. The

@@ -7,7 +7,7 @@ The snapshot is removed, and the journal has `rm -r staging`. After the loss of 
 `lost+found/deleted`, with no finding of its own. An operator who empties that directory destroys it.
 
 **Cause.** `check_absence` (`src/merge/names.cc`) allows for a lost dirfrag only if a descendant's backtrace makes the claim. It assumes that a move
-without an event has updated the inode's own backtrace. After replay, the MDS [writes the former name](bug-backtrace-of-removed-snapshot.md) there.
+without an event has updated the inode's own backtrace. After replay, the MDS [writes the former name](ambiguous-backtraces.md#the-backtrace-of-a-snapshots-inode-outlives-its-dentry) there.
 
 **Fix.** The condition includes the inode's own backtrace, so the file goes to `lost+found/unlinked`.
 

@@ -12,7 +12,7 @@ once its reset event is trimmed.
 between the btime and the ctime, the file keeps its owner, as after the loss of a journal. It still gets `inode-reused`.
 
 **Wrong guess.** That no MDS writes the former name after the rename. A second tester, a model, showed that it does
-[for a snapshot's inode](bug-backtrace-of-removed-snapshot.md), after an ordinary failover. So if the dentry's `first` shows an earlier snapshot, only an object that is
+[for a snapshot's inode](ambiguous-backtraces.md#the-backtrace-of-a-snapshots-inode-outlives-its-dentry), after an ordinary failover. So if the dentry's `first` shows an earlier snapshot, only an object that is
 older than the btime makes the file root's. On a filesystem with snapshots, most shared numbers are therefore only reported.
 Both conditions were [narrowed](bug-shared-inode-number-without-rename.md) later.
 

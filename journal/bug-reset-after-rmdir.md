@@ -1,6 +1,6 @@
 # The reset of a flushed journal was reported as a loss after an `rmdir`
 
-**Found by** a tester, a model, who tried flushed journals against [a fix](bug-journal-reset.md). That fix introduced it.
+**Found by** a tester, a model, who tried flushed journals against [a fix](log-salvage.md#updates-that-a-reset-has-discarded). That fix introduced it.
 
 **How it shows.** `rm -r`, `flush journal`, `fs fail` and `journal reset` give `journal-damaged` with a range of lost bytes.
 

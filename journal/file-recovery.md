@@ -39,3 +39,21 @@ The ambiguous case keeps the default and gets a finding to review.
 The MDS writes `parent`, `layout` and, from Ceph 17, `symlink`. nsrebuild omitted `symlink` and a directory's `layout`, and
 skipped the write if a journal had changed only a file's layout. Each showed only in a second incident. `symlink` is now
 written on Ceph 16 too, which ignores it.
+
+## A guessed striping was called repaired
+
+**Found.** By the random feature workload, in a review by a model. A lost journal held the layout change of an empty file.
+Its contents came back at wrong offsets, and all its findings had the severity `repaired`.
+
+**Cause.** The layout followed the data to its pool, but the stripe unit and count stayed those of the outdated record, with
+no finding.
+
+**Fix.** Such a file is reported as `object-size-inferred`. So is an empty file that has become sparse while a journal is
+incomplete, since striped objects look like holes. The striping itself is in no surviving record.
+
+**Cost.** A sparse file that was stored while empty gets a finding to review after the loss of a journal.
+
+**Without any layout,** a striped file of full objects looked like one of the default layout, and its misplaced contents had no such finding. Each
+file with no layout record and an object after the first now gets it. That replaces the narrower test for a sparse file of smaller objects.
+
+**Tests.** `StripingIsReportedAsInferredIf*`.

@@ -43,3 +43,21 @@ dirfrag refutes the location, it goes to lost+found.
 
 One history stays ambiguous: an inode with no object, renamed in a lost journal to a lost dirfrag, looks exactly
 like one that was deleted and purged. It has no data, and is dropped unless an old dentry remains.
+
+## A hard link that only an import event holds
+
+**Found by** a tester, a model, with random histories and damaged dentries.
+
+**How it shows.** A directory with a stored hard link moves to another rank, which journals its entries. The dirfrag is then lost.
+`recover` restores the files with their attributes from that event, but not the link, and resets the journal. `link-count` says that
+the name cannot be recovered. After a stock replay, the link can be read.
+
+**Cause.** `extract_lump` skips every remote dentry that is not dirty.
+
+**Fix.** Such a link counts as journaled at the import's fnode version, but only if `nlink` has room for all of them, and the inode's number is
+not shared. A later dirfrag without the name cancels it.
+
+**Cost.** By reading, a link that was renamed after a second export returns under its earlier name if both dirfrags are lost. That is a
+[lost name](../docs/limits.md); before, it had none.
+
+**Tests.** `test_hard_link_in_import_event.py`, whose `clean` case failed before, and `ImportedLinkTest`.

@@ -31,3 +31,74 @@ accepted entries.
 
 **Plausibility.** Entries have no checksum. An event with an impossible inode number, type, layout or version is
 dropped whole and reported as a lost range.
+
+## Another rank's journal
+
+**Found by** a tester, a model. `cephfs-journal-tool journal import` accepts the export of rank 0 for rank 1. The result is a valid journal, so
+it counted as complete, and rank 1's updates were gone with no finding.
+
+**Fix.** Each log segment starts with a subtree map, and a rank never exports its mdsdir. The entries from a map with another rank's mdsdir up
+to the next own map count as lost. The test is part of `LogReader::read_events`, so it costs no further pass and holds for every reader.
+
+**Rejected.** Requiring the own mdsdir: by reading, the first map of a new rank is empty. Using the entries as those of their rank: the export
+may be old, or of another filesystem, and the operator still has it.
+
+**Limit.** Another filesystem's journal of the same rank is not recognized.
+
+**Tests.** `test_imported_journal.py` and `ForeignJournalTest`.
+
+## A torn entry
+
+**Found by** a model, on undamaged crashes.
+
+**How it shows.** The journal ends with a full object whose last entry is incomplete. The finding has the severity `lost`, and the job stops for
+the client check.
+
+**Undecidable.** The MDS saves `write_pos` lazily, so these histories leave the same header and objects:
+
+1. The MDS crashes after it has written one object, and before it has written the next.
+2. It writes both, and acknowledges the requests and sessions in the second. That object is then lost.
+
+Without a finding, the second would lose acknowledged changes silently. So it gets `journal-torn`, with the severity `review`, if that entry is the
+only loss and no later object exists. A gap before a later object stays `journal-damaged`, although by reading a crash can leave one too.
+
+**The rules take such a journal for complete,** as the MDS does. Counting it as incomplete was rejected by reading: an undamaged crash would then
+differ from replay, since leaked files would regain their names and undecided peer updates would apply, and tenants' backtraces would be trusted. In
+the second history, a file that the complete rules misjudge is in lost+found.
+
+**Tests.** `JournalTailTest`, and `test_journal_tail.py`, which builds the first state by the second history.
+
+## Updates that a reset has discarded
+
+**Found by** a tester, a model, and by reading the fix in `bug-leftovers-of-journal-reset.md`.
+
+**How it shows.** After `cephfs-journal-tool journal reset`, a `chmod 600` is lost with no `journal-damaged`. If an MDS then runs, and a
+second incident deletes the header and the live objects, a discarded `chmod 666` applies again.
+
+**Cause.** A reset journal has no lost range. Without its header and its reset event, the leftovers are ordinary entries.
+
+**Fix for the report.** A reset leaves the old objects in place. If a journal starts with a reset, the scan reads them, and reports the range of the
+updates whose fnode version exceeds the stored one. A reset after `event recover_dentries`, or of a flushed journal, therefore gets no finding.
+Neither does one whose event is trimmed, or after which an MDS has raised the versions.
+
+**Cost.** One more pass over such a journal, and one read for each dirfrag that its old entries change.
+
+**Undecidable: the return.** These histories leave the same entries and the same dirfrag:
+
+1. A `chmod` is journaled, a reset discards it, and the journal then loses its header and its newer objects.
+2. A `chmod` is journaled, the MDS crashes, and the journal loses its header.
+
+| Option | History 1 | History 2 |
+|---|---|---|
+| Keep the stored owner and mode | Right | An acknowledged `chmod 600` is undone although its record survives, and a former owner gets the file back |
+| Give only the access that both grant, and a file with two owners to root | Safe | One damaged header locks users out of each file whose owner was set recently |
+| **Apply it, and report both values** | The file gets a mode that its owner once set and the reset had discarded | Right |
+
+The first history needs a reset, a second incident that spares exactly the old objects, and no change of the directory in between. The second
+needs one damaged object. And the applied value is no guess at who may have access: an authorized client has requested it, and the MDS has
+acknowledged it. So it applies, with `attributes-uncertain`. In the first history, access can thus be wider than in the tree that was last served,
+as after any [lost update](../docs/limits.md).
+
+**Cost.** One read of the stored dentry for each inode that a journal without a header updates; not measured.
+
+**Tests.** `test_erased_journal_entries.py`, whose `control` is the result once the old objects are deleted, and `DivergedJournalTest`.

@@ -29,3 +29,51 @@ The first marker was a flag, and only `data-missing` set it. An uncertain file w
 or its PG had new objects. Setting the same flag would have turned "uncertain" into "lost" in the next recovery. The value
 now holds the certainty and up to 256 object indexes, beyond which it covers every absent object. The scan still reports
 only that the xattr exists, and `check-objects` reads the value.
+
+## A leading hole was reported as `data-missing`
+
+**Found by** the feature workload, seed 83063 on Ceph 16. A file in the second data pool was written only beyond its first object. Its
+dentry was stored, its backtrace was not, and the journal with that pending write was lost. Other files had lost objects in the PG of its
+object 0.
+
+**Cause.** After a journal loss, an absent object 0 counted as lost if its PG had lost objects, or was empty and lacked those of two files.
+
+**Fix, for the other data pools.** The MDS writes a backtrace together with its copy in the first data pool. If the copy is absent, and its
+PG is neither empty nor known to have lost objects, that write had not happened. The finding is then `data-uncertain`, as it is when a
+journal has the pending write.
+
+**Cost.** If both objects are lost with a journal, and nothing shows the loss in the first pool, the finding is `data-uncertain` too.
+
+**Undecidable in the first data pool.** These histories leave the same dentry, no object 0 and no journal:
+
+| History | Right finding |
+|---|---|
+| The file starts with a hole, a split stores its dentry, and the journal is lost before the MDS writes the backtrace | none |
+| The file starts with data, everything is flushed, and the journal and the PG of object 0 are lost | `data-missing` |
+
+The inode's `backtrace_version` is set when the write is requested, so it is the same in both. At first the finding assumed the loss, and only
+its detail mentioned holes, because the summary would otherwise count no lost bytes after the loss of a journal and a data PG. That stated a
+guess as a fact: 40 intact sparse files were counted as lost data. Both histories now give `data-uncertain`, which the summary counts as
+"may have lost data". The detail says that the PG seems to have lost objects, and the loss marker keeps that for later recoveries.
+
+**Tests.** `AbsentBacktraceCopyTest`, `AbsentFirstObjectTest` and `test_unwritten_first_object.py`.
+
+## The same in a second data pool
+
+**Found by** a tester, a model, who ran the fix of [A leading hole was reported as data-missing](#a-leading-hole-was-reported-as-data-missing) with a nearly empty first data pool.
+
+**How it showed.** After a journal loss, intact sparse files in the second data pool got `data-missing`. No data object was lost.
+
+**Cause.** `is_backtrace_unwritten` draws no conclusion from an absent copy in an empty PG of the first data pool, even if that pool has
+too few objects to fill every PG. The sparse files themselves then make the empty PGs of their own pool count as damaged.
+
+**Undecidable.** These histories leave the same dentries, empty PGs in both pools, and no journal:
+
+| History | Right finding |
+|---|---|
+| Sparse files are created, a split stores their dentries, and the journal is lost before the MDS writes their backtraces | none |
+| Files with data are created and flushed, and an OSD is lost with the journal and those PGs | `data-missing` |
+
+`EmptyPgOfTheFirstPoolMayHaveLostTheCopy` is the second. Both now give `data-uncertain`.
+
+**Test.** `test_unwritten_object_in_second_pool.py`.

@@ -20,3 +20,6 @@ evidence and need different results, so no rule is right for both. They are argu
 
 Marking every file that a lost journal could have changed would mark the whole filesystem, so L33, L34 and L37 have one finding
 for the journal.
+
+[docs/limits.md](../docs/limits.md) has today's list by kind. The later cases are with their rules: [the last writer](last-writer.md),
+[ambiguous backtraces](ambiguous-backtraces.md), [journals](log-salvage.md), [holes](lost-objects.md) and [fnode versions](fnode-versions.md).
