@@ -103,11 +103,29 @@ void apply_version(const OldInodeEdit& version, cephfs::InodeStore& store) {
   if (version.file) apply_file_state(*version.file, store);
 }
 
+// Returns the attributes that snapshot `id` reads through the head inode.
+cephfs::InodeStore get_snapshot_attributes(const cephfs::InodeStore& store, SnapId id) {
+  const auto old_inode = store.old_inodes.lower_bound(id);
+  if (old_inode == store.old_inodes.end() || old_inode->second.first > id)
+    return {.inode = store.inode, .xattrs = store.xattrs};
+  return {.inode = old_inode->second.inode, .xattrs = old_inode->second.xattrs};
+}
+
+// Makes `first` the start of the old_inode that contains it, if there is one.
+void split_old_inode(SnapId first, cephfs::InodeStore& store) {
+  const auto old_inode = store.old_inodes.lower_bound(first);
+  if (old_inode == store.old_inodes.end() || old_inode->second.first >= first) return;
+  store.old_inodes[first - 1] = old_inode->second;
+  old_inode->second.first = first;
+}
+
 // Copies the attributes in `dentry` for the snapshots that must not see the change that follows.
 void copy_old_inodes(const SnapshotEdit& edit, cephfs::Dentry& dentry) {
   cephfs::InodeStore& store = dentry.store;
   for (const OldInodeEdit& version : edit.old_inodes) {
-    cephfs::InodeStore copy{.inode = store.inode, .xattrs = store.xattrs};
+    split_old_inode(version.range.first, store);
+    split_old_inode(version.range.last + 1, store);
+    cephfs::InodeStore copy = get_snapshot_attributes(store, version.range.first);
     apply_version(version, copy);
     store.old_inodes[version.range.last] = {version.range.first, std::move(copy.inode),
                                             std::move(copy.xattrs)};
@@ -119,13 +137,12 @@ void copy_old_inodes(const SnapshotEdit& edit, cephfs::Dentry& dentry) {
   if (edit.first != 0) dentry.first = edit.first;
 }
 
-// Gives an old_inode to the snapshots up to `last_snap_id` that read the head attributes.
-void preserve_snapshot_attributes(SnapId last_snap_id, cephfs::Dentry& dentry) {
+// Gives an old_inode to the snapshots in `range` that follow the last old_inode.
+void preserve_snapshot_attributes(SnapRange range, cephfs::Dentry& dentry) {
   const cephfs::InodeStore& store = dentry.store;
-  const SnapId first =
-      std::max(dentry.first, store.old_inodes.empty() ? 0 : store.old_inodes.rbegin()->first + 1);
-  if (first <= last_snap_id)
-    copy_old_inodes({.old_inodes = {{{first, last_snap_id}}}, .oldest_snap_id = first}, dentry);
+  if (!store.old_inodes.empty()) range.first = std::max(range.first, store.old_inodes.rbegin()->first + 1);
+  if (range.first <= range.last)
+    copy_old_inodes({.old_inodes = {{range}}, .oldest_snap_id = range.first}, dentry);
 }
 
 void update_snap_realm(const SnapshotEdit& edit, cephfs::InodeStore& store) {
@@ -187,6 +204,8 @@ cephfs::Dentry build_snapshot_dentry(const SnapshotCopy& copy, std::optional<cep
         source ? std::move(source->store)
                : make_default_inode(
                      {.inode = copy.inode, .file_type = copy.file_type, .file = copy.version.file}, settings);
+    if (copy.is_inferred && !copy.version.file)
+      store.inode = get_snapshot_attributes(store, copy.version.range.first).inode;
     // Only the head inode has a realm and old_inodes.
     store.snap_blob.clear();
     store.old_inodes.clear();
@@ -219,7 +238,8 @@ void apply_ownership(const evidence::Ownership& ownership, cephfs::Inode& inode)
 
 void apply_inferred_ownership(const evidence::Ownership& ownership, SnapId last_snap_id,
                               cephfs::Dentry& dentry) {
-  preserve_snapshot_attributes(last_snap_id, dentry);
+  // Remote snapshot dentries read the head attributes too, and precede `first`.
+  preserve_snapshot_attributes({std::min(dentry.first, dentry.store.oldest_snap), last_snap_id}, dentry);
   apply_ownership(ownership, dentry.store.inode);
 }
 
@@ -238,13 +258,14 @@ void apply_statistics(const UpdateStatistics& change, cephfs::Dentry& dentry) {
   cephfs::Inode& inode = store.inode;
   const bool changes_mtime = change.newest_fragment_mtime > inode.dirstat.mtime;
   const bool has_recorded_times = inode.ctime != cephfs::Time{};
-  if (has_recorded_times && changes_mtime) preserve_snapshot_attributes(change.last_snap_id, dentry);
+  const SnapRange snapshots{dentry.first, change.last_snap_id};
+  if (has_recorded_times && changes_mtime) preserve_snapshot_attributes(snapshots, dentry);
   store.frag_tree = change.frag_tree;
   set_statistics(change.usage, inode.dirstat, inode.rstat);
   inode.accounted_rstat = inode.rstat;
   // The MDS stores an old_inode whenever it gathers statistics. The journal event of a later rename lacks the
   // one that the rename makes, so without a stored one, the snapshots follow the head after a failover.
-  if (has_recorded_times && !changes_mtime) preserve_snapshot_attributes(change.last_snap_id, dentry);
+  if (has_recorded_times && !changes_mtime) preserve_snapshot_attributes(snapshots, dentry);
   if (!has_recorded_times) {
     const bool has_mtime = change.newest_fragment_mtime != cephfs::Time{};
     inode.ctime = inode.mtime = inode.atime = inode.btime =

@@ -1,5 +1,6 @@
 #include "planner/snapshots/realm_reader.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "planner/ancestry.h"
@@ -23,7 +24,6 @@ RealmReader::RealmReader(engine::DatasetReader& reader, uint64_t memory_budget, 
 void RealmReader::load_realms(std::vector<InodeNumber> directories) {
   if (cached_bytes_ > memory_budget_) {
     nodes_.clear();
-    creation_times_.clear();
     cached_bytes_ = 0;
   }
   std::vector<InodeNumber> loaded;
@@ -98,13 +98,12 @@ void RealmReader::discard_removed_snapshots(std::span<const InodeNumber> directo
     absl::c_copy(nodes_.at(directory).record.snap_ids, std::back_inserter(ids));
   if (ids.empty()) return;
   sort_distinct(ids);
-  snapshots_->lookup_keys(ids, [&](uint64_t id, std::string_view payload) {
-    creation_times_[id] = deserialize<DirectorySnapshot>(payload).creation_time;
-  });
+  absl::flat_hash_set<cephfs::SnapId> existing_ids;
+  snapshots_->lookup_keys(ids, [&](uint64_t id, std::string_view) { existing_ids.insert(id); });
   for (const InodeNumber directory : directories) {
     rules::RealmRecord& record = nodes_.at(directory).record;
     for (evidence::SnapIds* snap_ids : {&record.snap_ids, &record.own_snap_ids})
-      std::erase_if(*snap_ids, [&](cephfs::SnapId id) { return !creation_times_.contains(id); });
+      std::erase_if(*snap_ids, [&](cephfs::SnapId id) { return !existing_ids.contains(id); });
   }
 }
 

@@ -1,7 +1,6 @@
 // Finds the snapshots that include a directory, by following its links from before the repair.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include "engine/task.h"
@@ -18,8 +17,6 @@ class RealmReader {
   void load_realms(std::vector<cephfs::InodeNumber> directories);
   // A directory that is not loaded has no snapshots.
   const rules::Realm& get_realm(cephfs::InodeNumber directory) const;
-  // `id` must be a snapshot of a loaded realm.
-  cephfs::Time get_creation_time(cephfs::SnapId id) const { return creation_times_.at(id); }
   // See rules::SnapshotContext::may_be_below.
   bool may_be_below(cephfs::InodeNumber directory, cephfs::InodeNumber ancestor, cephfs::SnapId id) const;
 
@@ -45,7 +42,6 @@ class RealmReader {
   // They are opened on first use, so a filesystem without snapshots reads none of them.
   std::unique_ptr<engine::Table> rows_, records_, snapshots_;
   absl::node_hash_map<cephfs::InodeNumber, Node> nodes_;
-  absl::flat_hash_map<cephfs::SnapId, cephfs::Time> creation_times_;  // Of the snapshots that exist.
 };
 
 }  // namespace nsrebuild::planner

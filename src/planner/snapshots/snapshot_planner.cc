@@ -104,9 +104,8 @@ void SnapshotResolver::emit_directory_snapshots(const evidence::InodeEvidence& e
     const SnapId known_until = std::max(
         {snapshot.id, summary ? summary->realm_sequence : 0, is_listed ? history_.table_last_removal_id : 0});
     context_.get_output(kDirectorySnapshotsDataset)
-        .append_record(snapshot.id,
-                       DirectorySnapshot{resolution.inode, snapshot.name,
-                                         known_until < history_.pools.forgotten_removal_id, snapshot.stamp});
+        .append_record(snapshot.id, DirectorySnapshot{resolution.inode, snapshot.name,
+                                                      known_until < history_.pools.forgotten_removal_id});
     if (!is_listed) context_.add_counter(kUnlistedSnapshotCounter, 1);
   };
   for (const cephfs::SnapInfo& snapshot : resolution.directory.restored_snapshots)
@@ -174,9 +173,8 @@ void SnapshotPlacer::place_inodes(std::span<PlacedInode> inodes) {
   const auto get_realm = [&](InodeNumber directory) -> const rules::Realm& {
     return realms_.get_realm(directory);
   };
-  const auto get_creation_time = [&](SnapId id) { return realms_.get_creation_time(id); };
   const auto make_context = [&](const PlacedInode& inode) {
-    rules::SnapshotContext context{history_, get_realm, get_creation_time, inode.decisions};
+    rules::SnapshotContext context{history_, get_realm, inode.decisions};
     context.repairs_realms = emitter_.get_parameters().propagates_statistics;
     context.may_be_below = std::bind_front(&RealmReader::may_be_below, &realms_);
     if (emitter_.get_parameters().has_damaged_pgs())
@@ -208,7 +206,16 @@ void SnapshotPlacer::place_inodes(std::span<PlacedInode> inodes) {
       PlacedInode& inode = inodes.front();
       if (inode.resolution.snapshots.is_unnamed) discard_unknown_snapshots(extents);
       if (rules::require_clone_sizes(extents, inode.resolution)) place_inode(inode);
-      emit_views(rules::plan_snapshot_views(make_context(inode), inode.resolution, extents, inode.placement));
+      const rules::SnapshotContext context = make_context(inode);
+      rules::SnapshotViews views =
+          rules::plan_snapshot_views(context, inode.resolution, extents, inode.placement);
+      if (views.needs_primary_dentry) {
+        inode.resolution.findings.push_back(
+            {Finding::kSnapRealmStale, "no old_inode for its inferred entries"});
+        place_inode(inode);
+        views = rules::plan_snapshot_views(context, inode.resolution, extents, inode.placement);
+      }
+      emit_views(std::move(views));
       inodes = inodes.subspan(1);
     }
   }

@@ -18,8 +18,7 @@ struct DirectorySnapshot {
   InodeNumber directory = 0;
   std::string name;
   bool may_be_removed = false;  // The directory's realm predates a removal of an unknown snapshot.
-  cephfs::Time creation_time;
-  NSREBUILD_FIELDS(directory, name, may_be_removed, creation_time)
+  NSREBUILD_FIELDS(directory, name, may_be_removed)
 };
 
 // Key: the snapshot id. SnapshotMarkCount; the counts of one mark add up.

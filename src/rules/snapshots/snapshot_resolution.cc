@@ -145,8 +145,7 @@ std::optional<ReplicaState> find_replica_state(const InodeEvidence& evidence, co
     return stored.summary.directory &&
            stored.summary.directory->ownership != newest.summary.directory->ownership;
   };
-  return ReplicaState{cephfs::decode_dentry(newest.encoded_dentry).store.inode.ctime,
-                      absl::c_any_of(evidence.stored_primaries, has_other_ownership)};
+  return ReplicaState{absl::c_any_of(evidence.stored_primaries, has_other_ownership)};
 }
 
 void add_own_snapshots(const std::vector<cephfs::SnapInfo>& snapshots, SnapIds& ids) {
@@ -248,10 +247,11 @@ std::optional<RealmRecord> make_realm_record(const SnapshotHistory& history, con
     for (const evidence::SnapshotReference& reference : state.references)
       record.links.push_back({RealmLink::kFormerDentry, reference.parent, reference.range});
   }
+  // A replica's realm lacks what a rename has added to it, so it excludes no snapshot.
+  const RealmLink::Kind stale_kind = state.replica ? RealmLink::kFormerDentry : RealmLink::kStaleDentry;
   for (const StoredLink& link : resolution.stored_links) {
     if (history.has_damaged_journal && summary && link.is_primary && link.first < summary->first)
-      record.links.push_back(
-          {RealmLink::kStaleDentry, link.address.parent, {link.first, summary->first - 1}});
+      record.links.push_back({stale_kind, link.address.parent, {link.first, summary->first - 1}});
   }
   const bool is_implied = record.snap_ids.empty() && !record.has_lost_entries && !resolution.lost_reason &&
                           record.links.size() == 1 &&

@@ -51,9 +51,8 @@ struct EntryLocation {
 
 // A directory's newest attributes, if they are a journal's copy of an update whose own event is lost.
 struct ReplicaState {
-  cephfs::Time ctime;
   bool changes_ownership = false;  // A stored dentry has another owner, group or mode.
-  NSREBUILD_FIELDS(ctime, changes_ownership)
+  NSREBUILD_FIELDS(changes_ownership)
 };
 
 // The part of a Resolution that only the rules for snapshots use.

@@ -35,7 +35,7 @@ struct SnapshotFileSize {
 };
 using SnapshotFileSizes = std::map<SnapId, SnapshotFileSize>;
 
-// A stored dentry that a journaled event has removed or replaced.
+// A surviving dentry that a journaled event has removed or replaced.
 struct JournaledRemoval {
   InodeNumber parent = 0;
   std::string name;
@@ -47,10 +47,9 @@ struct JournaledRemoval {
 
 struct SnapshotContext {
   const SnapshotHistory& history;
-  absl::FunctionRef<const Realm&(InodeNumber)> get_realm;     // For each of list_realm_directories().
-  absl::FunctionRef<cephfs::Time(SnapId)> get_creation_time;  // For each snapshot of those realms.
+  absl::FunctionRef<const Realm&(InodeNumber)> get_realm;  // For each of list_realm_directories().
   std::span<const LinkDecision> decisions;
-  // The inode's stored dentries whose removal is in a journal, and with it the MDS's own copy-on-write.
+  // The inode's dentries whose removal is in a journal, and with it the MDS's own copy-on-write.
   std::span<const JournaledRemoval> journaled_removals;
   bool repairs_realms = false;  // Set if the plan has other changes, and so settles pending statistics.
   // Whether a snapshot may show `directory`, one of list_realm_directories(), at or below `ancestor`.
@@ -72,6 +71,8 @@ struct SnapshotViews {
   std::vector<FindingGroup> findings;
   SnapIds incomplete_snap_ids;
   SnapIds uncertain_snap_ids;
+  // The inode needs an old_inode, and the placement does not write its primary dentry. The views are invalid.
+  bool needs_primary_dentry = false;
 };
 
 // Also sets `snapshots` of the placement's primary dentry.

@@ -1,7 +1,4 @@
-"""A file that was moved to another rank before a snapshot must not appear in that snapshot.
-
-Both journals are intact, and the source rank's journal has the null dentry of the former name.
-"""
+"""A recovery must not let a snapshot show a private file to another user."""
 
 import pytest
 
@@ -23,6 +20,7 @@ def read_as_other_user(cluster, path):
 
 @pytest.mark.parametrize("loses_dirfrag", [True, False], ids=["lost-destination", "control"])
 def test_snapshot_lacks_a_file_that_was_moved_out_earlier(start_cluster, loses_dirfrag):
+    """Both journals are intact, and the source rank's journal has the null dentry of the former name."""
     cluster = start_cluster(ranks=2)
     with cluster.mount_client() as client:
         client.make_directories("/shared")
@@ -53,3 +51,34 @@ def test_snapshot_lacks_a_file_that_was_moved_out_earlier(start_cluster, loses_d
     assert read_as_other_user(cluster, "/home/private/file") is None
     assert read_as_other_user(cluster, "/shared/.snap/nightly/file") is None
     assert list(cluster.snapshot_tree("/shared/.snap/nightly")) == ["/shared/.snap/nightly"]
+
+
+def test_directory_that_returns_under_a_wrong_name_is_root_only(cluster):
+    """Only the backtrace of its file names a former location, and that is not the snapshot's."""
+    with cluster.mount_client() as client:
+        client.make_directories("/shared/study")
+        client.write_file("/shared/study/file", b"public")
+        client.chown("/shared/study", OWNER_UID, OWNER_UID)
+        for path in ("/private", "/archive"):
+            client.mkdir(path, 0o700)
+        lost_inodes = [client.get_inode(path) for path in ("/shared", "/private")]
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.rename("/shared/study", "/private/study")
+        client.write_file("/private/study/file", b"secret")
+        client.sync_fs()
+        client.mkdir("/.snap/nightly", 0o755)
+        client.rename("/private/study", "/archive/study")
+        expected_head = client.snapshot_tree("/archive")
+    cluster.fail_flushed_filesystem()
+    for inode in lost_inodes:
+        damage.delete_dirfrags(cluster, inode)
+
+    cluster.recover_filesystem()
+
+    assert read_as_other_user(cluster, "/.snap/nightly/shared/study/file") is None
+    snapshot = cluster.snapshot_tree("/.snap/nightly")
+    assert snapshot["/.snap/nightly/shared/study/file"].content == b"secret"
+    directory = snapshot["/.snap/nightly/shared/study"]
+    assert (directory.uid, directory.gid, directory.mode) == (0, 0, 0o700)
+    assert cluster.snapshot_tree("/archive") == expected_head
