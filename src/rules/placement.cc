@@ -54,6 +54,8 @@ class InodePlacer {
       } else if (decision.kind == LinkDecision::kNoted || decision.kind == LinkDecision::kRootOnly) {
         is_root_only_ |= decision.kind == LinkDecision::kRootOnly;
         notes_.push_back(decision.note);
+      } else if (decision.kind == LinkDecision::kPurged) {
+        purge_decision_ = &decision;
       } else if (decision.kind == LinkDecision::kMisplaced) {
         misplaced_.emplace(decision.parent, decision.name);
       } else if (decision.is_remote) {
@@ -131,8 +133,17 @@ class InodePlacer {
     return summary->link_count > (counts_removed_name ? 1 : 0) ? Finding::kLinksLost : Finding::kDeleted;
   }
 
+  void unlink_purged_file() {
+    for (const RemoteLink* link : std::exchange(remotes_, {}))
+      remote_decisions_[get_location(link->claim)] = purge_decision_;
+    placement_.lost_reason = purge_decision_->reason;
+    std::erase_if(notes_, [](const FindingNote& note) { return note.finding == Finding::kPossiblyDeleted; });
+    notes_.push_back(purge_decision_->note);
+  }
+
   void choose_location() {
     absl::c_copy(resolution_.findings, std::back_inserter(notes_));
+    if (purge_decision_ != nullptr) return unlink_purged_file();
     std::optional<Finding>& lost_reason = placement_.lost_reason = resolution_.lost_reason;
     if (!remotes_.empty() && (lost_reason || is_superseded())) {
       promoted_ = remotes_.front();
@@ -363,6 +374,7 @@ class InodePlacer {
   bool is_required_ = false;
   bool is_root_only_ = false;
   const LinkDecision* primary_decision_ = nullptr;
+  const LinkDecision* purge_decision_ = nullptr;
   std::map<Location, const LinkDecision*> remote_decisions_;
   std::set<Location> misplaced_;
 

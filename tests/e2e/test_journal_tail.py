@@ -33,7 +33,7 @@ def crash_with_tail(cluster, tail):
 
 @pytest.mark.parametrize(
     "tail, expected_code",
-    [("torn", "data-missing"), ("garbage", "data-uncertain"), ("zeros", "data-uncertain")],
+    [("torn", "data-missing"), ("garbage", "deleted"), ("zeros", "deleted")],
 )
 def test_only_complete_journals_prove_that_an_absent_object_is_lost(cluster, tail, expected_code):
     inode = crash_with_tail(cluster, tail)
@@ -41,8 +41,8 @@ def test_only_complete_journals_prove_that_an_absent_object_is_lost(cluster, tai
 
     cluster.recover_filesystem()
 
-    codes = {record["code"] for record in cluster.read_audit_log() if record.get("path") == "/file"}
-    assert codes & {"data-missing", "data-uncertain"} == {expected_code}
+    codes = {record["code"] for record in cluster.read_audit_log() if "/file" in (record.get("path"), record.get("previous_path"))}
+    assert codes & {"data-missing", "data-uncertain", "deleted"} == {expected_code}
 
 
 def test_entry_that_a_crash_has_torn_is_not_reported_as_damage(cluster):

@@ -248,6 +248,8 @@ void SimulatedMds::finish_event() {
       lump.null_bits.push_back({.name = entry.name, .version = version});
     } else if (dentry->is_primary()) {
       lump.full_bits.push_back({.name = entry.name, .version = version, .store = dentry->store});
+      if (dirty_backtraces_.contains(dentry->get_inode_number()))
+        lump.full_bits.back().state |= cephfs::kFullBitDirtyParent;
     } else {
       lump.remote_bits.push_back(
           {.name = entry.name, .version = version, .inode = dentry->remote_inode, .dentry_type = DT_REG});

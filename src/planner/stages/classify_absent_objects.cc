@@ -8,6 +8,7 @@
 #include "planner/system_tables.h"
 #include "rules/resolve.h"
 #include "store/placement.h"
+#include "store/read_queue.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -16,6 +17,7 @@ using rules::BacktraceObject;
 
 constexpr std::string_view kAbsentFirstObjectCounter = "absent_first_objects";
 constexpr std::string_view kMarkedFileCounter = "files_with_loss_marker";
+constexpr std::string_view kPurgeTraceCounter = "files_with_purge_trace";
 // A lost backtrace object has this weight. One that may be unwritten has weight 1, if its PG is empty.
 constexpr uint64_t kDamagedPgWeight = 2;
 
@@ -48,6 +50,42 @@ bool is_backtrace_unwritten(const StageParameters& parameters, InodeNumber inode
          !is_in_damaged_pg(parameters, cephfs::make_default_layout(first_pool), inode, 0);
 }
 
+// The file loses its names. It is also the last candidate for each, so that it displaces no other inode.
+void emit_purged_file(InodeNumber inode, const rules::IncompleteFile& file, rules::FindingNote note,
+                      Emitter& emitter) {
+  if (file.size > 0) note.loss_marker = rules::format_total_loss_marker(Finding::kDataUncertain);
+  emitter.emit_record(kLinkDecisionsDataset, inode,
+                      rules::LinkDecision{.kind = rules::LinkDecision::kPurged,
+                                          .reason = Finding::kDeleted,
+                                          .dentry = file.dentry,
+                                          .note = std::move(note)});
+  for (const rules::EntryLocation& link : file.links) {
+    emitter.emit_record(kNamesDataset, link.parent, NameRecord{link.name, PurgedFile{inode}});
+    emitter.emit_record(kDepartedEntriesDataset, link.parent, link.name);
+  }
+}
+
+// `has_clone` is as in rules::confirm_purge.
+void check_file(InodeNumber inode, rules::IncompleteFile file, bool has_clone, engine::TaskContext& context,
+                Emitter& emitter) {
+  const StageParameters& parameters = emitter.get_parameters();
+  const cephfs::FileLayout layout = evidence::expand_layout(file.layout);
+  const auto is_pg_damaged = [&](uint64_t index) {
+    return is_in_damaged_pg(parameters, layout, inode, index);
+  };
+  if (const auto note = rules::confirm_purge(file.purge_trace, has_clone, is_pg_damaged(0)))
+    return emit_purged_file(inode, file, *note, emitter);
+  if (file.size > 0 && is_backtrace_unwritten(parameters, inode, file))
+    file.backtrace_object = BacktraceObject::kUnwritten;
+  const std::optional<rules::FindingNote> note =
+      rules::classify_absent_objects(file, is_pg_damaged, read_loss_marker(inode, file, context.get_store()));
+  if (!note) return;
+  if (note->loss_marker.empty()) context.add_counter(kReadOnlyVerdictCounter, 1);
+  emitter.emit_record(
+      kLinkDecisionsDataset, inode,
+      rules::LinkDecision{.kind = rules::LinkDecision::kNoted, .dentry = file.dentry, .note = *note});
+}
+
 }  // namespace
 
 void emit_incomplete_file(const evidence::InodeEvidence& evidence, const rules::Resolution& resolution,
@@ -66,8 +104,12 @@ void emit_incomplete_file(const evidence::InodeEvidence& evidence, const rules::
   if (rules::is_intact_file(resolution)) file->dentry = evidence.stored_primaries.front();
   if (file->may_have_finding()) emitter.emit_record(kIncompleteFilesDataset, evidence.inode, *file);
   if (file->has_loss_marker) context.add_counter(kMarkedFileCounter, 1);
+  if (file->purge_trace != rules::PurgeTrace::kNone) context.add_counter(kPurgeTraceCounter, 1);
 
-  if (file->backtrace_object == BacktraceObject::kPresent) return;
+  // A PG that has lost its objects has no whiteouts either.
+  if (file->backtrace_object == BacktraceObject::kPresent ||
+      file->purge_trace == rules::PurgeTrace::kWhiteout)
+    return;
   if (file->may_have_finding()) context.add_counter(kAbsentFirstObjectCounter, 1);
   const uint32_t pg_index = compute_object_pg(pool->second, "", evidence.inode, 0);
   if (file->backtrace_object == BacktraceObject::kLost) {
@@ -89,7 +131,8 @@ bool find_damaged_pgs(const engine::StageResult& resolved, StageParameters& para
     }
   }
   return parameters.has_damaged_pgs() || get_count(resolved.counters, kAbsentFirstObjectCounter) > 0 ||
-         get_count(resolved.counters, kMarkedFileCounter) > 0;
+         get_count(resolved.counters, kMarkedFileCounter) > 0 ||
+         get_count(resolved.counters, kPurgeTraceCounter) > 0;
 }
 
 bool is_in_damaged_pg(const StageParameters& parameters, const cephfs::FileLayout& layout, InodeNumber inode,
@@ -108,24 +151,25 @@ bool is_in_damaged_pg(const StageParameters& parameters, const cephfs::FileLayou
 
 void check_objects(engine::TaskContext& context) {
   Emitter emitter(context);
-  const StageParameters& parameters = emitter.get_parameters();
   engine::GroupReader<rules::IncompleteFile> files(context, kIncompleteFilesDataset);
   engine::for_each_key_batch(context, {kIncompleteFilesDataset}, [&](std::span<const uint64_t> keys) {
+    store::ReadQueue snap_sets(context.get_store());
     for (const uint64_t key : keys) {
       const InodeNumber inode = get_key_inode(key);
       rules::IncompleteFile file = files.read_last(key).value();
-      if (file.size > 0 && is_backtrace_unwritten(parameters, inode, file))
-        file.backtrace_object = BacktraceObject::kUnwritten;
+      if (file.purge_trace != rules::PurgeTrace::kEmptied) {
+        check_file(inode, std::move(file), false, context, emitter);
+        continue;
+      }
       const cephfs::FileLayout layout = evidence::expand_layout(file.layout);
-      const std::optional<rules::FindingNote> note = rules::classify_absent_objects(
-          file, [&](uint64_t index) { return is_in_damaged_pg(parameters, layout, inode, index); },
-          read_loss_marker(inode, file, context.get_store()));
-      if (!note) continue;
-      if (note->loss_marker.empty()) context.add_counter(kReadOnlyVerdictCounter, 1);
-      emitter.emit_record(
-          kLinkDecisionsDataset, inode,
-          rules::LinkDecision{.kind = rules::LinkDecision::kNoted, .dentry = file.dentry, .note = *note});
+      snap_sets.add_read(
+          {.object = {layout.pool, layout.pool_namespace, cephfs::format_object_name(inode, 0)},
+           .snap_set = true},
+          [&, inode, file = std::move(file)](const store::ReadResult& result) {
+            check_file(inode, file, !result.snap_set.clones.empty(), context, emitter);
+          });
     }
+    snap_sets.finish_reads();
   });
 }
 

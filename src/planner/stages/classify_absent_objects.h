@@ -1,4 +1,5 @@
 // Finds the PGs that lost objects, and the files that lack an object there: see rules/files/absent_objects.h.
+// Also finds the files whose objects an MDS has removed: see rules/files/purged_files.h.
 #pragma once
 
 #include "engine/stage.h"

@@ -101,6 +101,8 @@ struct NameState {
       unconfirmed_inode = file->inode;
     } else if (const auto* previous = std::get_if<MtimeBeforeRename>(&record.value)) {
       mtime_before_rename = previous->mtime;
+    } else if (const auto* purged = std::get_if<PurgedFile>(&record.value)) {
+      conflict.purged_inodes.push_back(purged->inode);
     }
   }
 };
@@ -384,7 +386,9 @@ class NameConflictResolver {
 
   // The fnode and the row may be those of the other inode, so they decide nothing.
   std::vector<std::pair<InodeNumber, LinkDecision>> settle_renumbered_name(const NameState& state) {
-    auto decisions = rules::resolve_name_conflict({state.conflict.candidates, state.conflict.null_dentry});
+    auto decisions = rules::resolve_name_conflict({.candidates = state.conflict.candidates,
+                                                   .null_dentry = state.conflict.null_dentry,
+                                                   .purged_inodes = state.conflict.purged_inodes});
     for (const Candidate& candidate : state.conflict.candidates) {
       if (absl::c_any_of(decisions, [&](const auto& entry) { return entry.first == candidate.inode; }))
         continue;
@@ -404,6 +408,9 @@ class NameConflictResolver {
     if (value != nullptr) {
       conflict.candidates.push_back(
           make_stored_candidate(state, {*state.stored_leaf, conflict.stored_fnode_version, *value}));
+      // A split or merge resets the leaf's mtime. The dentry still shows when its inode had this name.
+      if (conflict.stored_mtime == cephfs::Time{} && !conflict.candidates.back().is_remote)
+        conflict.stored_mtime = cephfs::decode_dentry(*value).store.inode.ctime;
     }
     for (const StoredHead& stored : state.misplaced) {
       if (absl::c_any_of(state.obsolete,

@@ -138,7 +138,14 @@ std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence
     if (is_in_layout(object, layout) && object.index < object_count && !counts_as_absent)
       file.object_indexes.push_back(object.index);
   }
-  if (has_backtrace_object && file.object_indexes.size() == object_count) return std::nullopt;
+  file.purge_trace = find_purge_trace(evidence, resolution, file.size, settings);
+  if (file.purge_trace != PurgeTrace::kNone) {
+    if (resolution.location) file.links.push_back({resolution.location->parent, resolution.location->name});
+    for (const RemoteLink& link : resolution.remote_links)
+      file.links.push_back({link.claim.parent, link.claim.name});
+  } else if (has_backtrace_object && file.object_indexes.size() == object_count) {
+    return std::nullopt;
+  }
   return file;
 }
 
@@ -202,8 +209,10 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
   return FindingNote{Finding::kDataUncertain, std::move(detail), 0, std::move(new_marker)};
 }
 
-std::string format_total_loss_marker() {
-  return format_loss_marker({.is_first_object_lost = true, .indexes = {0}, .covers_higher_indexes = true});
+std::string format_total_loss_marker(Finding finding) {
+  return format_loss_marker({.is_first_object_lost = finding == Finding::kDataMissing,
+                             .indexes = {0},
+                             .covers_higher_indexes = true});
 }
 
 }  // namespace nsrebuild::rules

@@ -10,6 +10,7 @@
 
 #include "evidence/inode_evidence.h"
 #include "evidence/settings.h"
+#include "rules/files/purged_files.h"
 #include "rules/resolution.h"
 
 namespace nsrebuild::rules {
@@ -51,17 +52,20 @@ struct IncompleteFile {
   uint64_t size = 0;                     // 0 if its contents are not in objects.
   std::vector<uint64_t> object_indexes;  // Of the objects in `layout` that exist, ascending.
   BacktraceObject backtrace_object = BacktraceObject::kPresent;
-  std::optional<evidence::StoredPrimary> dentry;  // Set for a file that is otherwise intact: see Verdict.
-  bool has_loss_marker = false;                   // If set, object_indexes omits an empty backtrace object.
+  std::optional<evidence::StoredPrimary>
+      dentry;                    // Set for a file that is otherwise intact: see LinkDecision.
+  bool has_loss_marker = false;  // If set, object_indexes omits an empty backtrace object.
   // Object 0 has neither data nor a backtrace, as `cephfs-data-scan scan_extents` recreates it. It counts as
   // absent.
   bool is_first_object_recreated = false;
+  PurgeTrace purge_trace = PurgeTrace::kNone;
+  std::vector<EntryLocation> links;  // Set with purge_trace.
   NSREBUILD_FIELDS(layout, size, object_indexes, backtrace_object, dentry, has_loss_marker,
-                   is_first_object_recreated)
+                   is_first_object_recreated, purge_trace, links)
 
   // A file without contents in objects has nothing to lose but its name.
   bool may_have_finding() const {
-    return size > 0 || backtrace_object == BacktraceObject::kAbsent ||
+    return size > 0 || purge_trace != PurgeTrace::kNone || backtrace_object == BacktraceObject::kAbsent ||
            backtrace_object == BacktraceObject::kLostWithSize;
   }
 };
@@ -77,7 +81,8 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
                                                    absl::FunctionRef<bool(uint64_t)> is_in_damaged_pg,
                                                    std::string_view stored_marker = {});
 
-// Returns the value of kLossMarkerXattr for a file that has lost all of its objects.
-std::string format_total_loss_marker();
+// Returns the value of kLossMarkerXattr for a file that lacks all of its objects. `finding` is what later
+// recoveries report: kDataMissing or kDataUncertain.
+std::string format_total_loss_marker(Finding finding);
 
 }  // namespace nsrebuild::rules

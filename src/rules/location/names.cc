@@ -7,12 +7,12 @@
 namespace nsrebuild::rules {
 namespace {
 
-bool is_stronger_contender(const Candidate& left, const Candidate& right) {
+bool is_stronger_candidate(const Candidate& left, const Candidate& right) {
   return std::tie(left.is_outdated, right.claim.version, left.claim.source, left.inode) <
          std::tie(right.is_outdated, left.claim.version, right.claim.source, right.inode);
 }
 
-// Gives a version of this dirfrag to each contender that has none.
+// Gives a version of this dirfrag to each candidate that has none.
 void assign_versions(NameConflict& conflict) {
   uint64_t newest_version = conflict.stored_fnode_version;
   for (const std::optional<Claim>& claim : {conflict.null_dentry, conflict.replacement})
@@ -50,7 +50,7 @@ LinkDecision make_absence_verdict(const Candidate& candidate, bool keeps_name) {
   return decision;
 }
 
-// Returns what the state of the parent says about a contender that nothing has beaten.
+// Returns what the state of the parent says about a candidate that nothing has beaten.
 std::optional<LinkDecision> check_absence(const NameConflict& conflict, const Candidate& candidate) {
   if (conflict.is_parent_deleted) {
     // The parent was empty, so the inode was deleted, or a lost journal entry has moved it out.
@@ -109,7 +109,10 @@ void apply_purge_verdict(Resolution& resolution, std::span<const LinkDecision> d
 
 std::vector<std::pair<InodeNumber, LinkDecision>> resolve_name_conflict(NameConflict conflict) {
   assign_versions(conflict);
-  absl::c_sort(conflict.candidates, is_stronger_contender);
+  absl::c_sort(conflict.candidates, is_stronger_candidate);
+  absl::c_stable_partition(conflict.candidates, [&](const Candidate& candidate) {
+    return !absl::c_linear_search(conflict.purged_inodes, candidate.inode);
+  });
   std::vector<std::pair<InodeNumber, LinkDecision>> decisions;
   const Candidate* winner = nullptr;
   for (const Candidate& candidate : conflict.candidates) {

@@ -23,6 +23,7 @@ struct LinkDecision {
     // keeps its link. For kDeleted, it keeps its link unless it was purged.
     kOrphaned,
     kRootOnly,  // As kNoted, and the file becomes root's: it may hold another user's data.
+    kPurged,    // The file loses all of its links, and gets `note`: see rules/files/purged_files.h.
   };
   Kind kind = kRequired;
   Finding reason = Finding::kNameCollision;
@@ -49,7 +50,7 @@ struct Candidate {
   std::optional<evidence::StoredPrimary> dentry;
   AbsenceProof absence_proof = AbsenceProof::kNothing;
   std::optional<cephfs::Time> rename_stamp;  // As in Resolution.
-  // The claim is a backtrace that was written before another contender had this name.
+  // The claim is a backtrace that was written before another candidate had this name.
   bool is_outdated = false;
   NSREBUILD_FIELDS(inode, claim, is_remote, is_journal_only, dentry, absence_proof, rename_stamp, is_outdated)
 };
@@ -67,26 +68,27 @@ struct NameConflict {
   bool is_parent_deleted = false;
   bool may_have_lost_renames = true;  // Some journal or dirfrag of the filesystem is incomplete.
   bool has_incomplete_journal = false;
-  // The parent is case-insensitive, and no contender has a stored dentry here.
+  // The parent is case-insensitive, and no candidate has a stored dentry here.
   bool is_spelling_lost = false;
-  cephfs::Time journaled_mtime;  // The latest JournalNull::dirfrag_mtime.
+  cephfs::Time journaled_mtime;            // The latest JournalNull::dirfrag_mtime.
+  std::vector<InodeNumber> purged_inodes;  // Those with a LinkDecision::kPurged.
   static constexpr size_t kRequiredFieldCount = 11;
   NSREBUILD_FIELDS(candidates, null_dentry, replacement, replacement_target, stored_fnode_version,
                    stored_mtime, is_parent_closed, is_parent_deleted, may_have_lost_renames,
-                   has_incomplete_journal, is_spelling_lost, journaled_mtime)
+                   has_incomplete_journal, is_spelling_lost, journaled_mtime, purged_inodes)
 };
 
 LinkDecision make_decision(LinkDecision::Kind kind, const Candidate& candidate);
 
-// Whether `verdict` shows that an MDS removed the inode's newest primary dentry. With complete journals, a
+// Whether `decision` shows that an MDS removed the inode's newest primary dentry. With complete journals, a
 // rename would have left a newer claim.
 bool proves_deletion(const LinkDecision& decision, const Settings& settings);
-// Marks an inode as deleted if that holds for one of `verdicts`, and neither an object nor a hard link
+// Marks an inode as deleted if that holds for one of `decisions`, and neither an object nor a hard link
 // remains.
 void apply_purge_verdict(Resolution& resolution, std::span<const LinkDecision> decisions,
                          const Settings& settings);
 
-// Returns a verdict for every contender that does not keep the name, or keeps one that it may have left.
+// Returns a verdict for every candidate that does not keep the name, or keeps one that it may have left.
 std::vector<std::pair<InodeNumber, LinkDecision>> resolve_name_conflict(NameConflict conflict);
 
 }  // namespace nsrebuild::rules

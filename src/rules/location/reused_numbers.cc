@@ -343,7 +343,7 @@ void add_reuse_findings(const InodeEvidence& evidence, const Settings& settings,
       (resolution.summary->flags & InodeSummary::kInlineData) == 0) {
     resolution.findings.push_back({Finding::kDataMissing,
                                    fmt::format("its objects belong to inode {:#x}", former_number),
-                                   resolution.file.size, format_total_loss_marker()});
+                                   resolution.file.size, format_total_loss_marker(Finding::kDataMissing)});
   }
 }
 

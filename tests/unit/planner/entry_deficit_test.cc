@@ -74,10 +74,13 @@ TEST_F(EntryDeficitTest, JournaledFnodeRevealsTheEntriesOfALostPartOfTheJournal)
   EXPECT_EQ(count_losses(LossKind::kMissing), 3);
 }
 
-TEST_F(EntryDeficitTest, FileThatALostJournalMayHaveReplacedIsCounted) {
+TEST_F(EntryDeficitTest, FileWithUncertainDataIsCountedUnlessItWasPurged) {
   remove_object(get_data_object(file));
+  remove_object(get_data_object(nested));
+  fs.write_object({.object = get_data_object(file, 1), .replace_data = "tail"});
   lose_journal();
   recover_and_verify();
+  EXPECT_THAT(outcome.list_codes(nested), Contains("deleted"));
   EXPECT_EQ(count_losses(LossKind::kUncertainData), 1);
 }
 

@@ -29,8 +29,10 @@ class FindingTest : public ::testing::Test {
     const RecoveryOutcome second = fs.recover(options);
     EXPECT_EQ(second.summary.object_change_count, 0);
     for (const rules::AuditRecord& record : second.audit_log) {
+      // These findings leave a loss marker.
+      const Codes codes = outcome.list_codes(record.inode);
       if (record.finding == Finding::kDataUncertain &&
-          outcome.list_codes(record.inode).contains("data-uncertain"))
+          (codes.contains("data-uncertain") || codes.contains("deleted")))
         continue;
       // No MDS has run, so a truncation is still unfinished.
       EXPECT_THAT(record.finding, ::testing::AnyOf(Finding::kDataUnreferenced, Finding::kTruncateInterrupted))

@@ -141,7 +141,8 @@ TEST_F(UnstoredDirectoryTest, ObsoleteDentryDoesNotReturnRemovedAncestorsToTheTr
   fs.write_object({.object = get_data_object(nested), .remove = true});
   recover_and_verify();
   EXPECT_EQ(find_inode("/a/outer"), 0);
-  EXPECT_EQ(find_inode(format_lost_path("unlinked", outer, "outer") + "/inner/moved"), nested);
+  EXPECT_EQ(find_inode(format_lost_path("unlinked", outer, "outer") + "/inner"), inner);
+  EXPECT_EQ(find_inode(format_lost_path("deleted", nested, "moved")), nested);
 }
 
 TEST_F(FindingTest, ObsoleteHardLinkDoesNotReturnAPurgedFileToTheTree) {

@@ -47,7 +47,7 @@ class JournalTailTest : public FindingTest {
   }
 
   const Codes complete_codes{"backtrace-missing", "data-missing"};
-  const Codes incomplete_codes{"backtrace-missing", "data-uncertain", "journal-damaged"};
+  const Codes incomplete_codes{"backtrace-missing", "deleted", "journal-damaged"};
   const Codes torn_codes{"backtrace-missing", "data-missing", "journal-torn"};
   const std::string first_entry = encode_entry(0, 1000);
   unsigned file_count = 0;

@@ -244,6 +244,22 @@ TEST_F(PeerUpdateTest, RenameLosesToADentryThatWasStoredAfterIt) {
   EXPECT_EQ(find_inode(format_lost_path("name-collision", file, "target")), file);
 }
 
+TEST_F(PeerUpdateTest, RenameLosesToALaterDentryInALeafWhoseMtimeASplitHasReset) {
+  const InodeNumber later = store_target({});
+  fs.edit_dentry(directory_c, "target", [](cephfs::Dentry& dentry) { dentry.store.inode.ctime = {2001, 0}; });
+  prepare_rename("file");
+  recover_without_leader_journal();
+  EXPECT_EQ(find_inode("/c/target"), later);
+}
+
+TEST_F(PeerUpdateTest, RenameReplacesAnEarlierDentryInALeafWhoseMtimeASplitHasReset) {
+  store_target({});
+  fs.edit_dentry(directory_c, "target", [](cephfs::Dentry& dentry) { dentry.store.inode.ctime = {1999, 0}; });
+  prepare_rename("file");
+  recover_without_leader_journal();
+  EXPECT_EQ(find_inode("/c/target"), file);
+}
+
 TEST_F(PeerUpdateTest, RenameLosesToALaterBacktraceIfTheDirfragIsLost) {
   const InodeNumber later = fs.add_file(directory_c, "target");
   fs.write_object({.object = get_dirfrag(directory_c), .remove = true});

@@ -36,7 +36,7 @@ TEST_F(PurgedInodeTest, ReplacedFileMayHaveBeenRenamedInALostJournal) {
   journals[0] = {{cephfs::ResetJournalEvent{}}};
   journal_creation(directory_a, "file", 500);
   recover_ranks();
-  EXPECT_EQ(find_inode(format_lost_path("name-collision", file, "file")), file);
+  EXPECT_EQ(find_inode(format_lost_path("deleted", file, "file")), file);
 }
 
 TEST_F(PurgedInodeTest, UnlinkedDirectoryWithoutObjectsIsDeleted) {
