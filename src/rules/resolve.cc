@@ -201,6 +201,9 @@ void collect_links(const InodeEvidence& evidence, const Settings& settings, Reso
     const int64_t link_count = int64_t{resolution.summary->link_count} - (is_stray ? 0 : 1);
     add_renamed_links(evidence, settings, link_count, links);
     add_imported_links(evidence, link_count, links);
+  } else if (resolution.presence == Presence::kExists) {
+    // No nlink shows that a link was removed, and the inode is root's, so a stale name gives no access.
+    add_imported_links(evidence, INT64_MAX, links);
   }
   const auto get_location = [](const Claim& claim) { return std::tie(claim.parent, claim.name); };
   absl::c_sort(resolution.stored_links, [](const StoredLink& left, const StoredLink& right) {

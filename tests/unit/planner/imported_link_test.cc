@@ -27,6 +27,16 @@ TEST_F(ImportedLinkTest, IsRestoredIfTheLinkCountIncludesIt) {
   EXPECT_EQ(outcome.list_codes(file), Codes{"link-restored"});
 }
 
+TEST_F(ImportedLinkTest, IsRestoredIfTheLinkCountIsLost) {
+  journal_import(2);
+  lose_dirfrag();
+  fs.remove_dentry(directory_a, "file");
+  recover_ranks();
+  EXPECT_EQ(find_inode("/a/file"), file);
+  EXPECT_TRUE(tree.contains("/c/link"));
+  EXPECT_THAT(outcome.list_codes(file), ::testing::IsSupersetOf({"attributes-lost", "link-restored"}));
+}
+
 TEST_F(ImportedLinkTest, StaysRemovedIfTheLinkCountExcludesIt) {
   journal_import(1);
   lose_dirfrag();
