@@ -184,11 +184,13 @@ FALSIFICATIONS = [
     ("/intact/file", None, ("entries-uncertain", "review", "/intact"), "unexplained missing name"),
     ("/intact/file", {}, ("plan-corrected", "review", "/intact/file"), "plan corrected"),
     ("/links/link", {}, ("link-removed", "review", "/links/link"), "false doubt"),
+    ("/", {}, ("journal-torn", "review", "/"), "false doubt"),
     ("/intact", {}, ("entries-uncertain", "review", "/intact"), "false doubt"),
     *(
         ("/intact/file", {}, (code, "review", "/intact/file"), "false doubt")
-        for code in ("data-uncertain", "location-uncertain", "mtime-uncertain", "snapshot-entry-inferred")
+        for code in ("attributes-uncertain", "data-uncertain", "location-uncertain", "mtime-uncertain")
     ),
+    (SNAPSHOT_FILE, {}, ("snapshot-entry-inferred", "review", SNAPSHOT_FILE), "false doubt"),
     (SNAPSHOT_FILE, {}, ("snapshot-uncertain", "review", INTACT_SNAPSHOT), "false doubt"),
 ]
 
@@ -206,7 +208,7 @@ def test_no_finding_excuses_a_surviving_record_or_a_broken_guarantee(cluster):
     for path, fields, finding, expected_problem in FALSIFICATIONS:
         changed = copy.deepcopy(checker)
         view = changed.actual_views[posixpath.basename(INTACT_SNAPSHOT) if path == SNAPSHOT_FILE else HEAD]
-        added_findings = [make_finding(*finding[:2], view, finding[2])] if finding else []
+        added_findings = [make_finding(*finding[:2], view, finding[2], "rank 0:")] if finding else []
         entry = view.tree.pop(path)
         if fields is not None:
             view.tree[path] = dataclasses.replace(entry, **fields)

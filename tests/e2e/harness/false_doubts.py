@@ -1,6 +1,7 @@
 """Checks that the evidence shows the doubt that each finding of severity `review` reports."""
 
 import posixpath
+import re
 
 from harness.tree import find_paths
 from harness.views import HEAD, HEAD_SNAP_ID, get_location
@@ -32,6 +33,10 @@ class FalseDoubtChecker:
         if code == "entries-uncertain":
             may_lack_dentries = self.checker.has_lost_fnode(inode) or not self.evidence.dirfrags[inode]
             return self.is_journal_damaged and may_lack_dentries
+        if code == "journal-torn":
+            return int(re.match(r"rank (\d+):", finding["detail"])[1]) in self.evidence.torn_journal_ranks
+        if code == "attributes-uncertain":
+            return self.is_journal_damaged and len(self.evidence.copies[inode]) > 1
         if code == "owner-inferred":
             return self.checker.infers_owners
         return self.is_journal_damaged or self.is_near_damage(inode) or self.is_ambiguous(code, inode)

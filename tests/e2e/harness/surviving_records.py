@@ -104,12 +104,16 @@ class SurvivingRecords:
         """Returns whether the newest surviving copy of the inode has the expected value."""
         entry, field, view = difference.entry, difference.kind, difference.view
         copy = self.surviving.get_copy(entry.inode, view.snap_id)
-        if copy is None:
+        # A later copy may have a snapshot's values by chance.
+        if copy is None or (view.snap_id != HEAD_SNAP_ID and self.checker.is_newest_copy_lost(difference)):
             return False
         if is_root_only(entry) and self.is_owner_uncertain(difference):
             return False
-        if field in DATA_KINDS | {"mtime", "ctime"} and self.checker.list_lost_objects(difference):
-            return False
+        # The objects can be ahead of an open file's record, and then the reference's snapshots are stale too.
+        if field in DATA_KINDS | {"mtime", "ctime"}:
+            is_open_in_snapshot = copy.writer_count and view.snap_id != HEAD_SNAP_ID
+            if is_open_in_snapshot or self.checker.list_lost_objects(difference):
+                return False
         head_tree = self.checker.actual_views[HEAD].tree
         if field == "nlink" and entry.nlink == len(find_paths(head_tree, entry.inode)):
             return False
