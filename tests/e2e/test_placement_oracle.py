@@ -35,6 +35,7 @@ def make_evidence(locations, dirfrags=(), existing_inodes=(), named_inodes=()):
     evidence.dirfrags[DIRECTORY] = set(dirfrags)
     evidence.existing_inodes, evidence.named_inodes = set(existing_inodes), set(named_inodes)
     evidence.linked_inodes, evidence.corrupt_locations, evidence.queued_inodes = set(), set(), set()
+    evidence.superseded_inodes = set()
     return evidence
 
 
@@ -60,7 +61,7 @@ def test_only_the_dirfrag_of_a_name_supersedes_it(monkeypatch, lost_dirfrags, le
     locations = {FILE: (DIRECTORY, STORED_NAMES[LEFT_FRAG][0])}
     evidence = make_evidence(locations, ALL_FRAGS - lost_dirfrags, named_inodes={FILE})
     evidence.exclude_superseded_inodes(None, make_evidence({FILE: (ROOT_INODE, "renamed")}, ALL_FRAGS))
-    assert (FILE in evidence.named_inodes) == is_required
+    assert (FILE in evidence.named_inodes) == evidence.can_place(FILE) == is_required
 
 
 @pytest.mark.parametrize(

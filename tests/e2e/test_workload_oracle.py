@@ -166,23 +166,25 @@ def test_snapshot_name_needs_its_directory_inode():
 
 
 @pytest.mark.parametrize(
-    "code, is_queued, view_name, copy_last, is_accepted",
+    "code, remnant, view_name, copy_last, is_accepted",
     [
-        ("attributes-lost", True, "snap-1", 2, True),
-        ("attributes-lost", False, "snap-1", 2, False),
-        ("attributes-lost", True, HEAD, 2, False),
-        ("attributes-lost", True, "snap-1", HEAD_SNAP_ID, False),
-        ("data-missing", True, "snap-1", 2, False),
+        ("attributes-lost", "purge item", "snap-1", 2, True),
+        ("attributes-lost", "backtrace", "snap-1", 2, True),
+        ("attributes-lost", None, "snap-1", 2, False),
+        ("attributes-lost", "purge item", HEAD, 2, False),
+        ("attributes-lost", "purge item", "snap-1", HEAD_SNAP_ID, False),
+        ("data-missing", "purge item", "snap-1", 2, False),
     ],
-    ids=["queued", "not queued", "in the head", "attributes survive", "other code"],
+    ids=["queued", "leaked object", "no remnant", "in the head", "attributes survive", "other code"],
 )
-def test_loss_of_a_deleted_file_without_damage(code, is_queued, view_name, copy_last, is_accepted):
+def test_loss_of_a_deleted_file_without_damage(code, remnant, view_name, copy_last, is_accepted):
     """The reference has the file in the view `view_name`."""
     crashed = CrashedCluster.__new__(CrashedCluster)
     crashed.uncorrected_views = make_views(0) | {view_name: make_views(0, inode=LINKED_INODE)[HEAD]}
     crashed.original = make_evidence(ROOT_INODE)
     crashed.original.copies[LINKED_INODE] = {InodeCopy(LINKED_INODE, copy_last, *[0] * 13)}
-    crashed.original.queued_inodes = {LINKED_INODE} if is_queued else set()
+    crashed.original.queued_inodes = {LINKED_INODE} if remnant == "purge item" else set()
+    crashed.original.backtrace_layouts = {LINKED_INODE: {"data": None} if remnant == "backtrace" else {}}
     finding = {"code": code, "inode": hex(LINKED_INODE), "path": "/lost+found/deleted/0/file"}
     assert crashed.is_lost_in_replay(finding) == is_accepted
 

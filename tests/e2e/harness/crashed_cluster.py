@@ -149,12 +149,13 @@ class CrashedCluster:
         """Returns whether `finding` is about an inode in lost+found that no view of the reference has.
 
         The MDS discards the head's attributes when it queues a file for purging, even if a snapshot has it.
+        After the purge, it can still write the backtrace of the snapshot's inode, which leaks an object.
         """
         inode, views = int(finding["inode"], 16), self.uncorrected_views.values()
         if finding["code"] == "attributes-lost":
             if self.original.get_copy(inode, HEAD_SNAP_ID):
                 return False
-            if inode in self.original.queued_inodes:
+            if inode in self.original.queued_inodes or self.original.backtrace_layouts[inode]:
                 views = [self.uncorrected_views[HEAD]]
         return is_within(finding.get("path", ""), LOST_AND_FOUND) and not any(
             entry.inode == inode for view in views for entry in view.tree.values()
