@@ -6,6 +6,6 @@
 
 namespace nsrebuild::store {
 
-MissingObjects query_missing_objects(RadosClient& client, PoolId pool);
+MissingObjects query_missing_objects(RadosClient& client, const PoolInfo& pool);
 
 }  // namespace nsrebuild::store

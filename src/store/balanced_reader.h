@@ -1,0 +1,47 @@
+// Reads from a random OSD of each object's PG, and tells which one has answered.
+//
+// librados neither selects a replica nor names the OSD of a reply, and it silently repeats at the primary a
+// read that a replica has refused. Only its message log has the sender of each reply, so this reader has a
+// librados client of its own, which logs into memory.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <mutex>
+
+#include "store/flow_control.h"
+#include "store/rados_client.h"
+
+namespace nsrebuild::store {
+
+struct LoggedReply {
+  int32_t osd = -1;
+  std::string_view object_name;
+};
+
+// Returns nullopt unless `line` is the messenger's record of an OSD's reply to an operation on an object.
+std::optional<LoggedReply> parse_logged_reply(std::string_view line);
+
+// Thread-safe.
+class BalancedReader {
+ public:
+  // Throws StoreError with ETIMEDOUT if it cannot connect.
+  explicit BalancedReader(const ConnectionOptions& options);
+
+  // Reads each of `requests` once. They are for distinct objects of one pool and RADOS namespace. `consume`
+  // gets a request's index and result, unless the OSD has returned an error. Returns the OSD that each result
+  // is from, which is unknown if another OSD has replied too, or if librados has not logged the reply.
+  std::vector<std::optional<int32_t>> read_objects(
+      std::span<const ReadRequest> requests, absl::FunctionRef<void(size_t, const ReadResult&)> consume);
+
+ private:
+  std::string read_log_until_marker(const ObjectId& object);
+
+  std::mutex mutex_;
+  const std::unique_ptr<FILE, int (*)(FILE*)> log_file_;
+  std::unique_ptr<RadosClient> client_;
+  RateLimiter rate_limiter_;
+  uint64_t marker_count_ = 0;
+};
+
+}  // namespace nsrebuild::store

@@ -1,0 +1,167 @@
+// Each page of an object is read again until every OSD of its PG has answered, so chance decides only how
+// many reads that takes.
+#include "store/rados_replica_comparator.h"
+
+#include <algorithm>
+#include <numeric>
+#include <thread>
+
+#include "store/balanced_reader.h"
+#include "store/ceph_json.h"
+#include "store/object_comparison.h"
+#include "store/pg_versions.h"
+#include "store/placement.h"
+
+namespace nsrebuild::store {
+namespace {
+
+// After this many reads of one page, the monitors are asked whether its PG lacks an OSD. With three copies,
+// chance alone causes that for one page in 5,000.
+constexpr int kMaxReadsPerPage = 24;
+constexpr std::chrono::milliseconds kRetryInterval{250};
+constexpr int kRecoveryRetryCount = 120;
+constexpr int kMinRetryCount = 8;
+
+struct PendingObject {
+  ObjectComparison comparison;
+  ReplicaResult* result = nullptr;
+  int remaining_retry_count = 0;
+  int remaining_read_count = kMaxReadsPerPage;
+  bool is_refused = false;  // An OSD has refused the last read.
+
+  bool is_readable() const { return !comparison.is_complete() && !is_refused && remaining_read_count > 0; }
+};
+
+struct PgOsds {
+  std::set<int32_t> acting;
+  std::set<int32_t> acting_or_up;  // An OSD that is only up is being recovered or backfilled.
+};
+
+class RadosReplicaComparator : public ReplicaComparator {
+ public:
+  RadosReplicaComparator(Cluster& cluster, RadosClient& client, ConnectionOptions options)
+      : cluster_(cluster), client_(client), options_(std::move(options)) {}
+
+  std::map<int32_t, uint32_t> query_down_osds() override {
+    std::map<int32_t, uint32_t> osds;
+    for (const nlohmann::json& osd :
+         parse_ceph_json(client_.run_monitor_command({{"prefix", "osd info"}, {"format", "json"}}))) {
+      if (osd.at("up") == 0) osds[osd.at("osd")] = osd.at("down_at");
+    }
+    return osds;
+  }
+
+  void enable_replica_reads(PoolId pool) override {
+    const uint32_t pg_count = cluster_.get_pool(pool).pg_count;
+    write_version_probes(client_, pool, pg_count, list_pg_indices_by_position(pg_count));
+  }
+
+  std::vector<ReplicaResult> compare_copies(PoolId pool, std::span<const ReplicaRequest> requests,
+                                            bool waits_for_recovery) override {
+    PoolInfo info = cluster_.get_pool(pool);
+    std::vector<ReplicaResult> results(requests.size());
+    std::vector<PendingObject> objects;
+    const int retry_count = waits_for_recovery ? kRecoveryRetryCount : kMinRetryCount;
+    for (size_t index = 0; index < requests.size(); ++index)
+      objects.push_back({ObjectComparison(pool, requests[index], info.size), &results[index], retry_count});
+    while (true) {
+      while (read_pages(objects)) continue;
+      std::erase_if(objects, [&](const PendingObject& object) {
+        object.result->pg_id = format_pg_id(pool, compute_object_pg(object, info));
+        object.result->difference = object.comparison.get_difference();
+        return object.comparison.is_complete();
+      });
+      if (objects.empty()) return results;
+      info = cluster_.get_pool(pool);
+      resume_objects(objects, info);
+    }
+  }
+
+ private:
+  static uint32_t compute_object_pg(const PendingObject& object, const PoolInfo& pool) {
+    return compute_pg_index(compute_position("", object.comparison.get_page_request().object.name),
+                            pool.pg_count);
+  }
+
+  BalancedReader& get_reader() {
+    const std::lock_guard lock(reader_mutex_);
+    if (!reader_) reader_ = std::make_unique<BalancedReader>(options_);
+    return *reader_;
+  }
+
+  // Reads the current page of each readable object once. Returns false if there is none.
+  bool read_pages(std::vector<PendingObject>& objects) {
+    std::vector<PendingObject*> read_objects;
+    std::vector<ReadRequest> requests;
+    for (PendingObject& object : objects) {
+      if (!object.is_readable()) continue;
+      read_objects.push_back(&object);
+      requests.push_back(object.comparison.get_page_request());
+    }
+    if (requests.empty()) return false;
+    std::vector<std::optional<PageSummary>> pages(requests.size());
+    const std::vector<std::optional<int32_t>> osds = get_reader().read_objects(
+        requests, [&](size_t index, const ReadResult& result) { pages[index] = summarize_page(result); });
+    for (size_t index = 0; index < requests.size(); ++index) {
+      PendingObject& object = *read_objects[index];
+      --object.remaining_read_count;
+      object.is_refused = !osds[index];
+      if (osds[index] && pages[index] && object.comparison.add_page(*osds[index], std::move(*pages[index])))
+        object.remaining_read_count = kMaxReadsPerPage;
+    }
+    return true;
+  }
+
+  PgOsds query_pg_osds(PoolId pool, uint32_t pg_index) {
+    const nlohmann::json mapping = parse_ceph_json(client_.run_monitor_command(
+        {{"prefix", "pg map"}, {"pgid", format_pg_id(pool, pg_index)}, {"format", "json"}}));
+    PgOsds osds{mapping.at("acting"), mapping.at("up")};
+    osds.acting_or_up.insert(osds.acting.begin(), osds.acting.end());
+    return osds;
+  }
+
+  // Decides for each of `objects` whether it waits for further copies of its current page.
+  void resume_objects(std::vector<PendingObject>& objects, const PoolInfo& pool) {
+    std::map<uint32_t, PgOsds> pgs;
+    std::set<uint32_t> refusing_pgs;
+    bool is_waiting = false;
+    for (PendingObject& object : objects) {
+      const uint32_t pg_index = compute_object_pg(object, pool);
+      if (!pgs.contains(pg_index)) pgs[pg_index] = query_pg_osds(pool.id, pg_index);
+      const PgOsds& osds = pgs[pg_index];
+      std::vector<int32_t> unread_osds;
+      std::ranges::copy_if(osds.acting_or_up, std::back_inserter(unread_osds),
+                           [&](int32_t osd) { return !object.comparison.has_page_from(osd); });
+      const bool was_refused = std::exchange(object.is_refused, false);
+      object.remaining_read_count = kMaxReadsPerPage;
+      if (!unread_osds.empty() && object.remaining_retry_count-- > 0) {
+        is_waiting = true;
+        if (was_refused) refusing_pgs.insert(pg_index);
+        if (std::ranges::none_of(unread_osds, [&](int32_t osd) { return osds.acting.contains(osd); }))
+          object.remaining_read_count = 0;
+        continue;
+      }
+      object.result->is_undersized |= std::ssize(osds.acting_or_up) < pool.size;
+      if (!unread_osds.empty()) object.result->unread_osds = std::move(unread_osds);
+      object.comparison.omit_unread_copies();
+    }
+    if (!refusing_pgs.empty())
+      write_version_probes(client_, pool.id, pool.pg_count, {refusing_pgs.begin(), refusing_pgs.end()});
+    if (is_waiting) std::this_thread::sleep_for(kRetryInterval);
+  }
+
+  Cluster& cluster_;
+  RadosClient& client_;
+  const ConnectionOptions options_;
+  std::mutex reader_mutex_;
+  std::unique_ptr<BalancedReader> reader_;
+};
+
+}  // namespace
+
+std::unique_ptr<ReplicaComparator> make_rados_replica_comparator(Cluster& cluster, RadosClient& client,
+                                                                 const ConnectionOptions& options) {
+  return std::make_unique<RadosReplicaComparator>(cluster, client, options);
+}
+
+}  // namespace nsrebuild::store

@@ -1,0 +1,104 @@
+#include "store/object_comparison.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <array>
+
+#include "lab/memory/memory_store.h"
+#include "store/balanced_reader.h"
+
+namespace nsrebuild::store {
+namespace {
+
+using ::testing::HasSubstr;
+
+const ObjectId kObject{1, "", "10000000000.00000000"};
+constexpr size_t kKeyCount = 1500;
+constexpr uint64_t kSize = (2 << 20) + 5;
+
+class ObjectComparisonTest : public ::testing::Test {
+ protected:
+  ObjectComparisonTest() {
+    for (size_t index = 0; index < kKeyCount; ++index)
+      contents_.set_omap[fmt::format("{:04}", index)] = "value";
+  }
+
+  // Compares a primary that has `contents_` with a replica that has them after `change`.
+  std::string compare_copies(const std::function<void(WriteRequest&)>& change, bool compares_data = true,
+                             uint64_t replica_key_limit = UINT64_MAX) {
+    std::array<lab::MemoryStore, 2> osds;
+    WriteRequest request = contents_;
+    osds[0].write_object(request);
+    change(request);
+    osds[1].write_object(request);
+    ObjectComparison comparison(kObject.pool, {kObject.name, compares_data}, osds.size());
+    for (int32_t osd = 0; !comparison.is_complete(); osd ^= 1) {
+      ReadRequest read = comparison.get_page_request();
+      if (read.data) {
+        EXPECT_LT(read.data->length, kSize) << "a replica aborts if a read of all data fails its digest";
+      } else if (osd == 1) {
+        read.omap_range->max_entries = std::min(read.omap_range->max_entries, replica_key_limit);
+      }
+      comparison.add_page(osd, summarize_page(osds[osd].read_object(read)));
+    }
+    return comparison.get_difference();
+  }
+
+  WriteRequest contents_{.object = kObject,
+                         .replace_data = std::string(kSize, 'x'),
+                         .set_xattrs = {{"parent", "backtrace"}},
+                         .omap_header = "fnode"};
+};
+
+TEST_F(ObjectComparisonTest, EqualCopiesHaveNoDifferenceWhateverThePageLimitOfAnOsd) {
+  for (const uint64_t limit : {UINT64_MAX, uint64_t{100}})
+    EXPECT_EQ(compare_copies([](WriteRequest& /*request*/) {}, true, limit), "");
+}
+
+TEST_F(ObjectComparisonTest, EachPartOfAnObjectIsCompared) {
+  const std::vector<std::function<void(WriteRequest&)>> changes = {
+      [](WriteRequest& request) { request.set_omap.erase("0000"); },
+      [](WriteRequest& request) { request.set_omap["1499"] = "other"; },
+      [](WriteRequest& request) { request.set_omap["1500"] = "value"; },
+      [](WriteRequest& request) { request.omap_header = "other"; },
+      [](WriteRequest& request) { request.set_xattrs.clear(); },
+      [](WriteRequest& request) { request.replace_data->front() = 'y'; },
+      [](WriteRequest& request) { request.replace_data->at(1 << 20) = 'y'; },
+      [](WriteRequest& request) { request.replace_data->back() = 'y'; }};
+  for (size_t index = 0; index < changes.size(); ++index)
+    EXPECT_THAT(compare_copies(changes[index], true, 100), HasSubstr("osd.1 has version")) << index;
+  EXPECT_THAT(compare_copies([](WriteRequest& request) { request = {.object = kObject, .remove = true}; }),
+              HasSubstr("osd.1 has no copy"));
+}
+
+TEST_F(ObjectComparisonTest, OnlyTheSizeOfTheDataIsComparedOnRequest) {
+  EXPECT_EQ(compare_copies([](WriteRequest& request) { request.replace_data->back() = 'y'; }, false), "");
+  EXPECT_NE(compare_copies([](WriteRequest& request) { request.replace_data->pop_back(); }, false), "");
+}
+
+TEST_F(ObjectComparisonTest, RepeatedRepliesOfOneOsdCompleteNoPage) {
+  ObjectComparison comparison(kObject.pool, {kObject.name}, 3);
+  for (int count = 0; count < 5; ++count) EXPECT_FALSE(comparison.add_page(0, summarize_page({})));
+  EXPECT_FALSE(comparison.add_page(2, summarize_page({.exists = true})));
+  comparison.omit_unread_copies();
+  EXPECT_TRUE(comparison.is_complete());
+  EXPECT_THAT(comparison.get_difference(), HasSubstr("osd.0 has no copy, osd.2 has version"));
+}
+
+TEST(LoggedReplyTest, OnlyAReplyOfAnOsdIsParsed) {
+  const auto reply = parse_logged_reply(
+      "2027-01-09T22:00:00.000+0000 7f0 1 -- 127.0.0.1:0/42 <== osd.384 v2:127.0.0.1:6800/7 9 ==== "
+      "osd_op_reply(17 200.00000001 [stat] v0'0 uv0 ondisk = -2 ((2) No such file or directory)) v8 ==== "
+      "1+0+0");
+  ASSERT_TRUE(reply);
+  EXPECT_EQ(reply->osd, 384);
+  EXPECT_EQ(reply->object_name, "200.00000001");
+  EXPECT_FALSE(
+      parse_logged_reply("1 -- 127.0.0.1:0/42 <== osd.1 v2:127.0.0.1:6800/7 3 ==== osd_map(9..9) v4"));
+  EXPECT_FALSE(
+      parse_logged_reply("1 -- 127.0.0.1:0/42 --> v2:127.0.0.1:6800/7 -- osd_op(unknown.0.0:17 1.0)"));
+}
+
+}  // namespace
+}  // namespace nsrebuild::store
