@@ -51,9 +51,14 @@ class FalseDoubtChecker:
         if code == "mtime-uncertain":
             return any(copy.writer_count for copy in copies)
         if code == "data-uncertain":
+            # The holes of every file are uncertain in a PG that has lost an object.
+            if self.checker.has_lost_data_objects() and self.is_sparse(inode):
+                return True
             is_nonempty = any(copy.size for copy in copies) or evidence.has_data(inode)
             contents = (evidence.data_objects[inode, view.snap_id] for view in views.values())
             return is_nonempty and not all(map(has_data_in_first_object, contents))
+        if code == "object-size-inferred":
+            return not copies and not any(evidence.backtrace_layouts[inode].values())
         if code == "link-removed":
             locations = {get_location(views[HEAD], path) for path in find_paths(views[HEAD].tree, inode)}
             return any(
@@ -64,6 +69,14 @@ class FalseDoubtChecker:
             versions, copy = evidence.versions[inode].values(), evidence.get_copy(inode, HEAD_SNAP_ID)
             return len(versions) > 1 and copy is not None and max(versions) > copy.version
         return False
+
+    def is_sparse(self, inode):
+        return any(
+            entry.size > sum(map(len, self.evidence.data_objects[inode, view.snap_id].values()))
+            for view in self.checker.actual_views.values()
+            for entry in view.tree.values()
+            if entry.inode == inode
+        )
 
     def summarizes_doubt(self, finding, true_doubts):
         """`snapshot-uncertain` repeats the findings of the inodes in its snapshot."""
