@@ -46,14 +46,22 @@ def test_files_of_a_lost_pg_are_named(cluster, is_journal_lost):
         elif lost_count:
             uncertain_paths.add(path)
     assert len(lost_bytes) > 1 and uncertain_paths
+    # After a journal loss, an absent object 0 may be a hole of a file whose backtrace was not written yet.
+    missing_bytes = {} if is_journal_lost else lost_bytes
+    uncertain_paths |= lost_bytes.keys() - missing_bytes.keys()
 
     cluster.recover_filesystem()
 
     missing = read_findings(cluster, "data-missing")
-    assert {path: record["lost_bytes"] for path, record in missing.items()} == lost_bytes
-    assert read_findings(cluster, "data-uncertain").keys() == uncertain_paths
+    assert {path: record["lost_bytes"] for path, record in missing.items()} == missing_bytes
+    uncertain = read_findings(cluster, "data-uncertain")
+    assert uncertain.keys() == uncertain_paths
+    for path, byte_count in lost_bytes.items():
+        detail = (missing | uncertain)[path]["detail"]
+        assert detail.startswith(f"{byte_count} bytes")
+        assert ("seems to have lost objects" in detail) == is_journal_lost
     listing = run_section(cluster, "After a lost data PG").stdout
-    assert len(listing.splitlines()) == len(lost_bytes) + len(uncertain_paths)
+    assert len(listing.splitlines()) == len(missing_bytes) + len(uncertain_paths)
     assert_scrub_clean(cluster)
 
     # A later recovery names the files that nobody has restored since.
@@ -61,8 +69,8 @@ def test_files_of_a_lost_pg_are_named(cluster, is_journal_lost):
         client.write_file("/small/f0", tree["/small/f0"].content)
     cluster.fail_flushed_filesystem()
     cluster.recover_filesystem()
-    assert read_findings(cluster, "data-missing").keys() == lost_bytes.keys() - {"/small/f0"}
-    assert read_findings(cluster, "data-uncertain").keys() == uncertain_paths
+    assert read_findings(cluster, "data-missing").keys() == missing_bytes.keys() - {"/small/f0"}
+    assert read_findings(cluster, "data-uncertain").keys() == uncertain_paths - {"/small/f0"}
     assert_usable(cluster)
 
 
