@@ -14,9 +14,4 @@ std::optional<uint64_t> find_torn_tail_end(store::ObjectReader& reader, store::P
                                            cephfs::InodeNumber inode, uint64_t object_size,
                                            uint64_t end_position);
 
-inline bool is_tail_torn(store::ObjectReader& reader, store::PoolId metadata_pool, cephfs::InodeNumber inode,
-                         uint64_t object_size, uint64_t end_position) {
-  return find_torn_tail_end(reader, metadata_pool, inode, object_size, end_position).has_value();
-}
-
 }  // namespace nsrebuild::scan

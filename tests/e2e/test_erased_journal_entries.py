@@ -1,10 +1,12 @@
-"""Updates that `cephfs-journal-tool` has erased are reported, and do not return after later service."""
+"""Updates that `cephfs-journal-tool` has erased are reported, and so is their return after later service."""
 
+import dataclasses
 import stat
 
 import pytest
 
 from harness import damage
+from harness.findings import list_path_findings
 from harness.tree import assert_trees_equal
 
 
@@ -12,6 +14,7 @@ def crash_after_chmod(cluster, mode):
     with cluster.mount_client() as client:
         client.make_directories("/project")
         client.write_file("/project/file", b"data")
+        client.chown("/project/file", 1000, 1001)
     cluster.flush_journals()
     with cluster.mount_client() as client:
         client.chmod("/project/file", mode)
@@ -48,7 +51,7 @@ def test_reset_of_a_flushed_journal_is_not_reported(cluster):
 
 
 @pytest.mark.parametrize("keeps_leftovers", [True, False], ids=["leftovers", "control"])
-def test_discarded_update_of_an_unchanged_directory_does_not_return(cluster, keeps_leftovers):
+def test_discarded_update_of_an_unchanged_directory_returns_only_with_a_finding(cluster, keeps_leftovers):
     crash_after_chmod(cluster, 0o666)
     leftover_names = damage.list_journal_objects(cluster, 0)[1:] if keeps_leftovers else []
     cluster.reset_journal()
@@ -58,4 +61,11 @@ def test_discarded_update_of_an_unchanged_directory_does_not_return(cluster, kee
     names = damage.list_journal_objects(cluster, 0)
     damage.delete_objects(cluster, [name for name in names if name not in leftover_names])
     cluster.recover_filesystem()
+    findings = list_path_findings(cluster, "/project/file")
+    if keeps_leftovers:
+        # A live journal that has lost only its header leaves the same objects.
+        assert findings["attributes-uncertain"]["detail"] == "1000:1001 0644 -> 1000:1001 0666"
+        expected["/project/file"] = dataclasses.replace(expected["/project/file"], mode=0o666)
+    else:
+        assert not findings
     assert_trees_equal(cluster.snapshot_tree(), expected)

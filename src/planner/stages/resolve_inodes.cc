@@ -5,6 +5,7 @@
 #include "evidence/plain_file.h"
 #include "planner/deleted_directories.h"
 #include "planner/dirfrag_reader.h"
+#include "planner/discarded_updates.h"
 #include "planner/emitter.h"
 #include "planner/object_writers.h"
 #include "planner/renumbering.h"
@@ -324,6 +325,7 @@ class InodeResolver {
     if (const auto pool = rules::find_detached_pool(evidence, settings_))
       context_.add_counter(get_detached_pool_counter(*pool), 1);
     Resolution resolution = rules::resolve_inode(evidence, settings_);
+    discarded_updates_.report_changed_access(evidence, resolution);
     if (cephfs::is_regular_inode(evidence.inode))
       record_inode_in_use(evidence.inode, is_allocated(evidence, resolution));
     snapshots_.resolve_snapshots(evidence, resolution);
@@ -497,6 +499,7 @@ class InodeResolver {
   SequenceReader sequence_reader_{context_};
   ObjectWriters object_writers_{context_};
   SupersededLinkFinder link_finder_{context_, settings_};
+  DiscardedUpdateReporter discarded_updates_{context_, settings_};
   InodeEvidence evidence_;
   // These, and the first waiting_file_count_ of files_, wait for the sizes of their last objects.
   std::vector<WaitingInode> waiting_;
