@@ -310,8 +310,10 @@ struct FragmentSummary {
   std::optional<Ownership> common_owner;
   bool has_alternate_names = false;
   bool has_encrypted_files = false;
+  bool has_several_users = false;  // Its primary head dentries have more than one owner other than root.
+  static constexpr size_t kRequiredFieldCount = 10;
   NSREBUILD_FIELDS(frag, fnode, key_count, usage, max_entry_version, newest_snap_id, misplaced_hashes,
-                   common_owner, has_alternate_names, has_encrypted_files)
+                   common_owner, has_alternate_names, has_encrypted_files, has_several_users)
 };
 
 FragmentSummary::Fnode summarize_fnode(const cephfs::Fnode& fnode);
@@ -444,8 +446,9 @@ struct InheritedDentry {
   uint64_t source_version = 0;    // Unless it is 0, a copy of the inode that is as new outdates this record.
   bool proves_existence = false;  // The inode may have no object, although nobody has deleted it.
   std::string encoded_dentry;
-  uint64_t job_number = 0;          // Set for kMoved.
-  bool has_lost_ownership = false;  // `encoded_dentry` has root's in place of one that a client may have set.
+  uint64_t job_number = 0;  // Set for kMoved.
+  // A client may have changed the owner and mode of `encoded_dentry` since, so root's replace them.
+  bool has_lost_ownership = false;
   static constexpr size_t kRequiredFieldCount = 8;
   NSREBUILD_FIELDS(kind, parent, name, version, source_version, proves_existence, encoded_dentry, job_number,
                    has_lost_ownership)

@@ -168,7 +168,8 @@ class InodePlacer {
     placement_.is_relocated = location_ == nullptr || count_stored_links(resolution_, *location_, true) == 0;
     if (stored_count > 1) add_note(Finding::kDuplicatePrimary, fmt::format("count {}", stored_count));
     if (location_ != nullptr && promoted_ == nullptr) {
-      if (placement_.is_relocated) add_note(stored_count == 0 ? Finding::kDentryRestored : Finding::kMoved);
+      if (placement_.is_relocated)
+        add_note(stored_count == 0 || is_retained_stray() ? Finding::kDentryRestored : Finding::kMoved);
       if (misplaced_.contains(get_location(*location_))) add_note(Finding::kDentryMisplaced);
     }
     // Through a losing dentry, the mount reaches the directory by a path that is not its repaired one.
@@ -183,9 +184,13 @@ class InodePlacer {
     }
   }
 
+  // To users such an inode is deleted, not moved.
+  bool is_retained_stray() const {
+    return location_ != nullptr && cephfs::is_stray_directory(location_->parent);
+  }
+
   int32_t get_link_count() const {
-    const bool is_stray = location_ != nullptr && cephfs::is_stray_directory(location_->parent);
-    return static_cast<int32_t>(remotes_.size()) + (is_stray ? 0 : 1);
+    return static_cast<int32_t>(remotes_.size()) + (is_retained_stray() ? 0 : 1);
   }
 
   void add_backtrace_findings() {
@@ -209,16 +214,6 @@ class InodePlacer {
     } else if (is_stale && location_ != nullptr) {
       add_note(Finding::kBacktraceStale);
     }
-  }
-
-  // The best claim outside the stray directories tells users where the inode was.
-  const Claim* find_last_known_location() const {
-    if (resolution_.location && !cephfs::is_stray_directory(resolution_.location->parent)) {
-      return &*resolution_.location;
-    }
-    const auto found = absl::c_find_if(
-        resolution_.claims, [](const Claim& claim) { return !cephfs::is_stray_directory(claim.parent); });
-    return found == resolution_.claims.end() ? nullptr : &*found;
   }
 
   DentrySource find_replaced_link() const {
@@ -286,7 +281,7 @@ class InodePlacer {
     if (!placement_.link.loss_marker.empty()) max_scope = Scope::kDentry;
     placement_.updates_statistics = is_directory ? max_scope != Scope::kNothing : placement_.repairs_objects;
 
-    const Claim* shown = location_ != nullptr ? location_ : find_last_known_location();
+    const Claim* shown = location_ != nullptr ? location_ : find_last_known_location(resolution_);
     const std::string name = shown != nullptr ? shown->name : std::string();
     if (location_ != nullptr) placement_.parent = location_->parent;
     if (max_scope >= Scope::kVersion) placement_.link.dentry = make_dentry(name, max_scope == Scope::kDentry);
@@ -348,7 +343,8 @@ class InodePlacer {
         continue;
       placement_.removed_links.push_back(link);
       if (link.is_primary) {
-        if (!placement_.exists) add_link_finding(location, Finding::kDentryRemoved, nullptr);
+        if (!placement_.exists || (is_retained_stray() && location != get_location(*location_)))
+          add_link_finding(location, Finding::kDentryRemoved, nullptr);
       } else if (!rewritten_remotes_.contains(location) &&
                  (location_ == nullptr || location != get_location(*location_))) {
         const auto decision = remote_decisions_.find(location);
@@ -388,6 +384,15 @@ class InodePlacer {
 };
 
 }  // namespace
+
+const Claim* find_last_known_location(const Resolution& resolution) {
+  if (resolution.location && !cephfs::is_stray_directory(resolution.location->parent)) {
+    return &*resolution.location;
+  }
+  const auto found = absl::c_find_if(
+      resolution.claims, [](const Claim& claim) { return !cephfs::is_stray_directory(claim.parent); });
+  return found == resolution.claims.end() ? nullptr : &*found;
+}
 
 Placement place_inode(const Resolution& resolution, std::span<const LinkDecision> decisions,
                       bool propagates_statistics) {

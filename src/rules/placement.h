@@ -52,7 +52,10 @@ struct Placement {
   }
 };
 
-// With `settles_statistics`, statistics that are valid but pending are passed on to the parent as well.
+// Returns the best claim outside the stray directories, which tells users where the inode was, or null.
+const Claim* find_last_known_location(const Resolution& resolution);
+
+// With `propagates_statistics`, statistics that are valid but pending are passed on to the parent as well.
 Placement place_inode(const Resolution& resolution, std::span<const LinkDecision> decisions,
                       bool propagates_statistics);
 

@@ -90,6 +90,9 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
         std::max_element(owner_counts_.begin(), owner_counts_.end(),
                          [](const auto& left, const auto& right) { return left.second < right.second; });
     if (most_common != owner_counts_.end()) summary_.common_owner = most_common->first;
+    const auto first_user = owner_counts_.lower_bound({.uid = 1});
+    summary_.has_several_users =
+        first_user != owner_counts_.end() && first_user->first.uid != owner_counts_.rbegin()->first.uid;
     owner_.writer_.write_record(directory_, summary_);
   }
 

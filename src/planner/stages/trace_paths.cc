@@ -152,8 +152,10 @@ class PathTracer {
   void count_losses(const rules::FindingGroup& findings, Chain chain) {
     const rules::AuditRecord& record = findings.record;
     const auto get_directory_path = [&] {
-      return chain.empty() ? record.path
-                           : format_path(chain, record.file_type == DT_DIR ? findings.name : "");
+      if (chain.empty()) return record.path;
+      const std::string name = record.file_type == DT_DIR ? findings.name : "";
+      return record.path.empty() ? format_path(chain, name)
+                                 : ancestry_.format_former_path(chain.front().inode, name);
     };
     uint64_t lost_bytes = 0;
     for (const rules::FindingNote& note : findings.notes) lost_bytes = std::max(lost_bytes, note.lost_bytes);
@@ -199,15 +201,21 @@ class PathTracer {
     rules::AuditRecord& record = request.findings.record;
     const std::string path = chain.empty() ? "" : format_path(chain, request.findings.name);
     const bool is_lost = !record.path.empty();
+    const std::string former_path =
+        chain.empty() ? "" : ancestry_.format_former_path(chain.front().inode, request.findings.name);
     const std::string project =
-        get_project_name(path.empty() ? record.path : path, record.file_type == DT_DIR);
+        get_project_name(chain.empty() ? record.path : former_path, record.file_type == DT_DIR);
     add_lost_attribute_findings(request, chain, emitter_);
     count_losses(request.findings, chain);
     const std::optional<evidence::Ownership> likely_ownership = record.likely_ownership;
     const evidence::Claim* former_location = find_former_location(request.findings);
     if (former_location != nullptr) moved_inodes_.push_back({*former_location});
     for (rules::FindingNote& note : request.findings.notes) {
-      (is_lost || note.finding == Finding::kDentryRemoved ? record.previous_path : record.path) = path;
+      if (is_lost || note.finding == Finding::kDentryRemoved) {
+        record.previous_path = former_path;
+      } else {
+        record.path = path;
+      }
       record.finding = note.finding;
       record.detail = std::move(note.detail);
       record.lost_bytes = note.lost_bytes;
@@ -235,9 +243,10 @@ class PathTracer {
       keys.push_back(evidence::get_inode_key(moved.former_location.parent));
     former_ancestry_.load_ancestors(keys);
     for (MovedInode& moved : std::exchange(moved_inodes_, {})) {
-      const std::vector<Ancestor> chain = former_ancestry_.list_chain(moved.former_location.parent);
+      const evidence::Claim& location = moved.former_location;
       for (rules::AuditRecord& record : moved.records) {
-        if (!chain.empty()) record.previous_path = format_path(chain, moved.former_location.name);
+        if (location.parent != 0)
+          record.previous_path = former_ancestry_.format_former_path(location.parent, location.name);
         emitter_.emit_audit_record(record);
       }
     }
