@@ -80,7 +80,9 @@ class LossReporter {
         for (const cephfs::SnapInfo& snapshot : resolution_.directory.restored_snapshots)
           evidence::insert_snap_ids(result_.uncertain_snap_ids, {&snapshot.id, 1});
       } else if (note.finding == Finding::kMtimeUncertain) {
-        add_snapshots_with_head_attributes(result_.uncertain_snap_ids);
+        // With complete journals, the snapshots of an open file keep its recorded mtime, as in file recovery.
+        if (context_.history.has_damaged_journal)
+          add_snapshots_with_head_attributes(result_.uncertain_snap_ids);
       } else if (severity == audit::Severity::kLost) {
         add_affected_snapshots(result_.incomplete_snap_ids);
       } else if (severity == audit::Severity::kReview) {
