@@ -50,3 +50,31 @@ def test_lost_leaf_is_reported_for_its_snapshot(start_cluster, is_restored):
     assert entry_count < 2 * ENTRY_COUNT
     assert list_finding_paths(cluster, "snapshot-entries-lost") == ["/project"]
     assert list_finding_paths(cluster, "snapshot-incomplete") == ["/project/.snap/backup"]
+
+
+def test_dirfrag_of_an_unfinished_split_replaces_its_absent_leaf(start_cluster):
+    """The import gives the state of a crash before the MDS has stored that leaf."""
+    cluster = start_cluster(conf={"mds_bal_merge_size": 0})
+    dump_path = cluster.directory / "pool-dump"
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        for index in range(ENTRY_COUNT):
+            client.symlink("target", f"/project/old-{index}")
+        client.mkdir("/project/.snap/backup", 0o755)
+        expected = client.snapshot_tree("/project/.snap/backup")
+        cluster.flush_journals()
+        cluster.run_tool("rados", "--pool", cluster.metadata_pool, "export", dump_path)
+        client.symlink("target", "/project/journaled")
+        client.sync_fs()
+        inode = client.get_inode("/project")
+        cluster.run_mds_command(0, "dirfrag split", path="/project", frag="0/0", bits=1)
+        wait_until(lambda: len(list_dirfrag_objects(cluster, inode)) == 3, "it is split")
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.delete_objects(cluster, [f"{inode:x}.01000000", f"{inode:x}.00000000"])
+    cluster.run_tool("rados", "--pool", cluster.metadata_pool, "import", "--no-overwrite", dump_path)
+
+    cluster.recover_filesystem()
+
+    assert cluster.snapshot_tree("/project/.snap/backup") == expected
+    assert list_finding_paths(cluster, "snapshot-entries-lost") == []

@@ -29,13 +29,34 @@ std::vector<std::pair<uint64_t, uint64_t>> list_object_ranges(const InodeEvidenc
   return ranges;
 }
 
-// An MDS journals a split, stores the new leaves one by one, and only then removes the split dirfrag.
+// Whether the newest journaled fnodes of the leaves below `split` are still those of its split. A split
+// divides the entry counts, and leaves the mtimes at 0 until an entry changes.
+bool has_unchanged_leaves(const DirectoryState& directory, const evidence::FragmentSummary& split) {
+  const auto count_entries = [](const evidence::FragmentSummary::Fnode& fnode) {
+    return fnode.fragstat.file_count + fnode.fragstat.subdirectory_count;
+  };
+  const auto journaled = directory.journal_fnodes.find(split.frag);
+  const bool is_newer = journaled != directory.journal_fnodes.end() &&
+                        (!split.fnode || journaled->second.version > split.fnode->version);
+  if (!is_newer && !split.fnode) return false;
+  int64_t entry_count = count_entries(is_newer ? journaled->second : *split.fnode);
+  for (const cephfs::Frag leaf : directory.frag_tree.get_leaves()) {
+    if (!split.frag.contains(leaf)) continue;
+    const auto fnode = directory.journal_fnodes.find(leaf);
+    if (fnode == directory.journal_fnodes.end() || fnode->second.fragstat.mtime != cephfs::Time{})
+      return false;
+    entry_count -= count_entries(fnode->second);
+  }
+  return entry_count == 0;
+}
+
+// An MDS journals a split, keeps the leaves frozen while it stores them one by one, and only then removes the
+// split dirfrag.
 bool is_in_unfinished_split(const DirectoryState& directory, cephfs::Frag leaf) {
-  return directory.journal_fnodes.contains(leaf) &&
-         absl::c_any_of(directory.fragments, [&](const evidence::FragmentSummary& fragment) {
-           return fragment.frag.is_valid() && fragment.frag.contains(leaf) &&
-                  !lacks_counted_entries(fragment);
-         });
+  return absl::c_any_of(directory.fragments, [&](const evidence::FragmentSummary& fragment) {
+    return fragment.frag.is_valid() && fragment.frag != leaf && fragment.frag.contains(leaf) &&
+           !lacks_counted_entries(fragment) && has_unchanged_leaves(directory, fragment);
+  });
 }
 
 // A dirfrag that an MDS has not stored yet is missing too, but a journal has all of its entries.

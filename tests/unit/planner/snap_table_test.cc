@@ -201,7 +201,9 @@ class UnfinishedSplitTest : public SnapshotFindingTest {
 
   cephfs::MetaBlob make_split() const {
     cephfs::MetaBlob metablob;
-    for (const uint32_t index : {0, 1}) metablob.add_lump({directory_a, cephfs::Frag{}.get_child(index, 1)});
+    // /a has two entries.
+    for (const uint32_t index : {0, 1})
+      metablob.add_lump({directory_a, cephfs::Frag{}.get_child(index, 1)}).fnode.fragstat.file_count = 1;
     return metablob;
   }
 
@@ -216,6 +218,20 @@ TEST_F(UnfinishedSplitTest, LosesNoEntriesIfTheJournalHasTheSplit) {
   recover_and_verify();
   EXPECT_THAT(outcome.list_codes(directory_a), Contains("fragment-leftover"));
   EXPECT_THAT(outcome.list_codes(directory_a), Not(Contains("snapshot-entries-lost")));
+}
+
+TEST_F(UnfinishedSplitTest, RestoredDirfragWithFewerEntriesReplacesNoLeaf) {
+  cephfs::MetaBlob metablob = make_split();
+  metablob.add_lump({directory_a, stored_leaf}).fnode.fragstat.file_count = 2;
+  write_complete_journal(metablob);
+  EXPECT_THAT(fs.recover().list_codes(directory_a), Contains("snapshot-entries-lost"));
+}
+
+TEST_F(UnfinishedSplitTest, RestoredDirfragReplacesNoLeafAfterAnEntryHasChanged) {
+  cephfs::MetaBlob metablob = make_split();
+  metablob.add_lump({directory_a, stored_leaf}).fnode.fragstat.mtime = {1, 0};
+  write_complete_journal(metablob);
+  EXPECT_THAT(fs.recover().list_codes(directory_a), Contains("snapshot-entries-lost"));
 }
 
 TEST_F(UnfinishedSplitTest, LeftoverOfAnEarlierSplitReplacesNoLeaf) {
