@@ -22,15 +22,11 @@ def lose_snapshot(cluster):
     return snap_id
 
 
-def test_clones_of_a_lost_snapshot_can_be_freed(cluster):
-    """They can be if the OSDs trim the id, or if it belongs to a snapshot that `rmdir` can remove."""
+def test_clones_stay_until_the_documented_commands_free_them(cluster):
+    """They are the only copy of the snapshot's data."""
     snap_id = lose_snapshot(cluster)
-    listed_ids = {snapshot["snapid"] for snapshot in cluster.run_mds_command(0, "dump snaps")["snaps"]}
-    assert snap_id in listed_ids | read_removed_snap_ids(cluster)
-
-
-def test_documented_commands_free_the_clones(cluster):
-    snap_id = lose_snapshot(cluster)
+    (finding,) = (record for record in cluster.read_audit_log() if record["code"] == "snapshot-lost")
+    assert re.match(rf"snapshot {snap_id} .*its clones stay in the data pools", finding["detail"])
     with cluster.mount_client() as client:
         client.mkdir("/.snap/temporary", 0o755)
         client.rmdir("/.snap/temporary")
@@ -41,7 +37,7 @@ def test_documented_commands_free_the_clones(cluster):
         return re.search(rf"^{snap_id}\s", listing, re.MULTILINE)
 
     wait_until(lambda: read_removed_snap_ids(cluster), "the monitors have the temporary snapshot's id")
-    assert has_clone()
+    assert snap_id not in read_removed_snap_ids(cluster) and has_clone()
     page = (E2E_DIRECTORY.parents[1] / "docs/snapshots.md").read_text()
     (command,) = re.findall(r"^python3 .*", page, re.MULTILINE)
     cluster.run_tool("sh", "-c", f"POOL={cluster.data_pool}; ID={snap_id}; /usr/bin/{command}")
