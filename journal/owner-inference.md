@@ -34,3 +34,10 @@ entries are a fragment's newest surviving count minus its rebuilt entries. The i
 losses without damage, since it lags behind a dirfrag on another rank, so the scan also keeps the journals' fnodes.
 A count is as old as its record: an entry that was removed later counts as missing, and one that was created later can
 hide a missing one.
+
+## The hint for a shared directory
+
+The hint for a project directory that had been `0:2001 2770` was `1001:2001 0700`: its most common owner. With all such hints of one trial applied,
+10,590 files stayed closed to their owners. The hint now has uid 0 if entries belong to several users other than root. A threshold for the majority
+was rejected, because one busy member can own nearly everything. So was a hint of mode 2770, which for `/home` would give a common group every home's
+name to remove. `--infer-owners` uses the same value, so it now leaves root's the files below such a directory. Test: `ReportedPathTest.Hint*`.
