@@ -3,6 +3,7 @@
 import posixpath
 import re
 
+from harness.differences import list_unmatched_paths
 from harness.tree import find_paths
 from harness.views import HEAD, HEAD_SNAP_ID, get_location
 
@@ -32,7 +33,7 @@ class FalseDoubtChecker:
         code, inode = finding["code"], int(finding["inode"], 16)
         if code == "entries-uncertain":
             may_lack_dentries = self.checker.has_lost_fnode(inode) or not self.evidence.dirfrags[inode]
-            return self.is_journal_damaged and may_lack_dentries
+            return (self.is_journal_damaged and may_lack_dentries) or self.has_missing_name(inode)
         if code == "journal-torn":
             return int(re.match(r"rank (\d+):", finding["detail"])[1]) in self.evidence.torn_journal_ranks
         if code == "attributes-uncertain":
@@ -40,6 +41,12 @@ class FalseDoubtChecker:
         if code == "owner-inferred":
             return self.checker.infers_owners
         return self.is_journal_damaged or self.is_near_damage(inode) or self.is_ambiguous(code, inode)
+
+    def has_missing_name(self, directory):
+        actual, expected = self.checker.actual_views[HEAD], self.checker.expected_views[HEAD]
+        return any(
+            get_location(expected, path)[0] == directory for path in list_unmatched_paths(expected, actual)
+        )
 
     def is_near_damage(self, inode):
         directories = {inode, *self.checker.original.list_parents(inode)}

@@ -92,12 +92,28 @@ class SurvivingRecords:
         entry, view = difference.entry, difference.view
         if is_inferred_entry(self.surviving, view, difference.location, entry.inode):
             return True
+        if view.snap_id != HEAD_SNAP_ID and self.has_only_outdated_journal_dentries(difference):
+            return True
         copy = self.surviving.get_copy(entry.inode, view.snap_id)
         return (
             entry.is_directory
             and view.snap_id < copy.last == HEAD_SNAP_ID
             and self.checker.is_journal_damaged()
             and len(self.surviving.list_ownerships(entry.inode)) > 1
+        )
+
+    def has_only_outdated_journal_dentries(self, difference):
+        """The inode has left the name since these head dentries, and the event that dates that is lost."""
+        inode, location = difference.entry.inode, difference.location
+        dentries = self.surviving.list_covering_dentries(location, inode, difference.view.snap_id)
+        return (
+            bool(dentries)
+            and location not in self.surviving.get_newest_locations(inode)
+            and self.original.dentries[location] != self.surviving.dentries[location]
+            and all(
+                dentry.copies and dentry.last == HEAD_SNAP_ID and dentry.source.startswith("journal")
+                for dentry in dentries
+            )
         )
 
     def is_value_recorded(self, difference):
