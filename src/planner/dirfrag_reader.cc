@@ -42,6 +42,12 @@ cephfs::Dentry read_stored_primary(store::ObjectReader& reader, int64_t metadata
   return decode_stored_head(request.object, reader.read_object(request), address.name, is_base_inode);
 }
 
+cephfs::Dentry read_dentry_source(store::ObjectReader& reader, int64_t metadata_pool,
+                                  cephfs::InodeNumber inode, const rules::DentrySource& source) {
+  return source.address ? read_stored_primary(reader, metadata_pool, inode, *source.address)
+                        : cephfs::decode_dentry(source.encoded_dentry);
+}
+
 store::ReadRequest& ReadBatch::get_request(const store::ObjectId& object) {
   const auto [entry, is_new] = indexes_.emplace(object, requests_.size());
   if (is_new) requests_.push_back({.object = object});

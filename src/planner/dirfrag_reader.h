@@ -7,6 +7,7 @@
 
 #include "cephfs/frag.h"
 #include "evidence/records.h"
+#include "rules/resolution.h"
 #include "store/object_store.h"
 
 namespace nsrebuild::planner {
@@ -24,6 +25,10 @@ cephfs::Dentry decode_stored_head(const store::ObjectId& object, const store::Re
 // Reads the primary dentry of `inode` that the scan found at `address`.
 cephfs::Dentry read_stored_primary(store::ObjectReader& reader, int64_t metadata_pool,
                                    cephfs::InodeNumber inode, const evidence::DentryAddress& address);
+
+// Reads or decodes the primary dentry of `inode` that `source` has.
+cephfs::Dentry read_dentry_source(store::ObjectReader& reader, int64_t metadata_pool,
+                                  cephfs::InodeNumber inode, const rules::DentrySource& source);
 
 // Combines what several callers need from the same object into one read.
 class ReadBatch {

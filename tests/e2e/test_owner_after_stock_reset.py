@@ -16,7 +16,9 @@ def wait_for_later_timestamp():
     wait_until(lambda: time.time() > end_time, "the clock exceeds the rounded timestamps")
 
 
-@pytest.mark.parametrize("first_recovery", ["reset", "write-and-reset", "data-scan", "replay"])
+@pytest.mark.parametrize(
+    "first_recovery", ["reset", "link-and-reset", "write-and-reset", "data-scan", "replay"]
+)
 def test_intact_dentry_keeps_its_owner(cluster, first_recovery):
     with cluster.mount_client() as client:
         client.mkdir("/staging", 0o755)
@@ -24,6 +26,13 @@ def test_intact_dentry_keeps_its_owner(cluster, first_recovery):
         client.write_file("/staging/other", b"other")
         client.write_file("/staging/file", b"data")
         client.chown("/staging/file", OWNER_ID, OWNER_ID)
+        if first_recovery == "link-and-reset":
+            # The directory counts this entry, which leaves no other record.
+            client.write_file("/original", b"linked")
+            client.link("/original", "/staging/link")
+            client.make_directories("/staging/run")
+            for name in ("first", "second"):
+                client.write_file(f"/staging/run/{name}", b"nested")
         directory_inode = client.get_inode("/staging")
     wait_for_later_timestamp()
     cluster.flush_journals()

@@ -10,11 +10,13 @@ from harness.objects import format_object_name, read_omap
 DENTRY_INODE_OFFSET = 31
 
 
-@pytest.mark.parametrize("loses_journal", [False, True], ids=["intact-journal", "lost-journal"])
-def test_surviving_dentry_does_not_get_another_users_data(cluster, loses_journal):
-    """Bob's dentry gets the number of Alice's file, which is the state after a reset of the inode table."""
+def recover_shared_number(cluster, secret, loses_journal):
+    """Bob's dentry gets the number of Alice's file, which is the state after a reset of the inode table.
+
+    Returns the entry that has `secret`, and the detail of its finding.
+    """
     with cluster.mount_client() as client:
-        for user, uid, contents in (("alice", 1001, b"secret"), ("bob", 1002, b"public")):
+        for user, uid, contents in (("alice", 1001, secret), ("bob", 1002, b"public")):
             client.make_directories(f"/{user}", 0o700)
             client.write_file(f"/{user}/file", contents, mode=0o600)
             client.chown(f"/{user}/file", uid, uid)
@@ -32,5 +34,26 @@ def test_surviving_dentry_does_not_get_another_users_data(cluster, loses_journal
 
     cluster.recover_filesystem()
 
-    owners = [entry.uid for entry in cluster.snapshot_tree().values() if entry.content == b"secret"]
-    assert owners == [0]
+    ((path, entry),) = [item for item in cluster.snapshot_tree().items() if item[1].content == secret]
+    (record,) = [record for record in cluster.read_audit_log() if record["code"] == "inode-reused"]
+    assert record["path"] == path
+    assert f"'file' with the same number in directory {tree['/alice'].inode:#x}" in record["detail"]
+    return entry, record["detail"]
+
+
+@pytest.mark.parametrize(
+    "secret, loses_journal",
+    [(b"secret", False), (b"longer secret", True)],
+    ids=["intact-journal", "lost-journal-and-longer-file"],
+)
+def test_surviving_dentry_does_not_get_another_users_data(cluster, secret, loses_journal):
+    entry, detail = recover_shared_number(cluster, secret, loses_journal)
+    assert (entry.uid, entry.gid, entry.mode & 0o7777) == (0, 0, 0o600)
+    assert "it had uid 1002, gid 1002 and mode 0600" in detail
+
+
+def test_dentry_keeps_exactly_its_stored_access_after_a_journal_loss(cluster):
+    """A rename of Bob's file in the lost journal leaves the same evidence."""
+    entry, detail = recover_shared_number(cluster, b"secret", loses_journal=True)
+    assert (entry.uid, entry.gid, entry.mode & 0o7777, entry.size) == (1002, 1002, 0o600, len(b"public"))
+    assert "taken for a rename" in detail

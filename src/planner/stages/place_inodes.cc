@@ -9,6 +9,7 @@
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
 #include "planner/sequence_reader.h"
+#include "planner/shared_numbers.h"
 #include "planner/snapshots/snapshot_planner.h"
 #include "planner/stages.h"
 #include "planner/stages/check_dentry_counts.h"
@@ -142,6 +143,7 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
                  engine::TaskContext& context, Emitter& emitter) {
   for (auto& [resolution, decisions, placement] : inodes) {
     rules::apply_purge_verdict(resolution, decisions, emitter.get_settings());
+    describe_former_ownership(resolution, decisions, context.get_store(), emitter.get_settings());
     if (!rules::apply_new_parents(resolution, decisions) || !resolution.is_directory()) continue;
     DirectoryRow row = make_directory_row(resolution);
     row.revision = DirectoryRow::kReparented;

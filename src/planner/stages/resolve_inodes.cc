@@ -10,6 +10,7 @@
 #include "planner/object_writers.h"
 #include "planner/renumbering.h"
 #include "planner/sequence_reader.h"
+#include "planner/shared_numbers.h"
 #include "planner/snapshots/snapshot_planner.h"
 #include "planner/stages.h"
 #include "planner/stages/classify_absent_objects.h"
@@ -169,9 +170,7 @@ class InodeResolver {
   }
 
   cephfs::Dentry read_source(const InodeEvidence& evidence, const rules::DentrySource& source) {
-    return source.address ? read_stored_primary(context_.get_store(), settings_.metadata_pool, evidence.inode,
-                                                *source.address)
-                          : cephfs::decode_dentry(source.encoded_dentry);
+    return read_dentry_source(context_.get_store(), settings_.metadata_pool, evidence.inode, source);
   }
 
   cephfs::Inode read_newest_inode(const InodeEvidence& evidence) {
@@ -408,8 +407,9 @@ class InodeResolver {
         absl::c_any_of(evidence.snapshot_references, is_in_parent)) {
       return;
     }
-    emit_name(backtrace.parent,
-              {backtrace.name, UnconfirmedBacktrace{resolution.inode, resolution.summary->uid}});
+    const evidence::InodeSummary& summary = *resolution.summary;
+    const bool gains_data = resolution.file.size > summary.size || resolution.file.layout != summary.layout;
+    emit_name(backtrace.parent, {backtrace.name, UnconfirmedBacktrace{resolution.inode, summary.uid, gains_data}});
   }
 
   // A stamp precedes the destination's previous mtime only if two clocks differ.
@@ -465,7 +465,8 @@ class InodeResolver {
                    .claim = *resolution.location,
                    .is_journal_only = resolution.presence == Presence::kJournalOnly,
                    .absence_proof = resolution.absence_proof,
-                   .rename_stamp = resolution.rename_stamp});
+                   .rename_stamp = resolution.rename_stamp,
+.file_count = count_recursive_files(resolution)});
       if (rules::count_stored_links(resolution, *resolution.location, true) == 0) {
         emitter_.emit_record(kRequiredParentsDataset, resolution.location->parent,
                              ParentRequirement{resolution.presence == Presence::kJournalOnly});

@@ -1,16 +1,14 @@
 #include <absl/algorithm/container.h>
-#include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <deque>
 
-#include "base/text.h"
 #include "engine/groups.h"
 #include "evidence/plausibility.h"
 #include "planner/backtrace_times.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
 #include "planner/renumbering.h"
+#include "planner/shared_numbers.h"
 #include "planner/snapshots/snapshot_records.h"
 #include "planner/stages.h"
 #include "rules/fragments.h"
@@ -51,7 +49,7 @@ struct NameState {
   cephfs::Time mtime_before_rename;        // A record with no later mtime precedes a peer's rename.
   std::optional<uint64_t> former_version;  // Of the newest FormerDentry.
   std::shared_ptr<const std::vector<Renumbering>> renumberings;  // Null if the parent has none.
-  InodeNumber unconfirmed_inode = 0;                             // Of an UnconfirmedBacktrace.
+  std::vector<UnconfirmedBacktrace> unconfirmed_files;
 
   bool has_conflict() const {
     return !conflict.candidates.empty() || conflict.null_dentry || conflict.replacement ||
@@ -98,7 +96,7 @@ struct NameState {
     } else if (const auto* former = std::get_if<FormerDentry>(&record.value)) {
       former_version = std::max(former_version.value_or(0), former->version);
     } else if (const auto* file = std::get_if<UnconfirmedBacktrace>(&record.value)) {
-      unconfirmed_inode = file->inode;
+      unconfirmed_files.push_back(*file);
     } else if (const auto* previous = std::get_if<MtimeBeforeRename>(&record.value)) {
       mtime_before_rename = previous->mtime;
     } else if (const auto* purged = std::get_if<PurgedFile>(&record.value)) {
@@ -159,53 +157,6 @@ void emit_name_verdicts(const std::vector<std::pair<InodeNumber, LinkDecision>>&
                        .is_deleted = rules::proves_deletion(decision, emitter.get_settings())});
     }
   }
-}
-
-// Whether an inode without an UnconfirmedBacktrace for the name claims it, and no null dentry cancels that.
-bool has_confirmed_contender(const NameState& state) {
-  const std::optional<evidence::Claim>& null_dentry = state.conflict.null_dentry;
-  return absl::c_any_of(state.conflict.candidates, [&](const Candidate& candidate) {
-    return candidate.inode != state.unconfirmed_inode &&
-           (!null_dentry || candidate.claim.version >= null_dentry->version);
-  });
-}
-
-// Returns the number of entries that the directory's dirstat counts in its lost leaves.
-int64_t count_lost_entries(const rules::Resolution& directory) {
-  const auto count_entries = [](const cephfs::FragStat& stat) {
-    return stat.file_count + stat.subdirectory_count;
-  };
-  int64_t entry_count = count_entries(directory.summary->directory->dirstat);
-  for (const FragmentSummary& fragment : directory.directory.fragments) {
-    if (fragment.fnode && rules::is_leaf(directory.directory.frag_tree, fragment.frag))
-      entry_count -= count_entries(fragment.fnode->accounted_fragstat);
-  }
-  return entry_count;
-}
-
-// The dentry and the objects may be of two files if the dirfrag of `name` is lost. A rename lowers the
-// directory's count, so with complete journals only another file leaves it above `claimed_count`, the number
-// of lost names that other inodes claim.
-void check_backtrace_owner(const UnconfirmedBacktrace& file, const std::string& name,
-                           const rules::Resolution& directory, int64_t claimed_count, Emitter& emitter) {
-  if (!directory.summary || !rules::may_have_lost_entries(directory) ||
-      rules::find_fragment(directory.directory, rules::find_name_leaf(directory.directory, name)) !=
-          nullptr) {
-    return;
-  }
-  const evidence::Ownership& owner = directory.summary->directory->ownership;
-  if (file.uid == 0 || file.uid == owner.uid) return;
-  const bool is_root_only = emitter.get_settings().incomplete_journal_ranks.empty() &&
-                            count_lost_entries(directory) > claimed_count;
-  if (!is_root_only && (owner.permissions & (S_IWGRP | S_IWOTH)) != 0) return;
-  const std::string detail = fmt::format(
-      "its data may be that of the lost file '{}' in directory {:#x}; {} uid {}", escape_name(name),
-      directory.inode,
-      is_root_only ? "it belongs to root instead of" : "it is taken for a lost rename, and keeps", file.uid);
-  emit_decision(file.inode,
-                {.kind = is_root_only ? LinkDecision::kRootOnly : LinkDecision::kNoted,
-                 .note = {Finding::kInodeReused, detail}},
-                emitter);
 }
 
 class NameConflictResolver {
@@ -282,11 +233,9 @@ class NameConflictResolver {
     directory_version_ = find_current_version(resolution);
     NameStates misplaced = read_misplaced_entries(parent, directory, row, row.is_deleted);
     std::optional<NameState> current;
-    std::vector<std::pair<UnconfirmedBacktrace, std::string>> unconfirmed_files;
-    int64_t claimed_count = 0;
+    SharedNumberCheck shared_numbers(resolution);
     const auto finish_name = [&](NameState state) {
-      if (rules::find_fragment(directory, rules::find_name_leaf(directory, state.name)) == nullptr)
-        claimed_count += has_confirmed_contender(state) ? 1 : 0;
+      if (!row.is_deleted) shared_numbers.add_name(state.name, state.conflict, state.unconfirmed_files);
       enqueue_name(std::move(state), directory, row);
     };
     names_.read_group(key, [&](NameRecord&& record) {
@@ -299,9 +248,6 @@ class NameConflictResolver {
         });
         misplaced = read_misplaced_entries(parent, directory, row, true);
       }
-      if (const auto* file = std::get_if<UnconfirmedBacktrace>(&record.value);
-          file != nullptr && !row.is_deleted && rules::may_have_lost_entries(resolution))
-        unconfirmed_files.emplace_back(*file, record.name);
       if (current && current->name != record.name) finish_name(*std::exchange(current, {}));
       if (!current) {
         auto node = misplaced.extract(record.name);
@@ -310,8 +256,7 @@ class NameConflictResolver {
       current->add_record(std::move(record));
     });
     if (current) finish_name(std::move(*current));
-    for (const auto& [file, name] : unconfirmed_files)
-      check_backtrace_owner(file, name, resolution, claimed_count, emitter_);
+    shared_numbers.emit_decisions(emitter_);
     for (auto& [name, state] : misplaced) enqueue_name(std::move(state), directory, row);
   }
 

@@ -52,7 +52,8 @@ struct Candidate {
   std::optional<cephfs::Time> rename_stamp;  // As in Resolution.
   // The claim is a backtrace that was written before another candidate had this name.
   bool is_outdated = false;
-  NSREBUILD_FIELDS(inode, claim, is_remote, is_journal_only, dentry, absence_proof, rename_stamp, is_outdated)
+  int64_t file_count = 0;  // What the link adds to the parent's rstat, as far as records show it.
+  NSREBUILD_FIELDS(inode, claim, is_remote, is_journal_only, dentry, absence_proof, rename_stamp, is_outdated, file_count)
 };
 
 struct NameConflict {

@@ -332,8 +332,8 @@ void add_reuse_findings(const InodeEvidence& evidence, const Settings& settings,
     resolution.file.is_root_only = true;
     return resolution.findings.push_back(
         {Finding::kInodeReused, fmt::format("keeps its number; a file of uid {} has overwritten part of it, "
-                                            "so it belongs to root instead of uid {}",
-                                            *uid, resolution.summary->uid)});
+                                            "so it belongs to root",
+                                            *uid)});
   }
   if (!evidence.is_renumbered())
     return resolution.findings.push_back({Finding::kInodeReused, "keeps its number"});

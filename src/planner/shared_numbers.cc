@@ -1,0 +1,100 @@
+#include "planner/shared_numbers.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "base/text.h"
+#include "planner/dirfrag_reader.h"
+#include "rules/fragments.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+using rules::LinkDecision;
+
+// Returns what the directory's inode counts for its stored leaves.
+evidence::Usage sum_stored_leaves(const rules::DirectoryState& directory) {
+  evidence::Usage usage;
+  for (const evidence::FragmentSummary& fragment : directory.fragments) {
+    if (fragment.fnode && rules::is_leaf(directory.frag_tree, fragment.frag))
+      usage += rules::make_usage(fragment.fnode->accounted_fragstat, fragment.fnode->accounted_rstat);
+  }
+  return usage;
+}
+
+}  // namespace
+
+int64_t count_recursive_files(const rules::Resolution& resolution) {
+  if (!resolution.is_directory()) return 1;
+  return resolution.summary ? evidence::get_summary_usage(*resolution.summary).files
+                            : sum_stored_leaves(resolution.directory).files;
+}
+
+void SharedNumberCheck::add_name(const std::string& name, const rules::NameConflict& conflict,
+                                 std::span<const UnconfirmedBacktrace> files) {
+  const rules::DirectoryState& state = directory_.directory;
+  if (!directory_.summary || !directory_.summary->directory ||
+      rules::find_fragment(state, rules::find_name_leaf(state, name)) != nullptr) {
+    return;
+  }
+  const auto claimed = absl::c_find_if(conflict.candidates, [&](const rules::Candidate& candidate) {
+    return absl::c_none_of(files,
+                           [&](const UnconfirmedBacktrace& file) { return file.inode == candidate.inode; }) &&
+           (!conflict.null_dentry || candidate.claim.version >= conflict.null_dentry->version);
+  });
+  if (claimed != conflict.candidates.end()) claimed_ += {.entry_files = 1, .files = claimed->file_count};
+  for (const UnconfirmedBacktrace& file : files) {
+    if (file.uid != 0 && file.uid != directory_.summary->directory->ownership.uid)
+      files_.emplace_back(file, name);
+  }
+}
+
+// A rename lowers both counts of the directory, and a lost file with the same number lowers neither. A lost
+// hard link has no other record either, but it is an entry that the recursive statistics do not count.
+bool SharedNumberCheck::has_unclaimed_file() const {
+  const evidence::DirectorySummary& recorded = *directory_.summary->directory;
+  evidence::Usage unclaimed = rules::make_usage(recorded.dirstat, recorded.rstat);
+  unclaimed -= sum_stored_leaves(directory_.directory);
+  unclaimed -= claimed_;
+  return unclaimed.entry_files + unclaimed.entry_directories > 0 && unclaimed.files != 0;
+}
+
+void SharedNumberCheck::emit_decisions(Emitter& emitter) const {
+  if (files_.empty() || !rules::may_have_lost_entries(directory_)) return;
+  const bool are_counts_current = emitter.get_settings().incomplete_journal_ranks.empty();
+  const bool is_shared = are_counts_current && has_unclaimed_file();
+  // Then the file's owner may have renamed it.
+  const bool is_writable = (directory_.summary->directory->ownership.permissions & (S_IWGRP | S_IWOTH)) != 0;
+  if (!is_shared && is_writable) return;
+  for (const auto& [file, name] : files_) {
+    // An undecided file keeps the access that its dentry grants, and gets no more.
+    const bool is_root_only = is_shared || (!are_counts_current && file.gains_data);
+    const std::string detail =
+        fmt::format("its data may be that of a lost file '{}' with the same number in directory {:#x}; {}",
+                    escape_name(name), directory_.inode,
+                    is_root_only ? "it belongs to root"
+                                 : fmt::format("it is taken for a rename, and keeps uid {}", file.uid));
+    emitter.emit_record(kLinkDecisionsDataset, file.inode,
+                        LinkDecision{.kind = is_root_only ? LinkDecision::kRootOnly : LinkDecision::kNoted,
+                                     .note = {Finding::kInodeReused, detail}});
+  }
+}
+
+void describe_former_ownership(rules::Resolution& resolution, std::span<LinkDecision> decisions,
+                               store::ObjectReader& reader, const evidence::Settings& settings) {
+  const auto append_ownership = [&](rules::FindingNote& note) {
+    const cephfs::Inode inode =
+        read_dentry_source(reader, settings.metadata_pool, resolution.inode, resolution.source).store.inode;
+    note.detail +=
+        fmt::format("; it had uid {}, gid {} and mode {:04o}", inode.uid, inode.gid, inode.mode & ALLPERMS);
+  };
+  for (LinkDecision& decision : decisions) {
+    if (decision.kind == LinkDecision::kRootOnly) append_ownership(decision.note);
+  }
+  for (rules::FindingNote& note : resolution.findings) {
+    if (resolution.file.is_root_only && note.finding == Finding::kInodeReused) append_ownership(note);
+  }
+}
+
+}  // namespace nsrebuild::planner

@@ -1,0 +1,37 @@
+// The rule for a file whose backtrace names a lost dirfrag that no other record links it in. Either it was
+// renamed, or its objects are those of another file with the same inode number, whose dentry is lost.
+#pragma once
+
+#include <span>
+
+#include "planner/emitter.h"
+#include "store/object_store.h"
+
+namespace nsrebuild::planner {
+
+// Returns rules::Candidate::file_count.
+int64_t count_recursive_files(const rules::Resolution& resolution);
+
+// Compares the names in the lost leaves of one directory with the counts in its inode.
+class SharedNumberCheck {
+ public:
+  explicit SharedNumberCheck(const rules::Resolution& directory) : directory_(directory) {}
+
+  // `files` are the backtraces with `name`, and `conflict` has the name's candidates.
+  void add_name(const std::string& name, const rules::NameConflict& conflict,
+                std::span<const UnconfirmedBacktrace> files);
+  void emit_decisions(Emitter& emitter) const;
+
+ private:
+  bool has_unclaimed_file() const;
+
+  const rules::Resolution& directory_;
+  evidence::Usage claimed_;  // Only entry_files, which counts entries of any type, and files are used.
+  std::vector<std::pair<UnconfirmedBacktrace, std::string>> files_;
+};
+
+// If a shared inode number makes the file root's, adds its former owner, group and mode to that finding.
+void describe_former_ownership(rules::Resolution& resolution, std::span<rules::LinkDecision> decisions,
+                               store::ObjectReader& reader, const evidence::Settings& settings);
+
+}  // namespace nsrebuild::planner
