@@ -11,7 +11,7 @@ namespace nsrebuild::planner {
 constexpr std::string_view kIncompleteDirectoriesDataset = "incomplete_directories";
 
 // Whether a directory that still exists has lost entries. A purged one has no dirfrag either, and its dentry
-// can still be stored. settle_names must have run.
+// can still be stored. resolve_name_conflicts must have run.
 bool has_incomplete_directory(engine::DatasetReader& reader);
 
 // The journal of a rank that has exported a directory keeps its hard links after another rank has removed the

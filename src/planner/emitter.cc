@@ -13,11 +13,11 @@ void Emitter::emit_object_edit(const EditTarget& target, Edit edit) {
 void Emitter::emit_candidate(rules::Candidate candidate) {
   if (candidate.claim.source < evidence::Source::kOwnBacktrace ||
       !get_settings().incomplete_journal_ranks.empty())
-    return emit_verified_contender(std::move(candidate));
+    return emit_verified_candidate(std::move(candidate));
   emit_record(kUnverifiedClaimsDataset, candidate.claim.parent, candidate);
 }
 
-void Emitter::emit_verified_contender(rules::Candidate candidate) {
+void Emitter::emit_verified_candidate(rules::Candidate candidate) {
   const InodeNumber parent = candidate.claim.parent;
   std::string name = std::exchange(candidate.claim.name, {});
   emit_record(kNamesDataset, parent, NameRecord{std::move(name), std::move(candidate)});

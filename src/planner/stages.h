@@ -19,10 +19,10 @@ void check_objects(engine::TaskContext& context);
 void require_parents(engine::TaskContext& context);
 // By parent: evicts the inodes that only an untrusted backtrace places in an intact directory.
 void verify_claims(engine::TaskContext& context);
-// By parent: settles null dentries and name collisions, and finds misplaced dentries.
+// By parent: resolves null dentries and name collisions, and finds misplaced dentries.
 void resolve_name_conflicts(engine::TaskContext& context);
-// By parent: settles the names of kDeferredNamesDataset. Skipped if there are none.
-void settle_deferred_names(engine::TaskContext& context);
+// By parent: resolves the names of kDeferredNamesDataset. Skipped if there are none.
+void resolve_deferred_names(engine::TaskContext& context);
 // By parent: finds every cycle and cuts its weakest edge.
 void cut_cycles(engine::TaskContext& context);
 // By inode: turns resolutions and verdicts into entry changes.

@@ -144,9 +144,9 @@ class InodeResolver {
       });
     }
     for (evidence::StoredPrimary& stored : evidence_.stored_primaries) {
-      for (const rules::DentrySource& rival : rules::list_overruled_copies(stored, evidence_)) {
+      for (const rules::DentrySource& copy : rules::list_overruled_copies(stored, evidence_)) {
         rules::correct_damaged_version(read_source(evidence_, {stored.address}).store.inode,
-                                       read_source(evidence_, rival).store.inode, stored, evidence_);
+                                       read_source(evidence_, copy).store.inode, stored, evidence_);
       }
     }
     inherit_stored_time_warp_ctime();
@@ -409,7 +409,8 @@ class InodeResolver {
     }
     const evidence::InodeSummary& summary = *resolution.summary;
     const bool gains_data = resolution.file.size > summary.size || resolution.file.layout != summary.layout;
-    emit_name(backtrace.parent, {backtrace.name, UnconfirmedBacktrace{resolution.inode, summary.uid, gains_data}});
+    emit_name(backtrace.parent,
+              {backtrace.name, UnconfirmedBacktrace{resolution.inode, summary.uid, gains_data}});
   }
 
   // A stamp precedes the destination's previous mtime only if two clocks differ.
@@ -443,11 +444,11 @@ class InodeResolver {
     return link.rename_stamp && read_newest_inode(evidence).ctime <= *link.rename_stamp;
   }
 
-  // A winning claim that is a stored dentry needs no record: settle_names reads it if the name is contested.
-  // That of a renumbered inode does, since the dentry has the former number.
+  // A winning claim that is a stored dentry needs no record: resolve_name_conflicts reads it if the name has
+  // a conflict. That of a renumbered inode does, since the dentry has the former number.
   void emit_names(const Resolution& resolution, const InodeEvidence& evidence) {
     const bool is_linked = resolution.presence <= Presence::kJournalOnly && !resolution.lost_reason;
-    absl::flat_hash_set<std::tuple<InodeNumber, uint64_t, std::string>> incumbents;
+    absl::flat_hash_set<std::tuple<InodeNumber, uint64_t, std::string>> stored_candidates;
     const auto enter_claim = [&](rules::Candidate candidate) {
       const evidence::Claim& claim = candidate.claim;
       if (claim.source == evidence::Source::kDentry && evidence.is_renumbered()) {
@@ -455,7 +456,7 @@ class InodeResolver {
                                  .claim = claim,
                                  .dentry = evidence::StoredPrimary{{}, *resolution.summary}});
       } else if (claim.source == evidence::Source::kDentry) {
-        incumbents.emplace(claim.parent, claim.source_object, claim.name);
+        stored_candidates.emplace(claim.parent, claim.source_object, claim.name);
       } else {
         emitter_.emit_candidate(std::move(candidate));
       }
@@ -466,7 +467,7 @@ class InodeResolver {
                    .is_journal_only = resolution.presence == Presence::kJournalOnly,
                    .absence_proof = resolution.absence_proof,
                    .rename_stamp = resolution.rename_stamp,
-.file_count = count_recursive_files(resolution)});
+                   .file_count = count_recursive_files(resolution)});
       if (rules::count_stored_links(resolution, *resolution.location, true) == 0) {
         emitter_.emit_record(kRequiredParentsDataset, resolution.location->parent,
                              ParentRequirement{resolution.presence == Presence::kJournalOnly});
@@ -487,7 +488,8 @@ class InodeResolver {
     }
     for (const rules::StoredLink& link : resolution.stored_links) {
       const evidence::DentryAddress& address = link.address;
-      if (address.parent != 0 && !incumbents.contains({address.parent, address.frag.value, address.name})) {
+      if (address.parent != 0 &&
+          !stored_candidates.contains({address.parent, address.frag.value, address.name})) {
         emit_name(address.parent, {address.name, ObsoleteDentry{address.frag, false, resolution.inode}});
       }
     }

@@ -41,7 +41,7 @@ struct NameState {
   std::vector<StoredHead> misplaced;
   std::map<cephfs::SnapId, evidence::JournalSnapshotDentry> snapshot_dentries;  // The newest for each `last`.
   std::optional<cephfs::Frag> stored_leaf;  // Absent if there is nothing to read.
-  uint64_t leaf_version = 0;                // This and the next field are as in LeafContest.
+  uint64_t leaf_version = 0;                // This and the next field are as in LeafConflict.
   uint64_t directory_version = 0;
   std::map<cephfs::SnapId, uint64_t>
       journaled_versions;  // The newest of the head dentries with each `first`.
@@ -56,7 +56,7 @@ struct NameState {
            conflict.is_parent_deleted || !misplaced.empty() || renumberings;
   }
 
-  bool has_dentry_of_contender() const {
+  bool has_dentry_of_candidate() const {
     return absl::c_any_of(obsolete, [&](const ObsoleteDentry& stored) {
       return absl::c_any_of(conflict.candidates,
                             [&](const Candidate& candidate) { return candidate.inode == stored.inode; });
@@ -117,7 +117,7 @@ bool has_unrecorded_departure(const NameState& state, const FragmentSummary* lea
   return !is_stored_later && !is_later(state.conflict.null_dentry) && !is_later(state.conflict.replacement);
 }
 
-// Returns LeafContest::directory_version. The dirstat's mtime is a copy of an fnode's, so no clocks are
+// Returns LeafConflict::directory_version. The dirstat's mtime is a copy of an fnode's, so no clocks are
 // compared.
 uint64_t find_current_version(const rules::Resolution& resolution) {
   const std::optional<evidence::InodeSummary>& summary = resolution.summary;
@@ -144,8 +144,8 @@ void emit_decision(InodeNumber inode, const LinkDecision& decision, Emitter& emi
   if (inode != 0) emitter.emit_record(kLinkDecisionsDataset, inode, decision);
 }
 
-void emit_name_verdicts(const std::vector<std::pair<InodeNumber, LinkDecision>>& decisions,
-                        Emitter& emitter) {
+void emit_name_decisions(const std::vector<std::pair<InodeNumber, LinkDecision>>& decisions,
+                         Emitter& emitter) {
   for (const auto& [inode, decision] : decisions) {
     emit_decision(inode, decision, emitter);
     if (decision.kind != LinkDecision::kEvicted && decision.kind != LinkDecision::kSuperseded) continue;
@@ -168,7 +168,7 @@ class NameConflictResolver {
         resolutions_(context, kResolutionsDataset),
         rows_(context, plan::kDirectoryRowsDataset) {}
 
-  void separate_range() {
+  void resolve_range() {
     engine::for_each_key_batch(context_, {kNamesDataset}, [&](std::span<const uint64_t> keys) {
       for (const uint64_t key : keys) collect_directory(key);
       resolve_waiting_names();
@@ -274,7 +274,7 @@ class NameConflictResolver {
       emitter_.emit_record(kDepartedEntriesDataset, state.parent, state.name);
     if (!state.has_conflict() && state.snapshot_dentries.empty()) return;
     state.conflict.is_parent_closed = !row.accepts_entries();
-    state.conflict.is_spelling_lost = row.has_character_map() && !state.has_dentry_of_contender();
+    state.conflict.is_spelling_lost = row.has_character_map() && !state.has_dentry_of_candidate();
     if (leaf != nullptr && leaf->fnode) {
       state.conflict.stored_fnode_version = rules::get_committed_version(directory, *leaf);
       state.conflict.stored_mtime = leaf->fnode->fragstat.mtime;
@@ -317,20 +317,20 @@ class NameConflictResolver {
 
   void resolve_waiting_names() {
     reads_.execute(context_.get_store());
-    std::vector<LeafContest> contests;
+    std::vector<LeafConflict> conflicts;
     for (NameState& state : waiting_) {
       restore_snapshot_dentries(state);
-      add_stored_contenders(state);
-      contests.push_back({&state.conflict, state.leaf_version, state.directory_version});
+      add_stored_candidates(state);
+      conflicts.push_back({&state.conflict, state.leaf_version, state.directory_version});
     }
-    mark_outdated_backtraces(contests, emitter_.get_settings(), context_.get_store());
+    mark_outdated_backtraces(conflicts, emitter_.get_settings(), context_.get_store());
     for (NameState& state : waiting_) resolve_head(state);
     waiting_.clear();
     reads_ = {};
   }
 
   // The fnode and the row may be those of the other inode, so they decide nothing.
-  std::vector<std::pair<InodeNumber, LinkDecision>> settle_renumbered_name(const NameState& state) {
+  std::vector<std::pair<InodeNumber, LinkDecision>> resolve_renumbered_name(const NameState& state) {
     auto decisions = rules::resolve_name_conflict({.candidates = state.conflict.candidates,
                                                    .null_dentry = state.conflict.null_dentry,
                                                    .purged_inodes = state.conflict.purged_inodes});
@@ -346,7 +346,7 @@ class NameConflictResolver {
     return decisions;
   }
 
-  void add_stored_contenders(NameState& state) {
+  void add_stored_candidates(NameState& state) {
     rules::NameConflict& conflict = state.conflict;
     const std::string* value =
         needs_stored_head(state) ? find_stored_value(state, cephfs::kHeadSnapId) : nullptr;
@@ -376,7 +376,7 @@ class NameConflictResolver {
     for (cephfs::Time* mtime : {&conflict.stored_mtime, &conflict.journaled_mtime}) {
       if (*mtime <= state.mtime_before_rename) *mtime = {};
     }
-    if (state.renumberings) return emit_name_verdicts(settle_renumbered_name(state), emitter_);
+    if (state.renumberings) return emit_name_decisions(resolve_renumbered_name(state), emitter_);
     conflict.has_incomplete_journal = !emitter_.get_settings().incomplete_journal_ranks.empty();
     const auto decisions = rules::resolve_name_conflict(conflict);
     const auto is_possibly_deleted = [](const auto& entry) {
@@ -385,7 +385,7 @@ class NameConflictResolver {
     if (!conflict.has_incomplete_journal && absl::c_any_of(decisions, is_possibly_deleted)) {
       emitter_.emit_record(kDeferredNamesDataset, state.parent, conflict);
     } else {
-      emit_name_verdicts(decisions, emitter_);
+      emit_name_decisions(decisions, emitter_);
     }
   }
 
@@ -452,16 +452,16 @@ class NameConflictResolver {
 
 }  // namespace
 
-void resolve_name_conflicts(engine::TaskContext& context) { NameConflictResolver(context).separate_range(); }
+void resolve_name_conflicts(engine::TaskContext& context) { NameConflictResolver(context).resolve_range(); }
 
-void settle_deferred_names(engine::TaskContext& context) {
+void resolve_deferred_names(engine::TaskContext& context) {
   Emitter emitter(context);
-  engine::GroupReader<rules::NameConflict> contests(context, kDeferredNamesDataset);
+  engine::GroupReader<rules::NameConflict> conflicts(context, kDeferredNamesDataset);
   engine::for_each_key_batch(context, {kDeferredNamesDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
-      contests.read_group(key, [&](rules::NameConflict&& conflict) {
+      conflicts.read_group(key, [&](rules::NameConflict&& conflict) {
         conflict.may_have_lost_renames = emitter.get_parameters().may_have_lost_renames;
-        emit_name_verdicts(rules::resolve_name_conflict(std::move(conflict)), emitter);
+        emit_name_decisions(rules::resolve_name_conflict(std::move(conflict)), emitter);
       });
     }
   });

@@ -143,7 +143,7 @@ class ClaimVerifier {
         emitter_(context),
         ancestry_(context, context.get_memory_budget() / 2,
                   [](const DirectoryRow& row) { return row.layout.pool < 0 && !row.has_lost_attributes; }),
-        contenders_(context, kUnverifiedClaimsDataset),
+        candidates_(context, kUnverifiedClaimsDataset),
         resolutions_(context, kResolutionsDataset),
         resolution_table_(context.open_table(kResolutionsDataset)) {}
 
@@ -183,13 +183,13 @@ class ClaimVerifier {
     const bool is_intact = !may_lack_entries(directory);
     const std::optional<int64_t> pool = is_intact ? find_file_pool(key) : std::nullopt;
     std::vector<rules::Candidate> waiting;
-    contenders_.read_group(key, [&](rules::Candidate&& candidate) {
-      if (!is_intact) return emitter_.emit_verified_contender(std::move(candidate));
+    candidates_.read_group(key, [&](rules::Candidate&& candidate) {
+      if (!is_intact) return emitter_.emit_verified_candidate(std::move(candidate));
       waiting.push_back(std::move(candidate));
       if (waiting.size() == kClaimsPerRead)
-        verify_contenders(std::exchange(waiting, {}), *directory.summary, pool);
+        verify_candidates(std::exchange(waiting, {}), *directory.summary, pool);
     });
-    if (!waiting.empty()) verify_contenders(std::move(waiting), *directory.summary, pool);
+    if (!waiting.empty()) verify_candidates(std::move(waiting), *directory.summary, pool);
   }
 
   // A descendant's backtrace can be the newest claim to a name that the MDS's own records have too.
@@ -205,7 +205,7 @@ class ClaimVerifier {
     return is_recorded;
   }
 
-  void verify_contenders(std::vector<rules::Candidate> candidates, const evidence::InodeSummary& directory,
+  void verify_candidates(std::vector<rules::Candidate> candidates, const evidence::InodeSummary& directory,
                          std::optional<int64_t> pool) {
     OriginReader reader(emitter_.get_settings());
     for (const rules::Candidate& candidate : candidates)
@@ -219,7 +219,7 @@ class ClaimVerifier {
           rules::is_trusted_link(origins, &directory, pool.value_or(origins.front().pool),
                                  emitter_.get_settings()) ||
           is_recorded_by_mds(candidate)) {
-        emitter_.emit_verified_contender(std::move(candidate));
+        emitter_.emit_verified_candidate(std::move(candidate));
         continue;
       }
       rules::LinkDecision decision = rules::make_decision(rules::LinkDecision::kEvicted, candidate);
@@ -234,7 +234,7 @@ class ClaimVerifier {
   engine::TaskContext& context_;
   Emitter emitter_;
   Ancestry ancestry_;
-  engine::GroupReader<rules::Candidate> contenders_;
+  engine::GroupReader<rules::Candidate> candidates_;
   engine::GroupReader<rules::Resolution> resolutions_;
   std::unique_ptr<engine::Table> resolution_table_;
 };

@@ -42,7 +42,7 @@ void assign_versions(NameConflict& conflict) {
 }
 
 // For an inode that has left the name in its newest claim.
-LinkDecision make_absence_verdict(const Candidate& candidate, bool keeps_name) {
+LinkDecision make_absence_decision(const Candidate& candidate, bool keeps_name) {
   if (keeps_name) return {.kind = LinkDecision::kNoted, .note = {Finding::kPossiblyDeleted}};
   LinkDecision decision = make_decision(LinkDecision::kSuperseded, candidate);
   decision.reason = Finding::kLeaked;
@@ -65,12 +65,12 @@ std::optional<LinkDecision> check_absence(const NameConflict& conflict, const Ca
     return decision;
   }
   if (candidate.rename_stamp && candidate.claim.version == 0 && !candidate.is_remote)
-    return make_absence_verdict(candidate, true);
+    return make_absence_decision(candidate, true);
   if (candidate.absence_proof == AbsenceProof::kNothing ||
       std::max<uint64_t>(candidate.claim.version, 1) > conflict.stored_fnode_version) {
     return std::nullopt;
   }
-  return make_absence_verdict(
+  return make_absence_decision(
       candidate, conflict.may_have_lost_renames || candidate.absence_proof == AbsenceProof::kPossibleRemoval);
 }
 

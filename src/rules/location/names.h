@@ -53,7 +53,8 @@ struct Candidate {
   // The claim is a backtrace that was written before another candidate had this name.
   bool is_outdated = false;
   int64_t file_count = 0;  // What the link adds to the parent's rstat, as far as records show it.
-  NSREBUILD_FIELDS(inode, claim, is_remote, is_journal_only, dentry, absence_proof, rename_stamp, is_outdated, file_count)
+  NSREBUILD_FIELDS(inode, claim, is_remote, is_journal_only, dentry, absence_proof, rename_stamp, is_outdated,
+                   file_count)
 };
 
 struct NameConflict {
@@ -89,7 +90,7 @@ bool proves_deletion(const LinkDecision& decision, const Settings& settings);
 void apply_purge_verdict(Resolution& resolution, std::span<const LinkDecision> decisions,
                          const Settings& settings);
 
-// Returns a verdict for every candidate that does not keep the name, or keeps one that it may have left.
+// Returns a decision for every candidate that does not keep the name, or keeps one that it may have left.
 std::vector<std::pair<InodeNumber, LinkDecision>> resolve_name_conflict(NameConflict conflict);
 
 }  // namespace nsrebuild::rules
