@@ -29,7 +29,7 @@ a journal loss, each file whose dentry follows a snapshot gets it if only its ba
 - If the file was open and the snapshot is removed, an undamaged `recover` moves the file back, where it can evict a newer file. If the former
   directory is removed, it goes to `lost+found/leaked`.
 - If the former dirfrag is lost, an open file moves back too, with no finding to review. A closed one became root's, which is
-  [fixed](bug-owner-after-stock-reset.md).
+  [fixed](shared-inode-numbers.md).
 
 **Cause.** After replay, the MDS writes the backtrace of the snapshot's inode. That of an open file has a later version of the source dirfrag: 32 against
 the head's 9. [The rule for it](bug-backtrace-of-snapshot-inode.md) and `emit_unconfirmed_backtrace` recognize it only by the snapshot dentry.

@@ -1,8 +1,8 @@
-# The clocks of clients and of the mount change the result (open)
+# The clocks of clients and of the mount change the result
 
 **Found by** a tester, a model, who ran existing tests with the CephFS client's clock 10 minutes ahead or behind. With one
-client ahead, a deleted directory kept the name that [a peer's rename](bug-peer-rename-collision.md) had taken. With it behind, a
-lost file took the name of [a later one](bug-entries-created-after-loss.md). If the mount's clock is behind a former client's,
+client ahead, a deleted directory kept the name that [a peer's rename](name-collisions.md) had taken. With it behind, a
+lost file took the name of [a later one](name-collisions.md). If the mount's clock is behind a former client's,
 reopening discards a directory's mtime that was set through the mount. Offsets between agents changed nothing.
 
 **Cause.** These rules order two events by times from different hosts. The settlement takes a `dirstat` mtime above the
@@ -15,12 +15,6 @@ which the mount [raises](bug-mount-explicit-directory-mtime.md) when it stores t
 mtime precedes the rename, whatever the stamp says. Requiring an equal mtime failed, since the `rmdir` before the rename was not stored. If a second
 client with a slower clock replaces the renamed inode, that inode can now take the name back.
 
-**Still open: a backtrace against a dentry.** These histories leave a dentry whose ctime is later than the mtime of another inode's backtrace,
-which has the same name and a higher version:
+**Fixed for a backtrace against a dentry.** The [version of the directory's inode](name-collisions.md) now orders them.
 
-1. A client whose clock is ahead creates the first file, and another replaces it. The dirfrag is stale, and the journal is lost.
-2. The clocks agree. The second file is the older one, its dirfrag is lost, and users reuse its name. The new file's object is lost.
-
-The dentry keeps the name, and the other inode goes to lost+found as `name-collision`.
-
-**Tests.** `test_clock_offset.py`, whose stale dentry is expected to fail, and `PeerUpdateTest.*ClockIsAhead*`.
+**Tests.** `test_clock_offset.py`, and `PeerUpdateTest.*ClockIsAhead*`.

@@ -174,7 +174,7 @@ directory, since every client of the pool can write that file's objects.
 last writer. That serves the rules for the size and for an open file's mtime. The read of such an object now includes its xattrs.
 
 **Rejected: taking every scrubbed object for a client's.** In a replicated pool, a scrub becomes the last writer of most old objects. An old
-file would again take the name of [a newer one](bug-entries-created-after-loss.md), and [a discarded journal](bug-leftovers-of-journal-reset.md)
+file would again take the name of [a newer one](name-collisions.md), and [a discarded journal](bug-leftovers-of-journal-reset.md)
 would apply. Those two rules have since stopped reading the writer. The OSD's `local_mtime`
 does not help: a recovery's writes leave it unchanged too.
 

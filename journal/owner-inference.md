@@ -19,6 +19,15 @@ alone could search one of its ancestors. Modes admit only the owner. The price i
 the files of a lost dirfrag in a 0750 home, stay root's. One case remains that no evidence reveals: a file that root put
 into a user's private directory for somebody else.
 
+A tester, a model, found a second. These histories leave the same objects, backtraces and versions, since only the lost dentry had the uid:
+
+1. Alice creates `/shared/secret` with mode 0600, and Bob renames it to `/bob/secret`.
+2. Bob creates `/shared/secret`, and renames it to `/bob/secret`.
+
+Excluding renamed files does not work: the rename rewrites the backtrace, with a version of the new dirfrag. Inferring no
+file's owner would remove the option's purpose. So this is its contract: it is off by default, where the file is root's, and each
+file that it gives away has `owner-inferred`. `test_access.py` asserts both.
+
 ## Reading the subtree
 
 Passing owners and layouts upward from every directory would be exact, but a site whose files are all in a second pool

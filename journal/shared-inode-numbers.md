@@ -1,0 +1,53 @@
+# Who gets the data of two files with one inode number
+
+[Another entry](reused-inode-numbers.md) has the detection and the renumbering. Testers and reviewers, who were models, found the cases.
+
+## Both dentries survive
+
+One flipped bit gave Bob's dentry the number of Alice's file, and Bob then read her data. Inodes were told apart only by the
+seconds of their btimes, and the choice between them ignored the backtrace.
+
+The evidence now has the whole btime and the uid, at about 5 bytes for each file. The file that the backtrace names keeps the
+objects if they hold no more than its data. Otherwise the larger does, so that no byte becomes unreachable, but it becomes root's if a
+later file of another user has overwritten part of it. Two files with exactly the same btime are still taken for one.
+
+## One dentry survives
+
+The evidence is a dentry in `/bob`, a backtrace that names `/alice/file`, a lost dirfrag of `/alice`, and no record that links the inode
+there. A backtrace has no btime or owner. A rename whose backtrace write was discarded leaves the same.
+
+| Rule | Result |
+|---|---|
+| Make each such file root's | Takes millions of renamed files from their owners in the usual incident. It failed 8 of 12 seeds of `GeneratedRecoveryTest` |
+| Only if the journals are complete | A journal counts as complete once its reset event is trimmed, so a file that was moved before a stock `journal reset` became root's |
+| Unless the backtrace's version is below `backtrace_version`, and its object's mtime between the btime and the ctime | We had guessed that no MDS writes the former name after a rename. It does for a snapshot's inode, after a failover |
+| Or a snapshot precedes the dentry | Any snapshot raises the `first` of all later dentries, and a creation sets `backtrace_version` too. So an unrelated snapshot or a `chmod` gave the data away |
+| Only if the directory's age and mtime allow the rename too | Two histories still gave the data away. `scan_extents` sets the object's mtime, so two others made a moved file root's |
+| The directory's `dirstat` counts more entries than other inodes claim | Fixed those four, and deleted every comparison of times. A rename lowers the count, and a lost file does not. But a lost hard link has no claim either, so it made a moved file root's |
+| And its `rstat` does not count exactly the claimed files | Chosen. A hard link is in `dirstat`, and not in `rstat` |
+
+A claimed subdirectory counts with the recursive statistics of its own fnodes. If those are lost too, or had not reached the directory yet, the sums
+differ, and a hard link still makes a moved file root's. The detail then has its former uid, gid and mode. Requiring a surplus in `rstat` instead of a
+difference would give the data away whenever the statistics lag.
+
+## Undecidable: a journal is lost too
+
+The counts may then be stale, and these histories leave the same evidence:
+
+1. Bob's dentry has the number of Alice's file.
+2. Root or Alice has moved Bob's file between `/alice` and `/bob`, and the lost journal had the rename.
+
+Versions do not tell them apart: a discarded rename that a `chmod` follows gives any order. The second history is the usual incident. The first needs
+an independent fault, after which the stored dentry gives Bob that data without any recovery. So the file keeps its owner, group and mode, with
+`inode-reused`. There is no finding if the group or others may write to `/alice`, if its attributes are lost, or if only her key is.
+
+The recovery could still widen that access in two ways:
+
+- It grew the file to the end of Alice's data. Now a file with this finding becomes root's if its size or layout would cover more bytes.
+- If the backtrace has the higher version, the file moves to `/alice` with Bob's mode. If that mode admits others, and `/alice` admits more
+  users than `/bob`, they can read what only Bob could. This remains, with the finding. Keeping the file in `/bob` would revert real renames, and
+  clearing the mode would take ordinary files from their groups.
+
+The finding's text first stated the shared number as a fact, also for the demo's renamed file. It now names both causes.
+
+**Tests.** `test_shared_inode_number*.py`, `test_owner_after_*.py`, `SharedNumberTest` and `ForeignBacktraceTest`.
