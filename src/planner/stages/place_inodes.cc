@@ -13,6 +13,7 @@
 #include "planner/snapshots/snapshot_planner.h"
 #include "planner/stages.h"
 #include "planner/stages/check_dentry_counts.h"
+#include "planner/stages/check_purged_files.h"
 #include "rules/files/file_data.h"
 #include "rules/location/reused_numbers.h"
 #include "rules/location/untrusted_backtraces.h"
@@ -177,6 +178,7 @@ void place_inodes(engine::TaskContext& context) {
       emitter.get_parameters().snapshot_history.has_snapshots ? context.get_memory_budget() / 4 : 0;
   engine::GroupReader<Resolution> resolutions(context, kResolutionsDataset);
   engine::GroupReader<LinkDecision> decision_reader(context, kLinkDecisionsDataset);
+  engine::GroupReader<DisplacedFile> returned_names(context, kReturnedNamesDataset);
   engine::for_each_key_batch(
       context, {kResolutionsDataset, kLinkDecisionsDataset}, [&](std::span<const uint64_t> keys) {
         std::vector<PlacedInode> inodes;
@@ -188,6 +190,7 @@ void place_inodes(engine::TaskContext& context) {
             if (decision.kind != LinkDecision::kRequired || decisions.empty())
               decisions.push_back(std::move(decision));
           });
+          cancel_evictions(returned_names, key, decisions);
           std::optional<Resolution> resolution = resolutions.read_last(key);
           if (!resolution) {
             intact_files.push_back({get_key_inode(key), std::move(decisions)});

@@ -2,6 +2,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "cephfs/backtrace.h"
+#include "check/facts.h"
 #include "evidence/plain_file.h"
 #include "planner/deleted_directories.h"
 #include "planner/dirfrag_reader.h"
@@ -140,9 +141,10 @@ class InodeResolver {
     for (; has_record(); cursor.advance()) {
       evidence::expand_payload(evidence_.inode, cursor.get_payload(), [&](evidence::Evidence&& record) {
         forward_entry_evidence(evidence_.inode, record);
-        evidence_.add_record(std::move(record));
+        add_record(std::move(record));
       });
     }
+    facts_.finish_inode(evidence_.inode);
     for (evidence::StoredPrimary& stored : evidence_.stored_primaries) {
       for (const rules::DentrySource& copy : rules::list_overruled_copies(stored, evidence_)) {
         rules::correct_damaged_version(read_source(evidence_, {stored.address}).store.inode,
@@ -185,9 +187,14 @@ class InodeResolver {
                                         *newest);
   }
 
+  void add_record(evidence::Evidence&& record) {
+    facts_.add_record(evidence_.inode, record);
+    evidence_.add_record(std::move(record));
+  }
+
   void expand_plain_file(const evidence::PlainFile& file) {
     evidence_.reset(file.get_inode());
-    file.expand_records([&](evidence::Evidence&& record) { evidence_.add_record(std::move(record)); });
+    file.expand_records([&](evidence::Evidence&& record) { add_record(std::move(record)); });
   }
 
   // place_inodes decides, once all snapshot ids in use are known.
@@ -199,6 +206,7 @@ class InodeResolver {
     if (absl::c_any_of(file.get_other_objects(), is_whiteout) ||
         may_be_invalid(file.get_dentry().newest_snap_id + 1) || !file.is_intact()) {
       expand_plain_file(file);
+      facts_.finish_inode(evidence_.inode);
       return resolve_or_wait(evidence_);
     }
     record_inode_in_use(file.get_inode(), true);
@@ -503,6 +511,7 @@ class InodeResolver {
   ObjectWriters object_writers_{context_};
   SupersededLinkFinder link_finder_{context_, settings_};
   DiscardedUpdateReporter discarded_updates_{context_, settings_};
+  check::FactRecorder facts_{context_};
   InodeEvidence evidence_;
   // These, and the first waiting_file_count_ of files_, wait for the sizes of their last objects.
   std::vector<WaitingInode> waiting_;
