@@ -6,6 +6,7 @@
 #include "admin/former_clients.h"
 #include "base/text.h"
 #include "engine/envelope.h"
+#include "job/counter_object.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::admin {
@@ -17,11 +18,6 @@ struct DeletedJobRecord {
   FormerClients clients;     // Only FormerClients::ambiguous is read.
   NSREBUILD_FIELDS(unused_flag, clients)
 };
-
-store::ObjectId get_counter_object(const job::RecoveryJob& job) {
-  const job::JobSeries& series = job.get_counter().get_series();
-  return {series.state_pool, "", fmt::format("fs{}", series.filesystem_id)};
-}
 
 std::string format_key_prefix(uint64_t failure_id) { return fmt::format("fence/{}/", failure_id); }
 
@@ -38,7 +34,7 @@ void store_clients_of_deleted_job(const job::RecoveryJob& job) {
   }
   if (record.clients.ambiguous.empty()) return;
   const job::Control control = job.get_control_object().read_control();
-  store::WriteRequest request{.object = get_counter_object(job)};
+  store::WriteRequest request{.object = job::get_counter_object(job.get_counter().get_series())};
   for (const uint64_t failure_id : {job.get_parameters().last_failure_id, control.blocked_failure_id})
     request.set_omap[format_key_prefix(failure_id) + std::to_string(job.get_number())] =
         engine::encode_record(record);
@@ -48,7 +44,8 @@ void store_clients_of_deleted_job(const job::RecoveryJob& job) {
 std::vector<store::ClientInstance> read_clients_of_deleted_jobs(const job::RecoveryJob& job) {
   std::vector<store::ClientInstance> clients;
   store::for_each_omap_entry(
-      job.get_store(), get_counter_object(job), format_key_prefix(job.get_parameters().last_failure_id),
+      job.get_store(), job::get_counter_object(job.get_counter().get_series()),
+      format_key_prefix(job.get_parameters().last_failure_id),
       [&](const std::string& key, const std::string& value) {
         if (const auto record = engine::decode_record<DeletedJobRecord>(value)) {
           std::ranges::copy(record->clients.ambiguous, std::back_inserter(clients));

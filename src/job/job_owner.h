@@ -6,10 +6,10 @@
 
 namespace nsrebuild::job {
 
-// Returns the name of the filesystem that has the metadata pool of `job`, unless that is `filesystem`. Its
-// MDS map need not exist.
-std::optional<std::string> find_other_owner(const RecoveryJob& job, const store::FilesystemInfo& filesystem);
-// Throws Error(kRefused) if find_other_owner returns a name.
+// Describes the filesystem of `job`, unless that is `filesystem`. Its MDS map need not exist.
+std::optional<std::string> describe_other_owner(const RecoveryJob& job,
+                                                const store::FilesystemInfo& filesystem);
+// Throws Error(kRefused) if describe_other_owner returns a description.
 void require_own_job(const RecoveryJob& job, const store::FilesystemInfo& filesystem);
 // RecoveryJob::open with require_own_job, for a job that a command's arguments select.
 RecoveryJob open_own_job(const Backend& backend, const JobSelector& selector);

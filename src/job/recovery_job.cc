@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "engine/job_object.h"
+#include "job/counter_object.h"
 #include "job/format_1.h"
 #include "job/format_2.h"
 #include "job/interlock_keys.h"
@@ -118,7 +119,7 @@ JobCounter::JobCounter(const Backend& backend, const JobSeries& series, std::str
     : store_(&backend.open_state_store(series.state_pool)),
       series_(series),
       filesystem_name_(std::move(filesystem_name)),
-      object_{series.state_pool, "", fmt::format("fs{}", series.filesystem_id)} {}
+      object_(get_counter_object(series)) {}
 
 std::optional<JobCounter> JobCounter::find(const Backend& backend, const JobSelector& selector,
                                            bool is_for_new_job) {

@@ -134,7 +134,7 @@ void replace_corrupt_records(const job::Backend& backend, const job::JobCounter&
     if (control_object.is_record_corrupt()) {
       spdlog::warn("the control record of job {} is corrupt, so the job cannot be resumed", number);
       if (!has_finished_successor) restore_job(backend, counter, filesystem, number, number < newest_number);
-      control_object.replace_corrupt_record({.phase = Phase::kRetired});
+      control_object.replace_corrupt_record({.phase = Phase::kRetired, .is_recreated = true});
     }
     has_finished_successor |= control_object.read_control().has_ended_incident();
   }

@@ -12,6 +12,7 @@
 #include "admin/preconditions.h"
 #include "engine/job_salvage.h"
 #include "job/job_owner.h"
+#include "job/lost_state_pointer.h"
 #include "recovery/abandon.h"
 #include "recovery/inherited_evidence.h"
 #include "recovery/job_preconditions.h"
@@ -35,7 +36,6 @@ struct PreviousJob {
   job::RecoveryJob job;
   Phase phase = Phase::kPlanning;
   std::optional<std::string> stale_reason;
-  bool had_damaged_control = false;  // This command has ended the job for that reason, and `undo` had not.
 };
 
 // A job with corrupt keys can run no request, not even its retirement. The log of an ended job is not needed.
@@ -64,27 +64,16 @@ bool has_outlived_activation(const job::RecoveryJob& job, const store::Filesyste
          !RankRegistration::is_pending(job) && !is_root_rank_read_only(job);
 }
 
-// For a job whose control record is damaged.
-bool is_undone(const job::RecoveryJob& job) {
-  const engine::JobStatus status = job.get_engine_job().get_status();
-  return status.request == "undo" && status.state == engine::RequestState::kSucceeded;
-}
-
 std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobCounter& counter,
                                              const store::FilesystemInfo& filesystem,
                                              const JobOptions& options) {
-  const uint64_t newest_number = counter.read_number();
-  const job::ControlObject newest_control(counter.get_store(), counter.get_job_location(newest_number));
-  const bool is_control_damaged = newest_control.is_record_corrupt() ||
-                                  !counter.get_store().read_object({newest_control.get_object_id()}).exists;
   restore_lost_job_objects(backend, counter, filesystem);
   if (options.restart) salvage_damaged_jobs(backend, counter, filesystem);
   const std::vector<job::RecoveryJob> jobs = job::RecoveryJob::list_jobs(backend, counter);
   if (jobs.empty()) return std::nullopt;
   const job::RecoveryJob& job = jobs.front();
   job::require_own_job(job, filesystem);
-  PreviousJob previous{job, job.get_control_object().read_control().phase, std::nullopt,
-                       is_control_damaged && job.get_number() == newest_number && !is_undone(job)};
+  PreviousJob previous{job, job.get_control_object().read_control().phase};
   if (previous.phase == Phase::kActivating && has_outlived_activation(job, filesystem))
     previous.phase = job.get_control_object().advance_phase(Phase::kActivating, Phase::kFinished).phase;
   if (job::is_final_phase(previous.phase) ||
@@ -126,15 +115,29 @@ void require_resumable(const PreviousJob& previous, const JobOptions& options) {
   require_option(options.infer_owners, settings.infer_owners, "--infer-owners");
 }
 
+// Whether `job` has ended because it was stale or damaged. The command that ended it may have been refused or
+// interrupted before it created the successor, so only stored state is used.
+bool has_ended_by_fault(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem) {
+  const engine::JobStatus status = job.get_engine_job().get_status();
+  if (job.get_counter().read_number() != job.get_number() ||
+      (status.request == "undo" && status.state == engine::RequestState::kSucceeded))
+    return false;
+  const job::ControlObject control_object = job.get_control_object();
+  return !job.get_store().read_object({control_object.get_object_id()}).exists ||
+         control_object.read_control().is_recreated || job.find_stale_reason(filesystem) ||
+         read_outside_write(job);
+}
+
 // The command would have resumed the job, had it not become stale or damaged. After an MDS has run, the
 // incident is new.
 JobOptions inherit_options(const std::optional<PreviousJob>& previous,
                            const store::FilesystemInfo& filesystem, JobOptions options) {
-  if (options.restart || !previous || (!previous->stale_reason && !previous->had_damaged_control) ||
-      previous->job.has_mds_run(filesystem) ||
-      previous->job.get_parameters().format_version < job::kJobFormatVersion)
-    return options;
+  if (options.restart || !previous) return options;
   const evidence::Settings& settings = previous->job.get_parameters().settings;
+  if ((!settings.prefer_dentries && !settings.infer_owners) || previous->job.has_mds_run(filesystem) ||
+      previous->job.get_parameters().format_version < job::kJobFormatVersion ||
+      (!previous->stale_reason && !has_ended_by_fault(previous->job, filesystem)))
+    return options;
   options.prefer_dentries |= settings.prefer_dentries;
   options.infer_owners |= settings.infer_owners;
   return options;
@@ -335,6 +338,7 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
     return start_job(backend, selector, options);
   require_no_unfinished_job_elsewhere(backend, filesystem, pointer,
                                       counter ? std::optional(counter->get_series()) : std::nullopt);
+  if (job::restore_state_pointer(backend, filesystem, counter)) return start_job(backend, selector, options);
   if (options.on_preflight) options.on_preflight(preflight);
   if (!options.ignores_space_estimate) require_space(preflight, state_pool_name);
   require_not_interrupted(options.worker);
