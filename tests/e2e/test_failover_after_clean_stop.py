@@ -63,11 +63,16 @@ def test_operator_reverts_the_down_flag_after_a_killed_recovery(cluster, next_op
     assert_rank_survives_failover(cluster)
 
 
-def test_rank_that_the_operator_resumes_after_undo_survives_a_failover(cluster):
+def test_undo_leaves_a_stopped_rank_as_it_was(cluster):
+    """The operator's start is then that of a stock MDS, whose next failover can fail without any job."""
+
+    def read_state():
+        mds_map = cluster.get_mds_map()
+        hashes = [faults.hash_pool(cluster, pool) for pool in (cluster.metadata_pool, cluster.data_pool)]
+        return hashes, {key: mds_map[key] for key in ("in", "stopped", "failed", "damaged", "max_mds")}
+
     create_and_stop_filesystem(cluster)
+    expected_state = read_state()
     cluster.run_nsrebuild("plan")
-    for line in cluster.run_nsrebuild("undo").stdout.splitlines():
-        if line.startswith("  ceph "):
-            cluster.run_tool(*line.split())
-    cluster.wait_until_active()
-    assert_rank_survives_failover(cluster)
+    cluster.run_nsrebuild("undo")
+    assert read_state() == expected_state
