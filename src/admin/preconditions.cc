@@ -58,6 +58,31 @@ void require_stopped(const store::FilesystemInfo& filesystem) {
   }
 }
 
+// No monitor command puts a rank back into the set `failed`. `fs reset` makes the filesystem joinable.
+void require_assignable_ranks(const store::FilesystemInfo& filesystem) {
+  for (const store::Rank rank : filesystem.in_ranks) {
+    if (filesystem.up_ranks.contains(rank) || filesystem.failed_ranks.contains(rank) ||
+        filesystem.damaged_ranks.contains(rank))
+      continue;
+    refuse(fmt::format(
+        "rank {1} of filesystem '{0}' is in, but neither up, failed nor damaged, as after 'ceph mds "
+        "rmfailed', "
+        "so no MDS would get it. Stop every MDS daemon, run `ceph fs fail {0}`, `ceph fs reset {0} "
+        "--yes-i-really-mean-it` and `ceph fs fail {0}`, start the daemons, and run `nsrebuild recover`. The "
+        "reset discards the filesystem's settings: restore a raised max_file_size before that command, and "
+        "max_mds after it",
+        filesystem.name, rank));
+  }
+}
+
+std::string describe_missing_daemons(const store::FilesystemInfo& filesystem) {
+  if (filesystem.unsupported_features.empty()) return "; start more MDS daemons";
+  return fmt::format(
+      "; no standby supports the filesystem's features: {}; start MDS daemons of a release with that compat "
+      "set",
+      fmt::join(filesystem.unsupported_features, ", "));
+}
+
 void require_no_cache_tier(const store::PoolInfo& pool) {
   if (pool.has_cache_tier) {
     refuse(

@@ -27,6 +27,12 @@ std::string format_pool_capability(const std::string& pool_name);
 // Refuses if an MDS holds a rank of `filesystem`, or it has never had one.
 void require_stopped(const store::FilesystemInfo& filesystem);
 
+// Refuses if the monitors would never give some rank of `filesystem` to an MDS.
+void require_assignable_ranks(const store::FilesystemInfo& filesystem);
+
+// The end of a reason for waiting, if `filesystem` has too few standbys.
+std::string describe_missing_daemons(const store::FilesystemInfo& filesystem);
+
 void require_no_cache_tier(const store::PoolInfo& pool);
 // Refuses a pool with a cache tier, or one that this client may not read and write. `placements` are its PGs.
 void require_usable_pool(const job::Backend& backend, const store::PoolInfo& pool,

@@ -128,6 +128,7 @@ double Preflight::estimate_seconds(uint64_t thread_count) const {
 Preflight run_preflight(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                         const std::string& state_pool_name) {
   require_stopped(filesystem);
+  require_assignable_ranks(filesystem);
   Preflight preflight{.refuses_client_sessions = filesystem.refuses_client_sessions};
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
     if (filesystem.uses_pool(pool.id)) preflight.pools.push_back({pool, pool.id == filesystem.metadata_pool});

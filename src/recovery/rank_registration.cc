@@ -170,7 +170,7 @@ void RankRegistration::create_and_stop_rank(store::Rank rank) {
     set_max_mds(filesystem, must_run ? rank + 1 : rank);
     coordinator_.wait_with_reason(
         fmt::format("rank {}, which the MDS map lacked, to {}{}", rank, is_registered ? "stop" : "start",
-                    lacks_daemons ? "; start more MDS daemons" : ""),
+                    lacks_daemons ? admin::describe_missing_daemons(filesystem) : ""),
         kPollInterval);
   }
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/former_clients.h"
+#include "admin/preconditions.h"
 #include "engine/concurrency.h"
 #include "job/staleness.h"
 #include "mount/settlement.h"
@@ -53,7 +54,7 @@ std::string describe_inactive_ranks(const store::FilesystemInfo& filesystem) {
   }
   const bool lacks_daemons = !filesystem.failed_ranks.empty() && filesystem.standby_count == 0;
   return fmt::format("MDS ranks to become active: {}{}", fmt::join(states, ", "),
-                     lacks_daemons ? "; start more MDS daemons" : "");
+                     lacks_daemons ? admin::describe_missing_daemons(filesystem) : "");
 }
 
 // The phase is read after the pointer's version, because a later job stores the pointer before it writes.

@@ -53,7 +53,8 @@ void fail_stopped_root_rank(engine::Coordinator& coordinator, const job::Filesys
       continue;
     }
     coordinator.wait_with_reason(
-        fmt::format("the stopped rank 0 to start{}", address.empty() ? "; start more MDS daemons" : ""),
+        fmt::format("the stopped rank 0 to start{}",
+                    address.empty() ? admin::describe_missing_daemons(filesystem) : ""),
         kPollInterval);
   }
 }

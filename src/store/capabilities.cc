@@ -118,9 +118,7 @@ KeyScope classify_monitor_capabilities(std::string_view monitor_capabilities,
       })) {
     return KeyScope::kUnrelated;
   }
-  const bool is_limited = absl::c_all_of(
-      grants, [&](const Grant& grant) { return find_value(grant, "fsname") == filesystem_name; });
-  return is_limited ? KeyScope::kUnverified : KeyScope::kAmbiguous;
+  return KeyScope::kAmbiguous;
 }
 
 }  // namespace nsrebuild::store

@@ -18,8 +18,7 @@ bool allows_pool_access(std::string_view osd_capabilities, std::string_view pool
 enum class KeyScope : uint8_t {
   kUnrelated,  // It cannot have mounted the filesystem, or cannot reach its files' data.
   kAmbiguous,
-  kUnverified,  // Its monitor capabilities are limited to the filesystem, and its others are unknown.
-  kConfined,    // The key serves only to mount the filesystem.
+  kConfined,  // The key serves only to mount the filesystem.
 };
 
 struct KeyCapabilities {

@@ -9,7 +9,4 @@ namespace nsrebuild::store {
 // Returns null if the monitors have trimmed the map. Without `epoch`, returns the newest.
 nlohmann::json read_osd_map(RadosClient& client, std::optional<uint64_t> epoch);
 
-// See Cluster::may_have_peered.
-bool may_have_peered(RadosClient& client, uint32_t begin_epoch, uint32_t end_epoch);
-
 }  // namespace nsrebuild::store

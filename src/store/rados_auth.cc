@@ -86,8 +86,7 @@ std::vector<MonitorSession> list_possible_clients(RadosClient& client, const Fil
         const std::string text = fmt::format("{}/{}", address.at("addr").get<std::string>(), nonce);
         possible_clients.push_back({{session.at("global_id"), text, entity_name, host},
                                     key_scopes[entity_name] == KeyScope::kConfined,
-                                    monitor.has_allocated_id(session) ? monitor.name : "",
-                                    key_scopes[entity_name] == KeyScope::kUnverified});
+                                    monitor.has_allocated_id(session) ? monitor.name : ""});
       }
     }
   }

@@ -64,11 +64,10 @@ TEST(CapabilitiesTest, KeyThatAlsoManagesTheFilesystemIsNotConfined) {
 }
 
 TEST(CapabilitiesTest, MonitorCapabilitiesNeverConfineAKey) {
-  for (const char* text :
-       {"", "allow r", "allow r fsname=fs, allow r fsname=fs2", "allow r fsname=fs, profile rbd"}) {
+  for (const char* text : {"", "allow r", "allow r fsname=fs", "allow r fsname=fs, allow r fsname=fs2",
+                           "allow r fsname=fs, profile rbd"}) {
     EXPECT_EQ(classify_monitor_capabilities(text, "fs"), KeyScope::kAmbiguous) << text;
   }
-  EXPECT_EQ(classify_monitor_capabilities("allow r fsname=fs", "fs"), KeyScope::kUnverified);
   for (const char* text : {"profile rbd", "allow r fsname=fs2"})
     EXPECT_EQ(classify_monitor_capabilities(text, "fs"), KeyScope::kUnrelated) << text;
 }

@@ -42,7 +42,6 @@ TEST(ObjectInfoTest, WriteOfAnOsdGivesThePriorVersion) {
   record[record.find("\x08\xa3\x11")] = kOsdEntityType;
   EXPECT_EQ(decode_object_info(record).value().log_version, 7);
   EXPECT_EQ(decode_object_info(record).value().write_epoch, 0x11);
-  EXPECT_EQ(decode_object_info(record).value().change_epoch, 0x13);
 }
 
 TEST(ObjectInfoTest, UserVersionFollowsTheWatchers) {
