@@ -19,6 +19,20 @@ Damaged PGs are known only after `resolve-inodes`, so that stage emits a record 
 0.1.0 also erred the other way: it called a new file lost that had only been extended. While a journal has the backtrace
 write pending, or may have had, an absent object 0 is now uncertain.
 
+## After a change of `pg_num`
+
+A tester, a model, merged or split the PGs between the loss and the scan, and the files had no finding. After a merge the empty range is part of a PG, and after a split each part
+has too few expected objects. But the range survives any `pg_num`, so each aligned range without a file object is judged by the same probability, at its own length.
+
+| Option | Outcome |
+|---|---|
+| Exact gaps between neighbouring objects, in the scan | Rejected: a hash of every name, and the result would depend on how the listing was paged |
+| The scan records which thirty-seconds of each PG are empty | Chosen. Only a page that crosses a boundary is hashed. A merge by more than 32 hid a lost PG |
+| Finer slices in the scan | Rejected: the shortest significant range follows from the object count, which is not known yet, and a sparse pool would fill the counters |
+| A stage over the manifests, with slices of exactly that length | Chosen for a pool whose PGs have ever merged, if the scan's slices were longer. It hashes each name once |
+
+Tests: `test_merged_lost_pg.py`.
+
 ## After the repair
 
 Leaving object 0 absent would let a scrub find the file again. But the filesystem would not scrub clean, and the MDS

@@ -22,7 +22,11 @@ void count_file_objects(engine::TaskContext& context, const ObjectCounts& counts
 void count_gaps(engine::TaskContext& context, const PoolTask& task, engine::KeyRange range,
                 std::string_view manifest);
 
-rules::PoolGaps find_pool_gaps(const std::vector<store::PoolId>& data_pools,
-                               const engine::StageResult& result);
+void register_gap_task(engine::TaskRegistry& registry);
+
+// `result` is that of the scan stage. For a pool whose PGs have merged, it may run a stage over the
+// manifests.
+rules::PoolGaps find_pool_gaps(engine::StageRunner& runner, store::Cluster& cluster,
+                               const evidence::Settings& settings, const engine::StageResult& result);
 
 }  // namespace nsrebuild::scan
