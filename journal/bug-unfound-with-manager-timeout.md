@@ -1,6 +1,6 @@
 # A timeout of ceph-mgr fails the job with a JSON parse error
 
-**Found by** a tester, a model, who ran the fix of `bug-unfound-beyond-health-detail.md` just after killing ceph-mgr.
+**Found by** a tester, a model, who ran the [check for unfound objects](outside-writers.md#unfound-objects) just after killing ceph-mgr.
 
 **How it showed.** `plan` and `recover` exited with 1 and `json.exception.parse_error.101`, where they should wait and name the cause.
 

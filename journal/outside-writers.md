@@ -38,8 +38,6 @@ to measure the time.
 - The repair creates and removes objects, and so does a mount, so `--keep-offline` lists the pools again at its end.
 - A removal under a snapshot leaves a whiteout, which is still listed and reads as absent. The reply to `list_snaps` has
   its version.
-- A merged PG may continue from the lower version of the two. For such a pool, the OSD map epoch of each object's last
-  write is compared too.
 - The scan now waits until every PG has answered the probe. Without its first version, a PG could never be proved unchanged.
 - A stage that has not ended has no readable output, so a command cannot check a job in mid-scan before resuming it. The
   check before sealing finds the change, and the command then replaces the job.
@@ -47,6 +45,65 @@ to measure the time.
   none, and was replaced in 4 of 1,000 simulated seeds.
 
 Left open: in mid-publication the job's own writes raise the versions too.
+
+## Backfills, merges and snapshot trimming
+
+The first comparison inferred writes from counters: an object was written if its version exceeded its PG's recorded one. Testers, who are models,
+broke that rule seven times, mostly by reading the previous fix.
+
+| History | Why the counters failed | Rule that was added |
+|---|---|---|
+| A backfill or a merge, then an OSD failure: a needless stale job | The PG's version falls to 0, or to that of the merge target | Compare the epoch of the last write first, and every PG with the version 0 |
+| Trimming: a needless stale job | It sets that epoch | An object whose version is below its log version was trimmed, and not written |
+| A write, then trimming: missed | That rule | First the PG's version again, which made plain trimming stale; then the epoch in `prior_version` |
+| A write, then two trimmings: missed | The second replaces `prior_version` | None |
+| Trimming in a PG that has merged: a needless stale job | Its log version can be below its objects' | No write in a PG with its recorded version |
+| A backfill, then a write that returns the PG to its version, 547: missed | That rule | The rule was deleted |
+| The same, with the PG back on its primary: missed | Neither its version nor its primary has changed | None |
+
+The wrong guess behind all of them was that a PG's version only rises. A later data object with the version 500 and a log version of 25 may have had 500 and
+been trimmed, or 499 and been written, and nothing but its own earlier version tells which. Two changes replaced these rules:
+
+- **Every PG that has peered is compared.** No PG becomes active in a new interval unless its primary's `up_thru` rises, so that replaces `up_from`, and the cases for merges, the
+  version 0 and recovering PGs. `up_thru` belongs to an OSD, so one peering selects all PGs of that primary. That cost under steady backfill is unmeasured.
+- **A recorded version decides alone.** The scan has it for each dirfrag and first object. The planner already stats each file's last object, and records that version if the filesystem may have
+  clones, at one more shuffled record per file of several objects. A write before the object's only read no longer makes the job stale, since the plan includes it. An object with a recorded version was
+  no whiteout, so its removal is noticed too.
+
+Rejected: `nosnaptrim`, which is cluster-wide, needs another capability and would outlive a crashed job; and the OSD's `local_mtime`, which would compare two clocks.
+
+Wrong guess: that with snapshots, the absence of a later data object can be ignored altogether. Its whiteout has the version of the removal, and counts if that lies between the PG's two
+recorded versions. What remains unnoticed is the removal of an object that was only listed and leaves no whiteout, in a filesystem with clones.
+
+Tests: `test_backfill.py`, `test_trimming_after_*.py`, `test_write_after_*.py`, `test_write_before_*.py` and `PoolStateTest`.
+
+## Unfound objects
+
+A listing includes unfound objects, the scan only lists later data objects, and `mark_unfound_lost delete` changes neither a PG's version nor the OSD map. So a file that
+lost one during a job had no finding.
+
+| When the object becomes unfound | What notices it |
+|---|---|
+| Before the scan | The job waits while `ceph health detail` names a PG with unfound objects. That list ends at `mon_health_max_detail` PGs of all pools, so ceph-mgr's `pg ls` replaces a list that is cut |
+| Before the scan, without ceph-mgr | The monitors know no PG states. If a data pool has redundancy or an OSD is down, the job first stats every data object, which waits for an unfound one |
+| Later | Its PG has peered, and is compared. An earlier rule compared the PGs that ceph-mgr called recovering, and so missed it without one |
+
+| Option without ceph-mgr | Outcome |
+|---|---|
+| `list_unfound` on each primary | Rejected: by reading, it needs the OSD capability `allow *` |
+| Listing the names again before the plan is sealed | Rejected: the object is still listed until the operator deletes it, which may be later |
+| Comparing every PG once after the scan | Tried, and the test still failed. The sample for clones times out on the unfound object, so the job assumes clones, and takes the object for a trimmed whiteout |
+| A stat of every data object before the scan | Chosen. It costs a listing and one read per object, only without ceph-mgr |
+
+Wrong guess: that the health checks are useless whenever `mgr stat` has no available manager. One that is restarting still reports the PGs.
+
+Tests: `test_unfound_during_scan.py`, `test_unfound_beyond_health_detail.py` and `test_unfound_with_manager_timeout.py`.
+
+## Another program writes during `verify`
+
+`verify` noticed only an MDS, and the progress of jobs and mounts. Comparing the PG versions alone would refuse every result in a pool that another application uses, or after any peering.
+So its scan writes manifests too, and the changed PGs are compared as for a job. The progress of jobs is still read, because it also covers the time after an agent has finished the check.
+The version probe needs write access, which was once the reason to reject it; a key without that gets a warning. Test: `test_verify_state.py`.
 
 ## A frozen command
 

@@ -8,8 +8,12 @@
 #include <string>
 
 #include "job/recovery_job.h"
+#include "scan/pool_state.h"
 
 namespace nsrebuild::recovery {
+
+scan::PoolStates query_pool_states(const job::Backend& backend, const evidence::Settings& settings,
+                                   bool omits_data_pools = false);
 
 // Records the PG versions, unless an earlier call has. Then runs `read_filesystem`, which includes the scan,
 // and require_no_outside_write.

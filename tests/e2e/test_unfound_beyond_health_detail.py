@@ -119,8 +119,8 @@ def test_recovering_pg_that_the_details_omit_is_compared(start_cluster):
 def test_recovering_pg_is_compared_without_a_manager(start_cluster):
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf={"osd_pool_default_min_size": 1})
     pg_id = create_missing_objects(cluster)
-    # OUTDATED_OSD becomes the primary after the preflight, whose sample of reads would recover the object.
-    command = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["fence"], "plan")
+    # OUTDATED_OSD becomes the primary after the reads before the scan, which would recover the object.
+    command = faults.start_until_logged(cluster, "no data object is unfound", "plan")
     for osd, weight in ((OUTDATED_OSD, 1.0), (CURRENT_OSD, 0.0)):
         cluster.run_monitor_command("osd primary-affinity", id=osd, weight=weight)
     wait_until(lambda: query_pg(cluster, pg_id)["acting"][0] == OUTDATED_OSD, "the primary has changed")

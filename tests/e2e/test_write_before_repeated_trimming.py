@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.faults import EXIT_REFUSED
 from harness.objects import format_object_name
 from harness.process import wait_until
 from test_trimming_after_pg_merge import count_clones
@@ -43,3 +44,17 @@ def test_data_appended_after_the_plan_is_readable(cluster, clone_count):
 
     with cluster.mount_client() as client:
         assert client.read_file("/project/file", OBJECT_SIZE) == b"old and new"
+
+
+def test_last_object_that_is_removed_after_the_plan_is_named(cluster):
+    """With snapshots, only its recorded version shows that the object was no whiteout."""
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.mkdir("/project/.snap/daily", 0o755)
+        client.write_file("/project/file", b"0one", offset=OBJECT_SIZE - 1)
+        name = format_object_name(client.get_inode("/project/file"), 1)
+    cluster.fail_flushed_filesystem()
+    cluster.run_nsrebuild("plan")
+    cluster.open_pool(cluster.data_pool).remove_object(name)
+    refusal = cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
+    assert f"removed object {name}" in refusal
