@@ -11,11 +11,9 @@ By reading, a `verify` that overlapped `undo` or `recover` also reported a mix o
 **Fix.** `verify` selects the pool as a new job does. `cleanup` deletes a verification while an MDS holds a rank, since none can succeed then.
 `verify` reads the phase and progress of the latest job before and after its scan. If that job has writes and they differ, it exits with 3.
 
-**Rejected.** Comparing PG versions would cover every writer, but their probe needs write access to the metadata pool.
-
 **Second fix.** A mount's writes during the check were not detected. Each of its transactions writes the job's control object, so `verify` also
 compares that object's version while a mount can write. The lease's renewals raise it too, so an idle mount that has written can refuse a result.
 
-**Limit.** The writes of another program during the check are not detected.
+[Other programs' writes](outside-writers.md#another-program-writes-during-verify) are found by a comparison of the pools.
 
 **Test.** `test_verify_state.py`.

@@ -8,19 +8,57 @@
 #include "admin/job_scope.h"
 #include "admin/preconditions.h"
 #include "mount/write_log.h"
+#include "recovery/outside_writes.h"
 #include "recovery/recovery.h"
+#include "scan/pool_comparison.h"
 #include "store/pool_tags.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
-engine::Program make_verification_program(store::Cluster& cluster, const engine::Job& job) {
+struct Outcome {
+  verify::Report report;
+  std::optional<scan::ChangedObject> change;  // An object that has changed during the check.
+  NSREBUILD_FIELDS(report, change)
+};
+
+// Returns no states if this client may only read the filesystem's pools.
+scan::PoolStates query_permitted_pool_states(const job::Backend& backend,
+                                             const evidence::Settings& settings) {
+  try {
+    return query_pool_states(backend, settings);
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != EPERM) throw;
+    spdlog::warn("another program's writes during the check will not be detected: {}", error.what());
+    return {};
+  }
+}
+
+Outcome drive_verification(engine::Coordinator& coordinator, const job::Backend& backend,
+                           const evidence::Settings& settings, const scan::ScanOptions& scan_options) {
+  const auto memoize_states = [&](std::string_view name) {
+    return deserialize<scan::PoolStates>(coordinator.memoize_value(
+        name, [&] { return serialize(query_permitted_pool_states(backend, settings)); }));
+  };
+  const scan::PoolBaseline baseline{memoize_states("initial_pool_states"), scan::kManifestDataset};
+  Outcome outcome{verify::run_verify(coordinator, backend.cluster, settings, scan_options)};
+  if (baseline.states.empty()) return outcome;
+  const scan::PoolStates states = memoize_states("final_pool_states");
+  if (scan::list_changed_pgs(baseline.states, states).empty()) return outcome;
+  const scan::PoolComparison comparison(coordinator, backend.cluster, settings, "verify", states);
+  outcome.change =
+      scan::read_first_change(coordinator, comparison.list_changed_objects(baseline, baseline.states));
+  return outcome;
+}
+
+engine::Program make_verification_program(const job::Backend& backend, const engine::Job& job) {
   engine::Program program;
   verify::register_tasks(program.functions);
-  program.driver = [&cluster, parameters = deserialize<std::pair<evidence::Settings, scan::ScanOptions>>(
+  scan::register_comparison_tasks(program.functions);
+  program.driver = [&backend, parameters = deserialize<std::pair<evidence::Settings, scan::ScanOptions>>(
                                   job.get_parameters())](engine::Coordinator& coordinator,
                                                          std::string_view /*request*/) {
-    return serialize(verify::run_verify(coordinator, cluster, parameters.first, parameters.second));
+    return serialize(drive_verification(coordinator, backend, parameters.first, parameters.second));
   };
   return program;
 }
@@ -54,7 +92,8 @@ std::optional<std::string> read_job_progress(const job::Backend& backend, const 
   }
 }
 
-// Detects the writes of the filesystem's jobs, in any state pool, since its construction.
+// Detects the writes of the filesystem's jobs, in any state pool, since its construction. Unlike the
+// comparison of the pools, that includes the time after an agent has finished the check.
 class JobWriteDetector {
  public:
   // `own_series` is in the pool of the verification.
@@ -169,8 +208,7 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   counter.notify_agents();
   std::string outcome;
   try {
-    outcome =
-        job.run_request(make_verification_program(backend.cluster, job), "verify", options, on_progress);
+    outcome = job.run_request(make_verification_program(backend, job), "verify", options, on_progress);
   } catch (const Error&) {
     job.delete_job();
     throw;
@@ -188,7 +226,12 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
                             filesystem.name),
                 ExitCode::kRefused);
   }
-  return deserialize<verify::Report>(outcome);
+  auto [report, change] = deserialize<Outcome>(outcome);
+  if (change) {
+    throw Error(scan::describe_change(backend.cluster, *change) + " during the check; repeat it",
+                ExitCode::kRefused);
+  }
+  return std::move(report);
 }
 
 void serve_verification(const job::Backend& backend, const job::JobCounter& counter,
@@ -196,7 +239,7 @@ void serve_verification(const job::Backend& backend, const job::JobCounter& coun
   try {
     if (const auto job = engine::Job::open_existing(counter.get_store(), counter.get_verification_location(),
                                                     backend.runtime)) {
-      job->run_agent(make_verification_program(backend.cluster, *job), options);
+      job->run_agent(make_verification_program(backend, *job), options);
     }
   } catch (const std::exception& error) {
     spdlog::debug("cannot serve a verification: {}", error.what());

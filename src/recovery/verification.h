@@ -7,8 +7,8 @@
 namespace nsrebuild::recovery {
 
 // Creates the state pool if it is absent, and deletes the job afterwards. A new verification of a filesystem
-// ends an unfinished one. Throws Error(kRefused) if an MDS holds a rank before or during the check, or if a
-// job that has written makes progress during it.
+// ends an unfinished one. Throws Error(kRefused) if an MDS holds a rank before or during the check, or if an
+// object of the filesystem changes or a job that has written makes progress during it.
 verify::Report verify_filesystem(const job::Backend& backend, const job::JobSelector& selector,
                                  const engine::WorkerOptions& options,
                                  const scan::ScanOptions& scan_options = {},

@@ -1,10 +1,11 @@
-"""Where `verify` stores its state, and that `cleanup` deletes what remains of it."""
+"""Where `verify` stores its state, that `cleanup` deletes it, and that any concurrent write is noticed."""
 
 import pytest
 
-from harness import faults
+from harness import damage, faults
 from harness.golden import STATE_POOL
 from harness.mount import Mount, is_fuse_accessible
+from harness.objects import format_object_name
 
 
 def repair_filesystem(cluster, *options):
@@ -59,3 +60,26 @@ def test_verify_has_no_result_if_a_mount_writes_meanwhile(cluster):
     with Mount(cluster) as mount:
         assert (mount / "second").read_bytes() == b"data"
     faults.resume_until_exit(command)
+
+
+def test_verify_has_no_result_if_another_program_changes_an_object_meanwhile(cluster):
+    with cluster.mount_client() as client:
+        client.write_file("/file", b"data")
+        file_object = format_object_name(client.get_inode("/file"))
+    cluster.fail_flushed_filesystem()
+    metadata_pool, data_pool = cluster.open_pool(cluster.metadata_pool), cluster.open_pool(cluster.data_pool)
+
+    def verify_during(change, expected_code):
+        """The stage `verify_inodes` follows the scan."""
+        command = faults.start_until_logged(cluster, "stage verify_inodes accepts", "verify")
+        change()
+        return faults.resume_until_exit(command, expected_code)
+
+    verify_during(lambda: data_pool.write_full("rbd_data.1", b"another application"), 0)
+    for change, message in (
+        (lambda: data_pool.write_full("10000ffffff.00000000", b"new"), "written object 10000ffffff.00000000"),
+        (lambda: data_pool.remove_object(file_object), f"removed object {file_object}"),
+        (lambda: damage.delete_dentry(cluster, 1, "file"), "written object 1.00000000"),
+        (lambda: metadata_pool.remove_object("mds_snaptable"), "removed object mds_snaptable"),
+    ):
+        assert message in verify_during(change, faults.EXIT_REFUSED)
