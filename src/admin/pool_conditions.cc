@@ -1,4 +1,4 @@
-// journal/bug-shared-data-pool.md and journal/bug-inconsistent-pg.md have the reasons.
+// journal/bug-shared-data-pool.md and journal/bad-primary-copies.md have the reasons.
 #include "admin/pool_conditions.h"
 
 #include <absl/algorithm/container.h>
@@ -95,15 +95,10 @@ std::string describe_inconsistent_pgs(const store::PoolInfo& pool, const std::se
   const auto named_end =
       std::next(pg_ids.begin(), static_cast<ptrdiff_t>(std::min(pg_ids.size(), kMaxNamedPgCount)));
   return fmt::format(
-      "a scrub has found inconsistent PGs in pool '{}' ({}{}), and the scan reads only each primary's copy. "
-      "Run "
-      "`rados list-inconsistent-obj {}`, after `ceph pg deep-scrub` if it has no results; if the primary has "
-      "the bad copy, run `ceph osd primary-affinity OSD "
-      "0` before "
-      "`ceph pg repair`, which could otherwise overwrite the good copies (see \"After a scrub error\" in the "
-      "runbook)",
+      "pool '{}' has inconsistent PGs ({}{}), and the scan reads only each primary's copy. Run `rados "
+      "list-inconsistent-obj {}`, after `ceph pg deep-scrub` if it has no results; {}",
       pool.name, fmt::join(pg_ids.begin(), named_end, ", "), named_end == pg_ids.end() ? "" : ", ...",
-      *pg_ids.begin());
+      *pg_ids.begin(), kPgRepairAdvice);
 }
 
 }  // namespace
@@ -135,11 +130,8 @@ void require_exclusive_pools(const job::Backend& backend, const store::Filesyste
 
 void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool) {
   const std::set<std::string> pg_ids = query_inconsistent_pgs(cluster, pool);
-  if (!pg_ids.empty()) throw InconsistentPgsError(pool, pg_ids);
+  if (!pg_ids.empty()) throw InconsistentPgsError(describe_inconsistent_pgs(pool, pg_ids), pg_ids);
 }
-
-InconsistentPgsError::InconsistentPgsError(const store::PoolInfo& pool, const std::set<std::string>& pg_ids)
-    : Error(describe_inconsistent_pgs(pool, pg_ids), ExitCode::kRefused), pg_ids_(pg_ids) {}
 
 void InconsistentPgsError::store_refusal(const job::RecoveryJob& job) const {
   store::WriteRequest request{.object = get_refusal_object(job), .replace_data = what()};
@@ -179,8 +171,13 @@ void require_consistent_pgs(const job::RecoveryJob& job, const store::Filesystem
   for (const store::PoolInfo& pool : cluster.list_pools()) {
     if (!filesystem.uses_pool(pool.id)) continue;
     const std::set<std::string> pg_ids = query_inconsistent_pgs(cluster, pool);
-    if (!pg_ids.empty()) InconsistentPgsError(pool, pg_ids).store_refusal(job);
+    if (!pg_ids.empty())
+      InconsistentPgsError(describe_inconsistent_pgs(pool, pg_ids), pg_ids).store_refusal(job);
   }
+  require_no_stored_refusal(job);
+}
+
+void require_no_stored_refusal(const job::RecoveryJob& job) {
   const std::string problem = job.get_store().read_object({get_refusal_object(job), store::ByteRange{}}).data;
   if (problem.empty()) return;
   throw Error(

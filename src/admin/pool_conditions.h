@@ -6,9 +6,14 @@
 
 namespace nsrebuild::admin {
 
+constexpr char kPgRepairAdvice[] =
+    "if the primary has the bad copy, run `ceph osd primary-affinity OSD 0` before `ceph pg repair`, which "
+    "could otherwise overwrite the good copies (see \"After a scrub error\" in the runbook)";
+
 class InconsistentPgsError : public Error {
  public:
-  InconsistentPgsError(const store::PoolInfo& pool, const std::set<std::string>& pg_ids);
+  InconsistentPgsError(const std::string& message, std::set<std::string> pg_ids)
+      : Error(message, ExitCode::kRefused), pg_ids_(std::move(pg_ids)) {}
   // Refuses the first write of `job`, and its successor until the PGs are repaired.
   void store_refusal(const job::RecoveryJob& job) const;
 
@@ -24,6 +29,8 @@ void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool
 // The same for all pools of `job`. The refusal is stored, because a PG's repair changes no object version and
 // would leave the plan valid.
 void require_consistent_pgs(const job::RecoveryJob& job, const store::FilesystemInfo& filesystem);
+// Refuses `job` if InconsistentPgsError::store_refusal has been called for it.
+void require_no_stored_refusal(const job::RecoveryJob& job);
 // Refuses a new job until a deep scrub has found no error in the PGs that `previous_job`, which may be null,
 // or a job in another state pool has refused. Ceph can forget an error without a repair.
 void require_repaired_pgs(const job::Backend& backend, const store::FilesystemInfo& filesystem,

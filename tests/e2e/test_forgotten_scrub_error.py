@@ -4,6 +4,7 @@ from harness.faults import EXIT_REFUSED
 from harness.process import wait_until
 from test_unsafe_pools import (
     SCRUB_CONF,
+    assert_scrub_error_is_refused,
     create_tree,
     has_health_check,
     plan_before_scrub_error,
@@ -30,16 +31,18 @@ def run_shallow_scrub(cluster, pg_id):
 
 def test_error_that_no_job_has_seen_is_refused(start_cluster):
     cluster = start_cluster(osds=3, replicas=3, pgs=2, manager=True, conf=SCRUB_CONF)
-    pg_id, primary = remove_dentries_from_primary(cluster, create_tree(cluster)["/home"].inode, ["file1"])
-    # It compares no omap keys, and a PG without a known error needs no deep scrub.
-    run_shallow_scrub(cluster, pg_id)
+    inode = create_tree(cluster)["/home"].inode
+    mapping = cluster.run_monitor_command("osd map", pool=cluster.metadata_pool, object=f"{inode:x}.00000000")
+    # A PG without a known error needs no deep scrub.
+    run_shallow_scrub(cluster, mapping["pgid"])
     cluster.run_nsrebuild("plan")
+    pg_id, primary = remove_dentries_from_primary(cluster, inode, ["file1"])
     cluster.run_tool("ceph", "pg", "deep-scrub", pg_id)
     wait_until(lambda: has_health_check(cluster, "PG_DAMAGED"), "the monitors report the scrub error")
     restart_osd(cluster, primary)
 
-    assert pg_id in cluster.recover_filesystem("--restart", expected_code=EXIT_REFUSED).stderr
-    assert pg_id in cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
+    assert_scrub_error_is_refused(cluster, pg_id, "recover", "--yes", "--restart")
+    assert_scrub_error_is_refused(cluster, pg_id, "publish", "--yes")
 
 
 def test_refusal_of_a_job_outlives_a_clean_shallow_scrub(start_cluster):
@@ -49,7 +52,7 @@ def test_refusal_of_a_job_outlives_a_clean_shallow_scrub(start_cluster):
     run_shallow_scrub(cluster, pg_id)
 
     for options in ((), ("--state-pool", "spare")):
-        assert pg_id in cluster.recover_filesystem("--restart", *options, expected_code=EXIT_REFUSED).stderr
+        assert_scrub_error_is_refused(cluster, pg_id, "recover", "--yes", "--restart", *options)
     repair_and_recover(cluster, expected, pg_id, primary)
 
 

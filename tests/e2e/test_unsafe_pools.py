@@ -120,14 +120,20 @@ def has_health_check(cluster, name):
     return name in cluster.run_monitor_command("health")["checks"]
 
 
+def assert_scrub_error_is_refused(cluster, pg_id, *command):
+    """A comparison of the copies would refuse too, but only after a scan."""
+    refusal = cluster.run_nsrebuild(*command, expected_code=EXIT_REFUSED).stderr
+    assert f"has inconsistent PGs ({pg_id})" in refusal and "primary-affinity" in refusal
+
+
 def plan_before_scrub_error(cluster):
     """Returns the tree, the inconsistent PG and its primary OSD. `publish` has refused the plan."""
     expected = create_tree(cluster)
-    pg_id, primary = remove_dentries_from_primary(cluster, expected["/home"].inode, ["file1", "link"])
     cluster.run_nsrebuild("plan")
+    pg_id, primary = remove_dentries_from_primary(cluster, expected["/home"].inode, ["file1", "link"])
     cluster.run_tool("ceph", "pg", "deep-scrub", pg_id)
     wait_until(lambda: has_health_check(cluster, "PG_DAMAGED"), "the monitors report the scrub error")
-    assert pg_id in cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
+    assert_scrub_error_is_refused(cluster, pg_id, "publish", "--yes")
     return expected, pg_id, primary
 
 
@@ -150,8 +156,7 @@ def test_scrub_error_is_not_forgotten_after_a_restart_of_the_primary(start_clust
     cluster = start_cluster(osds=3, replicas=3, pgs=2, manager=True, conf=SCRUB_CONF)
     expected, pg_id, primary = plan_before_scrub_error(cluster)
     restart_osd(cluster, primary)
-    refusal = cluster.recover_filesystem("--restart", expected_code=EXIT_REFUSED).stderr
-    assert pg_id in refusal and "primary-affinity" in refusal
+    assert_scrub_error_is_refused(cluster, pg_id, "recover", "--yes", "--restart")
     repair_and_recover(cluster, expected, pg_id, primary)
 
 
@@ -163,8 +168,7 @@ def test_inconsistent_pg_is_refused_until_the_runbook_has_repaired_it(start_clus
     cluster.open_pool(cluster.metadata_pool).stat(f"{expected['/home'].inode:x}.00000000")
     assert has_health_check(cluster, "PG_DAMAGED")
     assert not list_inconsistent_objects(cluster, pg_id)
-    refusal = cluster.recover_filesystem("--restart", expected_code=EXIT_REFUSED).stderr
-    assert pg_id in refusal and "primary-affinity" in refusal
+    assert_scrub_error_is_refused(cluster, pg_id, "recover", "--yes", "--restart")
     repair_and_recover(cluster, expected, pg_id, primary)
 
 

@@ -1,0 +1,83 @@
+# A primary OSD has the bad copy
+
+Every read of the scan reaches only the primary's copy. A tester, a model, removed two dentries from it, and got a tree without an
+owner and a hard link that both replicas had. The repair then overwrites the good copies. Two mechanisms refuse that: what scrubs
+have found, and a comparison of the copies.
+
+## What scrubs have found
+
+| Source of scrub errors | Misses |
+|---|---|
+| `ceph health detail` | Everything without ceph-mgr, and PGs beyond `mon_health_max_detail` |
+| The primary's results, as for `rados list-inconsistent-obj` | Everything after the primary has restarted |
+| A last scrub that is newer than `last_clean_scrub_stamp` | Everything without ceph-mgr, or after a shallow scrub, which compares no omap keys |
+| `ceph pg query` | Not used: it needs more than `allow rw` |
+
+The check uses the first three, at one query of each PG and one `pg ls` (2.4 kB per PG) in the preflight and before the first write.
+The third came from a failure of the test suite on Ceph 18: while the primary is down, a replica takes over and reports no error
+(4 of 4 runs). A job also stores the PGs that it has refused, and no successor starts until ceph-mgr reports that the last scrub
+of each was deep and clean. A PG's repair changes no object version, so the job that has read the bad copy must be replaced.
+
+That left every error that no job had stored, and every copy that no scrub had seen. After a deep scrub, a restart of the primary and a shallow
+scrub, `pg query` differed between a PG with a bad copy and one without only in times, epochs, versions and write statistics. A power
+loss restarts every primary, so this is the ordinary case.
+
+## Comparing the copies
+
+| Option | Outcome |
+|---|---|
+| Require a last scrub that is deep | Rejected: it refuses most PGs of a healthy cluster |
+| Deep-scrub each PG with damage | Rejected: 40,000 lost dirfrags are in every PG, so it reads the whole pool three times. The job's keys may not start a scrub |
+| A dozen balanced reads of each object | Rejected: they miss a given replica once in 130, and prove nothing, because librados silently repeats at the primary a read that a replica refuses |
+| Localized reads with a chosen `crush_location` | Rejected: it selects a host and not an OSD, and has the same silent repetition |
+| The client's counters of resent operations | Rejected: they need an admin socket, which is a local file, and do not name the OSD |
+| Balanced reads, and the messenger's log for the sender of each reply | Chosen |
+
+A second librados client has `debug_ms 1` and a log file in memory. A result counts for an OSD only if the log has exactly one reply for that
+object. Each page of 512 keys or 1 MiB is read until every OSD of the PG has answered, which takes 5.5 reads on average with three
+copies. So chance decides the number of reads and never the result. If a later librados logs in another form, each copy is reported as
+unread; none is taken for equal.
+
+**A replica refuses** an object that it lacks, any read while its lease has lapsed, and an object whose log entry is newer than the PG's
+`min_last_complete_ondisk`. Only a write tells a replica that value, and peering resets it, so after a power loss it refuses every recently written
+object for good. The failed removal that probes a PG's version does not suffice. The job therefore creates and removes that probe object.
+It does so in all metadata PGs before it records their versions; otherwise each would count as changed, and the check for
+[outside writes](outside-writers.md) would list the whole pool. A later refusal repeats it for that PG.
+
+**Which objects.** Selecting by findings would miss a primary that has lost its newest write, such as a journal's last object, after which the evidence looks
+complete. So the comparison has each metadata object that the plan changes, all logs and tables, the lost objects of each log, and the 8
+absent ones on each side of those that exist. It also has each first data object that the plan creates, since a backtrace would make the replica's copy empty.
+
+**Data is read sparingly.** An OSD that meets a read error in object data starts a repair that asserts that it is the primary, so a
+replica aborts. The same follows from a wrong stored digest, which only a read of a whole object checks. The comparison therefore never reads
+a whole object at once, and reads the data only of headers, tables, base inodes and damaged logs.
+
+**An unread copy** must not stop the job, and a fault must not change the audit log; the fault tests keep an OSD down for a whole job
+and compare it. So `replica-unreadable` is written only for a state that the job has found: an OSD that was down at its start and still is 30 s later, or
+one that refuses for 30 s. An OSD that fails during the job gives a warning. There is one finding for each PG, because a dead host would otherwise
+give one for each changed directory. Each later request before the first write compares the unread objects again.
+
+## The repair
+
+`ceph pg repair` takes the primary's copy when no recorded digest contradicts it. On 16.2.15 no shard had an error, and it removed both dentries from
+the good replicas. With the bad OSD's primary affinity at 0 it restored them, so that is the runbook's procedure. Taking the replica's bytes as evidence was
+rejected: the tree would depend on which OSDs were up, and the writes would still go to copies that differ.
+
+## Wrong guesses
+
+- That librados cannot read a chosen replica, which is true, means that replicas cannot be compared.
+- That the state `inconsistent` ends only with the repair. In two runs of six the new primary reported a clean PG before any repair had run, and restoring the
+  affinity dropped the request. The procedure waits for a new deep scrub stamp, and then for ceph-mgr, which had the old stamps for some seconds.
+- That empty scrub results on the primary show a repair. Any change of the primary empties them.
+
+The inherited refusal was reverted once, because no seed of `SimulationTest.CatchesUnguardedPublication` then caught its injected defect. That test now
+applies every write again after the MDS has started.
+
+## Limits
+
+By reading, librados aborts in a balanced read of a PG whose primary was set with the developers' command `ceph osd primary-temp`. A copy that the scan has read
+and that is replaced before the comparison, as by a backfill, is not compared.
+
+**Tests.** `test_replica_copies.py` damages the primary's copies of eleven objects, each in another way, and runs the runbook's repair.
+`test_unsafe_pools.py` and `test_forgotten_scrub_error.py` have the scrub errors. The unit tests are `object_comparison_test.cc`,
+`replica_comparison_test.cc` and `inconsistent_pg_test.cc`.

@@ -1,0 +1,217 @@
+#include "recovery/replica_comparison.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "admin/pool_conditions.h"
+#include "recovery/replica_selection.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+constexpr char kCompareFunction[] = "compare_replicas";
+constexpr char kReportFunction[] = "report_replicas";
+constexpr size_t kBatchSize = 1024;
+constexpr size_t kMaxDescribedPgCount = 10;
+// Counted from the job's start, so it delays only a small filesystem.
+constexpr std::chrono::seconds kOsdRestartTimeout{30};
+constexpr std::chrono::milliseconds kOsdPollInterval{500};
+
+// An object with a copy that differs or could not be read.
+struct ComparedObject {
+  store::ReplicaRequest request;  // First, so that the record also decodes as a request.
+  store::ReplicaResult result;
+  NSREBUILD_FIELDS(request, result)
+};
+
+struct ComparisonParameters {
+  std::string input_dataset;
+  std::string unread_dataset;
+  std::string difference_dataset;
+  NSREBUILD_FIELDS(input_dataset, unread_dataset, difference_dataset)
+};
+
+store::PoolId get_key_pool(uint64_t key) { return static_cast<store::PoolId>(key >> 32); }
+
+void compare_objects(engine::TaskContext& context, store::ReplicaComparator& comparator) {
+  const auto parameters = deserialize<ComparisonParameters>(context.get_stage_parameters());
+  bool waits_for_recovery = true;
+  const auto cursor = context.open_cursor(parameters.input_dataset, context.get_range());
+  while (cursor->is_valid()) {
+    std::vector<uint64_t> keys;
+    std::vector<store::ReplicaRequest> requests;
+    const store::PoolId pool = get_key_pool(cursor->get_key());
+    for (; cursor->is_valid() && get_key_pool(cursor->get_key()) == pool &&
+           (keys.size() < kBatchSize || cursor->get_key() == keys.back());
+         cursor->advance()) {
+      keys.push_back(cursor->get_key());
+      std::string_view payload = cursor->get_payload();
+      consume_serialized(payload, requests.emplace_back());
+    }
+    const std::vector<store::ReplicaResult> results =
+        comparator.compare_copies(pool, requests, waits_for_recovery);
+    for (size_t index = 0; index < results.size(); ++index) {
+      const store::ReplicaResult& result = results[index];
+      const ComparedObject object{requests[index], result};
+      if (!result.difference.empty()) {
+        context.get_output(parameters.difference_dataset).append_record(keys[index], object);
+      } else if (result.is_undersized || !result.unread_osds.empty()) {
+        context.get_output(parameters.unread_dataset).append_record(keys[index], object);
+      }
+      waits_for_recovery &= result.unread_osds.empty();
+    }
+    if (cursor->is_valid() && !context.checkpoint(cursor->get_key())) return;
+  }
+}
+
+// Writes one finding for each PG. An OSD that has failed during the job leaves none, because the audit log
+// must not depend on faults.
+void report_unread_copies(engine::TaskContext& context) {
+  const bool has_earlier_failure = deserialize<bool>(context.get_stage_parameters());
+  for (auto cursor = context.open_cursor(kUnreadReplicasDataset, {}); cursor->is_valid();) {
+    const auto first = deserialize<ComparedObject>(cursor->get_payload());
+    uint64_t object_count = 0;
+    std::set<int32_t> osds;
+    for (; cursor->is_valid(); cursor->advance(), ++object_count) {
+      const store::ReplicaResult result = deserialize<ComparedObject>(cursor->get_payload()).result;
+      if (result.pg_id != first.result.pg_id) break;
+      osds.insert(result.unread_osds.begin(), result.unread_osds.end());
+    }
+    if (osds.empty() && !has_earlier_failure) continue;
+    const std::string cause = osds.empty()
+                                  ? "an OSD is down"
+                                  : fmt::format("osd.{} returned no copy", fmt::join(osds, " and osd."));
+    context.get_output(rules::kAuditDataset)
+        .append_record(0, rules::AuditRecord{
+                              .finding = audit::Finding::kReplicaUnreadable,
+                              .detail = fmt::format("PG {}: {}; {} objects, such as {}", first.result.pg_id,
+                                                    cause, object_count, first.request.name)});
+  }
+}
+
+uint64_t count_records(const engine::StageResult& result, std::string_view dataset) {
+  const auto count = result.record_counts.find(std::string(dataset));
+  return count == result.record_counts.end() ? 0 : count->second;
+}
+
+void require_no_difference(engine::DatasetReader& datasets, const job::RecoveryJob& job,
+                           const std::string& dataset) {
+  uint64_t object_count = 0;
+  std::set<std::string> pg_ids;
+  std::vector<std::string> examples;
+  for (auto cursor = datasets.open_cursor(dataset, {}); cursor->is_valid();
+       cursor->advance(), ++object_count) {
+    const auto [request, result] = deserialize<ComparedObject>(cursor->get_payload());
+    if (pg_ids.insert(result.pg_id).second && examples.size() < kMaxDescribedPgCount)
+      examples.push_back(fmt::format("of {} in PG {}, {}", request.name, result.pg_id, result.difference));
+  }
+  if (pg_ids.empty()) return;
+  const std::string message =
+      fmt::format("the copies of {} objects differ ({}). Repair the PGs {}; {}", object_count,
+                  fmt::join(examples, "; "), fmt::join(pg_ids, " "), admin::kPgRepairAdvice);
+  admin::InconsistentPgsError(message, pg_ids).store_refusal(job);
+  admin::require_no_stored_refusal(job);
+}
+
+// Returns how many objects have a copy that could not be read.
+uint64_t run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                        const std::string& stage_name, const std::string& progress_label,
+                        const std::string& input_dataset, const std::string& unread_dataset) {
+  const ComparisonParameters parameters{input_dataset, unread_dataset, stage_name + ".differences"};
+  const engine::StageResult result = coordinator.run_stage({.name = stage_name,
+                                                            .function = kCompareFunction,
+                                                            .progress_label = progress_label,
+                                                            .parameters = serialize(parameters),
+                                                            .inputs = {input_dataset},
+                                                            .record_cost_us = 300});
+  require_no_difference(coordinator, job, parameters.difference_dataset);
+  const uint64_t unread_count = count_records(result, unread_dataset);
+  if (unread_count > 0) {
+    spdlog::warn(
+        "a copy of {} objects could not be compared, because an OSD is down or recovering; the repair "
+        "will replace it",
+        unread_count);
+  }
+  return unread_count;
+}
+
+}  // namespace
+
+void register_replica_tasks(engine::TaskRegistry& registry, const job::RecoveryJob& job) {
+  register_replica_selection_task(registry);
+  registry[kCompareFunction] = [&cluster = job.get_backend().cluster](engine::TaskContext& context) {
+    compare_objects(context, *cluster.get_replica_comparator());
+  };
+  registry[kReportFunction] = report_unread_copies;
+}
+
+ReplicaComparison::ReplicaComparison(engine::Coordinator& coordinator, const job::RecoveryJob& job)
+    : coordinator_(coordinator),
+      job_(job),
+      comparator_(job.get_backend().cluster.get_replica_comparator()),
+      start_time_(job.get_backend().runtime.get_monotonic_time()) {
+  if (comparator_ == nullptr) return;
+  const std::string value = coordinator.memoize_value("replicated_pools", [&] {
+    const evidence::Settings& settings = job.get_parameters().settings;
+    std::set<store::PoolId> pools;
+    for (const store::PoolInfo& pool : job.get_backend().cluster.list_pools()) {
+      const bool is_used =
+          pool.id == settings.metadata_pool || std::ranges::count(settings.data_pools, pool.id) > 0;
+      if (is_used && !pool.erasure_coded && pool.size > 1) pools.insert(pool.id);
+    }
+    return serialize(std::pair(pools, pools.empty() ? down_osds_ : comparator_->query_down_osds()));
+  });
+  std::tie(pools_, down_osds_) = deserialize<std::pair<decltype(pools_), decltype(down_osds_)>>(value);
+}
+
+// A data pool has many more PGs, and the log of one rarely has an object that is absent.
+void ReplicaComparison::enable_replica_reads() const {
+  const store::PoolId pool = job_.get_parameters().settings.metadata_pool;
+  if (!pools_.contains(pool)) return;
+  coordinator_.memoize_value("replica_reads_enabled", [&] {
+    comparator_->enable_replica_reads(pool);
+    return std::string();
+  });
+}
+
+// Returns whether an OSD has been down ever since the job began.
+bool ReplicaComparison::wait_for_down_osds() const {
+  while (!down_osds_.empty()) {
+    const std::map<int32_t, uint32_t> current_osds = comparator_->query_down_osds();
+    const auto osd = std::ranges::find_first_of(down_osds_, current_osds);
+    if (osd == down_osds_.end()) break;
+    if (job_.get_backend().runtime.get_monotonic_time() - start_time_ > kOsdRestartTimeout) return true;
+    coordinator_.wait_with_reason(fmt::format("osd.{} to start, to compare its copies", osd->first),
+                                  kOsdPollInterval);
+  }
+  return false;
+}
+
+void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) const {
+  if (pools_.empty()) return;
+  select_replica_requests(coordinator_, job_.get_parameters().settings, pools_);
+  const std::string has_earlier_failure =
+      coordinator_.memoize_value("has_earlier_osd_failure", [&] { return serialize(wait_for_down_osds()); });
+  if (run_comparison(coordinator_, job_, kCompareFunction, "plan", kReplicaRequestsDataset,
+                     kUnreadReplicasDataset) == 0) {
+    return;
+  }
+  const engine::StageResult result = coordinator_.run_stage({.name = kReportFunction,
+                                                             .function = kReportFunction,
+                                                             .progress_label = "plan",
+                                                             .parameters = has_earlier_failure,
+                                                             .joined_inputs = {kUnreadReplicasDataset},
+                                                             .tasks = {{.description = "unread copies"}}});
+  if (const uint64_t count = count_records(result, rules::kAuditDataset))
+    summary.finding_counts[audit::Finding::kReplicaUnreadable] = count;
+}
+
+void require_equal_replicas(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  if (!coordinator.open_cursor(kUnreadReplicasDataset, {})->is_valid()) return;
+  admin::require_no_stored_refusal(job);
+  const std::string name =
+      fmt::format("{}.{}", kCompareFunction, coordinator.increment_value("replica_comparison_count"));
+  run_comparison(coordinator, job, name, "check", kUnreadReplicasDataset, name + ".unread");
+}
+
+}  // namespace nsrebuild::recovery

@@ -1,0 +1,175 @@
+"""The OSDs' copies of an object differ, and no scrub has run."""
+
+import json
+
+import pytest
+
+from harness import damage, faults
+from harness.checks import assert_usable
+from harness.faults import EXIT_REFUSED
+from harness.objects import format_object_name, read_object
+from harness.process import wait_until
+from harness.tree import DATA_FIELDS, assert_trees_equal
+from test_runbook import configure_keyrings, run_section, start_agent
+from test_unfound_after_scan import stop_osd
+from test_unsafe_pools import SCRUB_CONF, create_tree
+
+JOURNAL_OBJECT = "200.00000001"
+
+
+def locate_object(cluster, name, pool=None):
+    """Returns the PG and its acting OSDs, of which the first is the primary."""
+    mapping = cluster.run_monitor_command("osd map", pool=pool or cluster.metadata_pool, object=name)
+    return mapping["pgid"], mapping["acting"]
+
+
+def edit_copy(cluster, osd, name, *arguments, pool=None):
+    """Runs a command of ceph-objectstore-tool on the copy of the stopped `osd`."""
+    pg_id, _ = locate_object(cluster, name, pool)
+    tool = ("ceph-objectstore-tool", "--no-mon-config", "--data-path", cluster.directory / f"osd.{osd}")
+    cluster.run_tool(*tool, "--pgid", pg_id, name, *arguments)
+
+
+def restart_after_edits(cluster, osd, edits, pool=None):
+    """The PGs peer, after which a replica refuses to read the objects that its PG log has."""
+    stop_osd(cluster, osd)
+    for name, *arguments in edits:
+        edit_copy(cluster, osd, name, *arguments, pool=pool)
+    start_osd(cluster, osd)
+
+
+def start_osd(cluster, osd):
+    cluster.start_daemons(f"osd.{osd}")
+    wait_until(lambda: osd in locate_object(cluster, JOURNAL_OBJECT)[1], f"osd.{osd} is an acting OSD")
+
+
+def write_garbage_file(cluster, length):
+    path = cluster.directory / f"garbage{length}"
+    path.write_bytes(damage.make_garbage(length))
+    return path
+
+
+def drop_data_digest(cluster, name):
+    """Otherwise the primary notices bad data when it reads the whole object, and repairs its copy."""
+    pool = cluster.open_pool(cluster.metadata_pool)
+    data = read_object(pool, name)
+    pool.write(name, data[1:2], 1)
+    return len(data)
+
+
+def list_finding_codes(cluster):
+    return {record["code"] for record in cluster.read_audit_log()}
+
+
+def repair_pg(cluster, pg_id, bad_osd):
+    cluster.environment.update(PG=pg_id, BAD_OSD=str(bad_osd))
+    run_section(cluster, "After a scrub error")
+    wait_until(lambda: "PG_DAMAGED" not in cluster.run_monitor_command("health")["checks"], "the PG is clean")
+
+
+def test_each_kind_of_bad_copy_is_refused_until_the_runbook_has_repaired_it(start_cluster):
+    cluster = start_cluster(osds=3, replicas=3, pgs=1, manager=True, cephx=True, conf=SCRUB_CONF)
+    configure_keyrings(cluster)
+    run_section(cluster, "Create the keys")
+    names = ("lost", "lost_dentry", "corrupt_dentry", "corrupt_fnode", "intact")
+    client = cluster.mount_client()
+    for index, name in enumerate(names):
+        client.make_directories(f"/{name}")
+        client.write_file(f"/{name}/file", b"data")
+        client.chown(f"/{name}/file", 1000 + index, 100)
+    client.sync_fs()
+    cluster.flush_journals()
+    client.symlink("file", "/intact/only_in_journal")
+    client.sync_fs()
+    expected = client.snapshot_tree()
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    dirfrags = {name: format_object_name(expected[f"/{name}"].inode) for name in names}
+    edits = [
+        (dirfrags["lost"], "remove"),
+        (dirfrags["lost_dentry"], "rm-omap", "file_head"),
+        (dirfrags["corrupt_dentry"], "set-omap", "file_head", write_garbage_file(cluster, 100)),
+        (dirfrags["corrupt_fnode"], "set-omaphdr", write_garbage_file(cluster, 100)),
+        ("500.00000000", "remove"),
+        ("mds_snaptable", "remove"),
+        ("mds0_sessionmap", "remove"),
+    ]
+    for name in ("200.00000000", JOURNAL_OBJECT, "mds0_inotable", "1.00000000.inode"):
+        edits.append((name, "set-bytes", write_garbage_file(cluster, drop_data_digest(cluster, name))))
+    pg_id, (primary, *_) = locate_object(cluster, JOURNAL_OBJECT)
+    restart_after_edits(cluster, primary, edits)
+    start_agent(cluster)
+
+    refusal = cluster.recover_filesystem("--id", "nsrebuild", expected_code=EXIT_REFUSED).stderr
+    assert f"the copies of {len(edits)} objects differ" in refusal, refusal
+    assert f"Repair the PGs {pg_id};" in refusal and "After a scrub error" in refusal
+    assert "--restart" in cluster.recover_filesystem("--id", "nsrebuild", expected_code=EXIT_REFUSED).stderr
+    cluster.run_nsrebuild("publish", "--yes", "--id", "nsrebuild", expected_code=EXIT_REFUSED)
+
+    repair_pg(cluster, pg_id, primary)
+    cluster.recover_filesystem("--restart", "--id", "nsrebuild")
+    assert not list_finding_codes(cluster) & {"attributes-lost", "journal-damaged", "replica-unreadable"}
+    assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
+
+
+@pytest.mark.parametrize("is_header_lost", [False, True], ids=["header", "no_header"])
+def test_journal_object_that_only_the_primary_lacks_is_refused(start_cluster, is_header_lost):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1)
+    create_tree(cluster)
+    if is_header_lost:
+        damage.delete_objects(cluster, ["200.00000000"])
+    _, (primary, replica) = locate_object(cluster, JOURNAL_OBJECT)
+    restart_after_edits(cluster, primary, [(JOURNAL_OBJECT, "remove")])
+    refusal = cluster.recover_filesystem(expected_code=EXIT_REFUSED).stderr
+    assert f"the copies of 1 objects differ (of {JOURNAL_OBJECT} " in refusal
+    assert f"osd.{primary} has no copy" in refusal and f"osd.{replica} has version" in refusal
+
+
+def test_first_object_of_a_file_that_only_the_primary_lacks_is_refused(start_cluster):
+    """A new backtrace would make the object empty on the replica too."""
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, manager=True, conf=SCRUB_CONF)
+    expected = create_tree(cluster)
+    name = format_object_name(expected["/home/file1"].inode)
+    pg_id, (primary, _) = locate_object(cluster, name, cluster.data_pool)
+    restart_after_edits(cluster, primary, [(name, "remove")], cluster.data_pool)
+    assert f"of {name} in PG {pg_id}" in cluster.recover_filesystem(expected_code=EXIT_REFUSED).stderr
+    repair_pg(cluster, pg_id, primary)
+    cluster.recover_filesystem("--restart")
+    assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
+
+
+def test_damage_of_all_copies_is_repaired_after_peering(start_cluster):
+    cluster = start_cluster(osds=3, replicas=3, pgs=4)
+    expected = create_tree(cluster)
+    damage.delete_dirfrags(cluster, expected["/home"].inode)
+    damage.overwrite_journal(cluster, 0, include_header=True)
+    cluster.stop_daemons("osd")
+    cluster.start_daemons("osd")
+    status = cluster.query_nsrebuild("recover", "--yes")
+    assert "compare_replicas" in {stage["name"] for stage in status["stages"]}
+    assert "replica-unreadable" not in list_finding_codes(cluster)
+    del expected["/home/link"]
+    assert_trees_equal(assert_usable(cluster, recover_again=False), expected, DATA_FIELDS)
+
+
+def test_pool_without_replicas_needs_no_stage(cluster):
+    damage.delete_dirfrags(cluster, create_tree(cluster)["/home"].inode)
+    assert [stage for stage in cluster.query_nsrebuild("plan")["stages"] if "replica" in stage["name"]] == []
+
+
+def test_copy_of_a_down_osd_has_a_finding_and_is_compared_before_the_first_write(start_cluster):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf={"osd_pool_default_min_size": 1})
+    name = format_object_name(create_tree(cluster)["/home"].inode)
+    pg_id, (primary, replica) = locate_object(cluster, name)
+    restart_after_edits(cluster, primary, [(name, "remove")])
+    stop_osd(cluster, replica)
+    status = cluster.query_nsrebuild("plan")
+    (finding,) = (record for record in cluster.read_audit_log() if record["code"] == "replica-unreadable")
+    assert finding["detail"].startswith(f"PG {pg_id}: an OSD is down")
+    assert "replica-unreadable" in json.dumps(status["plan"])
+
+    start_osd(cluster, replica)
+    contents = faults.hash_pool(cluster, cluster.metadata_pool)
+    refusal = cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
+    assert f"osd.{primary} has no copy" in refusal and "--restart" in refusal
+    assert faults.hash_pool(cluster, cluster.metadata_pool) == contents

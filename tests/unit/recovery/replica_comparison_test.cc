@@ -1,0 +1,155 @@
+// What a job does with the results of a ReplicaComparator.
+#include <mutex>
+
+#include "cephfs/journal.h"
+#include "job_fixture.h"
+#include "plan/plan.h"
+#include "recovery/job_preconditions.h"
+#include "store/replica_comparator.h"
+
+namespace nsrebuild::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::Pair;
+
+class ReplicatedCluster : public lab::MemoryCluster, store::ReplicaComparator {
+ public:
+  using MemoryCluster::MemoryCluster;
+
+  ReplicaComparator* get_replica_comparator() override { return this; }
+
+  std::map<std::string, store::ReplicaResult>
+      results;  // By object name. The other objects' copies are equal.
+  std::map<std::pair<store::PoolId, std::string>, bool> requests;  // ReplicaRequest::compares_data
+
+ private:
+  std::map<int32_t, uint32_t> query_down_osds() override { return {}; }
+  void enable_replica_reads(store::PoolId /*pool*/) override {}
+
+  std::vector<store::ReplicaResult> compare_copies(store::PoolId pool,
+                                                   std::span<const store::ReplicaRequest> batch,
+                                                   bool /*waits_for_recovery*/) override {
+    const std::lock_guard lock(mutex_);
+    std::vector<store::ReplicaResult> batch_results;
+    for (const store::ReplicaRequest& request : batch) {
+      requests[{pool, request.name}] = request.compares_data;
+      batch_results.push_back(results.contains(request.name) ? results.at(request.name)
+                                                             : store::ReplicaResult{});
+    }
+    return batch_results;
+  }
+
+  std::mutex mutex_;
+};
+
+class ReplicaComparisonTest : public JobFixture {
+ protected:
+  ReplicaComparisonTest() {
+    replicated_.update_state([](lab::MemoryClusterState& state) {
+      for (store::PoolInfo& pool : state.pools) pool.size = 3;
+    });
+  }
+
+  job::RecoveryJob restart_job() {
+    return recovery::start_job(replicated_backend_, selector_, {.restart = true});
+  }
+
+  job::RecoveryJob plan_job() {
+    job::RecoveryJob job = restart_job();
+    run_request(job, RequestKind::kPlan);
+    return job;
+  }
+
+  static std::vector<std::string> list_unread_details(const job::RecoveryJob& job) {
+    std::vector<std::string> details;
+    const auto datasets = job.get_engine_job().open_datasets();
+    for (auto cursor = datasets->open_cursor(rules::kAuditDataset, {}); cursor->is_valid();
+         cursor->advance()) {
+      const auto record = deserialize<rules::AuditRecord>(cursor->get_payload());
+      if (record.finding == audit::Finding::kReplicaUnreadable) details.push_back(record.detail);
+    }
+    return details;
+  }
+
+  ReplicatedCluster replicated_{cluster_.get_state(), &store_};
+  job::Backend replicated_backend_{store_, replicated_};
+};
+
+TEST_F(ReplicaComparisonTest, ComparesEachMetadataObjectThatChangesAndNoOtherDirfrag) {
+  run_request(restart_job(), RequestKind::kRecover);
+  size_t changed_count = 0;
+  size_t unchanged_count = 0;
+  for (const auto& [object, contents] : dump_filesystem()) {
+    if (!is_in_filesystem(object)) continue;
+    const auto prior = damaged_contents_.find(object);
+    const bool is_changed = prior == damaged_contents_.end() || !(prior->second == contents);
+    const bool is_compared = replicated_.requests.contains({object.pool, object.name});
+    if (object.pool != parameters_.metadata_pool) {
+      EXPECT_EQ(is_compared, prior == damaged_contents_.end()) << object.name;
+    } else if (is_changed || object.name.starts_with("1000")) {
+      EXPECT_EQ(is_compared, is_changed) << object.name;
+      ++(is_changed ? changed_count : unchanged_count);
+    }
+  }
+  EXPECT_GT(changed_count, 0);
+  EXPECT_GT(unchanged_count, 0);
+}
+
+TEST_F(ReplicaComparisonTest, ComparesEachLostObjectOfALogAndTheDataOfDamagedLogsOnly) {
+  const store::PoolId pool = parameters_.metadata_pool;
+  cephfs::JournalHeader header = cephfs::make_journal_header(pool, 100 * cephfs::kJournalObjectSize);
+  store_.write_object(
+      {.object = {pool, "", "500.00000000"}, .replace_data = cephfs::encode_journal_header(header)});
+  store_.write_object({.object = {pool, "", "500.00000064"}});
+  plan_job();
+  EXPECT_THAT(replicated_.requests, Contains(Pair(Pair(pool, "500.00000000"), true)));
+  EXPECT_THAT(replicated_.requests, Contains(Pair(Pair(pool, "500.00000065"), false)));
+
+  header.write_position = 200 * cephfs::kJournalObjectSize;
+  store_.write_object(
+      {.object = {pool, "", "500.00000000"}, .replace_data = cephfs::encode_journal_header(header)});
+  plan_job();
+  for (uint64_t index = 100; index < 200; ++index)
+    EXPECT_THAT(replicated_.requests,
+                Contains(Pair(Pair(pool, cephfs::format_object_name(0x500, index)), true)));
+}
+
+TEST_F(ReplicaComparisonTest, DifferenceLeavesNoPlanAndRefusesUntilARestart) {
+  replicated_.results["mds_snaptable"] = {"1.5", "osd.0 has no copy, osd.1 has version 7"};
+  const job::RecoveryJob job = restart_job();
+  const auto recover = [&] { run_request(job, RequestKind::kRecover); };
+  expect_error(ExitCode::kRefused, "of mds_snaptable in PG 1.5, osd.0 has no copy", recover);
+  replicated_.results.clear();
+  expect_error(ExitCode::kRefused, "--restart", recover);
+  EXPECT_FALSE(job.read_plan_summary());
+  EXPECT_TRUE(dump_filesystem() == damaged_contents_);
+  run_request(restart_job(), RequestKind::kRecover);
+  EXPECT_THAT(lab::check_filesystem(store_, parameters_, damage_).examples, ::testing::IsEmpty());
+}
+
+TEST_F(ReplicaComparisonTest, UnreadCopyHasAFindingAndDoesNotStopTheJob) {
+  replicated_.results["mds_snaptable"] = {.pg_id = "1.5", .unread_osds = {4}};
+  replicated_.results["mds0_inotable"] = {.pg_id = "1.6", .is_undersized = true};  // Since the job began.
+  const job::RecoveryJob job = plan_job();
+  EXPECT_THAT(list_unread_details(job),
+              ::testing::ElementsAre("PG 1.5: osd.4 returned no copy; 1 objects, such as mds_snaptable"));
+  EXPECT_THAT(job.read_plan_summary()->finding_counts, Contains(Pair(audit::Finding::kReplicaUnreadable, 1)));
+  run_request(job, RequestKind::kRecover);
+  EXPECT_THAT(lab::check_filesystem(store_, parameters_, damage_).examples, ::testing::IsEmpty());
+}
+
+TEST_F(ReplicaComparisonTest, UnreadCopyIsComparedAgainBeforeTheFirstWrite) {
+  replicated_.results["mds_snaptable"] = {.pg_id = "1.5", .is_undersized = true};
+  const job::RecoveryJob job = plan_job();
+  replicated_.requests.clear();
+  replicated_.results["mds_snaptable"] = {"1.5", "osd.0 has no copy, osd.1 has version 7"};
+  expect_error(ExitCode::kRefused, "osd.0 has no copy", [&] { run_request(job, RequestKind::kRecover); });
+  EXPECT_EQ(replicated_.requests.size(), 1);
+  EXPECT_TRUE(dump_filesystem() == damaged_contents_);
+  // The mount has no coordinator.
+  expect_error(ExitCode::kRefused, "osd.0 has no copy", [&] { recovery::require_write_preconditions(job); });
+}
+
+}  // namespace
+}  // namespace nsrebuild::testing
