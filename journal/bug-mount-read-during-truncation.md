@@ -38,6 +38,6 @@ Skipping mapped files would not suffice: by reading, a pending read of the page 
 
 **Tests.** `test_mount_read_during_rewrite.py`, and in `FileSizeTest` the tests of the former bytes
 and of the kernel's pages.
-Three cases race a reader against the kernel's truncation of the last page, so they check only the bytes below the truncated size. When they
+Three cases race a reader against the kernel's truncation of the last page, so they ignore the rest of that page. When they
 checked all bytes, they were expected failures that could also pass, and so checked nothing. In CI, `truncated-in-last-page` failed in 6 of 6 runs,
 `truncated-by-path` in 0 of 6, and the reader of cached pages in 1 of 2.

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import mmap
+import mmap
 import os
 
 import pytest
@@ -32,19 +33,24 @@ def rewrite_file(path, flags, truncated_size):
             file.write(CONTENT)
 
 
+def count_zeros(data, truncated_size):
+    """As on ext4, the kernel may zero the rest of the page at `truncated_size` while a reader copies it."""
+    start = truncated_size or 0
+    return data.count(0) - data.count(0, start, start + -start % mmap.PAGESIZE)
+
+
 @pytest.mark.parametrize(
     "flags, truncated_size",
     [(os.O_TRUNC, None), (0, LAST_PAGE_OFFSET), (0, 1000), (0, None)],
     ids=["truncated", "truncated-in-last-page", "truncated-by-path", "control-overwritten"],
 )
 def test_reader_on_the_writing_mount_gets_no_zeros(cluster, flags, truncated_size):
-    """As on ext4, the kernel may zero what lies beyond `truncated_size` while a reader copies it."""
     publish_file(cluster)
     zero_counts = []
     with Mount(cluster, "--read-write") as mount, concurrent.futures.ThreadPoolExecutor() as executor:
         writer = executor.submit(rewrite_file, mount / "project/state", flags, truncated_size)
         while not writer.done():
-            zero_counts.append((mount / "project/state").read_bytes()[:truncated_size].count(0))
+            zero_counts.append(count_zeros((mount / "project/state").read_bytes(), truncated_size))
         writer.result()
     assert zero_counts
     assert [count for count in zero_counts if count] == []
