@@ -36,6 +36,7 @@ The first version had none of these exceptions. Each but the first three was fou
 | The dentry of a file that looks purged | It goes to `lost+found/deleted`. Without a whiteout, that needs a damaged journal. |
 | The attributes of an inferred snapshot entry, or of a directory whose copies differ in ownership after a journal loss | Only a result that is root's alone is accepted. |
 | A journaled dentry at a name that the inode has left, if the rename's event is lost | The planner keeps `first` only for the newest journaled dentry, so it infers that snapshot entry. Only a result that is root's alone is accepted. |
+| A realm that lacks the newest snapshot, after a journal loss | Its creation is pending in the snap table, and a lost entry may have committed it. |
 | A clean journaled dentry of an inode without objects | It may be another rank's outdated replica. |
 | The destination in a peer's rollback record | Its `first` is the source's. It allows the recorded owner, and requires no entry. |
 | A later copy of an inode whose snapshot dentry is lost | It has the snapshot's size only by chance. |

@@ -41,13 +41,20 @@ class SurvivingRecords:
             UNEXPECTED_NAME: self.is_absence_recorded,
             LOST_FOUND_NAME: lambda _: False,  # The inode's missing name is a difference of its own.
             MISSING_SNAPSHOT: self.is_realm_recorded,
-            UNEXPECTED_SNAPSHOT: self.is_realm_recorded,
+            UNEXPECTED_SNAPSHOT: self.is_snapshot_absence_recorded,
         }
         return checks.get(difference.kind, self.is_value_recorded)(difference)
 
     def is_realm_recorded(self, difference):
         key = difference.entry.inode, HEAD_SNAP_ID
         return self.surviving.get_copy(*key) == self.original.get_copy(*key) is not None
+
+    def is_snapshot_absence_recorded(self, difference):
+        """A lost journal entry may have committed the newest snapshot, whose creation replay rolls back."""
+        checker = self.checker
+        known_ids = {view.snap_id for view in checker.expected_views.values()} | checker.removed_snap_ids
+        is_newest = difference.view.snap_id > max(known_ids - {HEAD_SNAP_ID}, default=0)
+        return self.is_realm_recorded(difference) and not (is_newest and checker.is_journal_damaged())
 
     def is_name_recorded(self, difference):
         evidence, snap_id = self.surviving, difference.view.snap_id
