@@ -343,7 +343,6 @@ class InodeResolver {
       context_.raise_maximum(kCustomLayoutMaximum, 1);
     }
     emit_incomplete_file(evidence, resolution, context_, emitter_);
-    emit_writable_file(evidence, resolution);
     if (settings_.incomplete_journal_ranks.empty() && rules::may_have_lost_entries(resolution))
       context_.get_output(kIncompleteDirectoriesDataset).append_payload(get_inode_key(resolution.inode), {});
     if (evidence.is_parent || resolution.is_directory()) emit_row(resolution);
@@ -363,17 +362,6 @@ class InodeResolver {
     emit_mtimes_before_renames(resolution, evidence);
     if (may_reset_first || rules::place_inode(resolution, {}, false).changes_objects())
       context_.add_counter(kChangedInodeCounter, 1);
-  }
-
-  // The MDS does not clear the ranges of a deleted file.
-  void emit_writable_file(const InodeEvidence& evidence, const Resolution& resolution) {
-    if (!resolution.summary || !resolution.summary->open_file || resolution.is_unlinked_everywhere ||
-        resolution.presence > Presence::kJournalOnly)
-      return;
-    const WritableFile file{evidence.inode,
-                            evidence.journal_primary && evidence.journal_primary->summary.open_file};
-    for (const uint64_t id : resolution.summary->open_file->writer_ids)
-      context_.get_output(kWritableFilesDataset).append_record(id, file);
   }
 
   void emit_former_dentries(const Resolution& resolution) {
