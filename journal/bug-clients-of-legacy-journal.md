@@ -8,6 +8,6 @@ client that only that journal recorded was not blocklisted.
 **Fix.** The survey uses the header's format, and reads a legacy stream from its expire position.
 
 **Cost.** Expired entries of such a journal are not searched for clients. If a header wrongly says format 0, the survey finds
-no entry and the job stops for the client check.
+no entry, and those clients are left to the [client check](client-check.md).
 
 **Test.** `test_intact_journal_in_stream_format_0_is_not_discarded`.

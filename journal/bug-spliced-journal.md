@@ -5,10 +5,8 @@ the suspended client then wrote its cache over newer data. Erased updates, such 
 
 **Cause.** The tool replaces what it erases with a `NOOP` event, which the client survey and the scan read as an intact entry.
 
-**Fix.** A live `NOOP` event counts as a reset in the client survey, so the job stops for the client check.
-
-The scan takes a `NOOP` event for a lost range, so the journal is reported as `journal-damaged` and is not complete.
+**Fix.** Every reopening now needs the [client check](client-check.md). The scan takes a `NOOP` event for a lost range, so the journal is reported as `journal-damaged` and is not complete.
 
 **Cost.** The rules for a journal loss also run if the erased events were harmless.
 
-**Tests.** `test_unnoticed_session_loss.py` and `test_erased_update_is_reported[splice]`.
+**Test.** `test_erased_update_is_reported[splice]`.

@@ -1,5 +1,5 @@
 // The operator's answer about former clients. No evidence can rule out an unlisted one, so every reopening
-// needs it: see journal/client-fencing.md.
+// needs it: see journal/client-check.md.
 #pragma once
 
 #include "job/recovery_job.h"
