@@ -75,8 +75,9 @@ void ProgressPrinter::print_finished_phases(const engine::JobStatus& status) {
   const std::optional<Clock::time_point> observed_start = phase_start_time_;
   while (reported_stage_count_ < stages.size()) {
     const auto first = stages.begin() + static_cast<ptrdiff_t>(reported_stage_count_);
-    const auto end =
-        std::find_if(first, stages.end(), [&](const auto& stage) { return stage.progress_label != first->progress_label; });
+    const auto end = std::find_if(first, stages.end(), [&](const auto& stage) {
+      return stage.progress_label != first->progress_label;
+    });
     if (end == stages.end() && status.state != engine::RequestState::kSucceeded) return;
     reported_stage_count_ = end - stages.begin();
     std::chrono::duration<double> duration =
@@ -84,8 +85,8 @@ void ProgressPrinter::print_finished_phases(const engine::JobStatus& status) {
     // After a takeover, the two times are from the clocks of different hosts.
     if (observed_start && (duration.count() < 0 || duration > now_ - *observed_start + kCoordinatorTimeout))
       duration = now_ - *observed_start;
-    print_line(
-        fmt::format("finished {} in {}", first->progress_label, format_duration(std::max(0.0, duration.count()))));
+    print_line(fmt::format("finished {} in {}", first->progress_label,
+                           format_duration(std::max(0.0, duration.count()))));
     phase_start_time_ = last_report_time_;
   }
 }

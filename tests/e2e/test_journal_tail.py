@@ -41,7 +41,11 @@ def test_only_complete_journals_prove_that_an_absent_object_is_lost(cluster, tai
 
     cluster.recover_filesystem()
 
-    codes = {record["code"] for record in cluster.read_audit_log() if "/file" in (record.get("path"), record.get("previous_path"))}
+    codes = {
+        record["code"]
+        for record in cluster.read_audit_log()
+        if "/file" in (record.get("path"), record.get("previous_path"))
+    }
     assert codes & {"data-missing", "data-uncertain", "deleted"} == {expected_code}
 
 

@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import mmap
-import mmap
 import os
 
 import pytest

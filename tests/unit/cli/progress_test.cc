@@ -80,7 +80,8 @@ TEST_F(ProgressTest, ShowsRateEtaHostsAndPhases) {
   progress_.slowest_hosts = {{"b", 120'000}, {"c\033", 200'000}};
   run_for(6);
   progress_.stages[0].end_time_us = 7'500'000;
-  progress_.stages.push_back({.name = "resolve-inodes", .progress_label = "resolve", .records_per_second = 950});
+  progress_.stages.push_back(
+      {.name = "resolve-inodes", .progress_label = "resolve", .records_per_second = 950});
   run_for(1);
   const std::string scan = "] scan: 45% of stage scan, 1.23M objects/s, ETA 2 min 5 s, 638 agents";
   EXPECT_THAT(list_lines(),
