@@ -68,6 +68,18 @@ the second history, a file that the complete rules misjudge is in lost+found.
 
 **Tests.** `JournalTailTest`, and `test_journal_tail.py`, which builds the first state by the second history.
 
+## A reverted object
+
+**Found by** a reviewer, a model. `mark_unfound_lost revert` returns the journal's last object to an earlier version, which ends with a whole
+entry. Only the client check named that loss, and its detection was deleted with [the rules for when to ask](client-check.md).
+
+**Fix.** `LogReader` reads that object's versions: a revert leaves the user version below that of the PG log. The rest of the object then counts
+as lost, which is an upper bound. It costs one operation each time that a log is opened.
+
+**Limit.** `undo` rewrites the object, and a revert to the version of a deep scrub looks like that scrub. Both leave a lost update.
+
+**Test.** `test_reverted_journal.py[first-job]`.
+
 ## Updates that a reset has discarded
 
 **Found by** a tester, a model, and by reading the fix in `bug-leftovers-of-journal-reset.md`.

@@ -38,4 +38,6 @@ def test_client_of_a_reverted_journal_overwrites_nothing(start_cluster, history)
 
     run_named_steps(cluster, cluster.recover_without_answer(*options))
 
+    if history == "first-job":
+        assert "journal-damaged" in {record["code"] for record in cluster.read_audit_log()}
     assert_client_overwrites_nothing(cluster, old_client, descriptor)
