@@ -1,0 +1,48 @@
+// Reads the datasets of a replaced job, as far as they are readable.
+#pragma once
+
+#include <functional>
+
+#include "job/recovery_job.h"
+#include "publish/selection.h"
+
+namespace nsrebuild::recovery {
+
+class EarlierPlan {
+ public:
+  EarlierPlan(const job::RecoveryJob& job, uint64_t job_number) : job_(job), job_number_(job_number) {}
+
+  engine::JobLocation get_location() const { return job_.get_counter().get_job_location(job_number_); }
+  const std::vector<publish::Subtree>& get_write_intents();
+
+  // Calls `consume` for each readable record in `range`. Damage to its plan is a reason for replacing a job.
+  template <class Record>
+  void read_records(std::string_view dataset, engine::KeyRange range,
+                    const std::function<void(const Record&)>& consume) {
+    read_payloads(dataset, range, [&](std::string_view payload) { consume(deserialize<Record>(payload)); });
+  }
+
+  // Returns whether all of `range` was readable.
+  bool read_payloads(std::string_view dataset, engine::KeyRange range,
+                     const std::function<void(std::string_view)>& consume) {
+    return read_entries(dataset, range, [&](uint64_t, std::string_view payload) { consume(payload); });
+  }
+
+  // Like read_payloads, but `consume` also receives the key.
+  bool read_entries(std::string_view dataset, engine::KeyRange range,
+                    const std::function<void(uint64_t, std::string_view)>& consume);
+
+ private:
+  const job::RecoveryJob& job_;
+  uint64_t job_number_;
+  std::unique_ptr<engine::DatasetReader> datasets_;
+  std::optional<std::vector<publish::Subtree>> write_intents_;
+  bool has_warned_ = false;
+};
+
+// Returns ranges that cover all keys, one for each task that reads a whole dataset of an EarlierPlan.
+std::vector<engine::KeyRange> list_task_ranges();
+
+engine::TaskSpec make_predecessor_task(uint64_t job_number, std::string parameters);
+
+}  // namespace nsrebuild::recovery

@@ -1,0 +1,70 @@
+#include "recovery/inherited/purged_files.h"
+
+#include <dirent.h>
+
+#include <map>
+
+#include "recovery/inherited/earlier_plan.h"
+#include "recovery/inherited/evidence_access.h"
+#include "rules/attributes.h"
+#include "rules/audit_record.h"
+#include "rules/location/inherited_dentries.h"
+#include "scan/evidence_writer.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+using cephfs::InodeNumber;
+using evidence::InheritedDentry;
+
+struct PurgeTask {
+  uint64_t job_number = 0;
+  engine::KeyRange range;
+  bool has_mds_run = false;
+  NSREBUILD_FIELDS(job_number, range, has_mds_run)
+};
+
+}  // namespace
+
+void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job) {
+  const auto task = deserialize<PurgeTask>(context.get_task_parameters());
+  std::map<InodeNumber, uint64_t> planned_versions;
+  EarlierPlan(job, task.job_number)
+      .read_records<rules::AuditRecord>(rules::kAuditDataset, task.range,
+                                        [&](const rules::AuditRecord& record) {
+                                          if (record.finding != audit::Finding::kDeleted ||
+                                              (record.file_type != DT_REG && task.has_mds_run))
+                                            return;
+                                          uint64_t max_version = 0;
+                                          for (const evidence::Claim& claim : record.claims)
+                                            max_version = std::max(max_version, claim.version);
+                                          planned_versions[record.inode] = max_version + 1;
+                                        });
+  const std::unique_ptr<engine::Table> table = context.open_table(evidence::kEvidenceDataset);
+  const auto write_record = [&](InodeNumber inode, const auto& record) {
+    scan::EvidenceWriter(context.get_output(evidence::kEvidenceDataset)).write_record(inode, record);
+  };
+  for (const auto& [inode, version] : planned_versions) {
+    evidence::InodeEvidence evidence = read_inode_evidence(*table, inode);
+    rules::adopt_inherited_dentries(evidence);
+    const rules::AttributeChoice newest = rules::choose_attributes(evidence);
+    const uint64_t stored_version = newest.stored != nullptr ? newest.summary->version : 0;
+    if (task.has_mds_run) {
+      if (stored_version == version && evidence.backtraces.empty() && evidence.data_objects.empty())
+        write_record(inode, evidence::Deletion{});
+    } else if (evidence.is_deleted && (stored_version >= version || evidence.is_unlinked_by_mount)) {
+      write_record(inode, InheritedDentry{.kind = InheritedDentry::kCancelledPurge});
+    }
+  }
+}
+
+void add_purge_tasks(const job::RecoveryJob& job, bool has_mds_run, std::vector<engine::TaskSpec>& tasks) {
+  if (!has_mds_run && !job.get_control_object().read_control().has_client_writes) return;
+  const std::optional<plan::PlanSummary> summary = job.read_plan_summary();
+  if (!summary || !summary->finding_counts.contains(audit::Finding::kDeleted)) return;
+  for (const engine::KeyRange range : list_task_ranges())
+    tasks.push_back(
+        make_predecessor_task(job.get_number(), serialize(PurgeTask{job.get_number(), range, has_mds_run})));
+}
+
+}  // namespace nsrebuild::recovery

@@ -1,0 +1,263 @@
+#include "recovery/inherited/unfinished_moves.h"
+
+#include <map>
+
+#include "cephfs/backtrace.h"
+#include "evidence/plain_file.h"
+#include "evidence/plausibility.h"
+#include "planner/dirfrag_reader.h"
+#include "publish/commit_table.h"
+#include "publish/move_log.h"
+#include "publish/object_lock.h"
+#include "publish/write_intent.h"
+#include "recovery/inherited/earlier_plan.h"
+#include "recovery/inherited/evidence_access.h"
+#include "rules/location/inherited_dentries.h"
+#include "scan/evidence_writer.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+using cephfs::InodeNumber;
+using evidence::InheritedDentry;
+
+// A remote dentry that only a journal has must be newer than its dirfrag.
+uint64_t read_next_fnode_version(store::ObjectReader& reader, store::PoolId pool, const publish::Move& move) {
+  uint64_t version = 0;
+  for (const publish::DentryPosition& position : {move.source.value(), move.target}) {
+    const store::ReadResult stored =
+        reader.read_object({.object = planner::get_dirfrag_object(pool, {position.directory, position.frag}),
+                            .omap_header = true});
+    if (const auto fnode = evidence::try_decode_fnode(stored.omap_header))
+      version = std::max(version, fnode->version);
+  }
+  return version + 1;
+}
+
+// A later job whose writes an MDS may have served. It has no move of its own for a dentry that it inherited.
+struct ServedSuccessor {
+  uint64_t job_number = 0;
+  std::vector<job::CommitBand> commit_bands;
+  NSREBUILD_FIELDS(job_number, commit_bands)
+};
+
+struct MoveLogTask {
+  uint64_t job_number = 0;
+  store::ObjectId shard;
+  // Empty unless an MDS may have served clients since the job. Those have then seen each move to a committed
+  // directory, so its dentry is outdated, and its absence is a later deletion or loss.
+  std::vector<job::CommitBand> served_bands;
+  bool has_mds_run = false;
+  std::vector<uint64_t> current_successors;  // The numbers of the later jobs since which no MDS has run.
+  std::vector<ServedSuccessor> served_successors;
+  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors, served_successors)
+};
+
+// Whether `plan` has a readable evidence record of `inode` for which `is_match` holds.
+template <class Record>
+bool has_evidence(EarlierPlan& plan, InodeNumber inode, const std::function<bool(const Record&)>& is_match) {
+  const uint64_t key = evidence::get_inode_key(inode);
+  bool is_found = false;
+  plan.read_payloads(evidence::kEvidenceDataset, {key, key}, [&](std::string_view payload) {
+    evidence::expand_payload(inode, payload, [&](evidence::Evidence&& evidence) {
+      const auto* record = std::get_if<Record>(&evidence);
+      is_found |= record != nullptr && is_match(*record);
+    });
+  });
+  return is_found;
+}
+
+// Whether the job of `plan` has inherited `record` with the same attributes.
+bool has_inherited_dentry(EarlierPlan& plan, InodeNumber inode, const InheritedDentry& record) {
+  return has_evidence<InheritedDentry>(plan, inode, [&](const InheritedDentry& inherited) {
+    return inherited.job_number == record.job_number && inherited.encoded_dentry == record.encoded_dentry &&
+           !inherited.has_lost_ownership;
+  });
+}
+
+// Whether a publisher or a mount may have applied the planned change to the dirfrag of `position`.
+bool may_be_written(store::ObjectReader& reader, store::PoolId pool, EarlierPlan& plan,
+                    const publish::DentryPosition& position) {
+  std::string path = "/";
+  const uint64_t key = evidence::get_inode_key(position.directory);
+  plan.read_records<plan::PlannedDirectory>(plan::kPlannedDirectoriesDataset, {key, key},
+                                            [&](const auto& directory) { path = directory.path; });
+  if (publish::has_write_intent(plan.get_write_intents(), path)) return true;
+  const plan::ObjectChange change{.object =
+                                      planner::get_dirfrag_object(pool, {position.directory, position.frag})};
+  return publish::read_object_claims(reader, plan.get_location(), std::array{&change}).front();
+}
+
+// Whether no MDS has written the dirfrag of `position` since `plan` was made. An MDS sets the mtime and
+// raises the fnode's version. A publisher keeps the mtime.
+bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, EarlierPlan& plan,
+                           const publish::DentryPosition& position) {
+  const store::ObjectId object = planner::get_dirfrag_object(pool, {position.directory, position.frag});
+  const store::ReadResult stored = reader.read_object({.object = object, .omap_header = true});
+  const uint64_t key = evidence::get_object_key(position.directory, position.frag.value);
+  bool is_as_planned = false;
+  plan.read_records<plan::ObjectChange>(plan::kObjectChangesDataset, {key, key}, [&](const auto& change) {
+    if (change.object != object) return;
+    const std::optional<plan::ValueChange>& header = change.omap_header;
+    const bool has_known_header =
+        header && (header->prior == stored.omap_header || header->planned == stored.omap_header);
+    is_as_planned |= stored.exists ? has_known_header || stored.mtime_ns == change.prior_mtime_ns
+                                   : !change.prior_version || change.removes_object;
+  });
+  const std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(stored.omap_header);
+  if (is_as_planned || !fnode) return is_as_planned;
+  // The plan has the header only if it changes it.
+  const uint64_t directory_key = evidence::get_inode_key(position.directory);
+  plan.read_records<evidence::Evidence>(
+      evidence::kEvidenceDataset, {directory_key, directory_key}, [&](const auto& record) {
+        const auto* scanned = std::get_if<evidence::FragmentSummary>(&record);
+        is_as_planned |= scanned != nullptr && scanned->frag == position.frag && scanned->fnode &&
+                         scanned->fnode->version == fnode->version;
+      });
+  return is_as_planned;
+}
+
+// Returns where a successor's `plan` has the dentry of `move`, or nullopt if that is unreadable. A primary
+// dentry that lost its name is where its planned backtrace says.
+std::optional<publish::DentryPosition> find_planned_position(EarlierPlan& plan, const publish::Move& move) {
+  const cephfs::Dentry dentry = cephfs::decode_dentry(move.planned_dentry);
+  if (!dentry.is_primary()) return move.target;
+  const InodeNumber inode = dentry.store.inode.number;
+  const uint64_t key = evidence::get_object_key(inode, 0);
+  std::vector<cephfs::Backpointer> links;
+  const bool is_readable = plan.read_payloads(plan::kObjectChangesDataset, {key, key}, [&](auto payload) {
+    const auto change = deserialize<plan::ObjectChange>(payload);
+    const auto backtrace = change.xattrs.find(cephfs::kBacktraceXattr);
+    if (change.inode == inode && backtrace != change.xattrs.end() && backtrace->second.planned)
+      links = cephfs::decode_backtrace(*backtrace->second.planned).ancestors;
+  });
+  if (!is_readable) return std::nullopt;
+  if (links.empty() || links.front().parent == move.target.directory) return move.target;
+  const cephfs::Backpointer& link = links.front();
+  publish::DentryPosition position{link.parent, {}, cephfs::format_dentry_key(link.name)};
+  const uint64_t parent_key = evidence::get_inode_key(link.parent);
+  plan.read_records<plan::PlannedDirectory>(
+      plan::kPlannedDirectoriesDataset, {parent_key, parent_key}, [&](const auto& directory) {
+        position.frag =
+            directory.frag_tree.find_leaf(cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, link.name));
+      });
+  return position;
+}
+
+void add_successors(const job::RecoveryJob& job, MoveLogTask& task) {
+  const store::FilesystemInfo filesystem =
+      job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
+  for (uint64_t number = task.job_number + 1; number < job.get_number(); ++number) {
+    const auto successor = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
+    if (!successor) continue;
+    const job::Control control = successor->get_control_object().read_control();
+    if (!successor->has_mds_run(filesystem)) {
+      if (successor->get_parameters().format_version >= 3) task.current_successors.push_back(number);
+    } else if (task.has_mds_run && control.may_hold_evidence()) {
+      task.served_successors.push_back({number, control.commit_bands});
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<engine::TaskSpec> make_move_tasks(const job::RecoveryJob& job,
+                                              const job::RecoveryJob& predecessor, bool has_mds_run) {
+  MoveLogTask task{.job_number = predecessor.get_number(), .has_mds_run = has_mds_run};
+  add_successors(job, task);
+  if (has_mds_run) task.served_bands = predecessor.get_control_object().read_control().commit_bands;
+  std::vector<engine::TaskSpec> tasks;
+  for (const store::ObjectId& shard : publish::list_move_log_shards(predecessor)) {
+    task.shard = shard;
+    tasks.push_back(make_predecessor_task(task.job_number, serialize(task)));
+  }
+  return tasks;
+}
+
+void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob& job) {
+  const auto task = deserialize<MoveLogTask>(context.get_task_parameters());
+  const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
+  const publish::CommitTable commits(context.get_store(), {task.shard.pool, task.shard.rados_namespace});
+  EarlierPlan plan(job, task.job_number);
+  std::map<std::pair<InodeNumber, cephfs::Frag>, bool> planned_dirfrags;
+  const auto is_as_planned = [&](const publish::DentryPosition& position) {
+    const auto [entry, is_new] = planned_dirfrags.try_emplace({position.directory, position.frag});
+    if (is_new) entry->second = is_dirfrag_as_planned(context.get_store(), pool, plan, position);
+    return entry->second;
+  };
+  std::map<uint64_t, EarlierPlan> later_plans;
+  const auto get_later_plan = [&](uint64_t number) -> EarlierPlan& {
+    return later_plans.try_emplace(number, job, number).first->second;
+  };
+  const auto may_be_served = [&](const publish::Move& move) {
+    return may_be_written(context.get_store(), pool, plan, move.target) ||
+           std::ranges::any_of(task.served_successors, [&](const ServedSuccessor& successor) {
+             EarlierPlan& later_plan = get_later_plan(successor.job_number);
+             return may_be_written(context.get_store(), pool, later_plan,
+                                   find_planned_position(later_plan, move).value_or(move.target));
+           });
+  };
+  // A client's chmod is lost with the dentry through which an MDS has served the inode. Replay restores a
+  // journaled dentry, whatever the job has written.
+  const auto may_be_outdated = [&](InodeNumber inode, const publish::Move& move) {
+    if (!task.has_mds_run || !move.source) return false;
+    if (!commits.is_committed(task.served_bands, move.source->directory) ||
+        has_evidence<evidence::JournalPrimary>(plan, inode, [](const auto& /*record*/) { return true; }))
+      return !is_as_planned(*move.source) || !is_as_planned(move.target);
+    return !is_as_planned(move.target) && may_be_served(move);
+  };
+  // A successor may have compared the dirfrags with `plan` before that was lost.
+  const auto is_confirmed = [&](InodeNumber inode, const InheritedDentry& record) {
+    return std::ranges::any_of(task.current_successors, [&](uint64_t number) {
+      return has_inherited_dentry(get_later_plan(number), inode, record);
+    });
+  };
+  const auto is_committed_by_successor = [&](InodeNumber inode, const publish::Move& move) {
+    return std::ranges::any_of(task.served_successors, [&](const ServedSuccessor& successor) {
+      EarlierPlan& later_plan = get_later_plan(successor.job_number);
+      const auto position = find_planned_position(later_plan, move);
+      return position &&
+             publish::CommitTable(context.get_store(), later_plan.get_location())
+                 .is_committed(successor.commit_bands, position->directory) &&
+             has_evidence<InheritedDentry>(later_plan, inode, [&](const InheritedDentry& inherited) {
+               return inherited.job_number == task.job_number && inherited.parent == move.target.directory;
+             });
+    });
+  };
+  const auto inherit_move = [&](const publish::Move& move) {
+    const cephfs::DentryKey key = cephfs::parse_dentry_key(move.target.omap_key).value();
+    const cephfs::Dentry dentry = cephfs::decode_dentry(move.planned_dentry);
+    const InodeNumber inode = dentry.get_inode_number();
+    if (!key.is_head()) {
+      scan::EvidenceWriter writer(context.get_output(evidence::kEvidenceDataset));
+      writer.write_record(
+          move.target.directory,
+          evidence::JournalSnapshotDentry{std::string(key.name), key.last, 0, move.planned_dentry});
+      if (dentry.is_primary()) writer.write_record(inode, evidence::SnapshotReference{});
+    } else if (inode != 0 && !is_committed_by_successor(inode, move)) {
+      const bool is_lost = publish::is_lost_without_backtrace(move);
+      // A tied source that remains is no newer copy.
+      const uint64_t outdating_version = move.source_version + (move.tied_sources.empty() ? 0 : 1);
+      InheritedDentry record{.kind = InheritedDentry::kMoved,
+                             .parent = move.target.directory,
+                             .name = std::string(key.name),
+                             .version = dentry.is_primary()
+                                            ? dentry.store.inode.version
+                                            : read_next_fnode_version(context.get_store(), pool, move),
+                             .source_version = is_lost ? dentry.store.inode.version : outdating_version,
+                             .proves_existence = is_lost || (move.source && move.lacks_backtrace),
+                             .encoded_dentry = move.planned_dentry,
+                             .job_number = task.job_number};
+      if (dentry.is_primary() && may_be_outdated(inode, move) && !is_confirmed(inode, record)) {
+        rules::restrict_to_root(record.encoded_dentry);
+        record.has_lost_ownership = true;
+      }
+      write_inherited_dentry(context, inode, record);
+    }
+  };
+  publish::for_each_unfinished_move(context.get_store(), pool, task.shard, [&](const publish::Move& move) {
+    if (!commits.is_committed(task.served_bands, move.target.directory)) inherit_move(move);
+  });
+}
+
+}  // namespace nsrebuild::recovery
