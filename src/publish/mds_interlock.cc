@@ -50,11 +50,13 @@ void remove_keys(const job::FilesystemWriter& writer, const std::function<void()
   record_interlock(job, false);
 }
 
-store::WriteRequest make_prior_write(const plan::ObjectChange& part) {
-  if (!part.prior_version) return {.remove = true};
+// An MDS reads the interlock only if the object has a header.
+store::WriteRequest make_prior_write(const plan::ObjectChange& part, bool keeps_interlock) {
+  if (!part.prior_version) return {.remove = !keeps_interlock};
   store::WriteRequest request;
   if (part.data) request.replace_data = part.data->prior.value_or("");
   if (part.omap_header) request.omap_header = part.omap_header->prior.value_or("");
+  if (keeps_interlock && request.omap_header == "") request.omap_header.reset();
   for (const auto& [key, value] : part.omap) request.set_omap[key] = value.prior.value();
   return request;
 }
@@ -105,24 +107,25 @@ void release_mds_interlock(const job::FilesystemWriter& writer) {
   });
 }
 
-void restore_session_maps(const job::FilesystemWriter& writer, engine::DatasetReader& datasets) {
+void restore_session_maps(const job::FilesystemWriter& writer, engine::DatasetReader& datasets,
+                          bool keeps_interlock) {
   // For each rank, its writes in reverse order. The planned omap is empty, so the plan lists every prior key.
   std::vector<std::vector<store::WriteRequest>> writes;
   for (const store::ObjectId& object : job::list_session_maps(writer.get_job().get_parameters().settings)) {
     std::vector<store::WriteRequest>& rank_writes = writes.emplace_back();
-    bool keeps_key = false;
+    bool keeps_key = keeps_interlock;
     const uint64_t key = evidence::get_system_object_key(object.name);
     for (auto cursor = datasets.open_cursor(kSystemChangesDataset, {key, key}); cursor->is_valid();
          cursor->advance()) {
       const auto part = deserialize<plan::ObjectChange>(cursor->get_payload());
       if (part.object != object) continue;
-      rank_writes.push_back(make_prior_write(part));
+      rank_writes.push_back(make_prior_write(part, keeps_interlock));
       keeps_key |= part.omap.contains(kInterlockKey);
     }
     if (rank_writes.empty()) rank_writes.emplace_back();
     if (!keeps_key && !rank_writes.front().remove) rank_writes.front().remove_omap_keys = {kInterlockKey};
   }
-  remove_keys(writer, [&] {
+  const auto write_objects = [&] {
     while (!std::ranges::all_of(writes, &std::vector<store::WriteRequest>::empty)) {
       update_session_maps(writer, {}, [&](size_t index, const store::ReadResult& stored) -> OptionalWrite {
         if (writes[index].empty() || (writes[index].back().remove && !stored.exists)) return std::nullopt;
@@ -132,7 +135,8 @@ void restore_session_maps(const job::FilesystemWriter& writer, engine::DatasetRe
         if (!rank_writes.empty()) rank_writes.pop_back();
       }
     }
-  });
+  };
+  keeps_interlock ? write_objects() : remove_keys(writer, write_objects);
 }
 
 }  // namespace nsrebuild::publish

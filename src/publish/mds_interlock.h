@@ -21,7 +21,8 @@ void reset_session_maps(const job::FilesystemWriter& writer);
 // Removes the keys, and keeps the sessions, which may be those of a later MDS.
 void release_mds_interlock(const job::FilesystemWriter& writer);
 // Restores the session maps as the plan in `datasets` saw them. That releases the interlock, unless an
-// earlier job had left it.
-void restore_session_maps(const job::FilesystemWriter& writer, engine::DatasetReader& datasets);
+// earlier job had left it or `keeps_interlock` is set.
+void restore_session_maps(const job::FilesystemWriter& writer, engine::DatasetReader& datasets,
+                          bool keeps_interlock = false);
 
 }  // namespace nsrebuild::publish

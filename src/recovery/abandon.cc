@@ -144,7 +144,8 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
     keep_reason = "another program has written to a journal or purge queue";
   // Format 1 created a successor without retiring the job. The filesystem then belongs to the successor.
   const bool may_write = job.is_newest();
-  if (may_write && !keep_reason) {
+  const bool rolls_back = may_write && !keep_reason;
+  if (rolls_back) {
     spdlog::info("job {} is abandoned, and its writes are rolled back", job.get_number());
     job::disable_joinable(coordinator, job);
     restore_planned_objects(coordinator, job, "roll_back", publish::WriteMode::kRollBack, Phase::kAbandoned);
@@ -160,6 +161,10 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
   const bool holds_evidence =
       control.has_client_writes || (may_write && keep_reason) ||
       (!is_outlived(job, filesystem) && count_unfinished_moves(coordinator, job, attempt) > 0);
+  // An MDS would not see an inode that the rollback has left in transit.
+  if (rolls_back)
+    publish::restore_session_maps(job::make_driver_writer(coordinator, job, Phase::kAbandoned), coordinator,
+                                  /*keeps_interlock=*/holds_evidence);
   control_object.update_control([&](job::Control& current) {
     if (current.phase == Phase::kAbandoned) {
       current.holds_evidence = holds_evidence;

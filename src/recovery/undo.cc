@@ -80,6 +80,7 @@ void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob
   });
   publish::revoke_mount_lease(job);
   restore_planned_objects(coordinator, job, "undo", WriteMode::kRevert, Phase::kUndoing);
+  publish::restore_session_maps(job::make_driver_writer(coordinator, job, Phase::kUndoing), coordinator);
   job::disable_joinable(coordinator, job);
   control_object.advance_phase(Phase::kUndoing, Phase::kUndone);
 }
@@ -132,8 +133,7 @@ void restore_planned_objects(engine::Coordinator& coordinator, const job::Recove
     job::blocklist_registered_writers(job, job.get_number());
     return "1";
   });
-  const job::FilesystemWriter writer = job::make_driver_writer(coordinator, job, required_phase);
-  publish::hold_mds_interlock(writer);
+  publish::hold_mds_interlock(job::make_driver_writer(coordinator, job, required_phase));
   const publish::ObjectStage stage{.mode = mode, .required_phase = required_phase};
   visit_dataset(coordinator, name + ".logs", publish::kSystemChangesDataset,
                 {.mode = mode, .required_phase = required_phase, .scope = publish::ObjectScope::kLogs});
@@ -145,7 +145,6 @@ void restore_planned_objects(engine::Coordinator& coordinator, const job::Recove
     control.commit_bands.clear();
   });
   visit_dataset(coordinator, name, plan::kObjectChangesDataset, stage);
-  publish::restore_session_maps(writer, coordinator);
 }
 
 }  // namespace nsrebuild::recovery

@@ -16,7 +16,8 @@ std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& j
 void visit_planned_objects(engine::StageRunner& runner, const std::string& name, publish::WriteMode mode,
                            job::Phase required_phase);
 
-// Like visit_planned_objects, for a mode that restores the prior contents.
+// Like visit_planned_objects, for a mode that restores the prior contents. It omits the session maps, and
+// leaves the MDS interlock set.
 void restore_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                              const std::string& name, publish::WriteMode mode, job::Phase required_phase);
 
