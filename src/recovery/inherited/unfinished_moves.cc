@@ -50,7 +50,9 @@ struct MoveLogTask {
   bool has_mds_run = false;
   std::vector<uint64_t> current_successors;  // The numbers of the later jobs since which no MDS has run.
   std::vector<ServedSuccessor> served_successors;
-  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors, served_successors)
+  bool has_unknown_successor = false;  // It has lost its control object, and an MDS may have run since.
+  NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors, served_successors,
+                   has_unknown_successor)
 };
 
 // Whether `plan` has a readable evidence record of `inode` for which `is_match` holds.
@@ -88,33 +90,63 @@ bool may_be_written(store::ObjectReader& reader, store::PoolId pool, EarlierPlan
   return publish::read_object_claims(reader, plan.get_location(), std::array{&change}).front();
 }
 
-// Whether no MDS has written the dirfrag of `position` since `plan` was made. An MDS sets the mtime and
-// raises the fnode's version. A publisher keeps the mtime.
+std::vector<evidence::FragmentSummary> read_scanned_fragments(EarlierPlan& plan, InodeNumber directory) {
+  std::vector<evidence::FragmentSummary> fragments;
+  const uint64_t key = evidence::get_inode_key(directory);
+  plan.read_records<evidence::Evidence>(evidence::kEvidenceDataset, {key, key}, [&](const auto& record) {
+    if (const auto* scanned = std::get_if<evidence::FragmentSummary>(&record)) fragments.push_back(*scanned);
+  });
+  return fragments;
+}
+
+// Returns the dirfrags of the parent that `plan` gives `directory`, or none if that is unknown.
+std::vector<cephfs::DirfragId> list_parent_dirfrags(EarlierPlan& plan, InodeNumber directory) {
+  InodeNumber parent = 0;
+  const uint64_t key = evidence::get_inode_key(directory);
+  plan.read_records<plan::PlannedDirectory>(plan::kPlannedDirectoriesDataset, {key, key},
+                                            [&](const auto& planned) {
+                                              if (!planned.ancestors.empty())
+                                                parent = planned.ancestors.front();
+                                            });
+  if (parent == 0) return {};
+  std::vector<cephfs::DirfragId> dirfrags;
+  for (const evidence::FragmentSummary& scanned : read_scanned_fragments(plan, parent))
+    dirfrags.push_back({parent, scanned.frag});
+  if (dirfrags.empty()) dirfrags.push_back({parent});
+  return dirfrags;
+}
+
+// Whether no MDS has written `dirfrag` since `plan` was made. An MDS sets the mtime and raises the fnode's
+// version. A publisher keeps the mtime.
 bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, EarlierPlan& plan,
-                           const publish::DentryPosition& position) {
-  const store::ObjectId object = planner::get_dirfrag_object(pool, {position.directory, position.frag});
+                           cephfs::DirfragId dirfrag) {
+  const store::ObjectId object = planner::get_dirfrag_object(pool, dirfrag);
   const store::ReadResult stored = reader.read_object({.object = object, .omap_header = true});
-  const uint64_t key = evidence::get_object_key(position.directory, position.frag.value);
+  const uint64_t key = evidence::get_object_key(dirfrag.inode, dirfrag.frag.value);
   bool is_as_planned = false;
+  bool is_created = false;
   plan.read_records<plan::ObjectChange>(plan::kObjectChangesDataset, {key, key}, [&](const auto& change) {
     if (change.object != object) return;
     const std::optional<plan::ValueChange>& header = change.omap_header;
     const bool has_known_header =
         header && (header->prior == stored.omap_header || header->planned == stored.omap_header);
-    is_as_planned |= stored.exists ? has_known_header || stored.mtime_ns == change.prior_mtime_ns
-                                   : !change.prior_version || change.removes_object;
+    is_as_planned |=
+        stored.exists ? has_known_header || stored.mtime_ns == change.prior_mtime_ns : change.removes_object;
+    is_created = !change.prior_version;
   });
+  if (is_created && !stored.exists) {
+    // It may have been created, served and lost again. The MDS has then updated its statistics in the parent.
+    const std::vector<cephfs::DirfragId> parents = list_parent_dirfrags(plan, dirfrag.inode);
+    return !parents.empty() && std::ranges::all_of(parents, [&](cephfs::DirfragId parent) {
+      return is_dirfrag_as_planned(reader, pool, plan, parent);
+    });
+  }
   const std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(stored.omap_header);
   if (is_as_planned || !fnode) return is_as_planned;
   // The plan has the header only if it changes it.
-  const uint64_t directory_key = evidence::get_inode_key(position.directory);
-  plan.read_records<evidence::Evidence>(
-      evidence::kEvidenceDataset, {directory_key, directory_key}, [&](const auto& record) {
-        const auto* scanned = std::get_if<evidence::FragmentSummary>(&record);
-        is_as_planned |= scanned != nullptr && scanned->frag == position.frag && scanned->fnode &&
-                         scanned->fnode->version == fnode->version;
-      });
-  return is_as_planned;
+  return std::ranges::any_of(read_scanned_fragments(plan, dirfrag.inode), [&](const auto& scanned) {
+    return scanned.frag == dirfrag.frag && scanned.fnode && scanned.fnode->version == fnode->version;
+  });
 }
 
 // Returns where a successor's `plan` has the dentry of `move`, or nullopt if that is unreadable. A primary
@@ -149,11 +181,13 @@ void add_successors(const job::RecoveryJob& job, MoveLogTask& task) {
       job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
   for (uint64_t number = task.job_number + 1; number < job.get_number(); ++number) {
     const auto successor = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
-    if (!successor) continue;
-    const job::Control control = successor->get_control_object().read_control();
-    if (!successor->has_mds_run(filesystem)) {
+    const job::ControlObject control_object(job.get_store(), job.get_counter().get_job_location(number));
+    if (successor && !successor->has_mds_run(filesystem)) {
       if (successor->get_parameters().format_version >= 3) task.current_successors.push_back(number);
-    } else if (task.has_mds_run && control.may_hold_evidence()) {
+    } else if (!job.get_store().read_object({control_object.get_object_id()}).exists) {
+      task.has_unknown_successor |= !job.get_counter().has_deletion_record(number);
+    } else if (const job::Control control = control_object.read_control();
+               task.has_mds_run && control.may_hold_evidence()) {
       task.served_successors.push_back({number, control.commit_bands});
     }
   }
@@ -182,7 +216,9 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
   std::map<std::pair<InodeNumber, cephfs::Frag>, bool> planned_dirfrags;
   const auto is_as_planned = [&](const publish::DentryPosition& position) {
     const auto [entry, is_new] = planned_dirfrags.try_emplace({position.directory, position.frag});
-    if (is_new) entry->second = is_dirfrag_as_planned(context.get_store(), pool, plan, position);
+    if (is_new)
+      entry->second =
+          is_dirfrag_as_planned(context.get_store(), pool, plan, {position.directory, position.frag});
     return entry->second;
   };
   std::map<uint64_t, EarlierPlan> later_plans;
@@ -190,7 +226,7 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
     return later_plans.try_emplace(number, job, number).first->second;
   };
   const auto may_be_served = [&](const publish::Move& move) {
-    return may_be_written(context.get_store(), pool, plan, move.target) ||
+    return task.has_unknown_successor || may_be_written(context.get_store(), pool, plan, move.target) ||
            std::ranges::any_of(task.served_successors, [&](const ServedSuccessor& successor) {
              EarlierPlan& later_plan = get_later_plan(successor.job_number);
              return may_be_written(context.get_store(), pool, later_plan,
