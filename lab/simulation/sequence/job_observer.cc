@@ -17,7 +17,10 @@ JobObserver::JobObserver(Site& site) : site_(site) {
 
 bool JobObserver::has_scan_started() const {
   constexpr uint64_t kMinWriteCount = 3;
-  return scan_.write_count >= kMinWriteCount;
+  if (scan_.write_count < kMinWriteCount) return false;
+  // `plan` first runs a request on the job that it replaces.
+  const JobState job = read_newest_job(site_, scan_.job);
+  return job.key == scan_.job && job.is_running && job.phase == Phase::kPlanning;
 }
 
 // The entries of nsrebuild's own processes stay: one that wakes before the next command cannot be stopped.
@@ -60,6 +63,7 @@ void JobObserver::record_clean_stop() {
 
 void JobObserver::check_reopening(const JobState& job) {
   checked_job_ = job.key;
+  has_mount_written_ = false;
   const std::string address = std::exchange(site_.former_client_address, "");
   // No job restores the entries of a replaced repair on which an MDS has run.
   const bool has_mds_run =
@@ -83,6 +87,7 @@ void JobObserver::observe_write(const SiteProcess& process, const store::WriteRe
   const auto control = deserialize<job::Control>(request.set_omap.at("control"));
   if (control.has_writes() && (!job::is_final_phase(control.phase) || control.phase == Phase::kAbandoned))
     writing_job_ = key;
+  has_mount_written_ |= control.has_client_writes && control.phase <= Phase::kPublishing;
   if (control.phase == Phase::kActivating) activated_job_ = key;
   // The job may have emptied the session maps, and then has the only record of the former client.
   // The MDS of an activated job is not checked if a concurrent command has created a newer job by then.

@@ -14,8 +14,11 @@ class JobObserver {
 
   // Until the next call, it is a violation if the latest process ends the job that `plan` scans. May be null.
   void watch_scan(const SiteProcess* plan) { scan_ = {plan}; }
-  // Whether that process has created its job and holds the lease.
+  // Whether that process has created its job and runs its request.
   bool has_scan_started() const;
+
+  // Whether a mount has written since an MDS last served a complete repair.
+  bool has_mount_written() const { return has_mount_written_; }
 
   // Takes the former client off the blocklist.
   void clear_blocklist();
@@ -51,6 +54,7 @@ class JobObserver {
   std::map<JobKey, std::set<const SiteProcess*>> writers_by_job_;
   std::set<const SiteProcess*> processes_frozen_at_recreation_;
   Scan scan_;
+  bool has_mount_written_ = false;
 };
 
 }  // namespace nsrebuild::lab

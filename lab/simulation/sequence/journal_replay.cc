@@ -20,6 +20,8 @@ std::optional<cephfs::JournalHeader> read_header(MemoryStore& store, InodeNumber
   }
 }
 
+}  // namespace
+
 // The events of a simulation never fill one journal object.
 std::map<InodeNumber, cephfs::Inode> read_journaled_inodes(MemoryStore& store) {
   const std::optional<cephfs::JournalHeader> header = read_header(store, cephfs::get_journal_inode(0));
@@ -50,8 +52,6 @@ std::optional<cephfs::Dentry> decode_primary_dentry(const std::string& value) {
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 bool has_corrupt_session_map(MemoryStore& store, uint32_t rank) {
   const store::ReadRequest request{

@@ -8,6 +8,7 @@
 #include "lab/simulation/sequence/journal_replay.h"
 #include "lab/simulation/sequence/mds_map.h"
 #include "lab/simulation/sequence/mount_user.h"
+#include "lab/simulation/sequence/moved_inodes.h"
 #include "lab/simulation/sequence/outside_writer.h"
 #include "lab/simulation/sequence/scrub.h"
 #include "lab/simulation/sequence/service.h"
@@ -112,6 +113,7 @@ class Sequence {
           {&Sequence::start_mds, has_written ? 4 : 0},
           {&Sequence::clear_blocklist, job.has_plan ? 3 : 1},
           {&Sequence::replay_after_killed_command, job.has_client_writes ? 30 : 1},
+          {&Sequence::serve_interrupted_publication, needs_job || is_open ? 6 : 0},
           {&Sequence::run_cleanup_during_scan, needs_job ? 3 : 0},
           {&Sequence::run_plans_with_different_options, needs_job ? 3 : 1}};
       for (const auto& [step, weight] : operator_weights) steps.insert(steps.end(), weight, step);
@@ -136,6 +138,13 @@ class Sequence {
     wait_for_process(start_command(kills_undo ? Command{"undo"} : replacement));
     site_.count_event(kills_undo ? "MDS started after a killed undo"
                                  : "MDS started after a killed replacement");
+    make_joinable();
+  }
+
+  void serve_interrupted_publication() {
+    site_.crash_during_publication();
+    wait_for_process(start_command({.name = "recover", .keeps_offline = true}));
+    if (has_corrupt_session_map(site_.get_store())) override_interlock();
     make_joinable();
   }
 
@@ -290,12 +299,14 @@ class Sequence {
   }
 
   void start_mds() {
-    if (has_corrupt_session_map(site_.get_store()) && simulator_.draw_chance(70)) {
-      spdlog::info("the operator removes the interlock");
-      remove_interlock_keys(site_.get_store(), rank_count_);
-      is_interlock_overridden_ = true;
-    }
+    if (has_corrupt_session_map(site_.get_store()) && simulator_.draw_chance(70)) override_interlock();
     make_joinable();
+  }
+
+  void override_interlock() {
+    spdlog::info("the operator removes the interlock");
+    remove_interlock_keys(site_.get_store(), rank_count_);
+    is_interlock_overridden_ = true;
   }
 
   void make_joinable() {
@@ -309,6 +320,7 @@ class Sequence {
     site_.count_event("MDS crashed with damage");
     service_->crash_with_damage();
     service_.reset();
+    moved_inodes_.record_stored_inodes();
     site_.set_read_only(false);
     site_.get_cluster().fail_filesystem(kFilesystemName);
     if (has_operator_events_)
@@ -387,9 +399,15 @@ class Sequence {
   void run_mds_on_damaged_tree() {
     spdlog::info("an MDS starts before the repair is complete, and fails");
     site_.count_event("MDS started on an incomplete repair");
-    const bool can_replay = has_operator_events_ && !is_interlock_overridden_;
+    if (is_interlock_overridden_ && moved_inodes_.record_inodes_in_transit() > 0)
+      site_.count_event("MDS started with inodes in transit");
+    // No promise covers a replay over the mount's writes.
+    const bool can_replay =
+        has_operator_events_ && !(is_interlock_overridden_ && observer_.has_mount_written());
     if (can_replay && replay_journaled_attributes(site_.get_store()) > 0)
       site_.count_event("journal replayed");
+    if (can_replay && is_interlock_overridden_ && moved_inodes_.change_mode_and_lose_dentry(simulator_))
+      site_.count_event("moved file changed and lost");
     for (int count = simulator_.draw_one_of({0, 0, 1, 3}); count > 0; --count) inject_file();
     if (can_replay && simulator_.draw_chance(40)) {
       observer_.record_clean_stop();
@@ -404,7 +422,9 @@ class Sequence {
 
   void check_filesystem() {
     const StoredMetadata metadata = load_metadata(site_.get_store());
-    model_.check_tree(read_tree(site_.get_store(), metadata));
+    const ModelTree tree = read_tree(site_.get_store(), metadata);
+    moved_inodes_.accept_restrictions(tree);
+    model_.check_tree(tree);
     scrub_objects(site_.get_store(), metadata);
     if (!jobs_with_unscanned_write_.contains(served_job_)) scrub_statistics(metadata);
   }
@@ -421,13 +441,14 @@ class Sequence {
   const uint64_t restart_percent_ = simulator_.draw_one_of<uint64_t>({0, 50, 80});
   Model model_{create_empty_tree(site_)};
   OutsideWriter outside_writer_{simulator_, site_.get_store(), model_};
+  MovedInodes moved_inodes_{site_.get_store(), model_};
   std::optional<Service> service_;  // Set while the MDS serves.
   std::vector<const SiteProcess*> agents_;
   JobObserver observer_{site_};
   JobKey served_job_;
   std::set<JobKey> jobs_with_unscanned_write_;
   uint64_t read_only_daemon_id_ = 0;
-  bool is_interlock_overridden_ = false;  // No promise covers a replay over the mount's writes then.
+  bool is_interlock_overridden_ = false;
 };
 
 }  // namespace

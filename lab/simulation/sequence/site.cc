@@ -201,9 +201,17 @@ void Site::draw_faults(std::function<bool()> can_corrupt_runs) {
 }
 
 void Site::crash_at_system_object() {
+  crash_at_write(is_system_object_write, simulator_.draw_one_of<uint64_t>({1, 2, 3}));
+}
+
+void Site::crash_during_publication() {
+  crash_at_write(is_filesystem_write, simulator_.draw_one_of<uint64_t>({2, 3, 5}));
+}
+
+void Site::crash_at_write(bool (*is_target)(const store::WriteRequest&), uint64_t mean_write_count) {
   NetworkOptions options = base_options_;
-  options.is_fault_target = is_system_object_write;
-  options.operations_per_fault = simulator_.draw_one_of<uint64_t>({1, 2, 3});
+  options.is_fault_target = is_target;
+  options.operations_per_fault = mean_write_count;
   options.max_fault_count = 1;
   options.fault_kinds = {Fault::kCrashAll};
   network_.set_options(std::move(options));

@@ -42,6 +42,8 @@ class Site {
 
   // Kills every process at one of the next few writes to a journal or table.
   void crash_at_system_object();
+  // The same for a write to any object of the filesystem.
+  void crash_during_publication();
 
   // `process` is null for the operator.
   void set_joinable(bool joinable, const SiteProcess* process);
@@ -60,6 +62,8 @@ class Site {
 
  private:
   class OsdSession;
+
+  void crash_at_write(bool (*is_target)(const store::WriteRequest&), uint64_t mean_write_count);
 
   Simulator simulator_;
   MemoryStore store_;

@@ -166,7 +166,8 @@ TEST(SimulationTest, NoEventBetweenCommandsDestroysData) {
        {"MDS map recreated", "MDS started read-only", "plan --state-pool succeeded", "MDS stopped cleanly",
         "MDS stopped by the interlock", "blocklist cleared", "journal replayed",
         "MDS started after a killed undo", "MDS started after a killed replacement",
-        "cleanup started during a scan", "recover --restart --keep-offline --infer-owners succeeded"}) {
+        "MDS started with inodes in transit", "moved file changed and lost", "cleanup started during a scan",
+        "recover --restart --keep-offline --infer-owners succeeded"}) {
     EXPECT_THAT(campaign.event_counts, Contains(::testing::Pair(event, ::testing::Ge(10))));
   }
 }
