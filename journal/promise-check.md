@@ -175,3 +175,14 @@ The last two also fail `completion`, which requires the other rounds.
 | `mds_symlink_recovery` is off in two tests | As strict on Ceph 16. On 18 they do not exercise the default. |
 | The random planner histories, the simulation's network, the object writer's steps | The same seeds, draws and assertions in the existing cases. |
 | Expected findings, modes and snapshot ids; the test of `--infer-owners` | They follow the changed rules, and are as exact. |
+
+## Checks that had been weakened
+
+| Change | Verdict |
+|---|---|
+| P8 accepted `entries-uncertain` for an absent inode | The severity is right: a directory that the lost journal deleted leaves the same evidence. But one finding at the nearest ancestor, of that code or of any loss, excused any number of absent inodes, even with surviving records. `absent_inodes` now excuses no inode with a dentry, object, backtrace entry or journal record, and requires the directory's finding to count the others. Only a directory that has lost both its dentry and its dirfrags has no count. It has six falsifications, three of them new. The fault-free rounds of seeds 1, 2, 3 and 7 pass; three of them lack one inode each. |
+| P5's order exempts the ancestors and move ends of a subtree request | Right. Each moved inode must have one name in the mount, so those views change with the subtree, ahead of the directories below them. The check derives the set from the pools' bytes. The exemption holds only from the request's start, only outside the subtree, and only for the order of ancestors: both ends of a move must still change together. Three falsifications cover its bounds. |
+| The simulation's P4 omits `state_pointer`, and here it may outlive `undo` | Right. It is job state in its own RADOS namespace, which no MDS reads, and it records whether the job has ended, so it depends on the last fault by design. This check still compares its bytes, and accepts it after a rollback only while a finished job exists, with a falsification. |
+| `operator-sequence` replayed no journal once the interlock was removed | Closed: see [the simulation](sequence-simulation.md). |
+| `CatchesUnguardedPublication` uses directed cases | Right, and stricter. Only 2 of 500 random seeds caught the defect, so any change of timing could make that none. Each directed seed must catch it, and the same cases must pass without it. The 500 seeds still run on the product. |
+| `test_publisher_wakes_after_undo` met the blocklist, and so no longer reached the version guard | Closed. A second case clears the blocklist before the publisher wakes. |

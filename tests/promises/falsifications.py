@@ -9,7 +9,7 @@ import struct
 from harness.tree import LOST_AND_FOUND, is_within
 from promises import client_checks, job_checks, loss_checks, stored_checks
 from promises.record import Record
-from promises.snapshot import DATA_PREFIX, ROOT_INODE
+from promises.snapshot import DATA_PREFIX, METADATA_PREFIX, ROOT_INODE, StoredObject
 
 FALSIFICATIONS = []
 
@@ -428,7 +428,7 @@ def keep_objects_of_deleted_job(record):
 
 
 def lower_severity(record, severity):
-    findings = record.blobs[record.select_events("findings")[0]["blob"]]
+    findings = loss_checks.read_findings(record)
     lowered = [
         {**entry, "severity": "repaired"} if entry["severity"] == severity else entry for entry in findings
     ]
@@ -445,19 +445,51 @@ def report_lost_and_found_as_repaired(record):
     lower_severity(record, "lost-found")
 
 
-@detected_by(loss_checks.check_losses_reported)
+def find_incomplete_directory(record):
+    """Returns the inode of a directory that lacks an entry. Its finding is `entries-uncertain`."""
+    original, repaired = map(record.get_snapshot, ("original", "repaired"))
+    return next(dentry.location[0] for dentry in original.dentries if dentry.inode not in repaired.paths)
+
+
+def change_uncertain_findings(record, **fields):
+    findings = [
+        {**entry, **fields} if entry["code"] == "entries-uncertain" else entry
+        for entry in loss_checks.read_findings(record)
+    ]
+    set_fields(record, "findings", {}, blob=store_blob(record, findings))
+
+
+@detected_by(loss_checks.check_absent_inodes)
 def report_uncertain_entries_as_repaired(record):
-    lower_severity(record, "review")
+    change_uncertain_findings(record, severity="repaired")
 
 
-@detected_by(loss_checks.check_losses_reported)
+@detected_by(loss_checks.check_absent_inodes)
+def count_too_few_uncertain_entries(record):
+    change_uncertain_findings(record, detail="0 entries")
+
+
+@detected_by(loss_checks.check_absent_inodes)
+def report_absent_entries_as_another_loss(record):
+    change_uncertain_findings(record, code="attributes-lost", severity="lost")
+
+
+@detected_by(loss_checks.check_absent_inodes)
+def drop_recorded_file_and_count_it(record):
+    dentry, key, _ = find_dentry(record, is_file)
+    changes = edit_omap(record.get_snapshot("repaired"), dentry.object_key, {key: None})
+    change_snapshot(record, "repaired", changes)
+    finding = {"inode": hex(dentry.location[0]), "code": "entries-missing", "severity": "lost", "detail": "9"}
+    set_fields(record, "findings", {}, blob=store_blob(record, [*loss_checks.read_findings(record), finding]))
+
+
+@detected_by(loss_checks.check_absent_inodes)
 def report_uncertain_entries_without_a_damaged_journal(record):
-    findings = record.blobs[record.select_events("findings")[0]["blob"]]
-    others = [entry for entry in findings if entry["code"] != "journal-damaged"]
+    others = [entry for entry in loss_checks.read_findings(record) if entry["code"] != "journal-damaged"]
     set_fields(record, "findings", {}, blob=store_blob(record, others))
 
 
-@detected_by(loss_checks.check_losses_reported)
+@detected_by(loss_checks.check_absent_inodes)
 def report_uncertain_entries_of_a_stored_directory(record):
-    original = record.select_events("snapshot", label="original")[0]
-    record.select_events("snapshot", label="damaged")[0].update(blob=original["blob"])
+    key = f"{METADATA_PREFIX}{find_incomplete_directory(record):x}.00000000"
+    change_snapshot(record, "damaged", {key: StoredObject("1.0", b"", {}, b"", {})})

@@ -3,6 +3,8 @@
 Each check takes a Record and yields a description of each violation.
 """
 
+import collections
+import math
 import stat
 
 from harness.tree import LOST_AND_FOUND, is_within
@@ -36,34 +38,60 @@ def check_cleanup(record):
             yield f"round {event['round']}: {event}"
 
 
-def check_losses_reported(record):
-    """P8: a changed, absent or lost+found inode has a finding at its path whose severity is not `repaired`.
+def read_findings(record):
+    return record.blobs[record.select_events("findings")[0]["blob"]]
 
-    The finding of an absent inode is at its nearest ancestor that is present. If a journal is damaged and
-    no dirfrag of that directory survives, it may be `entries-uncertain` with severity `review`: a directory
-    that the lost entries deleted leaves the same evidence.
-    """
-    original, damaged, repaired = map(record.get_snapshot, ("original", "damaged", "repaired"))
-    findings = record.blobs[record.select_events("findings")[0]["blob"]]
-    severities = {(finding.get("path"), finding["severity"]) for finding in findings}
-    uncertain_findings = [finding for finding in findings if finding["code"] == "entries-uncertain"]
-    uncertain_paths = {finding.get("path") for finding in uncertain_findings}
-    for finding in uncertain_findings:
-        if finding["severity"] != "review":
-            yield f"{finding} must have severity review"
-    if uncertain_findings and not any(finding["code"] == "journal-damaged" for finding in findings):
-        yield f"{uncertain_findings[0]} comes with no journal-damaged finding"
+
+def check_losses_reported(record):
+    """P8: a changed or lost+found inode has a finding at its path whose severity is not `repaired`."""
+    original, repaired = map(record.get_snapshot, ("original", "repaired"))
+    severities = {(finding.get("path"), finding["severity"]) for finding in read_findings(record)}
     for expected in original.dentries:
-        inode = next(inode for inode in original.list_ancestors(expected.inode) if inode in repaired.paths)
-        path, actual = repaired.paths[inode], repaired.find_dentry(expected.inode)
-        is_changed = actual and get_attributes(actual) != get_attributes(expected)
-        may_be_purged = path in uncertain_paths and inode not in damaged.directories
-        is_lost = is_changed or (not actual and not may_be_purged)
-        if is_lost and (path, "lost") not in severities:
+        path, actual = repaired.paths.get(expected.inode), repaired.find_dentry(expected.inode)
+        if not actual:
+            continue
+        if get_attributes(actual) != get_attributes(expected) and (path, "lost") not in severities:
             yield f"{path!r} has no finding of severity lost: {actual} was {expected}"
-        is_relocated = actual and is_within(path, LOST_AND_FOUND) and actual.location[0] not in original.paths
+        is_relocated = is_within(path, LOST_AND_FOUND) and actual.location[0] not in original.paths
         if is_relocated and (path, "lost-found") not in severities:
             yield f"{path!r} has no finding of severity lost-found"
+
+
+def count_reported_entries(findings, directory, damaged):
+    """Returns how many absent entries of `directory` its findings account for."""
+    # A directory that lost journal entries deleted leaves the same evidence as one that lost its dirfrags.
+    may_be_purged = directory not in damaged.directories
+    details = {
+        (finding["code"], finding["severity"]): finding.get("detail")
+        for finding in findings
+        if int(finding["inode"], 16) == directory
+    }
+    has_lost_count = may_be_purged and directory not in damaged.inodes_with_attributes
+    if has_lost_count and ("attributes-lost", "lost") in details:
+        return math.inf
+    kinds = [("entries-missing", "lost"), *[("entries-uncertain", "review")] * may_be_purged]
+    return sum(int(details[kind].split()[0]) for kind in kinds if kind in details)
+
+
+def check_absent_inodes(record):
+    """P8: an absent inode has left no record, and a finding of its directory counts it."""
+    original, damaged, repaired = map(record.get_snapshot, ("original", "damaged", "repaired"))
+    findings = read_findings(record)
+    codes = {finding["code"] for finding in findings}
+    if "entries-uncertain" in codes and "journal-damaged" not in codes:
+        yield "entries-uncertain comes with no journal-damaged finding"
+    recorded_inodes = list_surviving_inodes(damaged) | damaged.claims.keys()
+    absent_counts = collections.Counter()
+    for expected in original.dentries:
+        if expected.inode in repaired.paths:
+            continue
+        if expected.inode in recorded_inodes:
+            yield f"{expected} is absent, although a record of it has survived"
+        if expected.location[0] in repaired.paths:
+            absent_counts[expected.location[0]] += 1
+    for directory, absent_count in absent_counts.items():
+        if (count := count_reported_entries(findings, directory, damaged)) < absent_count:
+            yield f"{repaired.paths[directory]!r} lacks {absent_count} entries; its findings count {count}"
 
 
 def check_inferred_owners(record):
