@@ -1,10 +1,13 @@
 #include "cli/effective_findings.h"
 
 #include <dirent.h>
+#include <fmt/format.h>
 
 #include <filesystem>
 
+#include "evidence/inode_key.h"
 #include "mount/write_log.h"
+#include "publish/commit_table.h"
 #include "publish/write_intent.h"
 #include "recovery/inherited_evidence.h"
 #include "report/path_lookup.h"
@@ -106,6 +109,25 @@ class WrittenDirectories {
   absl::flat_hash_set<cephfs::InodeNumber> modified_inodes_;
 };
 
+// A publisher that was killed just before a write leaves the same job state as one that was killed just after
+// it.
+bool is_committed(const AuditRecord& record, const job::RecoveryJob& job, engine::DatasetReader& plan) {
+  const std::filesystem::path path = record.path.empty() ? record.previous_path : record.path;
+  if (!path.is_absolute() || !get_snapshot_suffix(path.native()).empty()) return true;
+  const std::optional<cephfs::InodeNumber> parent =
+      report::find_path_inode(plan, job.get_backend().store, job.get_parameters().settings.metadata_pool,
+                              path.parent_path().native(), report::TreeVersion::kRepaired);
+  std::vector<plan::PlannedDirectory> directories;
+  for (const cephfs::InodeNumber inode : {record.inode, parent.value_or(record.inode)}) {
+    const uint64_t key = evidence::get_inode_key(inode);
+    if (const auto cursor = plan.open_cursor(plan::kPlannedDirectoriesDataset, {key, key});
+        cursor->is_valid())
+      directories.push_back(deserialize<plan::PlannedDirectory>(cursor->get_payload()));
+  }
+  const publish::CommitTable commits(job.get_store(), job.get_location());
+  return std::ranges::count(commits.are_published(directories), false) == 0;
+}
+
 }  // namespace
 
 void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFilter& filter,
@@ -114,11 +136,17 @@ void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFil
   later_plans.push_back(plan.job.get_engine_job().open_datasets());
   recovery::for_each_readable_predecessor(plan.job, [&](const job::RecoveryJob& predecessor) {
     const WrittenDirectories written(predecessor);
+    const bool has_complete_tree = predecessor.get_control_object().read_control().has_complete_tree;
     std::unique_ptr<engine::DatasetReader> earlier_plan = predecessor.get_engine_job().open_datasets();
     report::for_each_audit_record(*earlier_plan, filter, [&](AuditRecord record) {
       if (!written.may_have_applied(record) || is_repeated(record, later_plans)) return;
       std::optional<std::string> path = find_effective_path(record, *earlier_plan, plan);
       if (!path) return;
+      if (!has_complete_tree && !is_committed(record, predecessor, *earlier_plan)) {
+        record.detail +=
+            fmt::format("{}unconfirmed: job {} did not commit the directory, so this may not apply",
+                        record.detail.empty() ? "" : "; ", predecessor.get_number());
+      }
       record.path = std::move(*path);
       consume(record);
     });

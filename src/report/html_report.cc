@@ -53,9 +53,9 @@ void write_report(const RecordSource& for_each_record, const Json& job, const st
   for_each_record(filter, [&](const rules::AuditRecord& record) {
     const std::string_view type = get_type_name(record.file_type);
     if (record.finding == kAttributesLost) {
-      return lost_attributes.append_row(
-          Json::array({escape_name(record.path), type,
-                       record.likely_ownership ? format_ownership(*record.likely_ownership) : ""}));
+      return lost_attributes.append_row(Json::array(
+          {escape_name(record.path), type,
+           record.likely_ownership ? format_ownership(*record.likely_ownership) : "", record.detail}));
     }
     const std::string_view code = audit::get_finding_info(record.finding).code;
     if (record.finding == kMoved)

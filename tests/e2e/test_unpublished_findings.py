@@ -74,7 +74,8 @@ def test_findings_of_a_written_and_uncommitted_directory_stay(cluster):
     assert "owner-inferred" in cluster.run_nsrebuild("explain", "/home/file").stdout
 
 
-def test_restored_dentry_is_not_reported_as_lost_after_a_killed_publisher(cluster):
+def test_finding_is_unconfirmed_after_a_killed_publisher(cluster):
+    """The restored dentry would also have replaced one that the publisher had written."""
     object_name, value = lose_private_dentry(cluster)
     publish_urgent_subtree(cluster, True)
     command = faults.start_until_logged(cluster, faults.WRITE_LOG_LINE, "publish", "--yes", "--subtree=/home")
@@ -86,4 +87,9 @@ def test_restored_dentry_is_not_reported_as_lost_after_a_killed_publisher(cluste
     cluster.recover_filesystem("--restart")
 
     assert cluster.snapshot_tree()["/home/file"].uid == UID
-    assert [row[0] for row in read_report(cluster)["lost_attributes"]["rows"]] == ["/urgent/lost/f0"]
+    details = {row[0]: row[-1] for row in read_report(cluster)["lost_attributes"]["rows"]}
+    assert {path: "unconfirmed: job 1" in detail for path, detail in details.items()} == {
+        "/home/file": True,
+        "/urgent/lost/f0": False,
+    }
+    assert "unconfirmed: job 1" in cluster.run_nsrebuild("explain", "/home/file").stdout
