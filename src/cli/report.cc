@@ -12,6 +12,7 @@
 #include "cli/plan_access.h"
 #include "cli/summary.h"
 #include "planner/losses.h"
+#include "planner/missing_entry_report.h"
 #include "report/html_report.h"
 
 namespace nsrebuild::cli {
@@ -47,9 +48,8 @@ nlohmann::ordered_json make_effective_job_json(const CommittedPlan& plan) {
     ++project->finding_counts[record.finding];
     if (record.finding == audit::Finding::kAttributesLost && record.file_type == DT_REG && record.size == 0)
       ++project->possible_symlink_count;
-    // Only the start of the record's detail has that count.
     if (record.finding == audit::Finding::kEntriesMissing)
-      project->missing_entry_count += std::strtoull(record.detail.c_str(), nullptr, 10);
+      project->missing_entry_count += planner::parse_entry_count(record);
   });
   nlohmann::ordered_json document = make_job_json(plan.job);
   document["plan"] = make_summary_json(summary);

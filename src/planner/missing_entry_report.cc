@@ -27,7 +27,20 @@ std::optional<Finding> find_lost_reason(std::span<const Ancestor> chain, std::st
   return audit::parse_finding_code(chain[chain.size() - kBucketDepth].row->link.name);
 }
 
+uint64_t read_earlier_uncertain_count(InodeNumber directory, engine::TaskContext& context) {
+  uint64_t count = 0;
+  const uint64_t key = get_inode_key(directory);
+  for (auto cursor = context.open_cursor(kUncertainEntriesDataset, {key, key}); cursor->is_valid();
+       cursor->advance())
+    count = std::max(count, deserialize<uint64_t>(cursor->get_payload()));
+  return count;
+}
+
 }  // namespace
+
+uint64_t parse_entry_count(const rules::AuditRecord& record) {
+  return std::strtoull(record.detail.c_str(), nullptr, 10);
+}
 
 void emit_entry_deficit(const rules::MissingEntries& missing, std::span<const Ancestor> chain,
                         engine::TaskContext& context, Emitter& emitter) {
@@ -52,7 +65,9 @@ void report_entry_deficit(InodeNumber directory, const EntryDeficit& deficit, en
   const auto& [path, missing] = deficit;
   if (missing.is_count_lost) losses.add_loss(plan::LossKind::kUncounted, path, {1});
   if (missing.entry_count == 0) return;
-  const bool is_shown = rules::shows_missing_entries(missing, emitter.get_parameters().uncounted_entry_count);
+  const bool is_shown =
+      rules::shows_missing_entries(missing, emitter.get_parameters().uncounted_entry_count) &&
+      missing.entry_count > read_earlier_uncertain_count(directory, context);
   const Finding finding = is_shown ? Finding::kEntriesMissing : Finding::kEntriesUncertain;
   losses.add_loss(is_shown ? plan::LossKind::kMissing : plan::LossKind::kUncertainEntries, path,
                   {missing.entry_count, missing.bytes});

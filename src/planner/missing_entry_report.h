@@ -11,11 +11,18 @@ namespace nsrebuild::planner {
 // The sum of rules::MissingEntries::uncounted_entry_count.
 constexpr std::string_view kUncountedEntryCounter = "uncounted_entries";
 
+// By directory, the entry count of a replaced job's finding kEntriesUncertain.
+constexpr std::string_view kUncertainEntriesDataset = "earlier_uncertain_entries";
+
+// `record` has the finding kEntriesMissing or kEntriesUncertain. Only the start of its detail has the count.
+uint64_t parse_entry_count(const rules::AuditRecord& record);
+
 // For trace_paths: emits the EntryDeficit of the first directory of `chain`, unless that was deleted.
 void emit_entry_deficit(const rules::MissingEntries& missing, std::span<const Ancestor> chain,
                         engine::TaskContext& context, Emitter& emitter);
 
 // For sum_statistics, when kUncountedEntryCounter is known: emits the findings and adds the losses.
+// kUncertainEntriesDataset must be a side input.
 void report_entry_deficit(InodeNumber directory, const EntryDeficit& deficit, engine::TaskContext& context,
                           Emitter& emitter, LossCounter& losses);
 

@@ -8,6 +8,7 @@
 #include "recovery/inherited/inferred_owners.h"
 #include "recovery/inherited/mount_changes.h"
 #include "recovery/inherited/purged_files.h"
+#include "recovery/inherited/uncertain_entries.h"
 #include "recovery/inherited/unfinished_moves.h"
 #include "scan/diverged_journal.h"
 
@@ -20,6 +21,7 @@ constexpr char kOrphansStage[] = "scan_mount_orphans";
 constexpr char kNamesStage[] = "scan_mount_names";
 constexpr char kOwnersStage[] = "scan_inferred_owners";
 constexpr char kPurgesStage[] = "scan_purged_files";
+constexpr char kEntriesStage[] = "scan_uncertain_entries";
 // The parameter of its task is the number of the earlier job, or 0.
 constexpr char kWritersStage[] = "copy_writer_datasets";
 
@@ -100,6 +102,7 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
   registry[kMovesStage] = [job](engine::TaskContext& context) { scan_unfinished_moves(context, job); };
   registry[kOwnersStage] = [job](engine::TaskContext& context) { scan_inferred_owners(context, job); };
   registry[kPurgesStage] = [job](engine::TaskContext& context) { scan_purged_files(context, job); };
+  registry[kEntriesStage] = [job](engine::TaskContext& context) { scan_uncertain_entries(context, job); };
   registry[kWritersStage] = [job](engine::TaskContext& context) { copy_writer_datasets(context, job); };
   register_mount_search_task(registry);
   registry[kOrphansStage] = scan_mount_orphans;
@@ -123,6 +126,7 @@ void inherit_writer_datasets(engine::StageRunner& runner, const job::RecoveryJob
 void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job) {
   engine::StageSpec moves{.name = kMovesStage};
   engine::StageSpec orphans{.name = kOrphansStage};
+  engine::StageSpec entries{.name = kEntriesStage};
   engine::StageSpec owners{.name = kOwnersStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
   engine::StageSpec purges{.name = kPurgesStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
   std::set<uint64_t> directory_keys;
@@ -140,13 +144,14 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
       predecessor.get_control_object().update_control(
           [](job::Control& control) { control.holds_interlock = false; });
     }
+    if (!has_mds_run) add_uncertain_entry_tasks(predecessor, entries.tasks);
     add_purge_tasks(predecessor, has_mds_run, purges.tasks);
     collect_mount_changes(runner, predecessor, directory_keys, orphans.tasks);
   }
   engine::StageSpec names{.name = kNamesStage,
                           .side_inputs = {std::string(evidence::kEvidenceDataset)},
                           .tasks = make_name_tasks(directory_keys)};
-  for (engine::StageSpec* stage : {&names, &orphans, &owners, &moves, &purges}) {
+  for (engine::StageSpec* stage : {&names, &orphans, &owners, &moves, &purges, &entries}) {
     stage->function = stage->name;
     stage->progress_label = "scan";
     stage->parameters = serialize(job.get_parameters().settings.metadata_pool);

@@ -27,21 +27,38 @@ def create_lost_rename(cluster):
             damage.set_omap_value(cluster, name, key, value)
     damage.delete_dirfrags(cluster, tree["/project/source"].inode, tree["/target"].inode)
     damage.delete_journal(cluster, 0)
+    return tree
 
 
-def list_paths_with_missing_entries(cluster):
-    return [record["path"] for record in cluster.read_audit_log() if record["code"] == "entries-missing"]
+def list_paths(cluster, code):
+    return [record["path"] for record in cluster.read_audit_log() if record["code"] == code]
+
+
+def publish_and_write(cluster, subtree):
+    cluster.run_nsrebuild("plan")
+    assert list_paths(cluster, "entries-missing") == []
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", subtree)
+    with Mount(cluster, "--read-write") as mount:
+        (mount / subtree.lstrip("/") / "new_file").touch()
 
 
 @pytest.mark.parametrize("subtree", ["/", "/target", "/other"], ids=["both", "target", "control"])
 def test_moved_entry_is_not_missing(cluster, subtree):
     create_lost_rename(cluster)
-    cluster.run_nsrebuild("plan")
-    assert list_paths_with_missing_entries(cluster) == []
-    cluster.run_nsrebuild("publish", "--yes", "--subtree", subtree)
-    with Mount(cluster, "--read-write") as mount:
-        (mount / subtree.lstrip("/") / "new_file").touch()
+    publish_and_write(cluster, subtree)
 
     cluster.run_nsrebuild("plan", "--restart")
 
-    assert list_paths_with_missing_entries(cluster) == []
+    assert list_paths(cluster, "entries-missing") == []
+    assert "/project/source" in list_paths(cluster, "entries-uncertain")
+
+
+def test_entry_that_is_lost_after_the_first_plan_is_missing(cluster):
+    tree = create_lost_rename(cluster)
+    publish_and_write(cluster, "/target")
+    name = objects.format_object_name(tree["/project/source/kept"].inode)
+    damage.delete_objects(cluster, [name], cluster.data_pool)
+
+    cluster.run_nsrebuild("plan", "--restart")
+
+    assert list_paths(cluster, "entries-missing") == ["/project/source"]
