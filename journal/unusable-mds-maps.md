@@ -12,7 +12,7 @@ The rank is in, but not up, failed or damaged, so no monitor assigns it. No comm
 | Advise `fs rm` and `fs new --recover` | Rejected: it also changes the id, drops the further data pools, and each rank must be registered again |
 | Refuse, and advise `fs reset` with the daemons stopped | Chosen. The other ranks become `stopped`, and the job reads their journals |
 
-The daemons must be stopped, because a standby would take rank 0 between `fs reset` and `fs fail`. The test runs the commands of the message, with a rename in each rank's journal.
+The daemons must be stopped, because a standby would take rank 0 between `fs reset` and `fs fail`. The test runs the commands of the message, with a rename in each rank's journal, before the job, after its plan and after its repair.
 
 ## Standbys that lack a compat feature
 

@@ -30,8 +30,8 @@ def crash_with_unflushed_renames(cluster):
 
 @pytest.mark.parametrize(
     "removed_ranks, earlier_command",
-    [((1,), None)],
-    ids=["before-the-job"],
+    [((1,), None), ((0, 1), ("plan",)), ((1,), ("recover", "--yes", "--keep-offline"))],
+    ids=["before-the-job", "after-the-plan", "after-the-repair"],
 )
 def test_rank_removed_from_the_failed_set_is_refused_with_a_step_that_works(
     start_cluster, removed_ranks, earlier_command
