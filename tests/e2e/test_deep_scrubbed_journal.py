@@ -43,7 +43,7 @@ def test_journal_is_intact_after_peering_and_a_deep_scrub(start_cluster):
     deep_scrub_object(cluster, cluster.metadata_pool, "200.00000001")
     damage.delete_dirfrags(cluster, directory_inode)
 
-    result = cluster.recover_filesystem()
+    cluster.recover_filesystem()
 
-    assert "journal-damaged" not in result.stdout and "reverted" not in result.stdout + result.stderr
+    assert not [record for record in cluster.read_audit_log() if record["code"].startswith("journal-")]
     assert cluster.snapshot_tree()["/project/file"].size == 4
