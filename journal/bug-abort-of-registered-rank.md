@@ -33,7 +33,7 @@ The test that failed in CI passed in 9 of 9 runs on Ceph 18 before, and in 15 of
 
 **Cost.** 2 s for each missing rank, during which the filesystem is read-only.
 
-**A limit, and no loss.** The abort remains possible if rank 0 does not answer for those 2 s. The injected delay also showed a second stock abort on Ceph 18,
+**A limit, and no loss:** the filesystem is read-only meanwhile, so the rank has no client update, and another daemon takes it. The abort remains possible if rank 0 does not answer for those 2 s. The injected delay also showed a second stock abort on Ceph 18,
 in 6 of 19 recoveries before and 1 of 32 after. Rank 0 throws `std::out_of_range` in `is_stale_message` if it dispatches the stopping rank's
 `cache_expire` after the MDS map in which that rank has stopped. That needs a delay of one `mds_tick_interval`, 5 s by default, between two steps of the
 MDS, so the job cannot prevent it. Without injected delay, `cache_expire` came first by at least 0.1 s in all of 647 stops.

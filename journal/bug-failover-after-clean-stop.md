@@ -39,8 +39,8 @@ interlock stops it, with the same result.
 
 **A limit, and no loss.** After `undo` or `verify`, the operator's `down false` is stock Ceph's start, with its faults. The fix cannot apply there: a rank that
 replays the restored empty journal [is marked damaged](bug-undo-after-clean-stop.md), and neither command may leave another journal.
-A test of that failover was a race that could not fail, and tested only Ceph. `test_undo_leaves_a_stopped_rank_as_it_was` replaces it: the pools
-and ranks are those before the job. The runbook advises the flush. Stock Ceph 18.2.7, with no job, marked rank 0 damaged
+A test of that failover was a race that could not fail, and showed only Ceph's fault. No job causes or worsens it: `undo` leaves the pools and ranks as they were,
+and now advises the flush. `test_rank_that_the_operator_resumes_as_undo_advises_survives_a_failover` asserts both, and runs that advice. Stock Ceph 18.2.7, with no job, marked rank 0 damaged
 in that failover in 2 of 2 runs, and in 0 of 2 after a flush.
 
 **Tests.** `test_failover_after_clean_stop.py`, whose `unflushed` case failed before. It and `test_publish_refuses_after_a_clean_stop` now

@@ -10,6 +10,19 @@
 #include "recovery/lost_job_objects.h"
 
 namespace nsrebuild::cli {
+namespace {
+
+// A stock rank 0 that resumes from `stopped` journals an empty subtree map.
+std::string format_flush_advice(const job::RecoveryJob& job) {
+  const std::string& name = job.get_parameters().filesystem_name;
+  if (!job.get_backend().cluster.get_filesystem(name).in_ranks.empty()) return "";
+  return fmt::format(
+      "Once the stopped ranks are active, run `ceph tell mds.{}:RANK flush journal` for each, or their next "
+      "failover can fail.\n",
+      name);
+}
+
+}  // namespace
 
 void register_undo_command(CLI::App& app, CommonOptions& options) {
   CLI::App& command = add_command(
@@ -28,7 +41,9 @@ void register_undo_command(CLI::App& app, CommonOptions& options) {
       confirm_action(fmt::format("Return the filesystem to its state before job {}?", job.get_number()));
     }
     const std::string outcome = run_with_progress(job, {recovery::RequestKind::kUndo}, options);
-    if (!options.is_json()) fmt::print("{}{}", format_blocklisted_clients(job), format_manager_advice(job));
+    if (!options.is_json())
+      fmt::print("{}{}{}", format_blocklisted_clients(job), format_manager_advice(job),
+                 format_flush_advice(job));
     print_outcome(job, outcome, options, false);
   });
 }

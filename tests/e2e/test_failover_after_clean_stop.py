@@ -1,11 +1,19 @@
 """A failover of a rank that has resumed from the state `stopped`."""
 
+import re
+
 import pytest
 
 from harness import checks, faults
 from harness.process import wait_until
 from harness.tree import assert_trees_equal
-from test_clean_stop import set_filesystem_option, skip_interlock_errors, stop_standbys, take_filesystem_down
+from test_clean_stop import (
+    CLEAN_STOP_CONF,
+    set_filesystem_option,
+    skip_interlock_errors,
+    stop_standbys,
+    take_filesystem_down,
+)
 
 
 def create_and_stop_filesystem(cluster):
@@ -18,6 +26,10 @@ def create_and_stop_filesystem(cluster):
 def assert_rank_survives_failover(cluster):
     skip_interlock_errors(cluster)
     checks.assert_no_mds_damage(cluster)
+    assert_tree_survives_failover(cluster)
+
+
+def assert_tree_survives_failover(cluster):
     with cluster.mount_client() as client:
         for name in ("north", "south"):
             client.rmdir(f"/staging/queue/{name}")
@@ -63,8 +75,9 @@ def test_operator_reverts_the_down_flag_after_a_killed_recovery(cluster, next_op
     assert_rank_survives_failover(cluster)
 
 
-def test_undo_leaves_a_stopped_rank_as_it_was(cluster):
-    """The operator's start is then that of a stock MDS, whose next failover can fail without any job."""
+def test_rank_that_the_operator_resumes_as_undo_advises_survives_a_failover(start_cluster):
+    """`undo` leaves the prior state, from which a stock MDS needs a flush, also without any job."""
+    cluster = start_cluster(conf=CLEAN_STOP_CONF)
 
     def read_state():
         mds_map = cluster.get_mds_map()
@@ -74,5 +87,11 @@ def test_undo_leaves_a_stopped_rank_as_it_was(cluster):
     create_and_stop_filesystem(cluster)
     expected_state = read_state()
     cluster.run_nsrebuild("plan")
-    cluster.run_nsrebuild("undo")
+    advice = cluster.run_nsrebuild("undo").stdout
     assert read_state() == expected_state
+
+    for command in re.findall(r"^  (ceph .*)", advice, re.MULTILINE):
+        cluster.run_tool(*command.split())
+    cluster.wait_until_active()
+    cluster.run_tool(*re.search("`(ceph tell .*?)`", advice)[1].replace("RANK", "0").split())
+    assert_tree_survives_failover(cluster)
