@@ -29,6 +29,13 @@ std::multimap<InodeNumber, StoredPrimary> list_stored_primaries(const MemoryStor
   return primaries;
 }
 
+std::map<InodeNumber, uint64_t> read_newest_versions(const MemoryStore& store) {
+  std::map<InodeNumber, uint64_t> versions;
+  for (const auto& [inode, primary] : list_stored_primaries(store))
+    versions[inode] = std::max(versions[inode], primary.store.inode.version);
+  return versions;
+}
+
 bool is_restricted_to_root(const ModelInode& inode) {
   return inode.uid == 0 && inode.gid == 0 &&
          (S_ISLNK(inode.type) || inode.permissions == (S_ISDIR(inode.type) ? 0700 : 0600));
@@ -43,15 +50,14 @@ bool is_restorable_file(MemoryStore& store, const cephfs::InodeStore& file) {
 
 }  // namespace
 
-void MovedInodes::record_stored_inodes() {
-  stored_inodes_.clear();
-  for (const auto& [inode, primary] : list_stored_primaries(store_)) stored_inodes_.insert(inode);
-}
+void MovedInodes::record_stored_inodes() { stored_versions_ = read_newest_versions(store_); }
 
 size_t MovedInodes::record_inodes_in_transit() {
-  const auto primaries = list_stored_primaries(store_);
-  return std::ranges::count_if(stored_inodes_, [&](InodeNumber inode) {
-    return !primaries.contains(inode) && inodes_in_transit_.insert(inode).second;
+  const std::map<InodeNumber, uint64_t> versions = read_newest_versions(store_);
+  return std::ranges::count_if(stored_versions_, [&](const auto& stored) {
+    const auto found = versions.find(stored.first);
+    const bool is_in_transit = found == versions.end() || found->second < stored.second;
+    return is_in_transit && inodes_in_transit_.insert(stored.first).second;
   });
 }
 

@@ -1,6 +1,7 @@
 // What an MDS on a half-published tree can do to the inodes that a job moves.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "lab/memory/memory_store.h"
@@ -16,7 +17,8 @@ class MovedInodes {
   // Call it after the damage, before any job.
   void record_stored_inodes();
   // Call it when an MDS runs because the operator has removed the interlock. Returns how many inodes have
-  // lost their stored dentry to a job. No later job can tell those from inodes that a client has changed.
+  // lost their newest stored dentry to a job. No later job can tell those from inodes that a client has
+  // changed.
   size_t record_inodes_in_transit();
   // Makes the model accept each of those that is restricted to root in `actual`, and forgets them all.
   void accept_restrictions(const ModelTree& actual);
@@ -28,7 +30,7 @@ class MovedInodes {
  private:
   MemoryStore& store_;
   Model& model_;
-  std::set<InodeNumber> stored_inodes_;
+  std::map<InodeNumber, uint64_t> stored_versions_;
   std::set<InodeNumber> inodes_in_transit_;
 };
 
