@@ -197,6 +197,7 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   is_complete_in_journal = false;
   inherited_dentries.clear();
   has_cancelled_purge = is_unlinked_by_mount = has_unfinished_move = false;
+  former_ownership.reset();
   corrupt_entry_count = journal_fnode_version = 0;
   has_dirty_journal_primary = is_parent = is_deleted = false;
 }

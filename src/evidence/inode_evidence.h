@@ -46,10 +46,11 @@ struct InodeEvidence {
   std::vector<DataObject> whiteouts;             // Those of index 0, and the others that were read.
   std::optional<SnapIds> purge_context;
   bool is_complete_in_journal = false;              // See ParentReference::is_complete.
-  std::vector<InheritedDentry> inherited_dentries;  // Until adopt_inherited_dentries sets the next three.
+  std::vector<InheritedDentry> inherited_dentries;  // Until adopt_inherited_dentries sets the next four.
   bool has_cancelled_purge = false;  // Each hard link is stale, because the mount creates none.
   bool is_unlinked_by_mount = false;
   bool has_unfinished_move = false;
+  std::optional<Ownership> former_ownership;  // What root's replaces, with InodeSummary::kLostOwnership.
   std::map<cephfs::Frag, FragmentSummary::Fnode> journal_fnodes;  // The newest of each.
   std::vector<JournalVersions> journal_versions;
   std::vector<cephfs::Frag> retained_frags;  // See JournalFnode::is_authority_retained.

@@ -30,6 +30,9 @@ void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor
   record.likely_ownership = record.inode == cephfs::kRootInode
                                 ? evidence::Ownership{0, 0, 0755}
                                 : guess_likely_owner(record.file_type, request.child_owner, chain);
+  for (const rules::FindingNote& note : findings.notes) {
+    if (note.former_ownership) record.likely_ownership = note.former_ownership;
+  }
   if (record.file_type == DT_DIR) {
     if (!has_finding(findings, Finding::kNameEncodingLost) &&
         has_ancestor(chain, &DirectoryRow::has_name_encoding)) {

@@ -20,7 +20,8 @@ struct FindingNote {
   std::string detail;
   uint64_t lost_bytes = 0;  // See AuditRecord.
   std::string loss_marker;  // The new value of kLossMarkerXattr, or empty to keep it.
-  NSREBUILD_FIELDS(finding, detail, lost_bytes, loss_marker)
+  std::optional<evidence::Ownership> former_ownership;  // For kAttributesLost, if a record has one.
+  NSREBUILD_FIELDS(finding, detail, lost_bytes, loss_marker, former_ownership)
 };
 
 // Where the bytes of a dentry are. If both members are empty, the dentry is built from defaults.

@@ -55,7 +55,9 @@ void resolve_attributes(const InodeEvidence& evidence, Resolution& resolution) {
   if ((summary.flags & InodeSummary::kInjected) != 0)
     resolution.findings.push_back({Finding::kAttributesLost, "it keeps the defaults of cephfs-data-scan"});
   else if ((summary.flags & InodeSummary::kLostOwnership) != 0)
-    resolution.findings.push_back({Finding::kAttributesLost, "only its owner and mode are replaced"});
+    resolution.findings.push_back({.finding = Finding::kAttributesLost,
+                                   .detail = "only its owner and mode are replaced",
+                                   .former_ownership = evidence.former_ownership});
   if ((summary.flags & InodeSummary::kInvalidFirst) != 0)
     resolution.findings.push_back({Finding::kFirstInvalid});
   if ((summary.flags & InodeSummary::kWrongStatistics) != 0)

@@ -29,18 +29,27 @@ def test_restart_replaces_a_job_whose_version_digit_is_damaged(cluster):
 
 
 @pytest.mark.parametrize("has_interlock", [False, True], ids=["no-interlock", "control"])
-def test_moved_file_keeps_its_attributes_without_the_job_object(cluster, has_interlock):
+def test_move_log_without_the_job_object_is_used_only_under_the_interlock(cluster, has_interlock):
+    """Otherwise the job may be another filesystem's, or an MDS may have served the file since."""
     expected = import_interrupted_job(cluster, 2, "publishing")
     if not has_interlock:
         remove_interlock(cluster)
     cluster.open_pool(STATE_POOL, JOB_NAMESPACE).remove_object("job")
     cluster.recover_filesystem("--restart", "--ambiguous-clients=ignore")
-    assert describe_tree(cluster.snapshot_tree())["/target/file"] == expected["/target/file"]
+    tree = cluster.snapshot_tree()
+    if has_interlock:
+        assert describe_tree(tree)["/target/file"] == expected["/target/file"]
+        return
+    entry = tree["/target/file"]
+    assert (entry.uid, entry.gid, entry.mode, entry.content) == (0, 0, 0o600, b"/source/file")
+    findings = {(record["code"], record.get("path")) for record in cluster.read_audit_log()}
+    assert ("attributes-lost", "/target/file") in findings
 
 
 @pytest.mark.parametrize("mask", [1, 0], ids=["damaged", "control"])
-def test_damaged_owner_of_an_orphan_is_not_applied(cluster, mask):
-    import_interrupted_job(cluster, 2, "publishing")
+def test_orphan_without_a_checksum_is_used_as_it_is_stored(cluster, mask):
+    """A flipped bit in its uid leaves the same bytes as a chown through the mount, as in any dentry."""
+    expected = import_interrupted_job(cluster, 2, "publishing")
     pool = cluster.open_pool(STATE_POOL, JOB_NAMESPACE)
     owner_bytes = struct.pack("<II", 1001, 2002)
     orphans = [
@@ -54,4 +63,5 @@ def test_damaged_owner_of_an_orphan_is_not_applied(cluster, mask):
     for name, key, value in orphans:
         set_state_value(cluster, name, key, value.replace(owner_bytes, struct.pack("<II", 1001 ^ mask, 2002)))
     cluster.recover_filesystem("--restart", "--ambiguous-clients=ignore")
-    assert cluster.snapshot_tree()["/healthy/second"].uid in ((0, 1001) if mask else (1001,))
+    expected["/healthy/second"]["uid"] = repr(1001 ^ mask)
+    assert describe_tree(cluster.snapshot_tree()) == expected

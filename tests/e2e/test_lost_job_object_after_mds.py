@@ -8,7 +8,7 @@ from harness import damage
 from harness.cluster import Cluster
 from harness.golden import STATE_POOL
 from harness.interlock import remove_interlock
-from harness.interrupted_jobs import create_lost_renames, publish_source
+from harness.interrupted_jobs import assert_restricted_to_root, create_lost_renames, publish_source
 from harness.tree import assert_trees_equal
 from test_outdated_move_log import SECRET, list_findings, publish_and_start_mds
 
@@ -48,7 +48,8 @@ def test_moves_keep_their_attributes_without_the_interlock_if_no_mds_has_run(clu
 
 
 @pytest.mark.parametrize("is_job_object_lost", [True, False], ids=["job-object", "control"])
-def test_moves_keep_their_attributes_after_an_idle_mds(cluster, is_job_object_lost):
+def test_moves_keep_their_owners_after_an_idle_mds_if_the_plan_survives(cluster, is_job_object_lost):
+    """Without the plan, nothing shows whether the MDS has written /target."""
     expected = create_lost_renames(cluster, Cluster.fail_filesystem)
     # The open file table can still list /target, whose dirfrag the next MDS would then fetch and store.
     table_names = [name for name in cluster.list_objects(cluster.metadata_pool) if "_openfiles." in name]
@@ -64,4 +65,7 @@ def test_moves_keep_their_attributes_after_an_idle_mds(cluster, is_job_object_lo
 
     cluster.recover_filesystem("--restart", "--ambiguous-clients=ignore")
 
-    assert cluster.snapshot_tree()["/target/file"] == expected["/target/file"]
+    if is_job_object_lost:
+        assert_restricted_to_root(cluster, "/target/file", expected["/target/file"])
+    else:
+        assert cluster.snapshot_tree()["/target/file"] == expected["/target/file"]

@@ -1,10 +1,14 @@
-"""An MDS without clients stores the dirfrags in its open file table, which changes no moved inode."""
+"""An MDS without clients stores the dirfrags in its open file table, as it would for a client.
+
+The same objects remain if the job has written /target, a client has given the file to another user, and that
+dentry is lost.
+"""
 
 import pytest
 
 from harness import damage
 from harness.interlock import remove_interlock
-from harness.interrupted_jobs import create_lost_renames, publish_source
+from harness.interrupted_jobs import assert_restricted_to_root, create_lost_renames, publish_source
 from harness.objects import read_omap
 from harness.process import wait_until
 
@@ -26,7 +30,7 @@ def fail_filesystem_with_open_file(cluster):
 
 
 @pytest.mark.parametrize("has_table", [True, False], ids=["table", "control"])
-def test_moves_keep_their_attributes(cluster, has_table):
+def test_moves_keep_their_owners_unless_the_mds_has_stored_the_target(cluster, has_table):
     expected = create_lost_renames(cluster, fail_filesystem_with_open_file)
     if not has_table:
         damage.delete_objects(cluster, [TABLE_NAME])
@@ -39,4 +43,7 @@ def test_moves_keep_their_attributes(cluster, has_table):
 
     cluster.recover_filesystem("--restart", "--ambiguous-clients=ignore")
 
-    assert cluster.snapshot_tree()["/target/file"] == expected["/target/file"]
+    if has_table:
+        assert_restricted_to_root(cluster, "/target/file", expected["/target/file"])
+    else:
+        assert cluster.snapshot_tree()["/target/file"] == expected["/target/file"]

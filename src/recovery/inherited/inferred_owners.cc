@@ -68,7 +68,7 @@ class InferredOwnerScanner {
     return summary->uid != uid || std::ranges::any_of(evidence.inherited_dentries, [&](const auto& record) {
              if (record.kind != InheritedDentry::kMoved) return false;
              const cephfs::Dentry dentry = cephfs::decode_dentry(record.encoded_dentry);
-             return dentry.is_primary() && dentry.store.inode.uid != uid &&
+             return dentry.is_primary() && (record.has_lost_ownership || dentry.store.inode.uid != uid) &&
                     record.version > summary->version && commits.is_committed(bands, record.parent);
            });
   }
@@ -101,7 +101,7 @@ class InferredOwnerScanner {
     cephfs::Inode inferred_inode = stored_inode;
     rules::apply_ownership(inferred, inferred_inode);
     record.has_lost_ownership = stored_inode != inferred_inode;
-    rules::restrict_to_root(record.encoded_dentry);
+    if (!record.has_lost_ownership) rules::restrict_to_root(record.encoded_dentry);
     write_inherited_dentry(context_, inode, record);
   }
 

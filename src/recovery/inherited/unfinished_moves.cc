@@ -12,7 +12,6 @@
 #include "publish/write_intent.h"
 #include "recovery/inherited/earlier_plan.h"
 #include "recovery/inherited/evidence_access.h"
-#include "rules/location/inherited_dentries.h"
 #include "scan/evidence_writer.h"
 
 namespace nsrebuild::recovery {
@@ -284,10 +283,8 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
                              .proves_existence = is_lost || (move.source && move.lacks_backtrace),
                              .encoded_dentry = move.planned_dentry,
                              .job_number = task.job_number};
-      if (dentry.is_primary() && may_be_outdated(inode, move) && !is_confirmed(inode, record)) {
-        rules::restrict_to_root(record.encoded_dentry);
-        record.has_lost_ownership = true;
-      }
+      record.has_lost_ownership =
+          dentry.is_primary() && may_be_outdated(inode, move) && !is_confirmed(inode, record);
       write_inherited_dentry(context, inode, record);
     }
   };

@@ -1,5 +1,7 @@
 #include "rules/location/inherited_dentries.h"
 
+#include <sys/stat.h>
+
 #include <utility>
 
 #include "rules/attributes.h"
@@ -45,6 +47,13 @@ void remove_superseded_moves(std::vector<evidence::InheritedDentry>& records) {
     record.proves_existence |= proves_existence && is_primary_move(record);
 }
 
+// Keeps the first ownership that it replaces, since a second one would be root's.
+void revoke_ownership(std::string& encoded_dentry, InodeEvidence& evidence) {
+  const cephfs::Inode inode = cephfs::decode_dentry(encoded_dentry).store.inode;
+  if (!evidence.former_ownership) evidence.former_ownership = {inode.uid, inode.gid, inode.mode & ALLPERMS};
+  restrict_to_root(encoded_dentry);
+}
+
 // The mount has removed the primary dentry, so a stored one is not older than the orphan. Every other claim
 // is, and so are the owner and mode in a journal or a move log.
 void adopt_corrupt_orphan(const evidence::InheritedDentry& orphan, InodeEvidence& evidence) {
@@ -54,7 +63,7 @@ void adopt_corrupt_orphan(const evidence::InheritedDentry& orphan, InodeEvidence
       {orphan.parent, orphan.name, next_version, Source::kJournal, evidence::kEarlierJobRank});
   if (!evidence.journal_primary) return;
   evidence::JournalPrimary& primary = *evidence.journal_primary;
-  restrict_to_root(primary.encoded_dentry);
+  revoke_ownership(primary.encoded_dentry, evidence);
   const uint64_t version = primary.summary.version;
   primary.summary = evidence::summarize_inode(cephfs::decode_dentry(primary.encoded_dentry));
   primary.summary.version = version;
@@ -92,6 +101,7 @@ void adopt_inherited_dentries(InodeEvidence& evidence) {
   if (records.size() > 1) remove_superseded_moves(records);
 
   for (evidence::InheritedDentry& record : records) {
+    if (record.has_lost_ownership) revoke_ownership(record.encoded_dentry, evidence);
     const cephfs::Dentry dentry = cephfs::decode_dentry(record.encoded_dentry);
     if (!dentry.is_primary()) {
       evidence.add_record(evidence::JournalRemote{.parent = record.parent,

@@ -1,6 +1,7 @@
 """A filesystem whose repair moves inodes between directories, and ways to leave that repair half done."""
 
 import ctypes
+import dataclasses
 
 import rados
 
@@ -105,6 +106,18 @@ def write_through_mount(cluster, tree):
         for path in ("/healthy/reused", "/healthy/second"):
             tree[path] = read_entry(mount / path)
     assert (tree["/healthy/second"].uid, tree["/healthy/second"].nlink) == (1001, 1)
+
+
+def assert_restricted_to_root(cluster, path, expected):
+    """Only the owner and mode of the file `expected` are lost, and the finding at `path` has them."""
+    restricted = dataclasses.replace(expected, uid=0, gid=0, mode=0o600)
+    assert cluster.snapshot_tree()[path] == restricted
+    (finding,) = (
+        record
+        for record in cluster.read_audit_log()
+        if (record["code"], record.get("path")) == ("attributes-lost", path)
+    )
+    assert finding["likely_ownership"] == f"{expected.uid}:{expected.gid} {expected.mode:04o}"
 
 
 def describe_tree(tree):

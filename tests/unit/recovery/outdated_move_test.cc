@@ -3,7 +3,7 @@
 #include "publish/commit_table.h"
 #include "publish/selection.h"
 #include "replacement_fixture.h"
-#include "rules/audit_record.h"
+#include "report/audit_log.h"
 
 namespace nsrebuild::testing {
 namespace {
@@ -41,6 +41,11 @@ class OutdatedMoveTest : public ReplacementTest {
     const cephfs::Inode inode = filesystem_.read_dentry(target_, "file").store.inode;
     EXPECT_EQ(std::tuple(inode.number, inode.uid, inode.gid, inode.mode),
               std::tuple(file_, 0, 0, S_IFREG | 0600));
+    std::vector<std::optional<evidence::Ownership>> hints;
+    const auto plan = job::RecoveryJob::open({store_, cluster_}, selector_).get_engine_job().open_datasets();
+    report::for_each_audit_record(*plan, {{audit::Finding::kAttributesLost}, file_},
+                                  [&](const auto& record) { hints.push_back(record.likely_ownership); });
+    EXPECT_THAT(hints, ::testing::ElementsAre(evidence::Ownership{1001, 2002, 0640}));
   }
 };
 
@@ -99,6 +104,15 @@ TEST_F(OutdatedMoveTest, SuccessorThatHasLostItsControlObjectMayHavePublishedThe
     recover_filesystem({.restart = true});
     expect_file_restricted_to_root();
   }
+}
+
+// The same objects remain if the source was never written, a client changed the file there, and it was lost.
+TEST_F(OutdatedMoveTest, OwnerIsRevokedIfAnMdsHasWrittenTheUncommittedSource) {
+  interrupt_moves();
+  start_and_stop_mds();
+  store_dirfrag_as_mds(source_);
+  recover_filesystem();
+  expect_file_restricted_to_root();
 }
 
 TEST_F(OutdatedMoveTest, OwnerStaysIfOnlyAnMdsHasWrittenTheTarget) {

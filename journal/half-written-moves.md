@@ -1,0 +1,257 @@
+# Half-written moves
+
+A move is two independent writes: one removes the dentry from its source, and one stores it at its target. Between them the inode has no
+primary dentry, or two. [The move log](job-replacement.md) keeps the copy. This file has the bugs of one kind: an MDS has run in between,
+and a later job must decide whether the logged owner and mode still hold.
+
+## No completed command leaves one
+
+**Problem.** `publish --subtree /target` wrote only the target. After the interlock was removed, a client unlinked `/source/file`, the MDS purged the
+data, and `/target/file` read as zeros, in 2 of 2 runs. For the same reason a replacing job's mount gave EIO for a `/lost+found` that was
+switched and never written.
+
+| Option | Result |
+|---|---|
+| Write every directory whose view the subtree switches | Chosen. Commits, and so the mount's write fence, are unchanged |
+| Write each target before its source | Makes two primary dentries the rule. Swaps across dirfrags still need the move log |
+| Keep the move log in the metadata pool | Leaves the question above, and the mount's orphans |
+| Write all directories, and commit only the subtree | The urgent subtree would wait for the whole publication |
+
+**Cost.** More writes stay after a mount's write, so `--restart --infer-owners` reaches less. Above 20,000 directories, all are written.
+
+**What the first version missed.**
+
+- A hard link that becomes the primary dentry keeps its inode number, so it did not count as the end of a move. The same unlink purged the data
+  (`test_removal_of_a_former_name_keeps_the_data[promotion]`, which failed).
+- It stored the paths of up to 20,000 directories in one omap value, and in each of up to 4,096 tasks of the next job. It now stores 64-bit
+  hashes, at most 200 KB, which a task reads only if it needs them.
+
+**Stray directories are not followed.** Each would connect all directories that have lost a file, so most subtrees would write everything. A move
+to a stray directory leaves the inode in transit, and the move log has it. A move from one leaves a second primary dentry there. With `nlink` above
+0 the MDS keeps it, and no client can unlink it: `test_primary_dentry_in_an_unwritten_stray_directory_is_not_purged`. With `nlink` 0 the user has
+deleted the file, and the old journal would purge it too.
+
+**Tests.** Many used `--subtree /source` to get a half-written move. Six then failed in their set-up, and more passed without reaching that state.
+`commit_source_alone` now restores the target and narrows the write intent, which is the state that 0.3.0 leaves. Wrong guess: that the restoration would count as
+an outside write, so that no test could resume the job. `rados cp` keeps an object's version and mtime.
+
+**A rollback could leave one too.** It skips an object that another program has changed, and it then released the interlock. In seed 15404 of
+`operator-sequence`, the target was restored and the source was not. An MDS started with no override, wrote both, and the file became root's. Such a
+rollback now keeps the interlock: `RollbackKeepsTheInterlockOnlyIfItLeavesAMoveHalfDone`.
+
+## What cannot be decided
+
+Each case needs an interrupted publication, or one of an earlier release, and an operator who removes the interlock or lost job state. The result
+is the safe one: the inode keeps its path and data, is root's alone, and has `attributes-lost`. In the first three it keeps its xattrs and link target too, and the finding has the logged owner and mode. It used to
+show the likely owner of an inode without attributes, which could be `0:0 0600`, although the job had the real one.
+
+| Evidence | History in which the logged owner is right | History in which it would expose data | Test |
+|---|---|---|---|
+| An MDS has stored the target, which lacks the dentry | The target was never published, and an idle MDS stored it because its open file table listed it | It was published, a client gave the file to another user, and the dentry was lost | `test_open_file_table_of_idle_mds.py` |
+| An MDS has stored the uncommitted source, which lacks the dentry | The publisher removed it, and a client created another file there | The source was never published, a client changed the file there, and the dentry was lost | `OwnerIsRevokedIfAnMdsHasWrittenTheUncommittedSource` |
+| An MDS has run, and the job object is lost, and with it the plan's prior headers | The MDS wrote neither dirfrag | Either of the above | `test_moves_keep_their_owners_after_an_idle_mds_if_the_plan_survives` |
+| A job of 0.2.0 has neither its job object nor the interlock | It is this filesystem's, and no MDS has run since | An MDS has served the file as above, or the job is of another filesystem that had this id | `test_move_log_without_the_job_object_is_used_only_under_the_interlock` |
+
+A marker in each published dirfrag would decide the first three. It was not built: it would add a foreign key or xattr to the filesystem's objects, for cases that need
+an overridden interlock. In the fourth, only the job object had the job's metadata pool and last MDS failure, and 0.2.0 writes no state pointer. Keeping only the xattrs was
+considered and not built, because the job may be foreign.
+
+**An orphan of 0.2.0** is stored once and without a checksum. A flipped bit that turns uid 1001 into 1000 leaves the same bytes as a `chown` to 1000 through the mount. Nothing
+shows the doubt, as for a flipped bit in any dentry, so the value is used: `test_orphan_without_a_checksum_is_used_as_it_is_stored`. Giving each such file to root
+would take the owner from all intact ones.
+
+## Where an earlier owner still returned
+
+Both cases have a test in `outdated_move_test.cc`, which failed.
+
+**A successor without its control object.** A job that had published the target, and was never finished, read as retired and without writes. One attempt to reproduce this had failed:
+the state pointer still showed an unfinished repair, so the object was recreated. With the pointer lost too, the owner returned. A later job that has neither a control object nor a deletion record
+now counts as having written the target.
+
+**A target that the plan creates.** Its absence counted as proof that no MDS had written it, although it may have been created, served and lost again. The first fix
+distrusted every absent target. Five tests of `ReplacementTest` then lost owners after an MDS that had written nothing, because a killed publisher often has not created a bucket of lost+found
+yet. Now the dirfrags of the parent decide, since the MDS stores a changed directory's statistics there. If they are lost or reverted as well, nothing shows the change.
+
+## Earlier bugs of this kind
+
+### A replaced job's move log outranked later changes by clients
+
+**Found by** two testers, both models. An MDS served a half-published tree, or a job of 0.1.0 had outlived its cleaned-up
+successor. In the next recovery a private file got its former owner and mode as "repaired", and deleted files returned.
+
+**Cause.** A move counted as unfinished if its dentry was at neither end when the next job scanned. That also holds for a
+finished move whose dentry was deleted or lost later.
+
+**Fix.** Once an MDS has run, a move to a directory that the job had committed is finished. The target's header cannot tell,
+since the MDS writes it too. A rollback discards the commits. A job of format 1 whose successor is deleted holds no
+moves once an MDS has run.
+
+**Cost.** One read for each such move. If a committed target is lost before any client has changed the inode, the
+attributes are reported as lost, although the old ones were right.
+
+**A move that is not committed.** One that the job never began, whose source a client changes and damage then removes, looks like one that a
+killed publisher had begun. Dropping both would lose the only copy of an inode in transit. Once an MDS has run, such a copy is therefore
+trusted only if its source directory is committed, or if no MDS has written either dirfrag. Otherwise it keeps its xattrs and link target, but
+becomes accessible to root only, with `attributes-lost`.
+
+Wrong guess: that the plan has the prior header of each dirfrag. It has it only if it changes it, so two tests lost their owners after
+another program had touched the target. The earlier job's scan has the fnode's version.
+
+Regression, found by CI: without its job object, the earlier job's plan is unreadable, so every such inode became root's
+(`test_move_log_of_a_replaced_job_is_read[job-object]`). A later job's inherited copy now counts as the comparison, if no MDS has run since
+that job. With no such job, the inode stays root's and is reported. By reading, the copy of a successor from a build without this rule counts too.
+
+It costs the owner of an inode that a killed publisher left in transit, if an MDS has then written to one of its directories.
+
+**A purged file** stayed in lost+found, as `data-missing`. The MDS had replayed the old journal, and purged the file although the job had linked
+it. RADOS losing the objects leaves the same dentry, but in both histories the file was deleted by its user. So once an MDS has run, a file
+with the earlier job's finding `deleted`, the planned version and no object counts as deleted. The empty directories in lost+found stay.
+
+A committed source alone is not enough: see the next entry.
+
+**Tests.** `test_outdated_move_log.py`, `test_replaced_job_is_no_evidence_after_its_finished_successor_was_deleted`.
+
+On Ceph 18 the client's removal of lost+found ends with ENOTEMPTY, before the recovery under test. The test's set-up accepts that error.
+
+### An earlier mode returned if an MDS had served a move's uncommitted target
+
+**Found by** a model, by reading the fix above.
+
+**How it showed.** The source of a move was committed, and its target only written. The interlock was removed, a client ran `chmod 600`,
+and the dentry was lost. The next recovery restored the mode 644 from the move log. It did so without any killed publisher if a journal
+had the rename, because the MDS's replay creates the target.
+
+**Cause.** `may_be_outdated` trusted each move whose source is committed. A target that the publisher never wrote, and that an MDS has
+written since, looked the same. There the move log has the only copy of the inode, and it is current.
+
+**Fix.** A publisher stores a write intent for its subtree before its first write. A target that an MDS has written is distrusted if
+an intent covers it or a mount has claimed it. An inode that a journal had is trusted only if no MDS has written either dirfrag.
+
+**Cost.** One key in the control object for each published subtree. A journaled inode in transit becomes root's, with `attributes-lost`, if
+the journal is reset and an MDS then writes one of its directories.
+
+**Second fix.** A publication by an earlier release has no intents, so the mode 644 still returned. `read_write_intents` now gives the whole
+tree for such a job, which only `report` had assumed. It costs the owner of an inode in transit whose target only an MDS has written. The
+test's case `no-intents` removes the intents of a current job.
+
+**Limit.** If the plan is unreadable, only an intent for the whole tree counts.
+
+**Tests.** `test_uncommitted_move_target.py`. It includes a target that only an MDS has written, where the owner must stay. The mount's claim
+has no test.
+
+### An earlier mode returns if an MDS has served a move's target that a later job published
+
+**Found by** a tester, a model, by reading the fix above.
+
+**How it shows.** Job 1 publishes the source of a move, and its mount writes. Job 2 replaces it and publishes the target. The interlock is
+removed, a client runs `chmod 600`, and the dentry is lost. Job 3 restores the mode 644 from the move log of job 1.
+
+**Cause.** `may_be_written` reads only the write intents and claims of the job that logged the move.
+Job 2 inherited the dentry, so it has no move of its own, and its intents and commits are not applied to the move of job 1.
+
+**Fix.** The intents and claims of each later job count too, if its writes stayed and an MDS has run since. A move is dropped if such a job
+inherited it and committed its target.
+
+A second cause showed by reading. Only the latest job recorded that the interlock had been removed, so the keys of job 3 hid from job 4 that
+an MDS had run since job 1. A replacement now records it for every required job.
+
+**Cost.** Up to four reads for each unfinished move and each such successor.
+
+**Tests.** `test_move_published_by_successor.py`. It includes a successor that has not published the target, where the owner must stay.
+
+### A successor's commit discards an inherited move that it did not write
+
+**Found by** a tester, a model, as a regression of the fix above.
+
+**Steps.** Job 1 moves a file, a directory and a symlink from `/source` to `/target`, and publishes only `/source`. The operator removes the
+interlock, and a client creates files with those names in `/target`. Job 2 plans the three inodes in lost+found, and publishes only `/target`.
+An MDS runs again. After `recover`, all three belong to root with mode 0600 or 0700, and on Ceph 16 the symlink is an empty file.
+
+**Cause.** `is_committed_by_successor` discards a move if a successor had it as evidence and committed
+its target directory. It does not check that the successor placed the inode there.
+
+`may_be_served` has the same mistake, and would make the inode root's.
+
+**Fix.** Both use the directory in which the successor planned the inode. `find_planned_position` takes it from the planned backtrace.
+
+**Rejected.** Ignoring a successor in whose plan the move lost its name. If that successor has published lost+found, an earlier mode would
+return after a `chmod` there and the loss of the dentry.
+
+**Cost.** Up to four more lookups in the plan for each unfinished move and each successor that an MDS has served; not measured. If those records
+are unreadable, the move stays evidence.
+
+**Tests.** The `target` case of `test_inodes_survive_a_name_conflict` failed before. `test_earlier_mode_does_not_return_in_lost_found` has the
+history of the rejected fix.
+
+### A test's idle MDS stored a dirfrag that its open file table listed
+
+**Found by** a model, which ran the newest tests while the OSD and the MDS delayed their incoming messages (`ms_inject_delay_type`).
+In `test_lost_job_object_after_mds.py::test_moves_keep_their_owners_after_an_idle_mds_if_the_plan_survives[control]`, /target/file became root's, with
+`attributes-lost`. A copy failed in 5 of 24 runs. In exactly those, the MDS had written the dirfrag of /target, so the job could not
+exclude a client's change.
+
+**Cause.** The set-up reads the tree, unmounts and fails the filesystem. If the MDS saves its open file table during the read, the table
+lists /target, and the next MDS fetches and stores that dirfrag without any client. With such a table the copy failed in 4 of 4 runs,
+and in 0 of 4 if the table was then deleted.
+
+**Wrong guess.** That the journal still had a statistics update of /target. Failing and passing runs had the same events.
+
+**Fix.** The test deletes the table, which is only a hint, before the job. Its assertion and the product are unchanged.
+
+### A lost job object hides that an MDS has run
+
+**Found by** a tester, a model. A move was published, the interlock removed, and a client gave the file to another user with mode
+0600 and wrote to it. After the loss of that dentry and of the job object, `recover --restart` gave the new content to the earlier
+owner with mode 0644. The findings were only `dentry-restored` and `size-grown`. An unpublished move behaves alike, also if the
+control object is lost too.
+
+**Cause.** For the latest job, `restore_job` (`src/recovery/lost_job_objects.cc`) stores the current `last_failure_id`, even if
+the interlock is absent. `has_mds_run` is then false, so `scan_unfinished_moves` trusts the whole move log.
+
+**Fix.** The restored job gets the current failure id only if every rank still has the interlock.
+
+**Second fix.** If the interlock was gone too, the move log was treated as after an MDS even if none had run, and moved files lost their
+attributes. The control record now has the job's failure id from its creation on, in `blocked_failure_id`. The test is
+`test_moves_keep_their_attributes_without_the_interlock_if_no_mds_has_run`.
+
+**Test.** `test_lost_job_object_after_mds.py` fails without the fix, except for its control.
+
+### A finished job's lost control object makes its predecessor evidence again
+
+**Found by** a tester, a model, by reading the fix in `bug-lost-control-of-kept-repair.md`.
+
+**How it shows.** Job 1 publishes the source of a move, and its mount writes. Job 2 replaces it, reopens the filesystem, and later loses
+`recovery_control`. A client gives the file to another user, with mode 600 and new contents. In the next incident its dentry is lost, and
+`recover` restores the first owner and the mode 644 as `dentry-restored`. A corrupt control record and a lost job object did not do that.
+
+**Cause.** Only the control record of job 2 says that the incident has ended, and an absent one reads as retired. `visit_predecessor`
+therefore continues to job 1, which holds evidence until `cleanup`. Its move is trusted as
+when a later job had published the target.
+
+**Fix.** A job also stores `is_repair_finished` in its job object. With that value, a lost or corrupt control record is recreated as
+finished. For a job without the value, a successful `recover` as its latest request shows the same.
+
+**Cost.** One write at the end of a job.
+
+**Test.** `test_lost_control_of_finished_job.py`.
+
+### A job that had lost both its job object and its control object was ignored
+
+**Found by** a tester, a model. After a partial publication and writes through the mount, the next job's tree had 24 differences.
+
+**Cause.** [The earlier fixes](bug-lost-mount-state.md) recreate one of the two objects from the other. A job with neither counted as deleted.
+
+**Fix.** A deletion removes the job object last. So if the repair is unfinished, and the move log or an orphan directory exists, both
+objects are recreated.
+
+The directories that the mount changed are found by the scan's baseline, which was in the job object. Without it,
+a journaled unlink of a name outranked the file that the mount had since created under that name, which went to `lost+found/unlinked`.
+Such a job's directories are now those with the mount's mtime and unaccounted statistics. The mtime alone would include those of an earlier
+incident's mount, and bring back a name that an MDS has unlinked since.
+
+**Wrong guess.** That they are not found if both objects are lost after reopening has settled the statistics and before it resets the journals. The
+journals are reset first. `MountOperationsSurviveTheLossOfJobAndControlObjectsAtEachWrite` removes both after each write of a repair, and of a successor's, and passed with no change.
+
+**Cost.** In an unfinished repair, `plan` and `recover` probe 4,224 objects for each deleted job since the last finished one.
+
+**Test.** `test_lost_job_and_control_objects.py`.
