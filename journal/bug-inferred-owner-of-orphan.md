@@ -3,7 +3,7 @@
 **Found by** a tester, a model. Release 0.1.0 with `--infer-owners` gave a private, hard-linked file the owner of its shared directory and
 mode 0664. Its mount unlinked the primary name. After the advised `recover --restart`, the remaining name kept that owner and mode.
 
-**Cause.** `revoke_owner` (`src/recovery/inherited_evidence.cc`) considers only stored and journaled dentries. This inode is only in an
+**Cause.** `revoke_owner` (`src/recovery/inherited/inferred_owners.cc`) considers only stored and journaled dentries. This inode is only in an
 orphan directory, which `scan_mount_orphans` inherits unchanged.
 
 **Fix.** The orphans are inherited first, and `revoke_owner` considers inherited dentries too. It skipped every inode in a stray directory, and

@@ -6,7 +6,7 @@
 After `publish --subtree /lost+found`, the mount no longer shows the link, and writes to an unrelated directory. After `recover --restart`, the link
 is back, with the finding `link-count`. In the random history, a snapshot also gained five names that an uninterrupted recovery does not give it.
 
-**Cause.** `scan_purged_files` (`src/recovery/inherited_evidence.cc`) cancels the purge item once the dentry in lost+found is stored. That item is
+**Cause.** `scan_purged_files` (`src/recovery/inherited/purged_files.cc`) cancels the purge item once the dentry in lost+found is stored. That item is
 also the only evidence against the file's links in directories that the job has not written, and dates the deletion for snapshots.
 
 **Fix.** A cancelled item still removes every hard link, since the mount can create none, and its snapshot context still applies.

@@ -142,7 +142,7 @@ passes. The namespace has no snapshot, hard link or lost data object. In seed 1,
 | Seed 2102 | `recover` abandoned a job and was then refused, because an agent had just taken over the killed command's request | It waits for that request |
 | Reading, then a test | P5: after `--subtree`, a moved and refragmented directory listed 1 of its 4 entries through its new link | The move log leads to its old fragtree |
 | Reading, then a test | An agent that was paused in a write was blocklisted by the next job, and exited | It reconnects |
-| Seed 2104 | **Open.** An inode has two dentries of one version, and the chosen one loses its name. If the job is replaced once that one is overwritten, the inode stays at the other instead of going to lost+found. Nothing is lost, but the tree differs from the reference, and `served_tree` fails | |
+| Seed 2104 | An inode has two dentries of one version, and the chosen one loses its name. If the job is replaced once that one is overwritten, the inode stays at the other instead of going to lost+found. Nothing is lost, but the tree differs from the reference, and `served_tree` fails | [The move lists its tied sources](bug-tied-dentries.md) |
 | The logs of seeds 2101 to 2103 | A successor reports 3 to 9 entries of lost+found as missing without a trace, although `served_tree` finds them all. Probably an earlier job's bucket counts entries that it never received | The directories of lost+found are not checked for missing entries. These seeds were not run again |
 
 The check was wrong twice. A file that the mount has unlinked is a stray, which `tree_shape` called unreachable. And a
@@ -159,7 +159,7 @@ One host under a load average of 60 to 160, with 3 OSDs and 3 replicas.
 | 8abffd1 | 2102 | 4 | 110 | 9,188 | 4 | 1 of `exit_codes`, fixed since |
 | 8abffd1 | 2103 | 4 | 93 | 9,754 | 3 | 0 |
 | 4992598 with the fix of 222a8d9 | 2102 | Replacement only | 17 | 1,733 | Not counted | 0 |
-| The same | 2104 | Replacement only | 22 | 1,380 | Not counted | 2 of `served_tree`: the open tie |
+| The same | 2104 | Replacement only | 22 | 1,380 | Not counted | 2 of `served_tree`: that tie |
 
 The last two also fail `completion`, which requires the other rounds.
 

@@ -32,3 +32,23 @@ may miss it, so it has a scripted test. Three quarters of the mount's operations
 - It expected a symlink without a dentry to become a file, although an earlier recovery had written its `symlink` xattr.
 - It required an interrupted truncation to be atomic even after an MDS had started. Completing it then could cut
   acknowledged data, and the truncation was never acknowledged. The model now accepts a partial one in that case only.
+
+## An MDS on an interrupted publication
+
+Three of 22,500 seeds of `operator-sequence` failed on 0.3.0. Each fix was linked alone into that release, with its step weights, so that the seed kept its history.
+
+| Seed | Verdict | Fix | Passes with |
+|---|---|---|---|
+| 14803 | The observer. It took the writes of `plan` to the job that it replaces for the start of a scan. A `cleanup` that precedes the request makes `plan` fail, with nothing written | A scan has started once the newest job runs its request | That fix alone |
+| 16558 | The model. The operator removed the interlock with a symlink in transit, and its source was written afterwards: [no evidence decides that](half-written-moves.md) | It accepts root's ownership for exactly the inodes whose newest dentry a job had removed at such an MDS start | That fix alone |
+| 15404 | The product. A rollback left a move half done and released the interlock | The interlock stays | Both that and the model's fix: the seed's operator now removes the interlock |
+
+The workload hardly reached that state, and replayed no journal once the interlock was removed. Now only a mount's write prevents the replay. A new step kills a publisher and removes the
+interlock, and the MDS may then change a moved file's mode and lose its dentry, after which the earlier mode must not return.
+
+| | Seeds | MDS starts with inodes in transit | Changed and lost files |
+|---|---|---|---|
+| Without the new step | 600 | 6 | 2 |
+| With it | 1,000 | 98 | 69 |
+
+The model first counted an inode as in transit only if no dirfrag had it. One seed had a stale second dentry, and failed with the safe result.
