@@ -52,3 +52,5 @@ interlock, and the MDS may then change a moved file's mode and lose its dentry, 
 | With it | 1,000 | 98 | 69 |
 
 The model first counted an inode as in transit only if no dirfrag had it. One seed had a stale second dentry, and failed with the safe result.
+
+Seeds 1 to 5,000 of `operator-sequence` then passed, and 1 to 2,000 of `sequence`. With `may_be_outdated` always false, 6 of the first 500 operator seeds fail.
