@@ -39,15 +39,27 @@ The counts may then be stale, and these histories leave the same evidence:
 
 Versions do not tell them apart: a discarded rename that a `chmod` follows gives any order. The second history is the usual incident. The first needs
 an independent fault, after which the stored dentry gives Bob that data without any recovery. So the file keeps its owner, group and mode, with
-`inode-reused`. There is no finding if the group or others may write to `/alice`, if its attributes are lost, or if only her key is.
+`inode-reused`. The recovery could still widen that access in two ways, and a reviewer showed both on real Ceph.
 
-The recovery could still widen that access in two ways:
+**The file grew to the end of Alice's data.** Now it becomes root's if its size or layout would cover more bytes. The first fix omitted
+this and the finding if the group may write to `/alice`, since Bob may then have moved the file. But nothing shows whether he is in that group, and a member
+may not read her file either. That exception is deleted. It affects only a file that has moved into a lost dirfrag and has also outgrown its dentry.
 
-- It grew the file to the end of Alice's data. Now a file with this finding becomes root's if its size or layout would cover more bytes.
-- If the backtrace has the higher version, the file moves to `/alice` with Bob's mode. If that mode admits others, and `/alice` admits more
-  users than `/bob`, they can read what only Bob could. This remains, with the finding. Keeping the file in `/bob` would revert real renames, and
-  clearing the mode would take ordinary files from their groups.
+**The file moved to `/alice` with Bob's mode,** where a third user read it, if the backtrace had the higher version.
+
+| Option | Result |
+|---|---|
+| Keep the file in `/bob` | Reverts real renames |
+| Clear the group and other bits of each moved file with the finding | Takes files from their groups although no further user can reach them |
+| Only if a directory above the dentry excludes users whom no directory above the target excludes | Still hides each file that its owner has moved from a private directory into a project's |
+| And only if the target is writable for its owner alone | Chosen. Bob cannot have made that move. He keeps his access, and the detail has the former mode |
+
+The target's owner is no further user: she has received the file, or has written the lost one. Counting a source directory with lost attributes as
+private cleared the mode of an ordinary file in seed 5 of `GeneratedRecoveryTest`, so only a known mode counts. ACLs of directories and the paths of cephx keys are not compared.
+
+**Open.** The file keeps its mode in a directory that its group or others may write to, with the finding: see the expected failure `moved-file-access`.
+There is no finding, and so no protection, if the file belongs to root or to the owner of `/alice`, if the attributes of `/alice` are lost, or if only her key is.
 
 The finding's text first stated the shared number as a fact, also for the demo's renamed file. It now names both causes.
 
-**Tests.** `test_shared_inode_number*.py`, `test_owner_after_*.py`, `SharedNumberTest` and `ForeignBacktraceTest`.
+**Tests.** `test_shared_inode_number*.py`, `test_owner_after_*.py`, `SharedNumberTest`, `ForeignBacktraceTest` and `MovedFileAccessTest`.

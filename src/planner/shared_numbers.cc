@@ -64,11 +64,8 @@ void SharedNumberCheck::emit_decisions(Emitter& emitter) const {
   if (files_.empty() || !rules::may_have_lost_entries(directory_)) return;
   const bool are_counts_current = emitter.get_settings().incomplete_journal_ranks.empty();
   const bool is_shared = are_counts_current && has_unclaimed_file();
-  // Then the file's owner may have renamed it.
-  const bool is_writable = (directory_.summary->directory->ownership.permissions & (S_IWGRP | S_IWOTH)) != 0;
-  if (!is_shared && is_writable) return;
   for (const auto& [file, name] : files_) {
-    // An undecided file keeps the access that its dentry grants, and gets no more.
+    // An undecided file keeps the access that its dentry grants. See also planner/moved_file_access.h.
     const bool is_root_only = is_shared || (!are_counts_current && file.gains_data);
     const std::string detail =
         fmt::format("its data may be that of a lost file '{}' with the same number in directory {:#x}; {}",

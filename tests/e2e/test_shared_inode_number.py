@@ -6,20 +6,29 @@ import pytest
 
 from harness import damage
 from harness.objects import format_object_name, read_omap
+from test_snapshot_access import read_as_other_user
 
 DENTRY_INODE_OFFSET = 31
 
 
-def recover_shared_number(cluster, secret, loses_journal):
+def recover_shared_number(
+    cluster, secret, loses_journal, *, alice_mode=0o700, bob_file_mode=0o600, newer_user="bob"
+):
     """Bob's dentry gets the number of Alice's file, which is the state after a reset of the inode table.
 
-    Returns the entry that has `secret`, and the detail of its finding.
+    `alice_mode` is that of /alice, and the file of `newer_user` has the higher version. Returns the entry
+    that has `secret`, and its finding.
     """
+    files = (("alice", 1001, secret, 0o600), ("bob", 1002, b"public", bob_file_mode))
     with cluster.mount_client() as client:
-        for user, uid, contents in (("alice", 1001, secret), ("bob", 1002, b"public")):
+        for user, uid, contents, mode in files:
             client.make_directories(f"/{user}", 0o700)
-            client.write_file(f"/{user}/file", contents, mode=0o600)
+            for index in range(20 if user == newer_user else 0):
+                client.symlink("file", f"/{user}/link{index}")
+                client.unlink(f"/{user}/link{index}")
+            client.write_file(f"/{user}/file", contents, mode=mode)
             client.chown(f"/{user}/file", uid, uid)
+        client.chmod("/alice", alice_mode)
     tree = cluster.snapshot_tree()
     cluster.fail_flushed_filesystem()
     name = format_object_name(tree["/bob"].inode)
@@ -38,22 +47,32 @@ def recover_shared_number(cluster, secret, loses_journal):
     (record,) = [record for record in cluster.read_audit_log() if record["code"] == "inode-reused"]
     assert record["path"] == path
     assert f"'file' with the same number in directory {tree['/alice'].inode:#x}" in record["detail"]
-    return entry, record["detail"]
+    return entry, record
 
 
 @pytest.mark.parametrize(
-    "secret, loses_journal",
-    [(b"secret", False), (b"longer secret", True)],
-    ids=["intact-journal", "lost-journal-and-longer-file"],
+    "secret, loses_journal, alice_mode",
+    [(b"secret", False, 0o700), (b"longer secret", True, 0o700), (b"longer secret", True, 0o770)],
+    ids=["intact-journal", "lost-journal-and-longer-file", "group-writable-directory"],
 )
-def test_surviving_dentry_does_not_get_another_users_data(cluster, secret, loses_journal):
-    entry, detail = recover_shared_number(cluster, secret, loses_journal)
+def test_surviving_dentry_does_not_get_another_users_data(cluster, secret, loses_journal, alice_mode):
+    entry, record = recover_shared_number(cluster, secret, loses_journal, alice_mode=alice_mode)
     assert (entry.uid, entry.gid, entry.mode & 0o7777) == (0, 0, 0o600)
-    assert "it had uid 1002, gid 1002 and mode 0600" in detail
+    assert "it had uid 1002, gid 1002 and mode 0600" in record["detail"]
 
 
 def test_dentry_keeps_exactly_its_stored_access_after_a_journal_loss(cluster):
     """A rename of Bob's file in the lost journal leaves the same evidence."""
-    entry, detail = recover_shared_number(cluster, b"secret", loses_journal=True)
+    entry, record = recover_shared_number(cluster, b"secret", loses_journal=True)
     assert (entry.uid, entry.gid, entry.mode & 0o7777, entry.size) == (1002, 1002, 0o600, len(b"public"))
-    assert "taken for a rename" in detail
+    assert "taken for a rename" in record["detail"]
+
+
+@pytest.mark.parametrize("alice_mode", [0o755, 0o775], ids=["owner-writable", "group-writable"])
+def test_file_that_follows_its_backtrace_is_readable_by_no_further_user(cluster, alice_mode):
+    entry, record = recover_shared_number(
+        cluster, b"secret", loses_journal=True, alice_mode=alice_mode, bob_file_mode=0o644, newer_user="alice"
+    )
+    assert (record["path"], entry.uid) == ("/alice/file", 1002)
+    assert read_as_other_user(cluster, "/alice/file") is None
+    assert "mode 0644 becomes 0600" in record["detail"]

@@ -8,6 +8,7 @@
 #include "planner/deleted_directories.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
+#include "planner/moved_file_access.h"
 #include "planner/sequence_reader.h"
 #include "planner/shared_numbers.h"
 #include "planner/snapshots/snapshot_planner.h"
@@ -141,7 +142,7 @@ size_t estimate_bytes(const Resolution& resolution) {
 
 // Empties `inodes`. resolve_inodes has counted the intact files.
 void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPlacer& placer,
-                 engine::TaskContext& context, Emitter& emitter) {
+                 MovedFileRestrictor& restrictor, engine::TaskContext& context, Emitter& emitter) {
   for (auto& [resolution, decisions, placement] : inodes) {
     rules::apply_purge_verdict(resolution, decisions, emitter.get_settings());
     describe_former_ownership(resolution, decisions, context.get_store(), emitter.get_settings());
@@ -159,6 +160,7 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
       ++(resolution.is_directory() ? directory_count : file_count);
     }
     emit_snapshots(resolution, placement.exists && resolution.is_directory(), context, emitter);
+    restrictor.restrict_mode(resolution, decisions, placement);
     emit_placement(resolution, placement, context, emitter);
   }
   context.add_counter(kFileCounter, file_count);
@@ -171,6 +173,7 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
 void place_inodes(engine::TaskContext& context) {
   Emitter emitter(context);
   SnapshotPlacer placer(context, emitter);
+  MovedFileRestrictor restrictor(context, emitter);
   StaleLinkFinder stale_links(context, emitter.get_settings());
   SequenceReader sequence_reader(context);
   // Only the reads for snapshots gain from a batch.
@@ -204,12 +207,12 @@ void place_inodes(engine::TaskContext& context) {
           batch_bytes += estimate_bytes(*resolution);
           inodes.push_back({std::move(*resolution), std::move(decisions)});
           if (batch_bytes < max_batch_bytes) continue;
-          place_batch(inodes, false, placer, context, emitter);
+          place_batch(inodes, false, placer, restrictor, context, emitter);
           batch_bytes = 0;
         }
-        place_batch(inodes, false, placer, context, emitter);
+        place_batch(inodes, false, placer, restrictor, context, emitter);
         resolve_intact_files(intact_files, context, emitter.get_settings(), inodes);
-        place_batch(inodes, true, placer, context, emitter);
+        place_batch(inodes, true, placer, restrictor, context, emitter);
       });
 }
 

@@ -1,0 +1,92 @@
+#include "planner/moved_file_access.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "planner/dirfrag_reader.h"
+#include "rules/snapshots/snapshot_resolution.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+using evidence::Ownership;
+
+// By inode.
+using Ownerships = absl::flat_hash_map<InodeNumber, Ownership>;
+
+// Returns `directory` and its ancestors, except those whose attributes are lost. The rows may still have a
+// cycle.
+Ownerships collect_ownerships(const Ancestry& ancestry, InodeNumber directory) {
+  Ownerships ownerships;
+  for (absl::flat_hash_set<InodeNumber> visited; visited.insert(directory).second;) {
+    const DirectoryRow* row = ancestry.find_row(directory);
+    if (row == nullptr) break;
+    if (!row->has_lost_attributes) ownerships[directory] = row->ownership.value();
+    directory = row->link.parent;
+  }
+  return ownerships;
+}
+
+// Whether each user who may search `target` may search `source`, or is one of `entitled_uids`.
+bool admits_no_further_user(const Ownership& target, const Ownership& source,
+                            std::span<const uint32_t> entitled_uids) {
+  if ((target.permissions & S_IXOTH) != 0) return false;
+  const bool admits_group = source.gid == target.gid && (source.permissions & S_IXGRP) != 0;
+  return (source.uid == target.uid || absl::c_linear_search(entitled_uids, target.uid)) &&
+         (admits_group || (target.permissions & S_IXGRP) == 0);
+}
+
+}  // namespace
+
+bool MovedFileRestrictor::exposes_file(InodeNumber source, InodeNumber target, uint32_t file_uid) {
+  if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8);
+  ancestry_->load_ancestors(std::array{get_inode_key(source), get_inode_key(target)});
+  const Ownerships targets = collect_ownerships(*ancestry_, target);
+  const auto directory = targets.find(target);
+  // Users move their files into a shared directory so that its other users can read them.
+  if (directory == targets.end() || (directory->second.permissions & (S_IWGRP | S_IWOTH)) != 0) return false;
+  // The directory's owner has either received the file, or written the lost one.
+  const std::array<uint32_t, 3> entitled_uids = {0, file_uid, directory->second.uid};
+  return absl::c_any_of(collect_ownerships(*ancestry_, source), [&](const auto& ancestor) {
+    const Ownership& ownership = ancestor.second;
+    const bool is_public = (ownership.permissions & S_IXGRP) != 0 && (ownership.permissions & S_IXOTH) != 0;
+    return !is_public && !targets.contains(ancestor.first) &&
+           absl::c_none_of(targets, [&](const auto& other) {
+             return admits_no_further_user(other.second, ownership, entitled_uids);
+           });
+  });
+}
+
+void MovedFileRestrictor::restrict_mode(const rules::Resolution& resolution,
+                                        std::span<const rules::LinkDecision> decisions,
+                                        rules::Placement& placement) {
+  const auto is_undecided = [](const rules::LinkDecision& decision) {
+    return decision.kind == rules::LinkDecision::kNoted && decision.note.finding == Finding::kInodeReused;
+  };
+  const std::optional<rules::PutPrimary>& dentry = placement.link.dentry;
+  if (absl::c_none_of(decisions, is_undecided) || !dentry || dentry->file->is_root_only ||
+      placement.lost_reason || placement.parent != resolution.backtrace.parent ||
+      !exposes_file(rules::get_source_location(resolution).parent, placement.parent,
+                    resolution.summary->uid)) {
+    return;
+  }
+  const cephfs::Inode inode = read_dentry_source(context_.get_store(), emitter_.get_settings().metadata_pool,
+                                                 resolution.inode, resolution.source)
+                                  .store.inode;
+  if ((inode.mode & (S_IRWXG | S_IRWXO)) == 0) return;
+  // Without group bits, a client ignores the file's ACL.
+  const Ownership ownership{inode.uid, inode.gid, inode.mode & ALLPERMS & ~(S_IRWXG | S_IRWXO)};
+  emitter_.emit_entry_change(placement.parent, rules::SetAttributes{dentry->name, ownership});
+  for (rules::FindingNote& note : placement.link.findings.notes) {
+    if (note.finding != Finding::kInodeReused) continue;
+    note.detail += fmt::format("; more users can reach that directory, so mode {:04o} becomes {:04o}",
+                               inode.mode & ALLPERMS, ownership.permissions);
+  }
+}
+
+}  // namespace nsrebuild::planner
