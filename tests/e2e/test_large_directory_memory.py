@@ -35,4 +35,4 @@ def test_memory_for_the_names_of_one_directory_follows_the_limit(cluster):
     write_misplaced_links(cluster, directory)
     large_peak = measure_plan_peak(cluster, MEMORY_LIMIT)
     print(f"peak memory: {empty_peak >> 20} MiB, then {large_peak >> 20} MiB")
-    assert large_peak - empty_peak <= 1.5 * MEMORY_LIMIT
+    assert large_peak - empty_peak <= 1.5 * MEMORY_LIMIT, "peak memory grew too much"

@@ -39,4 +39,4 @@ def test_memory_for_the_objects_of_one_file_follows_the_limit(cluster, limit_meb
     write_later_objects(cluster, inode)
     large_file_peak = measure_plan_peak(cluster, limit_mebibytes << 20)
     print(f"peak memory: {small_file_peak >> 20} MiB, then {large_file_peak >> 20} MiB")
-    assert large_file_peak - small_file_peak <= 1.5 * (limit_mebibytes << 20)
+    assert large_file_peak - small_file_peak <= 1.5 * (limit_mebibytes << 20), "peak memory grew too much"

@@ -1,36 +1,53 @@
 """Marks the tests of open bugs as expected to fail.
 
-Each file in known_issues/ is one bug. Lines that start with `#` describe it. Every other line is a test, as
-`FILE::NAME[PARAMETERS]`, and must fail. After ` # race` the test may also pass. After ` # ceph N` the line
-applies only to that major version of Ceph.
+Each file in known_issues/ is one bug. Lines that start with `#` describe it. Every other line is
+`FILE::NAME[PARAMETERS] fails with PATTERN`. That test must raise an AssertionError whose message matches
+the regular expression PATTERN. A pass, or any other error, fails the test.
 """
 
+import functools
 import re
 from pathlib import Path
 
 import pytest
 
-from harness.process import get_ceph_major_version
-
 KNOWN_ISSUES_DIRECTORY = Path(__file__).parents[1] / "known_issues"
-TEST_LINE_PATTERN = re.compile(r"(?P<test_id>.+?)(?: # ceph (?P<version>\d+))?(?P<race> # race)?")
 
 
-def read_marks():
-    """Returns the xfail mark of each test id."""
-    marks = {}
+class KnownIssueError(Exception):
+    """The failure that a known issue describes."""
+
+
+def read_known_issues():
+    """Returns the issue's name and the pattern of each test id."""
+    issues = {}
     for path in KNOWN_ISSUES_DIRECTORY.glob("*.txt"):
         for line in path.read_text().splitlines():
-            if not line or line.startswith("#"):
-                continue
-            match = TEST_LINE_PATTERN.fullmatch(line)
-            if match["version"] is None or int(match["version"]) == get_ceph_major_version():
-                marks[match["test_id"]] = pytest.mark.xfail(reason=path.stem, strict=not match["race"])
-    return marks
+            if line and not line.startswith("#"):
+                test_id, pattern = line.split(" fails with ", 1)
+                issues[test_id] = path.stem, pattern
+    return issues
+
+
+def convert_matching_failure(function, pattern):
+    """Returns `function`, which now raises KnownIssueError for an AssertionError that matches `pattern`."""
+
+    @functools.wraps(function)
+    def run_test(**arguments):
+        try:
+            function(**arguments)
+        except AssertionError as error:
+            if re.search(pattern, str(error)):
+                raise KnownIssueError(error) from error
+            raise
+
+    return run_test
 
 
 def mark_expected_failures(items):
-    marks = read_marks()
+    issues = read_known_issues()
     for item in items:
-        if mark := marks.get(f"{item.path.name}::{item.name}"):
-            item.add_marker(mark)
+        if issue := issues.get(f"{item.path.name}::{item.name}"):
+            name, pattern = issue
+            item.obj = convert_matching_failure(item.obj, pattern)
+            item.add_marker(pytest.mark.xfail(reason=name, strict=True, raises=KnownIssueError))
