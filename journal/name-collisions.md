@@ -32,7 +32,9 @@ the version. With complete journals, none of the tests' histories shows that. Af
 versions. The root has no version in any backtrace, so there the mtimes decide alone, and only if the journals are complete.
 
 It fixed all eight, and deleted five functions and every use of a last writer. The generator had given colliding backtraces
-random directory versions, which failed 14 unit tests until it was corrected.
+random directory versions, which failed 14 unit tests until it was corrected. It now gives both the same one, so no generated namespace
+reaches this rule. Changing that would change the images of the fault tests, so `location_order_test.cc` has the cases instead: every order of
+three backtraces' versions, and a dentry against a backtrace after a journal loss, with each kind of last writer.
 
 **Cost.** One read per pool for each candidate of a name that a backtrace claims. By reading, two kinds of entry now lose to a higher
 version, and go to `lost+found/name-collision`: a stored primary dentry without a backtrace, and an entry of the root after a journal loss.
