@@ -240,7 +240,8 @@ and the journal is lost. It has the new contents and the old mtime.
 
 **Cause.** No surviving record says that the file was open, and the mtimes of objects are used only for open files.
 
-**Undecidable.** Three findings at the path were considered, and none was built.
+**A limit of cost.** It was first called undecidable and without a trace, which a [review](review-of-the-limits.md) refuted: a client's write
+after the ctime shows the doubt. Finding that takes one more read for each file. Three findings at the path were considered, and none was built.
 
 | Option | Why not |
 |---|---|
@@ -257,6 +258,6 @@ These histories still leave the same object 0, with a client as its last writer 
 
 The recorded mtime stays, and the description of `journal-damaged`, which every such recovery has, says that it may be outdated.
 
-It is a [lost update](../docs/limits.md), like a lost `chmod`.
+No byte, name or permission is affected. The [table of limits](../docs/limits.md) has a row for it.
 
-**Test.** `test_file_overwritten_in_lost_journal_keeps_its_mtime_as_the_journals_finding_says`.
+**Test.** `test_file_overwritten_in_lost_journal_keeps_its_mtime_and_only_the_journal_is_reported`.
