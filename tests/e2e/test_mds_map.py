@@ -30,7 +30,7 @@ def create_pinned_files(cluster, client):
     client.sync_fs()
 
 
-def crash_and_recreate_mds_map(cluster, max_mds=1):
+def crash_with_unflushed_renames(cluster):
     """Returns the tree, in which each rank has a rename that is only in its journal."""
     client = cluster.mount_client()
     create_pinned_files(cluster, client)
@@ -40,6 +40,12 @@ def crash_and_recreate_mds_map(cluster, max_mds=1):
     client.sync_fs()
     tree = client.snapshot_tree("/")
     cluster.crash_mds_daemons()
+    return tree
+
+
+def crash_and_recreate_mds_map(cluster, max_mds=1):
+    """Returns the tree of `crash_with_unflushed_renames`."""
+    tree = crash_with_unflushed_renames(cluster)
     cluster.run_monitor_command("fs fail", fs_name=cluster.filesystem_name)
     recreate_mds_map(cluster)
     # This also makes the filesystem joinable, so no MDS may be running.

@@ -26,6 +26,23 @@ def create_entry(client, entry_type, path, content):
     (client.link if entry_type == "link" else client.rename)("/original", path)
 
 
+def replace_notes(cluster):
+    """Renames a new file to /project/notes, after raising the version of that dirfrag."""
+    with cluster.mount_client() as client:
+        for index in range(20):
+            client.write_file(f"/project/sample-{index}", b"sample")
+        client.write_file("/project/temporary", b"new notes")
+        client.rename("/project/temporary", "/project/notes")
+
+
+def replace_notes_and_restore_pool(cluster):
+    """Leaves the filesystem failed, with the metadata pool from before `replace_notes`."""
+    export_path = export_metadata_pool(cluster)
+    replace_notes(cluster)
+    cluster.fail_flushed_filesystem()
+    restore_metadata_objects(cluster, export_path, cluster.list_objects(cluster.metadata_pool))
+
+
 def replace_entry_after_an_export(cluster, entry_type):
     """Returns the path of the export, in which /project/notes has its old contents."""
     with cluster.mount_client() as client:
@@ -34,11 +51,7 @@ def replace_entry_after_an_export(cluster, entry_type):
         client.symlink("target", "/project/lock")
         create_entry(client, entry_type, "/project/notes", b"old notes")
     export_path = export_metadata_pool(cluster)
-    with cluster.mount_client() as client:
-        for index in range(20):
-            client.write_file(f"/project/sample-{index}", b"sample")
-        client.write_file("/project/temporary", b"new notes")
-        client.rename("/project/temporary", "/project/notes")
+    replace_notes(cluster)
     cluster.flush_journals()
     with cluster.mount_client() as client:
         client.symlink("target", "/project/later")

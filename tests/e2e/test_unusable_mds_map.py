@@ -11,21 +11,7 @@ from harness.objects import read_namespace_versions
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal
 from test_clean_stop import take_filesystem_down
-from test_mds_map import create_pinned_files
-
-
-def crash_with_unflushed_renames(cluster):
-    """Returns the tree, in which each rank has a rename that is only in its journal."""
-    client = cluster.mount_client()
-    create_pinned_files(cluster, client)
-    cluster.flush_journals()
-    for rank in range(cluster.rank_count):
-        client.rename(f"/rank{rank}/0", f"/rank{rank}/renamed")
-    client.sync_fs()
-    tree = client.snapshot_tree()
-    cluster.crash_mds_daemons()
-    cluster.fail_filesystem()
-    return tree
+from test_mds_map import crash_with_unflushed_renames
 
 
 @pytest.mark.parametrize(
@@ -38,6 +24,7 @@ def test_rank_removed_from_the_failed_set_is_refused_with_a_step_that_works(
 ):
     cluster = start_cluster(ranks=2)
     expected = crash_with_unflushed_renames(cluster)
+    cluster.fail_filesystem()
     damage.delete_dirfrags(cluster, expected["/rank1/nested"].inode)
     if earlier_command:
         cluster.run_nsrebuild(*earlier_command)
