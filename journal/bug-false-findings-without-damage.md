@@ -8,7 +8,7 @@ damage that they resemble.
 
 **Fix.** They are `journal-update` and `dentry-removed`. The repairs are the same.
 
-**Still open.** An entry that the crash tore is reported as `journal-damaged`, although it counts as no loss. Deleted files
+**Remainder.** An entry that the crash tore was still `journal-damaged`, and is now [`journal-torn`](log-salvage.md). Deleted files
 that were not purged yet still go to lost+found, as every object must.
 
 **Cost.** Scripts that look for those codes see fewer records.

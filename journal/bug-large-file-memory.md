@@ -1,4 +1,4 @@
-# One very large file exceeds the memory limit (S10)
+# One very large file exceeds the memory limit
 
 **Found by** a reviewer, a model, by reading. On real Ceph it was worse than predicted: `plan` with a limit of 128 MiB took 811 MiB
 for one file of 1 TiB, the default `max_file_size`, that had lost its dentry.
@@ -10,9 +10,11 @@ each. Apart from that, the evidence of an inode has one record for each of its o
 50 MiB under one of 16 MiB.
 
 **Open.** The records are still held whole. About 25 rules read that list, so a summary of index ranges in its place was not
-attempted. By reading, the planner also holds all stored names of a directory that is deleted or renumbered, or whose entries are
-in the wrong fragments. Reading those in windows would repeat the whole listing for each window. That case has no test.
+attempted. The names of one [large directory](bug-large-directory-memory.md) are held whole too.
+
+**Why it loses nothing.** No record is dropped, so the size and the findings do not depend on the memory. A planner that the kernel kills has
+written nothing to the filesystem, and the job resumes from its committed tasks on a host with more memory.
 
 **Cost.** One more round trip for each 2,048 objects of such a file.
 
-**Test.** `test_large_file_memory.py`. Its case with 16 MiB is expected to fail.
+**Test.** `test_large_file_memory.py`. Its case with 16 MiB stays an expected failure, because the limit is still exceeded.

@@ -46,7 +46,7 @@ Testers, which are models, found each of these by suspending a client with dirty
 | Always ask | Chosen. It deletes every sign above, one dataset of the planner, and a read of the OSD map history |
 
 0.3.0 had rejected this, because every script then carries an answer, which also skips the check where a loss is known. That is true, but the
-brief's incident has a lost journal, so scripts needed the answer already. A stop that is sometimes absent also suggests that its absence is a proof.
+typical incident has a lost journal, so scripts needed the answer already. A stop that is sometimes absent also suggests that its absence is a proof.
 
 **Cost.** `recover --yes` alone no longer reopens an undamaged filesystem. It says so at its start, so that the operator can check the hosts during
 the scan. That stop also reads the pools' versions once more, as `--keep-offline` does. On a terminal the answer belongs to the first question, so one

@@ -112,7 +112,7 @@ Of the first 133 results, 32 were failures:
 | 83110 | Without damage, a file is at its former name | nsrebuild's. [Fixed](bug-backtrace-of-snapshot-inode.md). |
 | 83016 | With damage, a removed hard link is back | nsrebuild's. [Open](bug-removed-peer-link.md). |
 | 83063 | With damage, `data-missing` for a sparse file whose object 0 was never written | nsrebuild's. [Fixed](lost-objects.md#a-leading-hole-was-reported-as-data-missing) for this file, which is in a second data pool, and open in the first. |
-| 83082 | Without damage, `journal-damaged` for a last entry that ends at an object's end | nsrebuild's, and a known issue. The [loss of the next object](client-check.md) leaves the same records. |
+| 83082 | Without damage, `journal-damaged` for a last entry that ends at an object's end | nsrebuild's. The loss of the next object leaves the same records, so it is now [`journal-torn`](log-salvage.md). |
 | 83118 | Without damage, a second recovery rebuilds an empty, purged directory in `lost+found/deleted` | nsrebuild's. [Fixed](bug-purged-inode-of-invisible-snapshot.md). |
 | 83053 | A second recovery finds a data object without a backtrace | The MDS's. It left part of a striped stray when it emptied it, and later purged it at size 0. A stock copy keeps the same object. |
 | 83066 | Without damage, an open file has an earlier mtime than after replay | The MDS's. The reference's mtime is from during the replay, 3.7 s after the crash. With a second replay as the reference, the check passes. |
