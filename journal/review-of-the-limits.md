@@ -37,8 +37,8 @@ Each of the first five failed on real Ceph. The tests of those cases had passed,
 ## Changed tests
 
 No fault test has a new limit or seed. One stops its command at a later step, since a new read would otherwise repair its damage. The test of
-a read during a truncation had come to ignore every byte in which its bug had shown, and now ignores only the rest of one page. Three checks remain weak:
+a read during a truncation had come to ignore every byte in which its bug had shown, and now ignores only the rest of one page. No generated namespace orders two backtraces by their directory's version, so
+[unit tests](name-collisions.md#the-version-of-the-directorys-inode) now do. Two checks remain weak:
 
-- The generator gives two colliding backtraces the same version of their directory, so no generated namespace tests the order by that version.
 - The feature workload recognizes a purged file only by a whiteout or a clone. Without damage, it accepts `attributes-lost` for any deleted file that has a backtrace.
 - `operator-sequence` has a new step, so a seed that failed before it now draws another history.
