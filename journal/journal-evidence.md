@@ -57,6 +57,9 @@ the name cannot be recovered. After a stock replay, the link can be read.
 **Fix.** Such a link counts as journaled at the import's fnode version, but only if `nlink` has room for all of them, and the inode's number is
 not shared. A later dirfrag without the name cancels it.
 
+The first fix dropped the link if `nlink` was lost too, which feature seed 7011 showed. It is now restored then: the inode is root's, so a stale
+name gives nobody access.
+
 **Cost.** By reading, a link that was renamed after a second export returns under its earlier name if both dirfrags are lost. That is a
 [lost name](../docs/limits.md); before, it had none.
 

@@ -19,6 +19,18 @@ Damaged PGs are known only after `resolve-inodes`, so that stage emits a record 
 0.1.0 also erred the other way: it called a new file lost that had only been extended. While a journal has the backtrace
 write pending, or may have had, an absent object 0 is now uncertain.
 
+## A purged file marked its PG as damaged
+
+Feature seed 7029, without damage, reported the holes of a sparse file as `data-uncertain`. A symlink had been unlinked and purged on a rank that
+then stopped. Its stored dentry remained, and rank 0 had journaled only the null dentry. Names are resolved after the PGs are judged, so its
+absent object 0 counted as a loss.
+
+| Option | Outcome |
+|---|---|
+| No file without objects marks a PG | Rejected: small files are what reveals a lost PG that has been refilled |
+| Judge the PGs after the names | Not tried: purged files must be known before, since they lose every name conflict |
+| Look for a later null dentry in the parent's evidence | Chosen. Only a file whose objects are all lost pays that lookup, and directories are cached |
+
 ## After a change of `pg_num`
 
 A tester, a model, merged or split the PGs between the loss and the scan, and the files had no finding. After a merge the empty range is part of a PG, and after a split each part

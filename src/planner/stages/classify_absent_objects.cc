@@ -89,7 +89,7 @@ void check_file(InodeNumber inode, rules::IncompleteFile file, bool has_clone, e
 }  // namespace
 
 void emit_incomplete_file(const evidence::InodeEvidence& evidence, const rules::Resolution& resolution,
-                          engine::TaskContext& context, Emitter& emitter) {
+                          SupersededLinkFinder& link_finder, engine::TaskContext& context, Emitter& emitter) {
   if (const auto& summary = resolution.summary; resolution.file_type == DT_REG && summary &&
                                                 summary->size > 0 &&
                                                 (summary->flags & evidence::InodeSummary::kInlineData) != 0) {
@@ -111,6 +111,12 @@ void emit_incomplete_file(const evidence::InodeEvidence& evidence, const rules::
       file->purge_trace == rules::PurgeTrace::kWhiteout)
     return;
   if (file->may_have_finding()) context.add_counter(kAbsentFirstObjectCounter, 1);
+  // The purge of a file whose only name a journal has removed explains its absent objects.
+  if (file->backtrace_object == BacktraceObject::kLost && evidence.data_objects.empty() &&
+      resolution.remote_links.empty() && resolution.location &&
+      link_finder.is_removed_by_journal(*resolution.location)) {
+    return;
+  }
   const uint32_t pg_index = compute_object_pg(pool->second, "", evidence.inode, 0);
   if (file->backtrace_object == BacktraceObject::kLost) {
     context.add_counter(format_pg_weight_counter(pool->first, pg_index), kDamagedPgWeight);

@@ -4,6 +4,7 @@
 
 #include "engine/stage.h"
 #include "planner/emitter.h"
+#include "planner/superseded_links.h"
 #include "rules/files/absent_objects.h"
 
 namespace nsrebuild::planner {
@@ -18,7 +19,7 @@ constexpr std::string_view kInlineFileCounter = "inline_files";
 // For resolve_inodes: emits the inode if it lacks an object, and counts what that says about a PG.
 // It also counts kInlineFileCounter.
 void emit_incomplete_file(const evidence::InodeEvidence& evidence, const rules::Resolution& resolution,
-                          engine::TaskContext& context, Emitter& emitter);
+                          SupersededLinkFinder& link_finder, engine::TaskContext& context, Emitter& emitter);
 
 // Sets parameters.damaged_pgs from the counters of resolve_inodes. Returns whether check_objects can find
 // anything.

@@ -342,7 +342,7 @@ class InodeResolver {
          resolution.file.layout != evidence::CompactLayout{settings_.data_pools.front()})) {
       context_.raise_maximum(kCustomLayoutMaximum, 1);
     }
-    emit_incomplete_file(evidence, resolution, context_, emitter_);
+    emit_incomplete_file(evidence, resolution, link_finder_, context_, emitter_);
     if (settings_.incomplete_journal_ranks.empty() && rules::may_have_lost_entries(resolution))
       context_.get_output(kIncompleteDirectoriesDataset).append_payload(get_inode_key(resolution.inode), {});
     if (evidence.is_parent || resolution.is_directory()) emit_row(resolution);
