@@ -33,7 +33,7 @@ The first version had none of these exceptions. Each but the first three was fou
 | Record | Why |
 |---|---|
 | A hard link whose inode has no record or object | Nothing can be linked. |
-| The dentry of a file that looks purged | It goes to `lost+found/deleted`. Without a whiteout, that needs a damaged journal. |
+| The dentry of a file that looks purged | It goes to `lost+found/deleted`. Without a whiteout, that needs a damaged journal. The previous inode of its name may then return, with a finding. |
 | The attributes of an inferred snapshot entry, or of a directory whose copies differ in ownership after a journal loss | Only a result that is root's alone is accepted. |
 | A journaled dentry at a name that the inode has left, if the rename's event is lost | The planner keeps `first` only for the newest journaled dentry, so it infers that snapshot entry. Only a result that is root's alone is accepted. |
 | A realm that lacks the newest snapshot, after a journal loss | Its creation is pending in the snap table, and a lost entry may have committed it. |

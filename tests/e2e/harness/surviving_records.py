@@ -87,7 +87,8 @@ class SurvivingRecords:
         inode, location, snap_id = difference.entry.inode, difference.location, difference.view.snap_id
         dentry = self.surviving.get_dentry(location, snap_id)
         if dentry and dentry.inode != inode and dentry == self.original.get_dentry(location, snap_id):
-            return True
+            # A purged file leaves its name to the previous inode, which may have been renamed.
+            return not (snap_id == HEAD_SNAP_ID and self.is_treated_as_purged(dentry.inode))
         return not (
             self.original.dentries[location] != self.surviving.dentries[location]
             or self.checker.has_lost_fnode(location[0])
