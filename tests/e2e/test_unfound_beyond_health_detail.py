@@ -25,7 +25,7 @@ def count_degraded_pgs(cluster):
     return checks["PG_DEGRADED"]["summary"]["count"] if "PG_DEGRADED" in checks else 0
 
 
-def create_missing_objects(cluster):
+def create_missing_objects(cluster, has_earlier_loss=True):
     """OUTDATED_OSD lacks object 1 of /files/large, and all objects of OTHER_POOL. Returns the file's PG."""
     cluster.run_monitor_command("osd pool create", pool=OTHER_POOL, pg_num=OTHER_PG_COUNT)
     client = cluster.mount_client()
@@ -38,8 +38,8 @@ def create_missing_objects(cluster):
     cluster.run_monitor_command("osd primary-affinity", id=OUTDATED_OSD, weight=0.0)
     stop_osd(cluster, OUTDATED_OSD)
     pool = cluster.open_pool(cluster.data_pool)
-    # An earlier loss, which tells the PG's lost objects from holes.
-    pool.remove_object(format_object_name(tree["/files/small"].inode))
+    if has_earlier_loss:  # It tells the PG's lost objects from holes.
+        pool.remove_object(format_object_name(tree["/files/small"].inode))
     pool.write(name, read_object(pool, name))
     for index in range(8 * OTHER_PG_COUNT):
         cluster.open_pool(OTHER_POOL).write_full(f"image.{index}", b"data")
@@ -118,7 +118,9 @@ def test_recovering_pg_that_the_details_omit_is_compared(start_cluster):
 
 def test_recovering_pg_is_compared_without_a_manager(start_cluster):
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf={"osd_pool_default_min_size": 1})
-    pg_id = create_missing_objects(cluster)
+    # The comparison of a lost object's copies would write to the PG. The job would then stat, and so recover,
+    # the missing object.
+    pg_id = create_missing_objects(cluster, has_earlier_loss=False)
     # OUTDATED_OSD becomes the primary after the reads before the scan, which would recover the object.
     command = faults.start_until_logged(cluster, "no data object is unfound", "plan")
     for osd, weight in ((OUTDATED_OSD, 1.0), (CURRENT_OSD, 0.0)):
@@ -126,5 +128,5 @@ def test_recovering_pg_is_compared_without_a_manager(start_cluster):
     wait_until(lambda: query_pg(cluster, pg_id)["acting"][0] == OUTDATED_OSD, "the primary has changed")
     faults.resume_until_exit(command)
     lose_dirfrag(cluster, pg_id, "delete")
-    cluster.recover_filesystem()
-    assert_both_files_are_reported(cluster)
+    refusal = cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
+    assert "has removed object" in refusal and ".00000001 in pool" in refusal
