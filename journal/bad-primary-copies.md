@@ -49,12 +49,12 @@ complete. So the comparison has each metadata object that the plan changes, all 
 absent ones on each side of those that exist. It also has each first data object that the plan creates, since a backtrace would make the replica's copy empty.
 
 **Data is read sparingly.** An OSD that meets a read error in object data starts a repair that asserts that it is the primary, so a
-replica aborts. The same follows from a wrong stored digest, which only a read of a whole object checks. The comparison therefore never reads
+replica aborts. With `injectdataerr` on the inode table's replica, 16.2.15 did, and the plan completed without that OSD. By reading, the same follows from a wrong stored digest, which only a read of a whole object checks. The comparison therefore never reads
 a whole object at once, and reads the data only of headers, tables, base inodes and damaged logs.
 
 **An unread copy** must not stop the job, and a fault must not change the audit log; the fault tests keep an OSD down for a whole job
 and compare it. So `replica-unreadable` is written only for a state that the job has found: an OSD that was down at its start and still is 30 s later, or
-one that refuses for 30 s. An OSD that fails during the job gives a warning. There is one finding for each PG, because a dead host would otherwise
+one that refuses for 30 s. The PGs of an OSD that fails during the job are stored beside the plan, and the summary and `status` name them. There is one finding for each PG, because a dead host would otherwise
 give one for each changed directory. Each later request before the first write compares the unread objects again.
 
 ## The repair

@@ -14,6 +14,7 @@
 #include "cli/progress.h"
 #include "cli/progress_text.h"
 #include "cli/request.h"
+#include "cli/summary.h"
 #include "job/job_owner.h"
 #include "mount/renamed_paths.h"
 #include "publish/unpublished_subtrees.h"
@@ -150,6 +151,7 @@ void run_status(const CommonOptions& options, bool is_watching) {
   if (control.mount) fmt::print("Writing mount: host '{}'\n", control.mount->host);
   fmt::print("{}{}{}", format_pending_clients(job), format_blocklisted_clients(job),
              format_ambiguous_clients(job));
+  fmt::print("{}", format_unread_replicas(job));
   print_unpublished_subtrees(fence.fenced);
   if (status.state != engine::RequestState::kRunning && !fence.stale_reason)
     fmt::print("{}", complete_advised_commands(describe_next_step(job)));

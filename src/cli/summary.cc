@@ -9,6 +9,7 @@
 #include "cli/loss_summary.h"
 #include "cli/units.h"
 #include "recovery/inherited_evidence.h"
+#include "recovery/replica_comparison.h"
 
 namespace nsrebuild::cli {
 
@@ -179,7 +180,21 @@ std::string format_summary(const job::RecoveryJob& job) {
   text += format_option_notes(summary.finding_counts, job.get_parameters().settings);
   const std::string replaced_text = format_replaced_summaries(job);
   if (!summary.finding_counts.empty() || !replaced_text.empty()) text += replaced_text + "\n";
-  return complete_advised_commands(text);
+  return complete_advised_commands(text) + format_unread_replicas(job);
+}
+
+std::string format_unread_replicas(const job::RecoveryJob& job) {
+  constexpr size_t kMaxPrintedPgCount = 20;
+  std::vector<std::string> pg_ids = recovery::read_unread_replica_pgs(job);
+  if (pg_ids.empty()) return "";
+  if (pg_ids.size() > kMaxPrintedPgCount) {
+    pg_ids.resize(kMaxPrintedPgCount);
+    pg_ids.emplace_back("and more, which `--format json` lists");
+  }
+  return fmt::format(
+      "The repair replaces copies that could not be compared, because an OSD was down or recovering. PGs: "
+      "{}\n",
+      fmt::join(pg_ids, " "));
 }
 
 nlohmann::ordered_json make_replaced_plans_json(const job::RecoveryJob& job) {

@@ -9,6 +9,8 @@
 namespace nsrebuild::cli {
 
 std::string format_summary(const job::RecoveryJob& job);
+// Empty if every copy of the objects that the plan changes has been compared.
+std::string format_unread_replicas(const job::RecoveryJob& job);
 nlohmann::ordered_json make_summary_json(const plan::PlanSummary& summary);
 // The summaries of the jobs that `job` has replaced and whose published writes stay.
 nlohmann::ordered_json make_replaced_plans_json(const job::RecoveryJob& job);

@@ -1,7 +1,6 @@
 #include "recovery/replica_comparison.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "admin/pool_conditions.h"
 #include "recovery/replica_selection.h"
@@ -11,6 +10,8 @@ namespace {
 
 constexpr char kCompareFunction[] = "compare_replicas";
 constexpr char kReportFunction[] = "report_replicas";
+constexpr char kUnreadPgsValue[] = "unread_replica_pgs";
+constexpr size_t kMaxUnreadPgCount = 10'000;
 constexpr size_t kBatchSize = 1024;
 constexpr size_t kMaxDescribedPgCount = 10;
 // Counted from the job's start, so it delays only a small filesystem.
@@ -65,7 +66,7 @@ void compare_objects(engine::TaskContext& context, store::ReplicaComparator& com
 }
 
 // Writes one finding for each PG. An OSD that has failed during the job leaves none, because the audit log
-// must not depend on faults.
+// must not depend on faults; read_unread_replica_pgs names its PGs.
 void report_unread_copies(engine::TaskContext& context) {
   const bool has_earlier_failure = deserialize<bool>(context.get_stage_parameters());
   for (auto cursor = context.open_cursor(kUnreadReplicasDataset, {}); cursor->is_valid();) {
@@ -89,11 +90,6 @@ void report_unread_copies(engine::TaskContext& context) {
   }
 }
 
-uint64_t count_records(const engine::StageResult& result, std::string_view dataset) {
-  const auto count = result.record_counts.find(std::string(dataset));
-  return count == result.record_counts.end() ? 0 : count->second;
-}
-
 void require_no_difference(engine::DatasetReader& datasets, const job::RecoveryJob& job,
                            const std::string& dataset) {
   uint64_t object_count = 0;
@@ -113,26 +109,26 @@ void require_no_difference(engine::DatasetReader& datasets, const job::RecoveryJ
   admin::require_no_stored_refusal(job);
 }
 
-// Returns how many objects have a copy that could not be read.
-uint64_t run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                        const std::string& stage_name, const std::string& progress_label,
-                        const std::string& input_dataset, const std::string& unread_dataset) {
+// Returns whether a copy could not be read.
+bool run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                    const std::string& stage_name, const std::string& progress_label,
+                    const std::string& input_dataset, const std::string& unread_dataset) {
   const ComparisonParameters parameters{input_dataset, unread_dataset, stage_name + ".differences"};
-  const engine::StageResult result = coordinator.run_stage({.name = stage_name,
-                                                            .function = kCompareFunction,
-                                                            .progress_label = progress_label,
-                                                            .parameters = serialize(parameters),
-                                                            .inputs = {input_dataset},
-                                                            .record_cost_us = 300});
+  coordinator.run_stage({.name = stage_name,
+                         .function = kCompareFunction,
+                         .progress_label = progress_label,
+                         .parameters = serialize(parameters),
+                         .inputs = {input_dataset},
+                         .record_cost_us = 300});
   require_no_difference(coordinator, job, parameters.difference_dataset);
-  const uint64_t unread_count = count_records(result, unread_dataset);
-  if (unread_count > 0) {
-    spdlog::warn(
-        "a copy of {} objects could not be compared, because an OSD is down or recovering; the repair "
-        "will replace it",
-        unread_count);
+  std::vector<std::string> pg_ids;
+  for (auto cursor = coordinator.open_cursor(unread_dataset, {});
+       cursor->is_valid() && pg_ids.size() < kMaxUnreadPgCount; cursor->advance()) {
+    std::string pg_id = deserialize<ComparedObject>(cursor->get_payload()).result.pg_id;
+    if (pg_ids.empty() || pg_ids.back() != pg_id) pg_ids.push_back(std::move(pg_id));
   }
-  return unread_count;
+  coordinator.set_value(kUnreadPgsValue, serialize(pg_ids));
+  return !pg_ids.empty();
 }
 
 }  // namespace
@@ -192,17 +188,17 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) cons
   select_replica_requests(coordinator_, job_.get_parameters().settings, pools_);
   const std::string has_earlier_failure =
       coordinator_.memoize_value("has_earlier_osd_failure", [&] { return serialize(wait_for_down_osds()); });
-  if (run_comparison(coordinator_, job_, kCompareFunction, "plan", kReplicaRequestsDataset,
-                     kUnreadReplicasDataset) == 0) {
+  if (!run_comparison(coordinator_, job_, kCompareFunction, "plan", kReplicaRequestsDataset,
+                      kUnreadReplicasDataset)) {
     return;
   }
-  const engine::StageResult result = coordinator_.run_stage({.name = kReportFunction,
-                                                             .function = kReportFunction,
-                                                             .progress_label = "plan",
-                                                             .parameters = has_earlier_failure,
-                                                             .joined_inputs = {kUnreadReplicasDataset},
-                                                             .tasks = {{.description = "unread copies"}}});
-  if (const uint64_t count = count_records(result, rules::kAuditDataset))
+  engine::StageResult result = coordinator_.run_stage({.name = kReportFunction,
+                                                       .function = kReportFunction,
+                                                       .progress_label = "plan",
+                                                       .parameters = has_earlier_failure,
+                                                       .joined_inputs = {kUnreadReplicasDataset},
+                                                       .tasks = {{.description = "unread copies"}}});
+  if (const uint64_t count = result.record_counts[std::string(rules::kAuditDataset)])
     summary.finding_counts[audit::Finding::kReplicaUnreadable] = count;
 }
 
@@ -212,6 +208,11 @@ void require_equal_replicas(engine::Coordinator& coordinator, const job::Recover
   const std::string name =
       fmt::format("{}.{}", kCompareFunction, coordinator.increment_value("replica_comparison_count"));
   run_comparison(coordinator, job, name, "check", kUnreadReplicasDataset, name + ".unread");
+}
+
+std::vector<std::string> read_unread_replica_pgs(const job::RecoveryJob& job) {
+  const std::optional<std::string> value = job.get_engine_job().get_value(kUnreadPgsValue);
+  return value ? deserialize<std::vector<std::string>>(*value) : std::vector<std::string>();
 }
 
 }  // namespace nsrebuild::recovery

@@ -38,4 +38,7 @@ class ReplicaComparison {
 // For a sealed plan: compares again the objects with a copy that could not be read, and refuses likewise.
 void require_equal_replicas(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
+// Returns the ids of the PGs in which the latest comparison could not read a copy, at most 10,000.
+std::vector<std::string> read_unread_replica_pgs(const job::RecoveryJob& job);
+
 }  // namespace nsrebuild::recovery

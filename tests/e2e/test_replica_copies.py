@@ -173,3 +173,16 @@ def test_copy_of_a_down_osd_has_a_finding_and_is_compared_before_the_first_write
     refusal = cluster.run_nsrebuild("publish", "--yes", expected_code=EXIT_REFUSED).stderr
     assert f"osd.{primary} has no copy" in refusal and "--restart" in refusal
     assert faults.hash_pool(cluster, cluster.metadata_pool) == contents
+
+
+def test_osd_that_fails_during_the_job_is_in_the_summary_and_not_in_the_audit_log(start_cluster):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf={"osd_pool_default_min_size": 1})
+    damage.delete_dirfrags(cluster, create_tree(cluster)["/home"].inode)
+    pg_id, (_, replica) = locate_object(cluster, JOURNAL_OBJECT)
+    command = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["scan"], "recover", "--yes")
+    stop_osd(cluster, replica)
+    expected_text = f"because an OSD was down or recovering. PGs: {pg_id}"
+    assert expected_text in faults.resume_until_exit(command)
+    assert expected_text in cluster.run_nsrebuild("status").stdout
+    assert cluster.query_nsrebuild("status")["unread_replica_pgs"] == [pg_id]
+    assert "replica-unreadable" not in list_finding_codes(cluster)

@@ -1,4 +1,6 @@
 // What a job does with the results of a ReplicaComparator.
+#include "recovery/replica_comparison.h"
+
 #include <mutex>
 
 #include "cephfs/journal.h"
@@ -135,7 +137,10 @@ TEST_F(ReplicaComparisonTest, UnreadCopyHasAFindingAndDoesNotStopTheJob) {
   EXPECT_THAT(list_unread_details(job),
               ::testing::ElementsAre("PG 1.5: osd.4 returned no copy; 1 objects, such as mds_snaptable"));
   EXPECT_THAT(job.read_plan_summary()->finding_counts, Contains(Pair(audit::Finding::kReplicaUnreadable, 1)));
+  EXPECT_THAT(recovery::read_unread_replica_pgs(job), ::testing::UnorderedElementsAre("1.5", "1.6"));
+  replicated_.results.erase("mds0_inotable");
   run_request(job, RequestKind::kRecover);
+  EXPECT_THAT(recovery::read_unread_replica_pgs(job), ::testing::ElementsAre("1.5"));
   EXPECT_THAT(lab::check_filesystem(store_, parameters_, damage_).examples, ::testing::IsEmpty());
 }
 
