@@ -8,17 +8,17 @@ from harness.mount import Mount, is_fuse_accessible
 pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
 
 
-def create_lost_rename(cluster):
+def create_lost_rename(cluster, names=("kept", "moved")):
     """Only the backtrace records the move of a file from /project/source, whose dirfrag is lost."""
     with cluster.mount_client() as client:
         for path in ("/project/source", "/target", "/other"):
             client.make_directories(path)
-        for name in ("kept", "moved"):
+        for name in names:
             client.write_file(f"/project/source/{name}", b"data")
         tree = client.snapshot_tree()
     cluster.flush_journals()
-    names = [objects.format_object_name(tree[path].inode) for path in ("/", "/project")]
-    dirfrags = {name: objects.read_omap(cluster.open_pool(cluster.metadata_pool), name) for name in names}
+    ancestors = [objects.format_object_name(tree[path].inode) for path in ("/", "/project")]
+    dirfrags = {name: objects.read_omap(cluster.open_pool(cluster.metadata_pool), name) for name in ancestors}
     with cluster.mount_client() as client:
         client.rename("/project/source/moved", "/target/moved")
     cluster.fail_flushed_filesystem()
@@ -54,9 +54,10 @@ def test_moved_entry_is_not_missing(cluster, subtree):
 
 
 def test_entry_that_is_lost_after_the_first_plan_is_missing(cluster):
-    tree = create_lost_rename(cluster)
+    """One entry remains, since the lost journal may have deleted a directory of which nothing does."""
+    tree = create_lost_rename(cluster, ("kept", "lost", "moved"))
     publish_and_write(cluster, "/target")
-    name = objects.format_object_name(tree["/project/source/kept"].inode)
+    name = objects.format_object_name(tree["/project/source/lost"].inode)
     damage.delete_objects(cluster, [name], cluster.data_pool)
 
     cluster.run_nsrebuild("plan", "--restart")
