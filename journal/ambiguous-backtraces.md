@@ -9,10 +9,16 @@ the second entry below is a regression of the first. Both outcomes had the sever
 | Refine the rules further | The histories below leave the same evidence |
 | Always keep the dentry | After a journal loss, no file that is younger than a snapshot would follow its rename |
 | Put the inode into lost+found | The same files would all be there, although nearly all are ordinary renames |
-| **Keep the rules, and report the other name** | Chosen: `location-uncertain` for a file, the detail of `descendant-override` for a directory |
+| Keep the rules, and report the other name | `location-uncertain` for a file, the detail of `descendant-override` for a directory. Not enough: see below |
+| Keep a file's dentry whenever the journals are complete | After a rollback of the metadata pool, no file that is younger than a snapshot would follow its rename |
+| **Also require a lower version of the named dirfrag** | Chosen for complete journals. A lost dirfrag, key or fnode shows no rollback, so the dentry stays |
 
-The inode keeps its owner and mode. It has the protection of the directories above the chosen name, which may be weaker than that of the right
-one. A file did have either name, in the head or in that snapshot.
+The inode keeps its owner and mode, and has the protection of the directories above the chosen name. We first took that for safe, since a file
+did have either name. A reviewer, a model, showed otherwise with complete journals and one lost dirfrag: a file left its intact dentry in a
+directory of mode 0700, and another user read what was written after the move. Our test had equal modes, so it could not see that.
+
+**Open.** After a journal loss the backtrace still wins, with the same exposure. That evidence is also that of each renamed file of the
+usual incident, so clearing the mode would take ordinary files from their groups. It has an expected failure, `moved-file-access`.
 
 **Cost.** `location-uncertain` also appears without damage, if a failover has written the backtrace of a snapshot that was removed since. After
 a journal loss, each file whose dentry follows a snapshot gets it if only its backtrace has a rename.
@@ -35,7 +41,7 @@ a journal loss, each file whose dentry follows a snapshot gets it if only its ba
 the head's 9. [The rule for it](bug-backtrace-of-snapshot-inode.md) and `emit_unconfirmed_backtrace` recognize it only by the snapshot dentry.
 
 **Fix.** With complete journals, the backtrace of a file whose dentry follows some snapshot decides nothing if its directory supersedes it: the
-directory is removed, or has lost no entry and is stored at that version or later. A rolled-back directory has a lower version, so there the
+directory is removed, or its dirfrag is lost or is stored at that version or later. A rolled-back directory has a lower version, so there the
 backtrace still wins. A purged directory leaves as little as one that was created after a backup, so the same test is applied to its own link.
 An older dentry of the former name, in a journal or in a removed directory, no longer counts as confirming the backtrace.
 
@@ -49,11 +55,11 @@ directory reached that version, the file stays where that MDS served it.
 
 | Damage | The dentry is right | The dentry is outdated |
 |---|---|---|
-| The dirfrag that the backtrace names is lost | The history above | The file was moved there, and its old dirfrag is rolled back, or its removal was in a lost journal |
+| The dirfrag that the backtrace names is lost | The history above | The file was moved there, and its old dirfrag is rolled back (the dentry stays), or its removal was in a lost journal (the backtrace wins) |
 | A journal is lost, and the snapshot is removed | The history above | Lost entries of another rank moved the file there, and on. This case has `possibly-deleted` |
 
 **Tests.** `RemovedSnapshotBacktraceTest`, of which four cases failed before, and `test_backtrace_of_removed_snapshot.py`. Which
-backtrace the MDS writes last varies, so its test of a lost dirfrag accepts the right path, or the former one with the finding.
+backtrace the MDS writes last varies, so its test of access writes the snapshot's itself.
 
 ## A moved and lost directory counts as purged
 

@@ -33,8 +33,9 @@ bool SupersededLinkFinder::is_superseded(const evidence::OwnBacktrace& backtrace
     if (parent.summary || parent.has_objects || !parent.location) {
       const evidence::FragmentSummary* fragment =
           rules::find_fragment(parent.directory, rules::find_name_leaf(parent.directory, link.name));
-      return fragment != nullptr && fragment->fnode && fragment->fnode->version >= link.version &&
-             !parent.snapshots.has_lost_entries;
+      if (fragment != nullptr && fragment->fnode) return fragment->fnode->version >= link.version;
+      // Otherwise a journal has the whole dirfrag, and so would have the dentry of a snapshot's inode.
+      return parent.snapshots.has_lost_entries || (fragment != nullptr && fragment->key_count > 0);
     }
     // Only backtraces know the directory. Its own link shows whether it is purged, lost or rolled back.
     link = *parent.location;

@@ -7,10 +7,15 @@ import pytest
 
 from harness import damage
 from harness.findings import list_path_findings
+from harness.objects import format_object_name, read_fnode_version
 from harness.process import wait_until
 from harness.tree import assert_trees_equal, find_paths
+from test_forged_backtraces import ROOT_INODE, encode_backtrace
+from test_snapshot_access import read_as_other_user
 
-pytestmark = pytest.mark.parametrize("has_failover", [True, False], ids=["failover", "control"])
+with_and_without_failover = pytest.mark.parametrize(
+    "has_failover", [True, False], ids=["failover", "control"]
+)
 
 
 def move_open_file(cluster, has_failover):
@@ -33,6 +38,7 @@ def move_open_file(cluster, has_failover):
     cluster.flush_journals()
 
 
+@with_and_without_failover
 def test_moved_file_keeps_its_path(cluster, has_failover):
     move_open_file(cluster, has_failover)
     with cluster.mount_client() as client:
@@ -47,25 +53,47 @@ def test_moved_file_keeps_its_path(cluster, has_failover):
     assert_trees_equal(cluster.snapshot_tree("/project"), expected)
 
 
-def test_lost_former_dirfrag_moves_no_file_without_a_finding(cluster, has_failover):
+@with_and_without_failover
+def test_lost_former_dirfrag_moves_no_file(cluster, has_failover):
     move_open_file(cluster, has_failover)
     expected = cluster.snapshot_tree("/project")
-    expected_file = expected["/project/results/file"]
     cluster.fail_flushed_filesystem()
     damage.delete_dirfrags(cluster, expected["/project/staging"].inode)
 
     cluster.recover_filesystem()
 
     tree = cluster.snapshot_tree("/project")
-    (path,) = find_paths(tree, expected_file.inode)
-    assert_trees_equal({path: tree[path]}, {path: expected_file})
+    path = "/project/results/file"
+    assert list(find_paths(tree, expected[path].inode)) == [path]
+    assert_trees_equal({path: tree[path]}, {path: expected[path]})
+
+
+@pytest.mark.parametrize("loses_journal", [False, True], ids=["complete-journal", "lost-journal"])
+def test_intact_dentry_keeps_the_protection_of_its_directory(cluster, loses_journal):
+    move_open_file(cluster, has_failover=False)
+    with cluster.mount_client() as client:
+        client.chmod("/project/results", 0o700)
+        client.write_file("/project/results/file", b"secret")
+        inode = client.get_inode("/project/results/file")
+        staging, project = client.get_inode("/project/staging"), client.get_inode("/project")
+    cluster.fail_flushed_filesystem()
     # After a failover, the MDS writes the backtraces of the head and of the snapshot in either order.
-    if path != "/project/results/file":
-        assert has_failover and path == "/project/staging/file"
-        detail = list_path_findings(cluster, path)["location-uncertain"]["detail"]
-        assert detail == f"it may be 'file' in directory {expected['/project/results'].inode:#x}"
+    version = read_fnode_version(cluster, format_object_name(staging))
+    ancestors = [(staging, b"file", version), (project, b"staging", 1), (ROOT_INODE, b"project", 1)]
+    backtrace = encode_backtrace(inode, ancestors, cluster.connect_rados().pool_lookup(cluster.data_pool))
+    cluster.open_pool(cluster.data_pool).set_xattr(format_object_name(inode), "parent", backtrace)
+    damage.delete_dirfrags(cluster, staging)
+    if loses_journal:
+        damage.delete_journal(cluster, 0)
+
+    cluster.recover_filesystem()
+
+    assert read_as_other_user(cluster, "/project/staging/file") is None
+    detail = list_path_findings(cluster, "/project/results/file")["location-uncertain"]["detail"]
+    assert detail == f"it may be 'file' in directory {staging:#x}"
 
 
+@with_and_without_failover
 @pytest.mark.parametrize("is_directory_renamed", [False, True], ids=["snapshot", "renamed-directory"])
 def test_moved_file_keeps_its_owner(cluster, has_failover, is_directory_renamed):
     with cluster.mount_client() as client:

@@ -150,15 +150,39 @@ TEST_F(RemovedSnapshotBacktraceTest, DirectoryCreatedAfterABackupGetsTheFile) {
   EXPECT_EQ(recover_and_find("/c/d/former"), file);
 }
 
-TEST_F(RemovedSnapshotBacktraceTest, DirfragWithALostKeyProvesNothing) {
+TEST_F(RemovedSnapshotBacktraceTest, LostKeyShowsNoRollback) {
   write_backtrace({former_link});
   store_fnode(kBacktraceVersion, 1);
-  EXPECT_EQ(recover_and_find("/c/former"), file);
+  EXPECT_EQ(recover_and_find("/a/file"), file);
+  expect_alternative(directory_c, "former");
 }
 
-TEST_F(RemovedSnapshotBacktraceTest, LostDirfragIsNotTakenForAPurgedOne) {
+TEST_F(RemovedSnapshotBacktraceTest, RolledBackDirfragWithALostKeyLosesToTheBacktrace) {
+  write_backtrace({former_link});
+  store_fnode(kBacktraceVersion - 1, 1);
+  EXPECT_EQ(recover_and_find("/c/former"), file);
+  expect_alternative(directory_a, "file");
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, CorruptFnodeShowsNoRollback) {
+  fs.add_file(directory_c, "other");
+  write_backtrace({former_link});
+  fs.write_object({.object = get_dirfrag(directory_c), .omap_header = "not an fnode"});
+  EXPECT_EQ(recover_and_find("/a/file"), file);
+  expect_alternative(directory_c, "former");
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, LostDirfragShowsNoRollback) {
   write_backtrace({former_link});
   fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  EXPECT_EQ(recover_and_find("/a/file"), file);
+  expect_alternative(directory_c, "former");
+}
+
+TEST_F(RemovedSnapshotBacktraceTest, LostDirfragGetsTheFileAfterAJournalLoss) {
+  write_backtrace({former_link});
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  fs.write_journal({});
   EXPECT_EQ(recover_and_find("/c/former"), file);
   expect_alternative(directory_a, "file");
 }
