@@ -54,10 +54,20 @@ file from wherever the operator had put it.
 - A file with an empty object 0 and no clone. The MDS writes backtraces without a snapshot context, so it was never written.
 - A truncated file with one link and no realm. The MDS would have purged it, not emptied it, and `truncate` down and up leaves the same object.
 - A file without objects whose backtrace write a journal has pending, or whose dentry was never stored. No object need have
-  existed. If the lost tail of that journal deleted it, it returns as zeros, with `data-uncertain`.
+  existed. If the lost tail of that journal deleted it and its purge queue item is gone too, it returns as zeros. The detail of `data-uncertain` says so.
 - An empty file or a symlink without a whiteout. It has nothing to read as zeros, and gets `possibly-deleted`.
 
 A peer's journal is no such excuse: it keeps the backtrace write pending after the file has moved to the rank that purges it.
+
+## Expired purge queue items
+
+We took a file that a surviving journal part created, and the lost tail deleted, for undecidable. A reviewer found its item in `500.00000001`:
+the queue advances `expire_pos`, and removes an object only once all of its 4 MiB have expired. The scan now reads those items too.
+
+| Option | Result |
+|---|---|
+| Treat them as unexpired items | They outlive resets of the inode table, and would delete later inodes with the same number, also without any damage |
+| Use them only after a journal loss, for a file with a size, no object, and a btime not after the item | Chosen. It goes to `lost+found/deleted`, also from a damaged PG |
 
 ## Wrong guesses
 
@@ -78,4 +88,4 @@ the mtimes of other candidates' backtraces date it too. That missed a file whose
 One snap set read for each file with a size and no data, after a journal loss on a filesystem with snapshots. One record for
 each name of a purged file. Neither was timed.
 
-**Tests.** `test_purged_files.py`, whose three cases failed before, `test_peer_rename_of_purged_file.py`, `PurgeTraceTest` and `PurgedFileTest`.
+**Tests.** `test_purged_files.py`, whose four cases failed before, `test_peer_rename_of_purged_file.py`, `PurgeTraceTest`, `PurgedFileTest` and `ExpiredPurgeTest`.

@@ -45,6 +45,8 @@ std::optional<std::string_view> examine_first_object(const PlannedFile& planned,
   // Complete journals would have the unlink.
   if (are_journals_complete || file.is_known_to_earlier_job) return std::nullopt;
   if (absl::c_none_of(file.objects, is_first)) {
+    if (file.objects.empty() && planned.purge_seconds >= planned.birth_seconds)
+      return "a purge queue has deleted its objects";
     const bool is_unwritten = (file.has_pending_backtrace || !file.dentry) && !planned.is_renamed_by_peer;
     if (is_unwritten || planned.is_in_damaged_pg || !file.whiteouts.empty()) return std::nullopt;
     return "it has no object";

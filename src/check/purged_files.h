@@ -13,6 +13,8 @@ struct PlannedFile {
   // Only a peer rank has recorded its last rename, so no surviving journal has its later history.
   bool is_renamed_by_peer = false;
   bool is_in_damaged_pg = false;  // The PG of its object 0 has lost objects.
+  uint32_t birth_seconds = 0;
+  std::optional<uint32_t> purge_seconds;  // The stamp of an expired purge queue item with its number.
 };
 
 // Returns the evidence as text for a finding, or nothing if the file may be live. It reads the objects.

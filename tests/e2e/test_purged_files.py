@@ -90,6 +90,40 @@ def test_deleted_files_go_to_lost_found(cluster, has_snapshot):
     assert_usable(cluster)
 
 
+def test_file_of_a_surviving_journal_part_does_not_return_as_zeros(cluster):
+    """The journal has the creation. Only an expired purge queue item shows the unlink in its lost tail."""
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        # These keep every PG nonempty.
+        for index in range(60):
+            client.write_file(f"/kept{index}", b"kept")
+        client.write_file("/output", b"result")
+        client.write_file("/unwritten")
+        client.truncate("/unwritten", 100)
+    pool = cluster.open_pool(cluster.metadata_pool)
+    name = damage.list_journal_objects(cluster, 0)[-1]
+    surviving_size = pool.stat(name)[0]
+    with cluster.mount_client() as client:
+        client.unlink("/output")
+    wait_until(
+        lambda: cluster.run_mds_command(0, "perf dump")["purge_queue"]["pq_executed"] == 1,
+        "the file is purged",
+    )
+    wait_until_purge_is_forgotten(cluster)
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.overwrite_object(cluster, name, surviving_size, pool.stat(name)[0] - surviving_size)
+
+    cluster.recover_filesystem()
+
+    tree = cluster.snapshot_tree()
+    assert "/output" not in tree
+    assert tree["/unwritten"].content == bytes(100)
+    ((path, record),) = read_findings(cluster, "deleted", "previous_path").items()
+    assert (path, tree[record["path"]].size) == ("/output", len(b"result"))
+    assert "purge queue" in record["detail"]
+
+
 def test_purged_file_does_not_take_the_name_of_its_successor(start_cluster):
     """Only a peer's journal has the rename of the purged file, and a split has reset the dirfrag's mtime."""
     conf = {"mds_bal_split_size": SPLIT_SIZE, "mds_bal_merge_size": 0, "mds_bal_fragment_interval": 1}

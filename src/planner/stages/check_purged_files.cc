@@ -8,6 +8,7 @@
 #include "planner/emitter.h"
 #include "planner/stages/classify_absent_objects.h"
 #include "rules/resolve.h"
+#include "scan/expired_purges.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -28,7 +29,8 @@ class PurgedFileChecker {
         files_(context, check::kDatalessFilesDataset),
         resolutions_(context, kResolutionsDataset),
         decisions_(context, kLinkDecisionsDataset),
-        displaced_files_(context, kDisplacedFilesDataset) {}
+        displaced_files_(context, kDisplacedFilesDataset),
+        expired_purges_(context, scan::kExpiredPurgesDataset) {}
 
   void check_file(uint64_t key) {
     const check::DatalessFile file = files_.read_last(key).value();
@@ -67,11 +69,15 @@ class PurgedFileChecker {
     return placement.exists && !placement.lost_reason && !cephfs::is_stray_directory(placement.parent);
   }
 
-  check::PlannedFile describe_file(const Resolution& resolution) const {
+  check::PlannedFile describe_file(const Resolution& resolution) {
     const cephfs::FileLayout layout = evidence::expand_layout(resolution.file.layout);
-    return {resolution.inode, layout, resolution.summary->truncate_sequence,
+    return {resolution.inode,
+            layout,
+            resolution.summary->truncate_sequence,
             resolution.rename_stamp.has_value(),
-            is_in_damaged_pg(emitter_.get_parameters(), layout, resolution.inode, 0)};
+            is_in_damaged_pg(emitter_.get_parameters(), layout, resolution.inode, 0),
+            resolution.summary->birth_seconds,
+            scan::read_purge_seconds(expired_purges_, get_inode_key(resolution.inode))};
   }
 
   void remove_names(const Resolution& resolution, const std::optional<evidence::StoredPrimary>& dentry,
@@ -119,6 +125,7 @@ class PurgedFileChecker {
   engine::GroupReader<Resolution> resolutions_;
   engine::GroupReader<LinkDecision> decisions_;
   engine::GroupReader<DisplacedFile> displaced_files_;
+  engine::GroupReader<scan::ExpiredPurge> expired_purges_;
 };
 
 }  // namespace

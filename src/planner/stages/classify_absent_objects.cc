@@ -7,6 +7,7 @@
 #include "planner/stages.h"
 #include "planner/system_tables.h"
 #include "rules/resolve.h"
+#include "scan/expired_purges.h"
 #include "store/placement.h"
 #include "store/read_queue.h"
 
@@ -65,6 +66,23 @@ void emit_purged_file(InodeNumber inode, const rules::IncompleteFile& file, rule
   }
 }
 
+// Returns whether `file` is purged. `purge_seconds` is the stamp of an expired purge queue item with its
+// number, which is of an earlier inode if it precedes the btime.
+bool apply_expired_purge(const rules::Resolution& resolution, uint32_t purge_seconds,
+                         rules::IncompleteFile file, Emitter& emitter) {
+  if (emitter.get_settings().incomplete_journal_ranks.empty() || file.size == 0 || resolution.has_objects ||
+      !resolution.summary || !resolution.location || purge_seconds < resolution.summary->birth_seconds) {
+    return false;
+  }
+  file.links = {{resolution.location->parent, resolution.location->name}};
+  for (const rules::RemoteLink& link : resolution.remote_links)
+    file.links.push_back({link.claim.parent, link.claim.name});
+  emit_purged_file(resolution.inode, file,
+                   {Finding::kDeleted, "it has no object, and a purge queue has executed its deletion"},
+                   emitter);
+  return true;
+}
+
 // `has_clone` is as in rules::confirm_purge.
 void check_file(InodeNumber inode, rules::IncompleteFile file, bool has_clone, engine::TaskContext& context,
                 Emitter& emitter) {
@@ -77,9 +95,13 @@ void check_file(InodeNumber inode, rules::IncompleteFile file, bool has_clone, e
     return emit_purged_file(inode, file, *note, emitter);
   if (file.size > 0 && is_backtrace_unwritten(parameters, inode, file))
     file.backtrace_object = BacktraceObject::kUnwritten;
-  const std::optional<rules::FindingNote> note =
+  std::optional<rules::FindingNote> note =
       rules::classify_absent_objects(file, is_pg_damaged, read_loss_marker(inode, file, context.get_store()));
   if (!note) return;
+  if (!parameters.settings.incomplete_journal_ranks.empty() && file.object_indexes.empty() &&
+      file.backtrace_object == BacktraceObject::kUnwritten && !file.has_loss_marker) {
+    note->detail += "; it has no data, and a lost journal entry may have deleted it";
+  }
   if (note->loss_marker.empty()) context.add_counter(kReadOnlyVerdictCounter, 1);
   emitter.emit_record(
       kLinkDecisionsDataset, inode,
@@ -158,11 +180,17 @@ bool is_in_damaged_pg(const StageParameters& parameters, const cephfs::FileLayou
 void check_objects(engine::TaskContext& context) {
   Emitter emitter(context);
   engine::GroupReader<rules::IncompleteFile> files(context, kIncompleteFilesDataset);
+  engine::GroupReader<rules::Resolution> resolutions(context, kResolutionsDataset);
+  engine::GroupReader<scan::ExpiredPurge> expired_purges(context, scan::kExpiredPurgesDataset);
   engine::for_each_key_batch(context, {kIncompleteFilesDataset}, [&](std::span<const uint64_t> keys) {
     store::ReadQueue snap_sets(context.get_store());
     for (const uint64_t key : keys) {
       const InodeNumber inode = get_key_inode(key);
       rules::IncompleteFile file = files.read_last(key).value();
+      if (const std::optional<uint32_t> seconds = scan::read_purge_seconds(expired_purges, key)) {
+        const std::optional<rules::Resolution> resolution = resolutions.read_last(key);
+        if (resolution && apply_expired_purge(*resolution, *seconds, file, emitter)) continue;
+      }
       if (file.purge_trace != rules::PurgeTrace::kEmptied) {
         check_file(inode, std::move(file), false, context, emitter);
         continue;

@@ -54,6 +54,16 @@ TEST_F(PurgeEvidenceTest, AbsentObjectDoesNotCountInADamagedPg) {
   EXPECT_FALSE(is_purged());
 }
 
+TEST_F(PurgeEvidenceTest, ExpiredItemCountsFromTheBtimeOn) {
+  file.has_pending_backtrace = true;
+  planned.birth_seconds = 1000;
+  planned.purge_seconds = 999;
+  EXPECT_FALSE(is_purged());
+  planned.purge_seconds = 1000;
+  EXPECT_TRUE(is_purged());
+  EXPECT_FALSE(is_purged(true));
+}
+
 TEST_F(PurgeEvidenceTest, PendingBacktraceExplainsAnAbsentObjectUntilAPeerRename) {
   file.has_pending_backtrace = true;
   EXPECT_FALSE(is_purged());

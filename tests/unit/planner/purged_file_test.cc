@@ -1,4 +1,6 @@
 // A linked file whose objects show that an MDS has purged or emptied it.
+#include "cephfs/journal.h"
+#include "cephfs/purge_queue.h"
 #include "finding_fixture.h"
 #include "rules/files/absent_objects.h"
 #include "rules/resolve.h"
@@ -129,6 +131,68 @@ TEST_F(PurgedFileTest, LeavesItsNameToALowerVersionThatHasData) {
   recover_and_verify();
   EXPECT_EQ(find_inode("/a/file"), successor);
   EXPECT_EQ(find_inode(format_lost_path("deleted", file, "file")), file);
+}
+
+// Only a journal has /c/output, which has the btime 1000, a size and no object.
+class ExpiredPurgeTest : public FindingTest {
+ protected:
+  void SetUp() override {
+    FindingTest::SetUp();
+    cephfs::FullBit bit = make_full_bit(directory_a, "file", "output", 5000);
+    bit.store.inode.number = output;
+    metablob.add_lump({directory_c}).full_bits = {bit};
+    fs.write_journal(metablob);
+  }
+
+  void recover_with_expired_item(InodeNumber inode, uint32_t seconds,
+                                 cephfs::PurgeAction action = cephfs::PurgeAction::kPurgeFile) {
+    const InodeNumber queue = cephfs::get_purge_queue_inode(0);
+    fs.write_log(queue, {cephfs::encode_purge_item({.action = action,
+                                                    .inode = inode,
+                                                    .layout = cephfs::make_default_layout(kDataPool),
+                                                    .stamp = {seconds, 0}})});
+    const store::ObjectId object{kMetadataPool, "", cephfs::format_object_name(queue, 0)};
+    cephfs::JournalHeader header = cephfs::decode_journal_header(fs.read_object(object).data);
+    header.expire_position = header.write_position;
+    fs.write_object({.object = object, .replace_data = cephfs::encode_journal_header(header)});
+    recover_and_verify();
+  }
+
+  const InodeNumber output = fs.allocate_inode();
+  cephfs::MetaBlob metablob;
+};
+
+TEST_F(ExpiredPurgeTest, FileWithoutObjectsGoesToLostFound) {
+  recover_with_expired_item(output, 1000);
+  EXPECT_EQ(find_inode("/c/output"), 0);
+  EXPECT_EQ(find_inode(format_lost_path("deleted", output, "output")), output);
+  EXPECT_THAT(outcome.list_codes(output), Not(Contains("plan-corrected")));
+}
+
+TEST_F(ExpiredPurgeTest, ItemBeforeTheBtimeIsOfAnEarlierInode) {
+  recover_with_expired_item(output, 999);
+  EXPECT_EQ(find_inode("/c/output"), output);
+  EXPECT_THAT(outcome.get_record(output, Finding::kDataUncertain).detail,
+              ::testing::EndsWith("a lost journal entry may have deleted it"));
+}
+
+TEST_F(ExpiredPurgeTest, TruncationIsNoPurge) {
+  recover_with_expired_item(output, 1000, cephfs::PurgeAction::kTruncateFile);
+  EXPECT_EQ(find_inode("/c/output"), output);
+}
+
+TEST_F(ExpiredPurgeTest, CompleteJournalDecidesAlone) {
+  write_complete_journal(metablob);
+  recover_with_expired_item(output, 1000);
+  EXPECT_EQ(find_inode("/c/output"), output);
+}
+
+TEST_F(ExpiredPurgeTest, FileWithAnObjectStays) {
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { dentry.store.inode.size = 10 << 20; });
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  fs.write_object({.object = get_data_object(file, 1), .replace_data = "data"});
+  recover_with_expired_item(file, 1000);
+  EXPECT_EQ(find_inode("/a/file"), file);
 }
 
 }  // namespace
