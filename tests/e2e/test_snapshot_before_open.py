@@ -4,6 +4,8 @@ import os
 
 import pytest
 
+from harness import damage
+
 
 @pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDONLY], ids=["writable", "control"])
 def test_undamaged_crash_leaves_the_snapshot_certain(cluster, flags):
@@ -24,7 +26,9 @@ def test_undamaged_crash_leaves_the_snapshot_certain(cluster, flags):
     assert "snapshot-uncertain" not in [record["code"] for record in cluster.read_audit_log()]
 
 
-def test_only_the_snapshot_with_the_head_attributes_is_uncertain(cluster):
+@pytest.mark.parametrize("loses_journal", [True, False], ids=["lost-journal", "control"])
+def test_only_the_snapshot_with_the_head_attributes_is_uncertain(cluster, loses_journal):
+    """A complete journal would have the mtime that the client sent for the snapshot."""
     with cluster.mount_client() as client:
         client.make_directories("/project")
         client.write_file("/project/file", b"data")
@@ -38,8 +42,10 @@ def test_only_the_snapshot_with_the_head_attributes_is_uncertain(cluster):
     cluster.flush_journals()
     cluster.crash_mds_daemons()
     cluster.fail_filesystem()
+    if loses_journal:
+        damage.delete_journal(cluster, 0)
 
     cluster.run_nsrebuild("plan")
 
     paths = [record["path"] for record in cluster.read_audit_log() if record["code"] == "snapshot-uncertain"]
-    assert paths == ["/project/.snap/later"]
+    assert paths == (["/project/.snap/later"] if loses_journal else [])
