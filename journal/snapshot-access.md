@@ -31,7 +31,8 @@ cannot: its dirfrags belong to the head inode. It gets a root-only `old_inode` f
 A client has one inode for each number and snapshot. By reading, a root-only name beside a surviving hard link would show either owner, by the
 order of the lookups. So that name is only reported, and the link has the data.
 
-The first row also had a cause of its own: only stored dentries were told of a later null dentry. Now the journaled dentry with the newest attributes is too.
+The first row also had a cause of its own: only stored dentries were told of a later null dentry. Now every former name is. The first fix covered only the
+journaled dentry with the newest attributes, and four feature seeds (7021, 7024, 7066, 7087) then had a root-only entry under a backtrace's name that a journal had ended.
 
 **Cost.** An intact directory is rewritten if it returns under a former name. Its owner needs root's help to read it in those snapshots. Anyone who
 can list the directory can read an inferred symlink's target. An outdated journaled dentry reaches the planner as a claim without its `first`, so its entry is
@@ -43,7 +44,11 @@ root's too, as in feature seed 7039. That only narrows access.
 
 A stored dentry says `/shared/file`, a backtrace says `/private/file`, and the rename's event is lost. The rename preceded the snapshot of `/shared`, or followed it.
 In the first history the copy shows later data under the stored mode. In the second, omitting it loses an entry. The copy is made and reported,
-since the stored dentry leads to the same objects without any recovery.
+since the stored dentry reads the same bytes without any recovery.
+
+That was false at first, as a review by a model showed: the copy took its size from the objects, and so exposed an append. Making such a copy root's would lock the
+owner out of a dentry that survived, so it keeps the dentry's size instead, and the head has the rest. An append that did precede the snapshot is then absent from it.
+`test_snapshot_access.py` asserts that result. By reading, a remote copy still reads the snapshot's recorded `old_inode`, which can be larger.
 
 ## A snapshot showed a directory's later owner
 

@@ -20,6 +20,9 @@ again after a snapshot, and a stored dentry that lost its name to another stored
 It replaces two functions and the assumption that a surviving copy proves all earlier ones. The same rule covers the dentries that only a journal has, but reports
 none of those that it does not copy: a journal keeps an inode that another rank has purged.
 
+**Found later,** both in feature seed 7057. Of two stale stored dentries, the first by name won, not the newer one; now each ends at the next one's `first`. And a
+snapshot silently lacked a name that only a peer's rename recorded, which the inode had left again; that name is now reported.
+
 **Wrong guess.** That the `rmdir` of a pinned directory has the same fault. Its test passed before the change too.
 
 **Cost.** After a journal loss, a snapshot that a purge item or a realm excludes is now `snapshot-uncertain`, although that record is probably right.

@@ -3,6 +3,8 @@
 import pytest
 
 from harness import damage
+from harness.objects import format_object_name, read_omap
+from test_snapshots import list_finding_paths
 
 OWNER_UID, OTHER_UID = 1000, 2000
 
@@ -82,3 +84,32 @@ def test_directory_that_returns_under_a_wrong_name_is_root_only(cluster):
     directory = snapshot["/.snap/nightly/shared/study"]
     assert (directory.uid, directory.gid, directory.mode) == (0, 0, 0o700)
     assert cluster.snapshot_tree("/archive") == expected_head
+
+
+def test_stored_dentry_reaches_no_further_bytes_of_a_file_that_was_moved_out(cluster):
+    """The rename's event is lost, so the snapshot may have preceded it. The stored dentry has 6 bytes."""
+    with cluster.mount_client() as client:
+        client.make_directories("/shared")
+        client.mkdir("/private", 0o700)
+        client.write_file("/shared/file", b"public")
+        shared_object = format_object_name(client.get_inode("/shared"))
+        private_inode = client.get_inode("/private")
+    cluster.flush_journals()
+    stored_dentry = read_omap(cluster.open_pool(cluster.metadata_pool), shared_object)["file_head"]
+    with cluster.mount_client() as client:
+        client.rename("/shared/file", "/private/file")
+        client.write_file("/private/file", b"PUBLIC and secret")
+        client.sync_fs()
+        client.mkdir("/shared/.snap/nightly", 0o755)
+    cluster.fail_flushed_filesystem()
+    damage.set_omap_value(cluster, shared_object, "file_head", stored_dentry)
+    damage.delete_dentry(cluster, private_inode, "file")
+    damage.delete_journal(cluster, 0)
+
+    cluster.recover_filesystem()
+
+    assert read_as_other_user(cluster, "/shared/.snap/nightly/file") == b"PUBLIC"
+    assert read_as_other_user(cluster, "/private/file") is None
+    assert cluster.snapshot_tree()["/private/file"].content == b"PUBLIC and secret"
+    assert "/shared/file" in list_finding_paths(cluster, "snapshot-entry-inferred")
+    assert list_finding_paths(cluster, "snapshot-uncertain") == ["/shared/.snap/nightly"]

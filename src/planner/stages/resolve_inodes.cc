@@ -357,7 +357,6 @@ class InodeResolver {
     }
     emitter_.emit_record(kResolutionsDataset, resolution.inode, resolution);
     emit_names(resolution, evidence);
-    emit_journaled_source(resolution);
     emit_unconfirmed_backtrace(resolution, evidence);
     emit_mtimes_before_renames(resolution, evidence);
     if (may_reset_first || rules::place_inode(resolution, {}, false).changes_objects())
@@ -372,17 +371,6 @@ class InodeResolver {
         emit_name(claim.parent, {claim.name, FormerDentry{claim.version}});
       }
     }
-  }
-
-  // A later event of that name decides which snapshots saw the dentry.
-  void emit_journaled_source(const Resolution& resolution) {
-    if (!resolution.summary || resolution.source.address ||
-        (!resolution.snapshots.source_location && !resolution.lost_reason)) {
-      return;
-    }
-    const rules::EntryLocation source = rules::get_source_location(resolution);
-    if (!cephfs::is_stray_directory(source.parent))
-      emit_name(source.parent, {source.name, JournaledSource{resolution.inode, resolution.summary->version}});
   }
 
   // The objects may be those of another file with the same number, whose dentry is lost.

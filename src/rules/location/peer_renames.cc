@@ -11,22 +11,6 @@
 namespace nsrebuild::rules {
 namespace {
 
-// Returns, in journal order, the committed renames of primary or of remote dentries whose leader may have
-// lost them.
-std::vector<evidence::PeerRename> list_lost_renames(const InodeEvidence& evidence, const Settings& settings,
-                                                    bool is_remote) {
-  std::vector<evidence::PeerRename> renames;
-  absl::c_copy_if(evidence.peer_renames, std::back_inserter(renames),
-                  [&](const evidence::PeerRename& rename) {
-                    return !rename.is_rolled_back && (rename.remote_type != 0) == is_remote &&
-                           absl::c_linear_search(settings.incomplete_journal_ranks, rename.leader_rank);
-                  });
-  absl::c_sort(renames, [](const evidence::PeerRename& left, const evidence::PeerRename& right) {
-    return std::tie(left.rank, left.journal_offset) < std::tie(right.rank, right.journal_offset);
-  });
-  return renames;
-}
-
 // Whether a copy of the inode at `location` has changed after `stamp`.
 bool has_later_copy(const InodeEvidence& evidence, const Claim& location, cephfs::Time stamp) {
   const auto is_later = [&](InodeNumber parent, const std::string& name, const InodeSummary& summary) {
@@ -60,6 +44,20 @@ bool is_obsolete(const evidence::PeerRename& rename, const InodeEvidence& eviden
 }
 
 }  // namespace
+
+std::vector<evidence::PeerRename> list_lost_renames(const InodeEvidence& evidence, const Settings& settings,
+                                                    bool is_remote) {
+  std::vector<evidence::PeerRename> renames;
+  absl::c_copy_if(evidence.peer_renames, std::back_inserter(renames),
+                  [&](const evidence::PeerRename& rename) {
+                    return !rename.is_rolled_back && (rename.remote_type != 0) == is_remote &&
+                           absl::c_linear_search(settings.incomplete_journal_ranks, rename.leader_rank);
+                  });
+  absl::c_sort(renames, [](const evidence::PeerRename& left, const evidence::PeerRename& right) {
+    return std::tie(left.rank, left.journal_offset) < std::tie(right.rank, right.journal_offset);
+  });
+  return renames;
+}
 
 void drop_rolled_back_claims(const InodeEvidence& evidence, std::vector<Claim>& claims) {
   for (const evidence::PeerRename& rename : evidence.peer_renames) {

@@ -7,6 +7,11 @@
 
 namespace nsrebuild::rules {
 
+// Returns, in journal order, the committed renames of primary or of remote dentries whose leader may have
+// lost them.
+std::vector<evidence::PeerRename> list_lost_renames(const InodeEvidence& evidence, const Settings& settings,
+                                                    bool is_remote);
+
 // Until a rename is rolled back, the peer journals its destination as context, and writes it into backtraces.
 void drop_rolled_back_claims(const InodeEvidence& evidence, std::vector<Claim>& claims);
 

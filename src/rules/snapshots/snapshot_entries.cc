@@ -41,6 +41,7 @@ class EntryLocator {
     for (const RemovedDentry& dentry : list_removed_dentries()) preserve_dentry(dentry);
     restore_lost_dentries();
     if (entries_.is_first_inferred) infer_head_first();
+    report_rename_destinations();
   }
 
  private:
@@ -90,8 +91,8 @@ class EntryLocator {
       return;
     }
     const std::optional<PutPrimary>& dentry = placement_.link.dentry;
-    const EntryLocation& head =
-        entries_.head.emplace(EntryLocation{placement_.parent, dentry ? dentry->name : resolution_.location->name});
+    const EntryLocation& head = entries_.head.emplace(
+        EntryLocation{placement_.parent, dentry ? dentry->name : resolution_.location->name});
     entries_.keeps_location = summary_ && head == get_source_location(resolution_);
     if (entries_.keeps_location && inode_.has_recorded_first()) return;
     const SnapId link_first = entries_.keeps_location ? 0 : find_link_first(head);
@@ -183,7 +184,24 @@ class EntryLocator {
     }
     if (location == entries_.head) first = std::min(first, inode_.get_head_first());
     if (summary_ && !dentry.view.is_hard_link && dentry.view.source != &resolution_.source)
-      first = std::min(first, summary_->first);
+      first = std::min({first, summary_->first, find_next_stored_first(dentry)});
+    return first;
+  }
+
+  // Returns the `first` of the oldest stored primary dentry that is newer than the primary `dentry`.
+  SnapId find_next_stored_first(const RemovedDentry& dentry) const {
+    const auto get_version = [&](const EntryLocation& location) {
+      const auto found = absl::c_find_if(resolution_.claims, [&](const Claim& claim) {
+        return claim.source == Source::kDentry && get_entry_location(claim) == location;
+      });
+      return found == resolution_.claims.end() ? 0 : found->version;
+    };
+    const std::pair age(dentry.first, get_version(dentry.location));
+    SnapId first = cephfs::kHeadSnapId;
+    for (const StoredLink& link : resolution_.stored_links) {
+      if (link.is_primary && std::pair(link.first, get_version(get_entry_location(link.address))) > age)
+        first = std::min(first, link.first);
+    }
     return first;
   }
 
@@ -236,18 +254,39 @@ class EntryLocator {
            !context_.may_be_below(location.parent, resolution_.inode, id);
   }
 
+  // The snapshots in `range` that may have had the inode at `location`, since no surviving dentry has it
+  // elsewhere or has ended that name.
+  SnapIds list_unrecorded_snapshots(const EntryLocation& location, SnapRange range) const {
+    const JournaledRemoval* removal = find_journaled_removal(context_, location);
+    const SnapId end_id = std::min(inode_.has_recorded_first() ? summary_->first : cephfs::kHeadSnapId,
+                                   removal != nullptr ? removal->next_first : cephfs::kHeadSnapId);
+    SnapIds ids;
+    absl::c_copy_if(
+        list_snapshots(context_, location.parent, range), std::back_inserter(ids), [&](SnapId id) {
+          return id < end_id && !absl::c_binary_search(entries_.referenced_ids, id) &&
+                 !has_primary_copy(id) && inode_.get_file_size(id).presence != SnapshotFileSize::kAbsent &&
+                 may_exist_in(id);
+        });
+    return ids;
+  }
+
   void restore_lost_dentry(const EntryLocation& location, SnapRange range) {
     if (!context_.get_realm(location.parent).has_lost_entries ||
         !cephfs::is_valid_dentry_name(location.name) ||
         (entries_.is_first_inferred && location == entries_.head)) {
       return;
     }
-    if (inode_.has_recorded_first()) range.last = std::min(range.last, summary_->first - 1);
-    for (const SnapId id : list_snapshots(context_, location.parent, range)) {
-      if (!absl::c_binary_search(entries_.referenced_ids, id) && !has_primary_copy(id) &&
-          inode_.get_file_size(id).presence != SnapshotFileSize::kAbsent && may_exist_in(id) &&
-          (!resolution_.is_directory() || may_restore_directory(location, id))) {
-        add_inferred_view(location, id);
+    for (const SnapId id : list_unrecorded_snapshots(location, range)) {
+      if (!resolution_.is_directory() || may_restore_directory(location, id)) add_inferred_view(location, id);
+    }
+  }
+
+  // The inode has left such a name again, and the leader's lost journal may have had its snapshot dentry.
+  void report_rename_destinations() {
+    if (!inode_.has_recorded_first()) return;
+    for (const EntryLocation& location : state_.rename_destinations) {
+      for (const SnapId id : list_unrecorded_snapshots(location, {state_.oldest_snap_id})) {
+        if (!entries_.located_ids.contains(id)) add_uncertain_ids(location, {&id, 1});
       }
     }
   }

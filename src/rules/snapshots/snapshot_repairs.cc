@@ -59,6 +59,8 @@ std::vector<InodeNumber> list_realm_directories(const Resolution& resolution) {
     directories.push_back(reference.parent);
   for (const evidence::CloneBacktrace& backtrace : resolution.snapshots.clone_backtraces)
     directories.push_back(backtrace.parent);
+  for (const EntryLocation& destination : resolution.snapshots.rename_destinations)
+    directories.push_back(destination.parent);
   absl::c_sort(directories);
   directories.erase(std::unique(directories.begin(), directories.end()), directories.end());
   return directories;

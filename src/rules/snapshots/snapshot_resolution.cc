@@ -2,6 +2,7 @@
 
 #include "rules/files/file_layout.h"
 #include "rules/fragments.h"
+#include "rules/location/peer_renames.h"
 
 namespace nsrebuild::rules {
 namespace {
@@ -221,6 +222,8 @@ void resolve_snapshot_state(const InodeEvidence& evidence, const Settings& setti
                         return left.version > right.version;
                       });
   state.purge_context = evidence.purge_context;
+  for (const evidence::PeerRename& rename : list_lost_renames(evidence, settings, false))
+    state.rename_destinations.push_back({rename.parent, rename.name});
   state.lacks_objects = lacks_first_object(evidence, resolution.summary);
   if (resolution.summary) resolve_source(evidence, resolution);
   if (resolution.summary && (resolution.summary->flags & InodeSummary::kInvalidSnapshotFields) != 0)
@@ -310,6 +313,30 @@ bool awaits_stray_truncation(const Resolution& resolution) {
 EntryLocation get_source_location(const Resolution& resolution) {
   if (resolution.snapshots.source_location) return *resolution.snapshots.source_location;
   return {resolution.location->parent, resolution.location->name};
+}
+
+std::map<EntryLocation, uint64_t> list_former_locations(const Resolution& resolution) {
+  const SnapshotState& state = resolution.snapshots;
+  std::map<EntryLocation, uint64_t> versions;
+  const auto add_record = [&](const auto& record) {
+    uint64_t& version = versions[{record.parent, record.name}];
+    version = std::max(version, record.version);
+  };
+  if (!resolution.summary || resolution.lost_reason || may_have_snapshot_dentries(resolution)) {
+    absl::c_for_each(resolution.claims, add_record);
+    absl::c_for_each(state.clone_backtraces, add_record);
+  }
+  for (const StoredLink& link : resolution.stored_links)
+    versions.erase({link.address.parent, link.address.name});
+  for (const RemoteLink& link : resolution.remote_links) versions.erase({link.claim.parent, link.claim.name});
+  if (resolution.summary && !resolution.source.address)
+    versions[get_source_location(resolution)] = resolution.summary->version;
+  if (resolution.location && !resolution.lost_reason)
+    versions.erase({resolution.location->parent, resolution.location->name});
+  std::erase_if(versions, [](const auto& entry) {
+    return entry.first.parent == 0 || cephfs::is_stray_directory(entry.first.parent);
+  });
+  return versions;
 }
 
 FileState get_snapshot_file_state(const Resolution& resolution) {

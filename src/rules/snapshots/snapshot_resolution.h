@@ -38,6 +38,10 @@ bool awaits_stray_truncation(const Resolution& resolution);
 // The location of resolution.source. `resolution` has a summary.
 EntryLocation get_source_location(const Resolution& resolution);
 
+// The locations that the inode has left and that may need a snapshot dentry, each with its last version
+// there. A later journaled dentry of that name ends it. Stored dentries are dated by their fnodes instead.
+std::map<EntryLocation, uint64_t> list_former_locations(const Resolution& resolution);
+
 // The layout and the symlink target that snapshots see. Only clones have those of a purged file.
 FileState get_snapshot_file_state(const Resolution& resolution);
 

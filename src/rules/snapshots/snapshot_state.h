@@ -77,9 +77,11 @@ struct SnapshotState {
   bool has_later_whiteout = false;
   bool has_larger_clones = false;  // They do: see require_clone_sizes.
   bool is_unnamed = false;  // After a journal loss, the file has objects, and no record has a name for it.
+  std::vector<EntryLocation> rename_destinations;  // Of the renames that only a peer rank may have recorded.
   NSREBUILD_FIELDS(references, clone_backtraces, purge_context, object_ranges, source_location,
                    replaced_link_first, oldest_snap_id, removed_snapshots, has_lost_entries, lacks_objects,
-                   is_unstored, replica, has_later_whiteout, has_larger_clones, is_unnamed)
+                   is_unstored, replica, has_later_whiteout, has_larger_clones, is_unnamed,
+                   rename_destinations)
 };
 
 // The snapshots in `range` of `parent` include the directory.

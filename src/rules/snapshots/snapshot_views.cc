@@ -84,7 +84,18 @@ class ViewPlanner {
       file.mtime_ns = extent.mtime_ns;
       file.truncate_sequence = extent.truncate_sequence + 1;
     }
+    // The further bytes may have been written in the other directory, which may be private.
+    if (has_attributes && version.file && version.file->size > summary_->size &&
+        entries_.located_ids.contains(id) && has_left_directory()) {
+      version.file.reset();
+    }
     return version;
+  }
+
+  bool has_left_directory() const {
+    const std::optional<Claim>& location = resolution_.location;
+    return location && !cephfs::is_stray_directory(location->parent) &&
+           location->parent != get_source_location(resolution_).parent;
   }
 
   // Extends `previous` to `next` if they have the same attributes.

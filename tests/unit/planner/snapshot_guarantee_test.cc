@@ -55,6 +55,14 @@ TEST_F(InferredEntryTest, FileGetsNoSecondNameWhereAHardLinkShowsItsOwner) {
   EXPECT_THAT(views.uncertain_snap_ids, ::testing::Contains(6));
 }
 
+TEST_F(InferredEntryTest, NameEndsAtItsNextJournaledDentry) {
+  add_renamed_inode(make_dentry(S_IFREG, 7), {2, 6});
+  add_data();
+  journaled_removals = {{kParent, "old", 3}};
+  plan_inode();
+  EXPECT_THAT(copies, ElementsAre(Key(DentryKey{"old", {2, 2}})));
+}
+
 TEST_F(InferredEntryTest, DirectoryKeepsItsOldInodeInTheRecordedSnapshots) {
   cephfs::Dentry dentry = make_dentry(S_IFDIR, 7);
   dentry.store.old_inodes[6] = {2, dentry.store.inode, {{"system.posix_acl_access", "entries"}}};
@@ -107,6 +115,31 @@ TEST_F(RemovedDentryTest, JournaledDentryServesOnlyTheSnapshotsBeforeItsRemoval)
   journaled_removals = {{kParent, "old", 3}};
   plan_inode();
   EXPECT_THAT(copies, ElementsAre(Key(DentryKey{"old", {2, 2}})));
+}
+
+TEST_F(RemovedDentryTest, OlderOfTwoStaleDentriesEndsAtTheNewerOne) {
+  for (const auto& [name, first, version] : {std::tuple("a", 2, 11), {"b", 3, 12}, {"c", 3, 13}}) {
+    cephfs::Dentry dentry = make_dentry(S_IFREG, first);
+    dentry.store.inode.version = version;
+    add_dentry(kParent, name, dentry);
+  }
+  add_journaled_dentry(kOtherParent, "new", make_dentry(S_IFREG, 7));
+  add_data();
+  plan_inode();
+  EXPECT_THAT(copies, ElementsAre(Key(DentryKey{"a", {2, 2}}), Key(DentryKey{"c", {4, 6}})));
+}
+
+TEST_F(RemovedDentryTest, EarlierDestinationOfAPeersRenameIsReported) {
+  cephfs::Dentry dentry = make_dentry(S_IFREG, 5);
+  dentry.store.old_inodes[4] = {3, dentry.store.inode};
+  add_journaled_dentry(kOtherParent, "new", dentry);
+  add_data();
+  evidence.add_record(evidence::PeerRename{
+      .rank = 1, .source_parent = kOtherParent, .source_name = "first", .parent = kParent, .name = "second"});
+  plan_inode();
+  EXPECT_THAT(views.uncertain_snap_ids, ElementsAre(4));
+  ASSERT_EQ(views.findings.size(), 1);
+  EXPECT_EQ(views.findings.front().name, "second");
 }
 
 TEST_F(RemovedDentryTest, HardLinkThatWasCreatedAgainKeepsItsEarlierSnapshots) {
