@@ -155,3 +155,43 @@ So the repair exposes this directory to one defect of the MDS. Storing no `old_i
 The batch on Ceph 18 has not been run.
 
 In two of about 35 runs of `repeat_crash.py`, the monitor failed to extract its map from the image's checkpoint. The next run worked.
+
+## A batch with the stricter oracle
+
+Ceph 16.2.15, seeds 7000 to 7099 with `--require-snapshots`, on 2 to 4 ranks, at a load average of 60 to 170. Each seed ran once with each of its two
+histories, `s` (plain) and `t` (trimming). 141 histories passed and 59 failed. The programs and [the oracle](oracle-review.md) changed between the parts:
+
+| Seeds | Commit | Has | Passed | Failed |
+|---|---|---|---|---|
+| 7000:7021 | 7c8818b | none of the three guarantees | 23 | 19 |
+| 7021:7035 | 7c8818b, with the changes of 0afed72 and d053fbe | the same | 18 | 10 |
+| 7035:7070 | aa54a98 | the guarantees | 43 | 27 |
+| 7070:7090 | 16ca5e4 | an oracle that knows purged files | 38 | 2 |
+| 7090:7100 | 546f865 | the check of the plan | 19 | 1 |
+
+A history with several causes is listed under the first.
+
+| Count | Histories | Failure | Verdict |
+|---|---|---|---|
+| 12 | 7000s, 7007s/t, 7009t, 7012s/t, 7013t, 7019s/t, 7024t, 7032t, 7033s | An inferred snapshot entry has its owner and mode | nsrebuild's, before that [guarantee](snapshot-access.md) |
+| 7 | 7001s/t, 7002s/t, 7004s, 7031s/t | A purged file reads as zeros at its path | nsrebuild's, before that guarantee |
+| 4 | 7021s, 7024s, 7066s, 7087t | A backtrace's name is in a snapshot, although a journal has its earlier removal | nsrebuild's. [Fixed](snapshot-access.md). |
+| 1 | 7057s | Of two stored dentries, snapshots get the older; a name that only a peer's rename has is absent, with no finding | nsrebuild's. [Fixed](snapshot-stored-entries.md). |
+| 2 | 7011s/t | An imported hard link is dropped if `nlink` is lost | nsrebuild's. [Fixed](journal-evidence.md). |
+| 1 | 7029s | Without damage, holes are `data-uncertain` | nsrebuild's. [Fixed](lost-objects.md). |
+| 1 | 7022s | Without damage, a truncated open file is empty, and has 700 zeros after replay. Later use differs on all stock copies too | The MDS's. Only replay contradicts the client's calls. |
+| 1 | 7057t | Without damage, an open file has an earlier mtime than after replay | The MDS's. Its mtime is from 5 s after the crash. |
+| 22 | 7035s to 7069t | The lost data of a file in `lost+found/deleted` has no `data-missing` | The oracle's. `deleted` reports it. |
+| 8 | 7005t, 7017t, 7020t, 7021t, 7036t, 7039s, 7080s, 7090s | A safe result with a true finding was rejected | The oracle's, each now an [exception](oracle-review.md) or a cause of a doubt |
+
+7001t also met the MDS's leaked object of 83152, which the oracle now accepts. Each image except 7022s and 7057t was repeated with the fixes, and passes the checks
+with and without damage. The oracle is not corrected for those two. The recorded trees of the 141 other histories pass the corrected oracle too, but no later programs
+have recovered them.
+
+**Later use.** In the first run, 49 histories had a problem on both copies, 23 only on the stock copy, and 3 only on the recovered one. A stock run had
+the problem in each of those 3, in 7022s with other values. So the rates show no fault of ours. Ceph itself failed on 5 further histories, which were drawn again.
+
+**Absent snapshot entries.** An earlier stress test had four undiagnosed ones after a journal loss, and one change after later writes. 7057s has the symptom of the
+four, and the stock copies that of the fifth. Their images are gone, so that is not a verdict.
+
+**Not explained.** One repetition of 7019t failed on aa54a98, and its log was overwritten. Six more on that commit and seven on 08c0609 passed.
