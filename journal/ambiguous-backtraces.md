@@ -17,8 +17,9 @@ The inode keeps its owner and mode, and has the protection of the directories ab
 did have either name. A reviewer, a model, showed otherwise with complete journals and one lost dirfrag: a file left its intact dentry in a
 directory of mode 0700, and another user read what was written after the move. Our test had equal modes, so it could not see that.
 
-**Open.** After a journal loss the backtrace still wins, with the same exposure. That evidence is also that of each renamed file of the
-usual incident, so clearing the mode would take ordinary files from their groups. It has an expected failure, `moved-file-access`.
+After a journal loss the backtrace still wins, which had the same exposure. So the file [loses its group and other bits](shared-inode-numbers.md) if
+further users can reach it there. We first left that open, because a file that its owner has moved from a private directory to a project leaves the
+same evidence. But a `chmod` undoes the restriction, from the mode in the finding, and nothing undoes a disclosure.
 
 **Cost.** `location-uncertain` also appears without damage, if a failover has written the backtrace of a snapshot that was removed since. After
 a journal loss, each file whose dentry follows a snapshot gets it if only its backtrace has a rename.

@@ -27,8 +27,8 @@ Each of the first five failed on real Ceph. The tests of those cases had passed,
 | History | Result | Outcome |
 |---|---|---|
 | Bob's dentry has the number of Alice's longer file. A journal and her dirfrag are lost, and her group, which excludes Bob, may write there | The file grows, and Bob reads all of it, without `inode-reused` | [Fixed](shared-inode-numbers.md): a file that grows becomes root's, with the finding |
-| The same number, but the backtrace wins, and her directory admits more users than his | A third user reads her data under Bob's mode | [Fixed](shared-inode-numbers.md): it loses its group and other bits, except in a shared directory, which stays an expected failure |
-| A file moves into a private directory and is appended to. Its former directory gets a snapshot, and the rename's event is lost | The snapshot's copy of the stored dentry grows, and shows the append to anyone | Proposed: keep the stored size, or give the copy to root |
+| The same number, but the backtrace wins, and her directory admits more users than his | A third user reads her data under Bob's mode | [Fixed](shared-inode-numbers.md): it loses its group and other bits |
+| A file moves into a private directory and is appended to. Its former directory gets a snapshot, and the rename's event is lost | The snapshot's copy of the stored dentry grows, and shows the append to anyone | [Fixed](snapshot-access.md): the copy does not grow |
 | A failover writes the backtrace of a snapshot's inode, and the dirfrag that it names is lost. The journals are complete | The file leaves its intact dentry in a private directory, with `location-uncertain` | [Fixed](ambiguous-backtraces.md): the dentry stays |
 | A file is created in the surviving part of a journal, and purged in the lost part | It returns as zeros, with `data-uncertain`. Its expired item was still in the purge queue's object | [Fixed](purged-files.md): expired items are read after a journal loss |
 | A reset discards a `chmod 666`, and the journal later loses its header and its newer objects | The mode applies, with `attributes-uncertain`, and is wider than in the tree that was last served | Not changed: it stays a [limit](log-salvage.md). The proposal was to keep only the permissions that both modes have |

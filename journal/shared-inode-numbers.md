@@ -51,14 +51,16 @@ may not read her file either. That exception is deleted. It affects only a file 
 |---|---|
 | Keep the file in `/bob` | Reverts real renames |
 | Clear the group and other bits of each moved file with the finding | Takes files from their groups although no further user can reach them |
-| Only if a directory above the dentry excludes users whom no directory above the target excludes | Still hides each file that its owner has moved from a private directory into a project's |
-| And only if the target is writable for its owner alone | Chosen. Bob cannot have made that move. He keeps his access, and the detail has the former mode |
+| Only if a directory above the dentry excludes users whom no directory above the target excludes | **Chosen.** It also hides a file that its owner has moved from a private directory into a project's, until a `chmod` to the mode in the detail |
+| And only if the target is writable for its owner alone | Tried first, since Bob cannot have made that move. It left the exposure in every shared directory |
 
 The target's owner is no further user: she has received the file, or has written the lost one. Counting a source directory with lost attributes as
 private cleared the mode of an ordinary file in seed 5 of `GeneratedRecoveryTest`, so only a known mode counts. ACLs of directories and the paths of cephx keys are not compared.
 
-**Open.** The file keeps its mode in a directory that its group or others may write to, with the finding: see the expected failure `moved-file-access`.
-There is no finding, and so no protection, if the file belongs to root or to the owner of `/alice`, if the attributes of `/alice` are lost, or if only her key is.
+The simulations failed on the first version too, in 3 seeds: their model demanded the mode of every moved file. It now also accepts that mode without
+group and other bits, for a file whose move to another directory only its backtrace records, and until its next `chmod`.
+
+**Limit.** There is no finding, and so no protection, if the file belongs to root or to the owner of `/alice`, if the attributes of `/alice` are lost, or if only her key is.
 
 The finding's text first stated the shared number as a fact, also for the demo's renamed file. It now names both causes.
 

@@ -43,15 +43,15 @@ bool admits_no_further_user(const Ownership& target, const Ownership& source,
 
 }  // namespace
 
-bool MovedFileRestrictor::exposes_file(InodeNumber source, InodeNumber target, uint32_t file_uid) {
+bool MovedFileRestrictor::exposes_file(InodeNumber source, InodeNumber target, uint32_t file_uid,
+                                       bool may_share_number) {
   if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8);
   ancestry_->load_ancestors(std::array{get_inode_key(source), get_inode_key(target)});
   const Ownerships targets = collect_ownerships(*ancestry_, target);
   const auto directory = targets.find(target);
-  // Users move their files into a shared directory so that its other users can read them.
-  if (directory == targets.end() || (directory->second.permissions & (S_IWGRP | S_IWOTH)) != 0) return false;
-  // The directory's owner has either received the file, or written the lost one.
-  const std::array<uint32_t, 3> entitled_uids = {0, file_uid, directory->second.uid};
+  if (directory == targets.end()) return false;
+  // With a shared number, the directory's owner has either received the file, or written the lost one.
+  const std::array<uint32_t, 3> entitled_uids = {0, file_uid, may_share_number ? directory->second.uid : 0};
   return absl::c_any_of(collect_ownerships(*ancestry_, source), [&](const auto& ancestor) {
     const Ownership& ownership = ancestor.second;
     const bool is_public = (ownership.permissions & S_IXGRP) != 0 && (ownership.permissions & S_IXOTH) != 0;
@@ -68,11 +68,15 @@ void MovedFileRestrictor::restrict_mode(const rules::Resolution& resolution,
   const auto is_undecided = [](const rules::LinkDecision& decision) {
     return decision.kind == rules::LinkDecision::kNoted && decision.note.finding == Finding::kInodeReused;
   };
+  const bool is_location_uncertain = absl::c_any_of(resolution.findings, [](const rules::FindingNote& note) {
+    return note.finding == Finding::kLocationUncertain;
+  });
   const std::optional<rules::PutPrimary>& dentry = placement.link.dentry;
-  if (absl::c_none_of(decisions, is_undecided) || !dentry || dentry->file->is_root_only ||
-      placement.lost_reason || placement.parent != resolution.backtrace.parent ||
-      !exposes_file(rules::get_source_location(resolution).parent, placement.parent,
-                    resolution.summary->uid)) {
+  if ((!is_location_uncertain && absl::c_none_of(decisions, is_undecided)) || !dentry || !dentry->file ||
+      !resolution.summary || dentry->file->is_root_only || placement.lost_reason ||
+      placement.parent != resolution.backtrace.parent ||
+      !exposes_file(rules::get_source_location(resolution).parent, placement.parent, resolution.summary->uid,
+                    !is_location_uncertain)) {
     return;
   }
   const cephfs::Inode inode = read_dentry_source(context_.get_store(), emitter_.get_settings().metadata_pool,
@@ -83,7 +87,7 @@ void MovedFileRestrictor::restrict_mode(const rules::Resolution& resolution,
   const Ownership ownership{inode.uid, inode.gid, inode.mode & ALLPERMS & ~(S_IRWXG | S_IRWXO)};
   emitter_.emit_entry_change(placement.parent, rules::SetAttributes{dentry->name, ownership});
   for (rules::FindingNote& note : placement.link.findings.notes) {
-    if (note.finding != Finding::kInodeReused) continue;
+    if (note.finding != Finding::kInodeReused && note.finding != Finding::kLocationUncertain) continue;
     note.detail += fmt::format("; more users can reach that directory, so mode {:04o} becomes {:04o}",
                                inode.mode & ALLPERMS, ownership.permissions);
   }

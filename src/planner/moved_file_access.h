@@ -1,5 +1,5 @@
-// A file that may have another file's data (see planner/shared_numbers.h) follows its backtrace. That move
-// must not let further users read it.
+// A file follows its backtrace even if that may be a snapshot's, or another file's (see
+// planner/shared_numbers.h). That move must not let further users read it.
 #pragma once
 
 #include <optional>
@@ -23,7 +23,7 @@ class MovedFileRestrictor {
                      rules::Placement& placement);
 
  private:
-  bool exposes_file(InodeNumber source, InodeNumber target, uint32_t file_uid);
+  bool exposes_file(InodeNumber source, InodeNumber target, uint32_t file_uid, bool may_share_number);
 
   engine::TaskContext& context_;
   Emitter& emitter_;

@@ -76,6 +76,7 @@ def test_intact_dentry_keeps_the_protection_of_its_directory(cluster, loses_jour
         client.write_file("/project/results/file", b"secret")
         inode = client.get_inode("/project/results/file")
         staging, project = client.get_inode("/project/staging"), client.get_inode("/project")
+        results = client.get_inode("/project/results")
     cluster.fail_flushed_filesystem()
     # After a failover, the MDS writes the backtraces of the head and of the snapshot in either order.
     version = read_fnode_version(cluster, format_object_name(staging))
@@ -89,8 +90,11 @@ def test_intact_dentry_keeps_the_protection_of_its_directory(cluster, loses_jour
     cluster.recover_filesystem()
 
     assert read_as_other_user(cluster, "/project/staging/file") is None
-    detail = list_path_findings(cluster, "/project/results/file")["location-uncertain"]["detail"]
-    assert detail == f"it may be 'file' in directory {staging:#x}"
+    path, other = ("/project/staging/file", results) if loses_journal else ("/project/results/file", staging)
+    detail = list_path_findings(cluster, path)["location-uncertain"]["detail"]
+    alternative, _, restriction = detail.partition(";")
+    assert alternative == f"it may be 'file' in directory {other:#x}"
+    assert restriction.endswith("becomes 0600") == loses_journal
 
 
 @with_and_without_failover

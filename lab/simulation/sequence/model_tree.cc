@@ -65,6 +65,7 @@ void update_inode(ModelInode& inode, const Operation& operation) {
     inode.size = operation.offset;
   } else {
     inode.permissions = values.permissions;
+    inode.may_lose_group_and_other_bits = false;
     inode.uid = values.uid;
     inode.gid = values.gid;
   }
@@ -85,6 +86,10 @@ std::string describe_inode(const ModelInode& inode) {
 // Ignores the entries.
 bool match_inode(const ModelInode& expected, ModelInode actual) {
   if (!expected.permissions) actual.permissions.reset();
+  actual.may_lose_group_and_other_bits = expected.may_lose_group_and_other_bits;
+  if (expected.may_lose_group_and_other_bits && expected.permissions &&
+      actual.permissions == (*expected.permissions & ~(S_IRWXG | S_IRWXO)))
+    actual.permissions = expected.permissions;
   if (!expected.uid) actual.uid.reset();
   if (!expected.gid) actual.gid.reset();
   if (!expected.mtime) actual.mtime.reset();

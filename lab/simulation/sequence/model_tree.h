@@ -32,6 +32,8 @@ struct ModelInode {
   uint64_t size = 0;                   // Of a regular file.
   std::map<uint64_t, uint64_t> words;  // The words that are not 0, by file offset.
   std::map<std::string, InodeNumber> entries;
+  // Only its backtrace records this file's move to another directory, where more users may reach it.
+  bool may_lose_group_and_other_bits = false;
 
   bool operator==(const ModelInode&) const = default;
 };

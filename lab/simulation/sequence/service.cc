@@ -142,6 +142,11 @@ std::set<InodeNumber> Service::run_unjournaled_renames() {
     mds_.flush_backtrace(rename->inode);
     if (simulator_.draw_chance(15)) mds_.flush_dirfrag(mds_.get_cache().locate_dirfrag(rename->destination));
     renamed.insert(rename->inode);
+    if (rename->source.directory == rename->destination.directory) continue;
+    model_.update_trees([&](ModelTree& tree) {
+      ModelInode& inode = tree.inodes.at(rename->inode);
+      inode.may_lose_group_and_other_bits = !S_ISDIR(inode.type);
+    });
   }
   return renamed;
 }

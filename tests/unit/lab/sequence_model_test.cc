@@ -92,6 +92,16 @@ TEST(SequenceModelTest, OnlyAnInterruptedOverwriteMayChangeTheMtimeAlone) {
   }
 }
 
+TEST(SequenceModelTest, MovedFileMayLoseExactlyItsGroupAndOtherBits) {
+  ModelTree expected = make_tree();
+  expected.inodes.at(kFile).may_lose_group_and_other_bits = true;
+  for (const uint32_t permissions : {0640, 0600, 0400, 0644}) {
+    ModelTree actual = make_tree();
+    actual.inodes.at(kFile).permissions = permissions;
+    EXPECT_EQ(is_possible(Model(expected), actual), permissions == 0640 || permissions == 0600);
+  }
+}
+
 TEST(SequenceModelTest, TruncationIsNeverPartial) {
   ModelTree partial_tree = make_tree();
   partial_tree.inodes.at(kFile).words.clear();
