@@ -95,6 +95,8 @@ lost one during a job had no finding.
 | Comparing every PG once after the scan | Tried, and the test still failed. The sample for clones times out on the unfound object, so the job assumes clones, and takes the object for a trimmed whiteout |
 | A stat of every data object before the scan | Chosen. It costs a listing and one read per object, only without ceph-mgr |
 
+**Open.** The refusal names the object, but the next job does not inherit that. It reports the file only if the PG has lost an object 0 too.
+
 Wrong guess: that the health checks are useless whenever `mgr stat` has no available manager. One that is restarting still reports the PGs.
 
 Tests: `test_unfound_during_scan.py`, `test_unfound_beyond_health_detail.py` and `test_unfound_with_manager_timeout.py`.

@@ -194,4 +194,5 @@ the problem in each of those 3, in 7022s with other values. So the rates show no
 **Absent snapshot entries.** An earlier stress test had four undiagnosed ones after a journal loss, and one change after later writes. 7057s has the symptom of the
 four, and the stock copies that of the fifth. Their images are gone, so that is not a verdict.
 
-**Not explained.** One repetition of 7019t failed on aa54a98, and its log was overwritten. Six more on that commit and seven on 08c0609 passed.
+**Not explained.** One repetition of 7019t failed with damage on aa54a98, which has the guarantee: an inferred snapshot entry had mode 0644 instead of 0600. Its log was
+overwritten. Six more on that commit and seven on 08c0609 passed, which is no verdict. Either that run ended early and an older result was read, or the exposure depends on timing.

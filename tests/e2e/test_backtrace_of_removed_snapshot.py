@@ -68,8 +68,11 @@ def test_lost_former_dirfrag_moves_no_file(cluster, has_failover):
     assert_trees_equal({path: tree[path]}, {path: expected[path]})
 
 
-@pytest.mark.parametrize("loses_journal", [False, True], ids=["complete-journal", "lost-journal"])
-def test_intact_dentry_keeps_the_protection_of_its_directory(cluster, loses_journal):
+def create_private_file_with_former_backtrace(cluster):
+    """The backtrace of /project/results/file names `staging`, whose dirfrag is lost.
+
+    Returns the inodes of /project, `staging` and `results`.
+    """
     move_open_file(cluster, has_failover=False)
     with cluster.mount_client() as client:
         client.chmod("/project/results", 0o700)
@@ -84,6 +87,12 @@ def test_intact_dentry_keeps_the_protection_of_its_directory(cluster, loses_jour
     backtrace = encode_backtrace(inode, ancestors, cluster.connect_rados().pool_lookup(cluster.data_pool))
     cluster.open_pool(cluster.data_pool).set_xattr(format_object_name(inode), "parent", backtrace)
     damage.delete_dirfrags(cluster, staging)
+    return project, staging, results
+
+
+@pytest.mark.parametrize("loses_journal", [False, True], ids=["complete-journal", "lost-journal"])
+def test_intact_dentry_keeps_the_protection_of_its_directory(cluster, loses_journal):
+    _, staging, results = create_private_file_with_former_backtrace(cluster)
     if loses_journal:
         damage.delete_journal(cluster, 0)
 
@@ -95,6 +104,18 @@ def test_intact_dentry_keeps_the_protection_of_its_directory(cluster, loses_jour
     alternative, _, restriction = detail.partition(";")
     assert alternative == f"it may be 'file' in directory {other:#x}"
     assert restriction.endswith("becomes 0600") == loses_journal
+
+
+def test_file_keeps_the_protection_of_a_directory_with_lost_attributes(cluster):
+    project, _, _ = create_private_file_with_former_backtrace(cluster)
+    damage.delete_dentry(cluster, project, "results")
+    damage.delete_journal(cluster, 0)
+
+    cluster.recover_filesystem()
+
+    tree = cluster.snapshot_tree("/project")
+    (path,) = [path for path, entry in tree.items() if entry.content == b"secret"]
+    assert read_as_other_user(cluster, path) is None, f"another user reads {path}"
 
 
 @with_and_without_failover

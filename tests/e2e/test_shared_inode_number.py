@@ -5,21 +5,23 @@ import struct
 import pytest
 
 from harness import damage
+from harness.findings import list_path_findings
 from harness.objects import format_object_name, read_omap
+from test_forged_backtraces import ROOT_INODE
 from test_snapshot_access import read_as_other_user
 
 DENTRY_INODE_OFFSET = 31
 
 
-def recover_shared_number(
-    cluster, secret, loses_journal, *, alice_mode=0o700, bob_file_mode=0o600, newer_user="bob"
+def create_shared_number(
+    cluster, secret, *, alice_mode=0o700, bob_mode=0o700, bob_uid=1002, bob_file_mode=0o600, newer_user="bob"
 ):
     """Bob's dentry gets the number of Alice's file, which is the state after a reset of the inode table.
 
-    `alice_mode` is that of /alice, and the file of `newer_user` has the higher version. Returns the entry
-    that has `secret`, and its finding.
+    `alice_mode` and `bob_mode` are those of /alice and /bob, and the file of `newer_user` has the higher
+    version. Returns the tree before the damage.
     """
-    files = (("alice", 1001, secret, 0o600), ("bob", 1002, b"public", bob_file_mode))
+    files = (("alice", 1001, secret, 0o600), ("bob", bob_uid, b"public", bob_file_mode))
     with cluster.mount_client() as client:
         for user, uid, contents, mode in files:
             client.make_directories(f"/{user}", 0o700)
@@ -29,6 +31,7 @@ def recover_shared_number(
             client.write_file(f"/{user}/file", contents, mode=mode)
             client.chown(f"/{user}/file", uid, uid)
         client.chmod("/alice", alice_mode)
+        client.chmod("/bob", bob_mode)
     tree = cluster.snapshot_tree()
     cluster.fail_flushed_filesystem()
     name = format_object_name(tree["/bob"].inode)
@@ -37,6 +40,12 @@ def recover_shared_number(
     struct.pack_into("<Q", value, DENTRY_INODE_OFFSET, tree["/alice/file"].inode)
     damage.set_omap_value(cluster, name, "file_head", bytes(value))
     damage.delete_objects(cluster, [format_object_name(tree["/bob/file"].inode)], cluster.data_pool)
+    return tree
+
+
+def recover_shared_number(cluster, secret, loses_journal, **options):
+    """Also deletes the dirfrag of /alice. Returns the entry that has `secret`, and its finding."""
+    tree = create_shared_number(cluster, secret, **options)
     damage.delete_dirfrags(cluster, tree["/alice"].inode)
     if loses_journal:
         damage.delete_journal(cluster, 0)
@@ -76,3 +85,23 @@ def test_file_that_follows_its_backtrace_is_readable_by_no_further_user(cluster,
     assert (record["path"], entry.uid) == ("/alice/file", 1002)
     assert read_as_other_user(cluster, "/alice/file") is None
     assert "mode 0644 becomes 0600" in record["detail"]
+
+
+@pytest.mark.parametrize("case", ["file-of-root", "lost-directory-attributes", "lost-key"])
+def test_public_file_does_not_grow_into_private_data(cluster, case):
+    secret = b"longer secret"
+    bob_uid = 0 if case == "file-of-root" else 1002
+    tree = create_shared_number(cluster, secret, bob_mode=0o755, bob_uid=bob_uid, bob_file_mode=0o644)
+    if case == "lost-key":
+        damage.delete_dentry(cluster, tree["/alice"].inode, "file")
+    else:
+        damage.delete_dirfrags(cluster, tree["/alice"].inode)
+    if case == "lost-directory-attributes":
+        damage.delete_dentry(cluster, ROOT_INODE, "alice")
+    damage.delete_journal(cluster, 0)
+
+    cluster.recover_filesystem()
+
+    (path,) = [path for path, entry in cluster.snapshot_tree().items() if entry.content == secret]
+    assert read_as_other_user(cluster, path) is None, f"another user reads {path}"
+    assert "inode-reused" in list_path_findings(cluster, path)

@@ -5,6 +5,7 @@ import pytest
 from cases import stop_flushed
 from cases.data import create_directory
 from harness import faults
+from harness.findings import list_path_findings
 from harness.objects import format_object_name, read_object
 from harness.process import wait_until
 from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD, lose_dirfrag, query_pg, stop_osd
@@ -130,3 +131,11 @@ def test_recovering_pg_is_compared_without_a_manager(start_cluster):
     lose_dirfrag(cluster, pg_id, "delete")
     refusal = cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
     assert "has removed object" in refusal and ".00000001 in pool" in refusal
+
+    # The next job would wait 30 s for an OSD that is only down.
+    cluster.run_monitor_command("osd rm", ids=[str(CURRENT_OSD)])
+    cluster.recover_filesystem()
+    with cluster.mount_client() as client:
+        assert client.read_file("/files/large").count(0) == OBJECT_SIZE
+    codes = list_path_findings(cluster, "/files/large")
+    assert any(code.startswith("data-") for code in codes), "/files/large has no finding for its lost object"
