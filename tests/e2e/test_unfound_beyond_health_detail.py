@@ -117,7 +117,8 @@ def test_recovering_pg_that_the_details_omit_is_compared(start_cluster):
     assert_both_files_are_reported(cluster)
 
 
-def test_recovering_pg_is_compared_without_a_manager(start_cluster):
+@pytest.mark.parametrize("loses_first_object", [True, False], ids=["two-losses", "one-loss"])
+def test_recovering_pg_is_compared_without_a_manager(start_cluster, loses_first_object):
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf={"osd_pool_default_min_size": 1})
     # The comparison of a lost object's copies would write to the PG. The job would then stat, and so recover,
     # the missing object.
@@ -132,6 +133,10 @@ def test_recovering_pg_is_compared_without_a_manager(start_cluster):
     refusal = cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
     assert "has removed object" in refusal and ".00000001 in pool" in refusal
 
+    if loses_first_object:
+        pool = cluster.open_pool(cluster.data_pool)
+        (name,) = [item.key for item in pool.list_objects() if pool.read(item.key) == b"content"]
+        pool.remove_object(name)
     # The next job would wait 30 s for an OSD that is only down.
     cluster.run_monitor_command("osd rm", ids=[str(CURRENT_OSD)])
     cluster.recover_filesystem()
@@ -139,3 +144,5 @@ def test_recovering_pg_is_compared_without_a_manager(start_cluster):
         assert client.read_file("/files/large").count(0) == OBJECT_SIZE
     codes = list_path_findings(cluster, "/files/large")
     assert any(code.startswith("data-") for code in codes), "/files/large has no finding for its lost object"
+    if loses_first_object:
+        assert_both_files_are_reported(cluster)
