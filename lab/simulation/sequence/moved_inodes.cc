@@ -67,7 +67,9 @@ void MovedInodes::accept_restrictions(const ModelTree& actual) {
     if (found == actual.inodes.end() || !is_restricted_to_root(found->second)) continue;
     model_.update_trees([&](ModelTree& tree) {
       ModelInode& inode = tree.inodes.at(number);
-      inode.permissions = inode.uid = inode.gid = std::nullopt;
+      inode.permissions = found->second.permissions;
+      inode.uid = found->second.uid;
+      inode.gid = found->second.gid;
     });
   }
 }

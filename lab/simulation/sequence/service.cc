@@ -12,11 +12,14 @@ constexpr char kDamagedBytes[] = "damaged";
 // What the dirfrags and the journal still hold. Only renames are missing from the journal, so if any copy of
 // an inode survives, its latest attributes do.
 struct SurvivingMetadata {
-  std::set<InodeNumber> inodes;
+  std::map<InodeNumber, std::pair<uint64_t, InodeNumber>> inodes;  // The newest version, and its directory.
   std::set<std::pair<EntryName, InodeNumber>> hard_links;
 
   void add_dentry(const EntryName& entry, const cephfs::Dentry& dentry) {
-    if (dentry.is_primary()) inodes.insert(dentry.get_inode_number());
+    if (dentry.is_primary()) {
+      auto& newest = inodes[dentry.get_inode_number()];
+      newest = std::max(newest, std::pair(dentry.store.inode.version, entry.directory));
+    }
     if (dentry.is_remote()) hard_links.emplace(entry, dentry.get_inode_number());
   }
 };
@@ -58,6 +61,30 @@ void forget_attributes(MemoryStore& store, const cephfs::Inode& stored, ModelIno
   }
 }
 
+// Whether `source`, or an ancestor that does not contain `destination`, may exclude a user.
+bool is_source_private(const ModelTree& tree, InodeNumber source, InodeNumber destination) {
+  return std::ranges::any_of(tree.inodes, [&](const auto& entry) {
+    const auto& [number, inode] = entry;
+    const bool is_public = (inode.permissions.value_or(0) & (S_IXGRP | S_IXOTH)) == (S_IXGRP | S_IXOTH);
+    return S_ISDIR(inode.type) && !is_public && tree.contains_inode(number, source) &&
+           !tree.contains_inode(number, destination);
+  });
+}
+
+// Marks each file that only its backtrace moves out of a private directory.
+void allow_restricted_modes(const SurvivingMetadata& surviving, const SimulatedMds& mds, ModelTree& tree) {
+  for (const auto& [id, dirfrag] : mds.get_cache().dirfrags) {
+    for (const auto& [name, dentry] : dirfrag.dentries) {
+      const auto newest = surviving.inodes.find(dentry.get_inode_number());
+      if (dentry.is_primary() && S_ISREG(dentry.store.inode.mode) && newest != surviving.inodes.end() &&
+          newest->second.first < dentry.store.inode.version &&
+          is_source_private(tree, newest->second.second, id.inode)) {
+        tree.inodes.at(newest->first).may_lose_group_and_other_bits = true;
+      }
+    }
+  }
+}
+
 void forget_lost_metadata(MemoryStore& store, const SimulatedMds& mds, ModelTree& tree) {
   const SurvivingMetadata surviving = find_surviving_metadata(store, mds.get_stored_events());
   for (const auto& [id, dirfrag] : mds.get_cache().dirfrags) {
@@ -69,6 +96,7 @@ void forget_lost_metadata(MemoryStore& store, const SimulatedMds& mds, ModelTree
         tree.inodes.at(id.inode).entries.erase(name);
     }
   }
+  allow_restricted_modes(surviving, mds, tree);
 }
 
 }  // namespace
@@ -142,11 +170,6 @@ std::set<InodeNumber> Service::run_unjournaled_renames() {
     mds_.flush_backtrace(rename->inode);
     if (simulator_.draw_chance(15)) mds_.flush_dirfrag(mds_.get_cache().locate_dirfrag(rename->destination));
     renamed.insert(rename->inode);
-    if (rename->source.directory == rename->destination.directory) continue;
-    model_.update_trees([&](ModelTree& tree) {
-      ModelInode& inode = tree.inodes.at(rename->inode);
-      inode.may_lose_group_and_other_bits = !S_ISDIR(inode.type);
-    });
   }
   return renamed;
 }
