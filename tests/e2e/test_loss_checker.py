@@ -9,6 +9,7 @@ from harness import damage
 from harness.crashed_cluster import list_problems_after_damage
 from harness.evidence import Evidence
 from harness.false_losses import FalseLossChecker
+from harness.guarantees import list_guessed_access
 from harness.losses import LossChecker, read_findings
 from harness.objects import format_object_name
 from harness.tree import LOST_AND_FOUND
@@ -163,6 +164,38 @@ def test_uncertain_findings_explain_only_times_in_range_and_names_of_their_direc
     del head.tree["/intact/file"]
     del checker.surviving.dentries[head.tree["/intact"].inode, "file"]
     assert_explained_only_by(make_finding("entries-uncertain", "review", head, "/intact"), "missing name")
+
+
+def test_moved_file_may_lose_exactly_its_group_and_other_bits_with_a_finding(cluster):
+    checker = damage_and_recover(cluster)
+    head, path = checker.actual_views[HEAD], "/intact/file"
+    entry = head.tree[path]
+    assert entry.mode == 0o644
+    finding = make_finding("location-uncertain", "review", head, path, "mode 0644 becomes 0600")
+
+    def list_rejections(mode, **changes):
+        """Returns whether the loss checker and the guarantee reject the file with `mode`."""
+        head.tree[path] = dataclasses.replace(entry, mode=mode)
+        findings = [{**finding, **changes}]
+        unexplained = checker.classify_differences(findings)[None]
+        return [
+            any((difference.kind, difference.path) == ("mode", path) for difference in unexplained),
+            bool(list_guessed_access(checker.surviving, {HEAD: head}, findings)),
+        ]
+
+    # Only an entry that is not root's alone reaches the guarantee's comparison.
+    entry = dataclasses.replace(entry, xattrs={"user.name": b"value"})
+    assert list_rejections(0o600) == [True, False], "the file has not moved"
+    # The file's dentry now survives under another name.
+    dentries, directory = checker.surviving.dentries, head.tree["/intact"].inode
+    dentries[directory, "former"] = dentries.pop((directory, "file"))
+    assert list_rejections(0o600) == [False, False]
+    assert list_rejections(0o600, code="inode-reused") == [False, False]
+    assert list_rejections(0o600, detail="it has grown, so mode 0644 becomes 0600") == [True, False]
+    for mode in (0o640, 0o400, 0o666):
+        assert list_rejections(mode) == [True, True], oct(mode)
+    for changes in ({"code": "link-removed"}, {"inode": "0x2"}, {"detail": ""}):
+        assert list_rejections(0o600, **changes) == [True, True], changes
 
 
 PUBLIC = {"uid": 1234, "mode": 0o777}

@@ -77,7 +77,8 @@ def test_recovery_after_random_crash(start_cluster, workload_seed):
     cluster.recover_filesystem()
     views = read_views(cluster)
     assert_no_problems(list_placement_problems(evidence, views, replayed_views, False), "misplaced inodes")
-    problems = list_plan_corrections(cluster.read_audit_log()) + list_guessed_access(evidence, views)
+    findings = cluster.read_audit_log()
+    problems = list_plan_corrections(findings) + list_guessed_access(evidence, views, findings)
     assert_no_problems(problems, "broken guarantees")
     replayed_entries = {entry.inode: entry for entry in replayed_views[HEAD].tree.values() if entry.digest}
     for path, entry in views[HEAD].tree.items():

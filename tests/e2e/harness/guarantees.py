@@ -6,7 +6,12 @@ That no snapshot loses an entry whose dentry survived is a case of harness.survi
 import stat
 
 from harness.differences import UNEXPECTED_NAME, compare_view
-from harness.surviving_records import has_owner_only_permissions, is_inferred_entry, is_root_only
+from harness.surviving_records import (
+    has_owner_only_permissions,
+    is_inferred_entry,
+    is_mode_withheld,
+    is_root_only,
+)
 from harness.tree import LOST_AND_FOUND, is_within
 from harness.views import HEAD, HEAD_SNAP_ID, get_location
 
@@ -15,8 +20,19 @@ def list_plan_corrections(findings):
     return [f"plan corrected: {finding}" for finding in findings if finding["code"] == "plan-corrected"]
 
 
-def list_guessed_access(evidence, views, inodes_with_inferred_owner=()):
-    """An entry has the owner and mode of a surviving copy, or is root's alone. An inferred one is root's."""
+def has_reported_restriction(evidence, findings, entry):
+    return any(
+        (uid, gid) == (entry.uid, entry.gid) and is_mode_withheld(finding, entry, mode)
+        for uid, gid, mode in evidence.list_ownerships(entry.inode)
+        for finding in findings
+    )
+
+
+def list_guessed_access(evidence, views, findings, inodes_with_inferred_owner=()):
+    """An entry has the owner and mode of a surviving copy, or is root's alone. An inferred one is root's.
+
+    With a finding that says so, a file lacks the group and other bits of that mode.
+    """
     problems = []
     for view in views.values():
         for path, entry in view.tree.items():
@@ -28,6 +44,8 @@ def list_guessed_access(evidence, views, inodes_with_inferred_owner=()):
             if is_inferred_entry(evidence, view, location, entry.inode) and not is_dated:
                 reason = "no surviving dentry"
             elif ownership in evidence.list_ownerships(entry.inode):
+                continue
+            elif has_reported_restriction(evidence, findings, entry):
                 continue
             elif view.snap_id == HEAD_SNAP_ID and entry.inode in inodes_with_inferred_owner:
                 if has_owner_only_permissions(entry):
@@ -70,7 +88,7 @@ def list_broken_guarantees(checker, findings):
     }
     return [
         *list_plan_corrections(findings),
-        *list_guessed_access(checker.surviving, checker.actual_views, inferred_inodes),
+        *list_guessed_access(checker.surviving, checker.actual_views, findings, inferred_inodes),
         *list_returned_deleted_files(
             checker.surviving, checker.actual_views[HEAD], checker.expected_views[HEAD]
         ),

@@ -20,6 +20,16 @@ def has_owner_only_permissions(entry):
     return entry.file_type == stat.S_IFLNK or entry.mode & ~0o700 == 0
 
 
+def is_mode_withheld(finding, entry, former_mode):
+    """Returns whether `entry` lacks exactly its group and other bits, and `finding` has `former_mode`."""
+    return (
+        finding["code"] in ("inode-reused", "location-uncertain")
+        and int(finding["inode"], 16) == entry.inode
+        and entry.mode == former_mode & ~0o077
+        and f"mode {former_mode:04o} becomes" in finding["detail"]
+    )
+
+
 def is_root_only(entry):
     return (entry.uid, entry.gid) == (0, 0) and has_owner_only_permissions(entry) and not entry.xattrs
 
