@@ -54,13 +54,27 @@ may not read her file either. That exception is deleted. It affects only a file 
 | Only if a directory above the dentry excludes users whom no directory above the target excludes | **Chosen.** It also hides a file that its owner has moved from a private directory into a project's, until a `chmod` to the mode in the detail |
 | And only if the target is writable for its owner alone | Tried first, since Bob cannot have made that move. It left the exposure in every shared directory |
 
-The target's owner is no further user: she has received the file, or has written the lost one. Counting a source directory with lost attributes as
-private cleared the mode of an ordinary file in seed 5 of `GeneratedRecoveryTest`, so only a known mode counts. ACLs of directories and the paths of cephx keys are not compared.
+The target's owner is no further user: she has received the file, or has written the lost one. A source directory with lost attributes counts as private. We first
+rejected that, because it cleared the mode of an ordinary file in seed 5 of `GeneratedRecoveryTest`. But a test on real Ceph then exposed a private file, and the
+two histories differ only in the lost mode. The generated namespaces' checker now accepts the cleared bits for a file that leaves such a directory.
+ACLs of directories and the paths of cephx keys are not compared.
 
 The simulations failed on the first version too, in 3 seeds: their model demanded the mode of every moved file. It now also accepts that mode without
-group and other bits, for a file whose move to another directory only its backtrace records, and until its next `chmod`.
+group and other bits, for a regular file that only its backtrace moves out of a directory that may exclude a user, and until its next `chmod`.
 
-**Limit.** There is no finding, and so no protection, if the file belongs to root or to the owner of `/alice`, if the attributes of `/alice` are lost, or if only her key is.
+## The exceptions were exposures
+
+The rule first skipped a file of root or of the owner of `/alice`, a directory with lost attributes, and a dirfrag that lacked only her key. It also skipped the root.
+A reviewer predicted, and three tests on real Ceph showed, that a file with mode 0644 then grew into Alice's data, readable by anyone and with no finding.
+
+| Option | Result |
+|---|---|
+| Treat them all as Bob's file | Not tried. Most renames are between directories of the file's owner, so nearly each would get a finding, and each that has grown would become root's |
+| Restrict them only where access would widen, and report only then | **Chosen.** A file of root or of the directory's owner keeps its owner, and loses its group and other bits if it grows |
+
+**Cost.** After a journal loss, a file that was renamed into or out of its owner's lost dirfrag needs a `chmod` if it has also grown, or has left a private directory.
+
+**Limit.** In these cases no count is compared. A file that neither grows nor moves keeps the access of its stored dentry, with no finding.
 
 The finding's text first stated the shared number as a fact, also for the demo's renamed file. It now names both causes.
 

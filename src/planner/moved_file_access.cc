@@ -2,13 +2,14 @@
 
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 
 #include "planner/dirfrag_reader.h"
+#include "planner/shared_numbers.h"
 #include "rules/snapshots/snapshot_resolution.h"
 
 namespace nsrebuild::planner {
@@ -16,17 +17,19 @@ namespace {
 
 using evidence::Ownership;
 
-// By inode.
-using Ownerships = absl::flat_hash_map<InodeNumber, Ownership>;
+// By inode. nullopt if the attributes are lost.
+using Ownerships = absl::flat_hash_map<InodeNumber, std::optional<Ownership>>;
 
-// Returns `directory` and its ancestors, except those whose attributes are lost. The rows may still have a
-// cycle.
+// What a source directory with lost attributes may have had.
+constexpr Ownership kRootOnly{0, 0, S_IRWXU};
+
+// Returns `directory` and its ancestors. The rows may still have a cycle.
 Ownerships collect_ownerships(const Ancestry& ancestry, InodeNumber directory) {
   Ownerships ownerships;
-  for (absl::flat_hash_set<InodeNumber> visited; visited.insert(directory).second;) {
+  while (!ownerships.contains(directory)) {
     const DirectoryRow* row = ancestry.find_row(directory);
     if (row == nullptr) break;
-    if (!row->has_lost_attributes) ownerships[directory] = row->ownership.value();
+    ownerships[directory] = row->has_lost_attributes ? std::nullopt : row->ownership;
     directory = row->link.parent;
   }
   return ownerships;
@@ -49,17 +52,25 @@ bool MovedFileRestrictor::exposes_file(InodeNumber source, InodeNumber target, u
   ancestry_->load_ancestors(std::array{get_inode_key(source), get_inode_key(target)});
   const Ownerships targets = collect_ownerships(*ancestry_, target);
   const auto directory = targets.find(target);
-  if (directory == targets.end()) return false;
+  if (directory == targets.end() || !directory->second) return false;
   // With a shared number, the directory's owner has either received the file, or written the lost one.
-  const std::array<uint32_t, 3> entitled_uids = {0, file_uid, may_share_number ? directory->second.uid : 0};
+  const std::array<uint32_t, 3> entitled_uids = {0, file_uid, may_share_number ? directory->second->uid : 0};
   return absl::c_any_of(collect_ownerships(*ancestry_, source), [&](const auto& ancestor) {
-    const Ownership& ownership = ancestor.second;
+    const Ownership ownership = ancestor.second.value_or(kRootOnly);
     const bool is_public = (ownership.permissions & S_IXGRP) != 0 && (ownership.permissions & S_IXOTH) != 0;
     return !is_public && !targets.contains(ancestor.first) &&
            absl::c_none_of(targets, [&](const auto& other) {
-             return admits_no_further_user(other.second, ownership, entitled_uids);
+             return other.second && admits_no_further_user(*other.second, ownership, entitled_uids);
            });
   });
+}
+
+void MovedFileRestrictor::extract_conditional_note(InodeNumber inode,
+                                                   std::vector<rules::LinkDecision>& decisions) {
+  const auto decision = absl::c_find_if(decisions, is_conditional_note);
+  if (decision == decisions.end()) return;
+  conditional_notes_[inode] = std::move(decision->note);
+  decisions.erase(decision);
 }
 
 void MovedFileRestrictor::restrict_mode(const rules::Resolution& resolution,
@@ -72,11 +83,18 @@ void MovedFileRestrictor::restrict_mode(const rules::Resolution& resolution,
     return note.finding == Finding::kLocationUncertain;
   });
   const std::optional<rules::PutPrimary>& dentry = placement.link.dentry;
-  if ((!is_location_uncertain && absl::c_none_of(decisions, is_undecided)) || !dentry || !dentry->file ||
-      !resolution.summary || dentry->file->is_root_only || placement.lost_reason ||
-      placement.parent != resolution.backtrace.parent ||
-      !exposes_file(rules::get_source_location(resolution).parent, placement.parent, resolution.summary->uid,
-                    !is_location_uncertain)) {
+  const auto conditional_note = conditional_notes_.extract(resolution.inode);
+  const bool may_share_number = conditional_note || absl::c_any_of(decisions, is_undecided);
+  // The mode of a symlink has no effect.
+  if ((!is_location_uncertain && !may_share_number) || !dentry || !dentry->file || !resolution.summary ||
+      resolution.file_type == DT_LNK || dentry->file->is_root_only || placement.lost_reason) {
+    return;
+  }
+  const bool has_grown =
+      may_share_number && gains_data(resolution) && !emitter_.get_settings().incomplete_journal_ranks.empty();
+  if (!has_grown && (placement.parent != resolution.backtrace.parent ||
+                     !exposes_file(rules::get_source_location(resolution).parent, placement.parent,
+                                   resolution.summary->uid, !is_location_uncertain))) {
     return;
   }
   const cephfs::Inode inode = read_dentry_source(context_.get_store(), emitter_.get_settings().metadata_pool,
@@ -86,9 +104,16 @@ void MovedFileRestrictor::restrict_mode(const rules::Resolution& resolution,
   // Without group bits, a client ignores the file's ACL.
   const Ownership ownership{inode.uid, inode.gid, inode.mode & ALLPERMS & ~(S_IRWXG | S_IRWXO)};
   emitter_.emit_entry_change(placement.parent, rules::SetAttributes{dentry->name, ownership});
-  for (rules::FindingNote& note : placement.link.findings.notes) {
+  std::vector<rules::FindingNote>& notes = placement.link.findings.notes;
+  if (conditional_note) {
+    const auto position =
+        std::ranges::upper_bound(notes, Finding::kInodeReused, {}, &rules::FindingNote::finding);
+    notes.insert(position, conditional_note.mapped());
+  }
+  for (rules::FindingNote& note : notes) {
     if (note.finding != Finding::kInodeReused && note.finding != Finding::kLocationUncertain) continue;
-    note.detail += fmt::format("; more users can reach that directory, so mode {:04o} becomes {:04o}",
+    note.detail += fmt::format("; {}, so mode {:04o} becomes {:04o}",
+                               has_grown ? "it has grown" : "more users can reach that directory",
                                inode.mode & ALLPERMS, ownership.permissions);
   }
 }

@@ -1,9 +1,12 @@
 // A file follows its backtrace even if that may be a snapshot's, or another file's (see
-// planner/shared_numbers.h). That move must not let further users read it.
+// planner/shared_numbers.h). Neither that move nor a larger size may let further users read its data.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "planner/ancestry.h"
 #include "planner/emitter.h"
@@ -17,8 +20,12 @@ class MovedFileRestrictor {
   MovedFileRestrictor(engine::TaskContext& context, Emitter& emitter)
       : context_(context), emitter_(emitter) {}
 
+  // Removes a decision for which is_conditional_note() holds, and keeps its note for restrict_mode().
+  void extract_conditional_note(InodeNumber inode, std::vector<rules::LinkDecision>& decisions);
+
   // Clears the group and other bits of such a file if its new directory is reachable for users who could not
-  // reach its dentry, and adds its former mode to the finding in `placement`.
+  // reach its dentry, or if it may have grown into another file's data. Adds its former mode to the finding
+  // in `placement`.
   void restrict_mode(const rules::Resolution& resolution, std::span<const rules::LinkDecision> decisions,
                      rules::Placement& placement);
 
@@ -27,7 +34,8 @@ class MovedFileRestrictor {
 
   engine::TaskContext& context_;
   Emitter& emitter_;
-  std::optional<Ancestry> ancestry_;  // Most tasks need none.
+  std::optional<Ancestry> ancestry_;                                        // Most tasks need none.
+  absl::flat_hash_map<InodeNumber, rules::FindingNote> conditional_notes_;  // Of one batch.
 };
 
 }  // namespace nsrebuild::planner

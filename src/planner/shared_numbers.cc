@@ -23,6 +23,20 @@ evidence::Usage sum_stored_leaves(const rules::DirectoryState& directory) {
   return usage;
 }
 
+// Root reads every file. The directory's owner has either moved the file, or written the lost one.
+bool is_entitled(uint32_t uid, const rules::Resolution& directory) {
+  return uid == 0 || (directory.summary && directory.summary->directory &&
+                      uid == directory.summary->directory->ownership.uid);
+}
+
+// Unlike rules::may_have_lost_entries(), this includes a directory without a dentry or without any record.
+bool may_have_lost_name(const rules::Resolution& directory, const std::string& name) {
+  if (!directory.is_directory()) return !directory.summary;
+  const evidence::FragmentSummary* leaf =
+      rules::find_fragment(directory.directory, rules::find_name_leaf(directory.directory, name));
+  return directory.snapshots.has_lost_entries || (leaf != nullptr && !leaf->fnode && leaf->key_count > 0);
+}
+
 }  // namespace
 
 int64_t count_recursive_files(const rules::Resolution& resolution) {
@@ -31,23 +45,58 @@ int64_t count_recursive_files(const rules::Resolution& resolution) {
                             : sum_stored_leaves(resolution.directory).files;
 }
 
+bool gains_data(const rules::Resolution& resolution) {
+  const evidence::InodeSummary& summary = resolution.summary.value();
+  return resolution.file.size > summary.size || resolution.file.layout != summary.layout;
+}
+
+bool is_conditional_note(const LinkDecision& decision) {
+  return decision.kind == LinkDecision::kNoted && decision.reason == Finding::kInodeReused;
+}
+
 void SharedNumberCheck::add_name(const std::string& name, const rules::NameConflict& conflict,
                                  std::span<const UnconfirmedBacktrace> files) {
   const rules::DirectoryState& state = directory_.directory;
-  if (!directory_.summary || !directory_.summary->directory ||
-      rules::find_fragment(state, rules::find_name_leaf(state, name)) != nullptr) {
-    return;
+  // An MDS stores the root's inode independently of its dirfrag.
+  const bool is_counted = parent_ != cephfs::kRootInode && directory_.summary &&
+                          directory_.summary->directory &&
+                          rules::find_fragment(state, rules::find_name_leaf(state, name)) == nullptr;
+  for (const UnconfirmedBacktrace& file : files) {
+    if (is_counted && !is_entitled(file.uid, directory_) && rules::may_have_lost_entries(directory_)) {
+      files_.emplace_back(file, name);
+    } else {
+      emit_uncounted_decision(file, name);
+    }
   }
+  if (!is_counted) return;
   const auto claimed = absl::c_find_if(conflict.candidates, [&](const rules::Candidate& candidate) {
     return absl::c_none_of(files,
                            [&](const UnconfirmedBacktrace& file) { return file.inode == candidate.inode; }) &&
            (!conflict.null_dentry || candidate.claim.version >= conflict.null_dentry->version);
   });
   if (claimed != conflict.candidates.end()) claimed_ += {.entry_files = 1, .files = claimed->file_count};
-  for (const UnconfirmedBacktrace& file : files) {
-    if (file.uid != 0 && file.uid != directory_.summary->directory->ownership.uid)
-      files_.emplace_back(file, name);
-  }
+}
+
+// Without a count that could show a lost file, the file is restricted only as far as its access would widen.
+void SharedNumberCheck::emit_uncounted_decision(const UnconfirmedBacktrace& file,
+                                                const std::string& name) const {
+  if (!may_have_lost_name(directory_, name)) return;
+  const bool is_root_only = file.gains_data && !emitter_.get_settings().incomplete_journal_ranks.empty() &&
+                            !is_entitled(file.uid, directory_);
+  LinkDecision decision = make_decision(file, name, is_root_only);
+  decision.reason = Finding::kInodeReused;
+  emitter_.emit_record(kLinkDecisionsDataset, file.inode, decision);
+}
+
+LinkDecision SharedNumberCheck::make_decision(const UnconfirmedBacktrace& file, const std::string& name,
+                                              bool is_root_only) const {
+  const std::string detail =
+      fmt::format("its data may be that of a lost file '{}' with the same number in directory {:#x}; {}",
+                  escape_name(name), parent_,
+                  is_root_only ? "it belongs to root"
+                               : fmt::format("it is taken for a rename, and keeps uid {}", file.uid));
+  return {.kind = is_root_only ? LinkDecision::kRootOnly : LinkDecision::kNoted,
+          .note = {Finding::kInodeReused, detail}};
 }
 
 // A rename lowers both counts of the directory, and a lost file with the same number lowers neither. A lost
@@ -60,21 +109,14 @@ bool SharedNumberCheck::has_unclaimed_file() const {
   return unclaimed.entry_files + unclaimed.entry_directories > 0 && unclaimed.files != 0;
 }
 
-void SharedNumberCheck::emit_decisions(Emitter& emitter) const {
-  if (files_.empty() || !rules::may_have_lost_entries(directory_)) return;
-  const bool are_counts_current = emitter.get_settings().incomplete_journal_ranks.empty();
+void SharedNumberCheck::emit_decisions() const {
+  if (files_.empty()) return;
+  const bool are_counts_current = emitter_.get_settings().incomplete_journal_ranks.empty();
   const bool is_shared = are_counts_current && has_unclaimed_file();
   for (const auto& [file, name] : files_) {
     // An undecided file keeps the access that its dentry grants. See also planner/moved_file_access.h.
     const bool is_root_only = is_shared || (!are_counts_current && file.gains_data);
-    const std::string detail =
-        fmt::format("its data may be that of a lost file '{}' with the same number in directory {:#x}; {}",
-                    escape_name(name), directory_.inode,
-                    is_root_only ? "it belongs to root"
-                                 : fmt::format("it is taken for a rename, and keeps uid {}", file.uid));
-    emitter.emit_record(kLinkDecisionsDataset, file.inode,
-                        LinkDecision{.kind = is_root_only ? LinkDecision::kRootOnly : LinkDecision::kNoted,
-                                     .note = {Finding::kInodeReused, detail}});
+    emitter_.emit_record(kLinkDecisionsDataset, file.inode, make_decision(file, name, is_root_only));
   }
 }
 

@@ -12,20 +12,33 @@ namespace nsrebuild::planner {
 // Returns rules::Candidate::file_count.
 int64_t count_recursive_files(const rules::Resolution& resolution);
 
+// Whether the file's repaired size or layout covers bytes that the recorded ones do not.
+bool gains_data(const rules::Resolution& resolution);
+
+// Whether `decision` is that of a probable rename, whose note is reported only if the file's mode changes.
+bool is_conditional_note(const rules::LinkDecision& decision);
+
 // Compares the names in the lost leaves of one directory with the counts in its inode.
 class SharedNumberCheck {
  public:
-  explicit SharedNumberCheck(const rules::Resolution& directory) : directory_(directory) {}
+  // `directory` is empty if `parent` has no Resolution.
+  SharedNumberCheck(InodeNumber parent, const rules::Resolution& directory, Emitter& emitter)
+      : parent_(parent), directory_(directory), emitter_(emitter) {}
 
   // `files` are the backtraces with `name`, and `conflict` has the name's candidates.
   void add_name(const std::string& name, const rules::NameConflict& conflict,
                 std::span<const UnconfirmedBacktrace> files);
-  void emit_decisions(Emitter& emitter) const;
+  void emit_decisions() const;
 
  private:
   bool has_unclaimed_file() const;
+  void emit_uncounted_decision(const UnconfirmedBacktrace& file, const std::string& name) const;
+  rules::LinkDecision make_decision(const UnconfirmedBacktrace& file, const std::string& name,
+                                    bool is_root_only) const;
 
+  InodeNumber parent_;
   const rules::Resolution& directory_;
+  Emitter& emitter_;
   evidence::Usage claimed_;  // Only entry_files, which counts entries of any type, and files are used.
   std::vector<std::pair<UnconfirmedBacktrace, std::string>> files_;
 };

@@ -145,6 +145,7 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
                  MovedFileRestrictor& restrictor, engine::TaskContext& context, Emitter& emitter) {
   for (auto& [resolution, decisions, placement] : inodes) {
     rules::apply_purge_verdict(resolution, decisions, emitter.get_settings());
+    restrictor.extract_conditional_note(resolution.inode, decisions);
     describe_former_ownership(resolution, decisions, context.get_store(), emitter.get_settings());
     if (!rules::apply_new_parents(resolution, decisions) || !resolution.is_directory()) continue;
     DirectoryRow row = make_directory_row(resolution);

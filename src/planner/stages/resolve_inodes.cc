@@ -377,8 +377,9 @@ class InodeResolver {
   void emit_unconfirmed_backtrace(const Resolution& resolution, const InodeEvidence& evidence) {
     const rules::BacktraceState& backtrace = resolution.backtrace;
     if (resolution.file_type != DT_REG || !resolution.summary || resolution.file.size == 0 ||
-        resolution.lost_reason || !cephfs::is_regular_inode(backtrace.parent) || evidence.reuse ||
-        evidence.has_pending_backtrace || !evidence.peer_renames.empty()) {
+        resolution.lost_reason ||
+        (!cephfs::is_regular_inode(backtrace.parent) && backtrace.parent != cephfs::kRootInode) ||
+        evidence.reuse || evidence.has_pending_backtrace || !evidence.peer_renames.empty()) {
       return;
     }
     const auto is_in_parent = [&](const auto& record) { return record.parent == backtrace.parent; };
@@ -391,10 +392,9 @@ class InodeResolver {
         absl::c_any_of(evidence.snapshot_references, is_in_parent)) {
       return;
     }
-    const evidence::InodeSummary& summary = *resolution.summary;
-    const bool gains_data = resolution.file.size > summary.size || resolution.file.layout != summary.layout;
     emit_name(backtrace.parent,
-              {backtrace.name, UnconfirmedBacktrace{resolution.inode, summary.uid, gains_data}});
+              {backtrace.name,
+               UnconfirmedBacktrace{resolution.inode, resolution.summary->uid, gains_data(resolution)}});
   }
 
   // A stamp precedes the destination's previous mtime only if two clocks differ.

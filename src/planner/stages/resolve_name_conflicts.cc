@@ -233,7 +233,7 @@ class NameConflictResolver {
     directory_version_ = find_current_version(resolution);
     NameStates misplaced = read_misplaced_entries(parent, directory, row, row.is_deleted);
     std::optional<NameState> current;
-    SharedNumberCheck shared_numbers(resolution);
+    SharedNumberCheck shared_numbers(parent, resolution, emitter_);
     const auto finish_name = [&](NameState state) {
       if (!row.is_deleted) shared_numbers.add_name(state.name, state.conflict, state.unconfirmed_files);
       enqueue_name(std::move(state), directory, row);
@@ -256,7 +256,7 @@ class NameConflictResolver {
       current->add_record(std::move(record));
     });
     if (current) finish_name(std::move(*current));
-    shared_numbers.emit_decisions(emitter_);
+    shared_numbers.emit_decisions();
     for (auto& [name, state] : misplaced) enqueue_name(std::move(state), directory, row);
   }
 

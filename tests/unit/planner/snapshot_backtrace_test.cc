@@ -187,6 +187,31 @@ TEST_F(RemovedSnapshotBacktraceTest, LostDirfragGetsTheFileAfterAJournalLoss) {
   expect_alternative(directory_a, "file");
 }
 
+// The inode has the file type of the parameter, and moves from the private /a to the public /c.
+class UncertainMoveTest : public RemovedSnapshotBacktraceTest,
+                          public ::testing::WithParamInterface<uint32_t> {};
+
+TEST_P(UncertainMoveTest, DetailNamesAChangeOfModeExceptForASymlink) {
+  const bool is_symlink = GetParam() == S_IFLNK;
+  fs.write_object({.object = {kMetadataPool, "", cephfs::format_base_inode_object_name(kRoot)},
+                   .replace_data = cephfs::encode_base_inode(cephfs::make_root_inode(kDataPool, {}))});
+  fs.edit_dentry(kRoot, "a", [](cephfs::Dentry& dentry) { dentry.store.inode.mode = S_IFDIR | 0700; });
+  fs.edit_dentry(kRoot, "c", [](cephfs::Dentry& dentry) { dentry.store.inode.mode = S_IFDIR | 0755; });
+  fs.edit_dentry(directory_a, "file", [&](cephfs::Dentry& dentry) {
+    dentry.store.inode.mode = GetParam() | 0777;
+    if (is_symlink) dentry.store.symlink_target = std::string(dentry.store.inode.size, 'x');
+  });
+  write_backtrace({former_link});
+  fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+  fs.write_journal({});
+  EXPECT_EQ(recover_and_find("/c/former"), file);
+  EXPECT_EQ(get_inode("/c/former").mode & ALLPERMS, is_symlink ? 0777 : 0700);
+  EXPECT_EQ(outcome.get_record(file, Finding::kLocationUncertain).detail.ends_with("becomes 0700"),
+            !is_symlink);
+}
+
+INSTANTIATE_TEST_SUITE_P(FileTypes, UncertainMoveTest, ::testing::Values(S_IFREG, S_IFLNK));
+
 TEST_F(RemovedSnapshotBacktraceTest, BacktraceFromBeforeTheFilesCreationIsNoAlternative) {
   write_backtrace({former_link});
   fs.write_object(
