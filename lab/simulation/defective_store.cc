@@ -8,7 +8,7 @@ void DefectiveStore::list_objects(store::PoolId pool, store::HashRange range,
                                   const std::function<bool(store::ListPage&)>& consume) {
   bool repeats_object =
       defect_ == Defect::kDoubleCounting && range.first % ((uint64_t{1} << 32) / pg_count_) != 0;
-  store_.list_objects(pool, range, [&](store::ListPage& page) {
+  ForwardingStore::list_objects(pool, range, [&](store::ListPage& page) {
     if (!page.objects.empty() && std::exchange(repeats_object, false))
       page.objects.insert(page.objects.begin(), page.objects.front());
     return consume(page);

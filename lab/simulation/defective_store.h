@@ -5,6 +5,7 @@
 #include <string>
 
 #include "lab/memory/memory_store.h"
+#include "store/forwarding_store.h"
 
 namespace nsrebuild::lab {
 
@@ -23,33 +24,25 @@ inline const std::map<std::string, Defect> kDefectNames = {
     {"double-counting", Defect::kDoubleCounting},
     {"volatile-audit", Defect::kVolatileAudit}};
 
-class DefectiveStore : public store::ObjectStore {
+class DefectiveStore : public store::ForwardingStore {
  public:
   // All processes share `volatile_runs`. Every pool must have `pg_count` PGs, a power of 2.
   DefectiveStore(store::ObjectStore& store, Defect defect, MemoryStore& volatile_runs, uint32_t pg_count)
-      : store_(store), defect_(defect), volatile_runs_(volatile_runs), pg_count_(pg_count) {}
+      : ForwardingStore(store), defect_(defect), volatile_runs_(volatile_runs), pg_count_(pg_count) {}
 
   void list_objects(store::PoolId pool, store::HashRange range,
                     const std::function<bool(store::ListPage&)>& consume) override;
   std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override;
   std::vector<store::WriteResult> write_batch(std::span<const store::WriteRequest> requests) override;
-  std::unique_ptr<store::Watch> watch_object(const store::ObjectId& object,
-                                             std::function<void(std::string_view)> on_notify) override {
-    return store_.watch_object(object, std::move(on_notify));
-  }
-  void notify_watchers(const store::ObjectId& object, std::string_view payload) override {
-    store_.notify_watchers(object, payload);
-  }
 
  private:
   // A batch has only runs, or none.
   template <class Request>
   store::ObjectStore& select_store(std::span<const Request> requests) {
     const bool has_runs = !requests.empty() && requests.front().object.name.starts_with("run.");
-    return defect_ == Defect::kVolatileAudit && has_runs ? volatile_runs_ : store_;
+    return defect_ == Defect::kVolatileAudit && has_runs ? volatile_runs_ : get_target();
   }
 
-  store::ObjectStore& store_;
   const Defect defect_;
   MemoryStore& volatile_runs_;
   const uint32_t pg_count_;

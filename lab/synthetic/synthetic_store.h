@@ -8,13 +8,13 @@
 #include <mutex>
 
 #include "lab/damage/filesystem_image.h"
-#include "store/object_store.h"
+#include "store/forwarding_store.h"
 
 namespace nsrebuild::lab {
 
 // Listing order is a fixed permutation of the objects, spread evenly over the positions. As with RADOS's
 // hash, which cannot be inverted, objects that are listed together are unrelated in the tree.
-class SyntheticStore : public store::ObjectStore {
+class SyntheticStore : public store::ForwardingStore {
  public:
   // Every pool other than the image's two is in `other_pools`. Both arguments must outlive this store.
   SyntheticStore(const FilesystemImage& image, store::ObjectStore& other_pools);
@@ -27,9 +27,6 @@ class SyntheticStore : public store::ObjectStore {
   std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override;
   // Throws StoreError with EROFS for an object of the image's pools.
   std::vector<store::WriteResult> write_batch(std::span<const store::WriteRequest> requests) override;
-  std::unique_ptr<store::Watch> watch_object(const store::ObjectId& object,
-                                             std::function<void(std::string_view)> on_notify) override;
-  void notify_watchers(const store::ObjectId& object, std::string_view payload) override;
 
  private:
   bool is_synthetic(store::PoolId pool) const;
@@ -41,7 +38,6 @@ class SyntheticStore : public store::ObjectStore {
   void cache_dirfrag(const std::string& name, ObjectContents&& dirfrag);
 
   const FilesystemImage& image_;
-  store::ObjectStore& other_pools_;
   std::vector<store::ObjectId> extra_metadata_objects_;  // System objects and huge directories' dirfrags.
   std::atomic<int64_t> generation_ns_ = 0;
 

@@ -6,6 +6,7 @@
 #include "lab/simulation/simulated_cluster.h"
 #include "mount/errno_error.h"
 #include "recovery/job_preconditions.h"
+#include "store/forwarding_store.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::lab {
@@ -74,26 +75,15 @@ class ClusterClient : public SimulatedCluster {
 }  // namespace
 
 // The store as the OSDs serve it to one client address. Late writes pass through it too.
-class Site::OsdSession : public store::ObjectStore {
+class Site::OsdSession : public store::ForwardingStore {
  public:
   OsdSession(Site& site, const SiteProcess& process, std::string address)
-      : site_(site), process_(process), address_(std::move(address)) {}
+      : ForwardingStore(site.store_), site_(site), process_(process), address_(std::move(address)) {}
 
-  void list_objects(store::PoolId pool, store::HashRange range,
-                    const std::function<bool(store::ListPage&)>& consume) override {
-    access_store().list_objects(pool, range, consume);
-  }
-  std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override {
-    return access_store().read_batch(requests);
-  }
   std::vector<store::WriteResult> write_batch(std::span<const store::WriteRequest> requests) override {
     std::vector<store::WriteResult> results;
     for (const store::WriteRequest& request : requests) results.push_back(apply_write(request));
     return results;
-  }
-  std::unique_ptr<store::Watch> watch_object(const store::ObjectId& object,
-                                             std::function<void(std::string_view)> on_notify) override {
-    return access_store().watch_object(object, std::move(on_notify));
   }
   void notify_watchers(const store::ObjectId& object, std::string_view payload) override {
     if (!is_blocklisted()) site_.store_.notify_watchers(object, payload);
@@ -107,13 +97,13 @@ class Site::OsdSession : public store::ObjectStore {
     return is_listed;
   }
 
-  MemoryStore& access_store() {
+  void check_operations(uint64_t /*count*/) override {
     if (is_blocklisted()) throw store::StoreError("this client is blocklisted", ESHUTDOWN);
-    return site_.store_;
   }
 
   store::WriteResult apply_write(const store::WriteRequest& request) {
-    MemoryStore& store = access_store();
+    check_operations(1);
+    MemoryStore& store = site_.store_;
     if (!is_filesystem_write(request)) {
       const store::WriteResult result = store.write_object(request);
       if (result.applied && site_.on_state_write) site_.on_state_write(process_, request);

@@ -97,7 +97,7 @@ std::vector<store::WriteResult> HookedStore::write_batch(std::span<const store::
   std::vector<store::WriteResult> results;
   for (const store::WriteRequest& request : requests) {
     if (before_write) before_write(request);
-    results.push_back(inner_.write_object(request));
+    results.push_back(get_target().write_object(request));
   }
   return results;
 }

@@ -9,36 +9,23 @@
 #include "lab/memory/memory_store.h"
 #include "mount/filesystem.h"
 #include "recovery/recovery.h"
+#include "store/forwarding_store.h"
 
 namespace nsrebuild::mount::test {
 
 // Calls a hook before each read batch and each single write. A hook may throw.
-class HookedStore : public store::ObjectStore {
+class HookedStore : public store::ForwardingStore {
  public:
-  explicit HookedStore(store::ObjectStore& inner) : inner_(inner) {}
+  using ForwardingStore::ForwardingStore;
 
-  void list_objects(store::PoolId pool, store::HashRange range,
-                    const std::function<bool(store::ListPage&)>& consume) override {
-    inner_.list_objects(pool, range, consume);
-  }
   std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override {
     if (before_read) before_read();
-    return inner_.read_batch(requests);
+    return get_target().read_batch(requests);
   }
   std::vector<store::WriteResult> write_batch(std::span<const store::WriteRequest> requests) override;
-  std::unique_ptr<store::Watch> watch_object(const store::ObjectId& object,
-                                             std::function<void(std::string_view)> on_notify) override {
-    return inner_.watch_object(object, std::move(on_notify));
-  }
-  void notify_watchers(const store::ObjectId& object, std::string_view payload) override {
-    inner_.notify_watchers(object, payload);
-  }
 
   std::function<void()> before_read;
   std::function<void(const store::WriteRequest&)> before_write;
-
- private:
-  store::ObjectStore& inner_;
 };
 
 using Names = std::map<std::string, InodeNumber>;

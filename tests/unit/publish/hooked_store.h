@@ -5,44 +5,31 @@
 #include <map>
 
 #include "lab/memory/memory_store.h"
+#include "store/forwarding_store.h"
 
 namespace nsrebuild::testing {
 
-class HookedStore : public store::ObjectStore {
+class HookedStore : public store::ForwardingStore {
  public:
-  explicit HookedStore(store::ObjectStore& target) : target_(target) {}
+  using ForwardingStore::ForwardingStore;
 
-  void list_objects(store::PoolId pool, store::HashRange range,
-                    const std::function<bool(store::ListPage&)>& consume) override {
-    target_.list_objects(pool, range, consume);
-  }
   std::vector<store::ReadResult> read_batch(std::span<const store::ReadRequest> requests) override {
     for (const store::ReadRequest& request : requests) before_read(request);
-    return target_.read_batch(requests);
+    return get_target().read_batch(requests);
   }
   std::vector<store::WriteResult> write_batch(std::span<const store::WriteRequest> requests) override {
     std::vector<store::WriteResult> results;
     for (const store::WriteRequest& request : requests) {
       before_write(request);
-      results.push_back(target_.write_object(request));
+      results.push_back(get_target().write_object(request));
       after_write(request);
     }
     return results;
-  }
-  std::unique_ptr<store::Watch> watch_object(const store::ObjectId& object,
-                                             std::function<void(std::string_view)> on_notify) override {
-    return target_.watch_object(object, std::move(on_notify));
-  }
-  void notify_watchers(const store::ObjectId& object, std::string_view payload) override {
-    target_.notify_watchers(object, payload);
   }
 
   std::function<void(const store::ReadRequest&)> before_read = [](const auto&) {};
   std::function<void(const store::WriteRequest&)> before_write = [](const auto&) {};
   std::function<void(const store::WriteRequest&)> after_write = [](const auto&) {};
-
- private:
-  store::ObjectStore& target_;
 };
 
 using PoolContents = std::map<store::ObjectId, lab::MemoryObject>;
