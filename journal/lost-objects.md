@@ -56,6 +56,33 @@ or its PG had new objects. Setting the same flag would have turned "uncertain" i
 now holds the certainty and up to 256 object indexes, beyond which it covers every absent object. The scan still reports
 only that the xattr exists, and `check-objects` reads the value.
 
+## An object that is lost during a job
+
+**Found by** `test_recovering_pg_is_compared_without_a_manager`, once it went on after the refusal. RADOS deleted an unfound object 1 after the
+plan. The job was stale and named the object, but its successor took it for a hole, so the file had 64 KiB of zeros and no finding.
+
+**Cause.** The replaced job's listing is the only record that the object existed, and no successor read it.
+
+| Option | Outcome |
+|---|---|
+| Inherit the object that made the job stale | Rejected: the refusal names only the first change, and `--restart` or a changed MDS map replaces a job without a comparison |
+| Count that object's PG as damaged | Rejected: it reports every hole in that PG, although the lost objects are known |
+| Look up each incomplete file in the earlier job's evidence | Rejected: the file is not incomplete if the lost object had set its size |
+| Subtract the new scan's manifests from the earlier job's | Chosen. Both are in hash order, so a task holds one page of each, and reads no filesystem object. A first job pays nothing |
+
+The difference is the dataset `lost_objects`. Each job copies its predecessor's, so a chain needs only the newest job with a plan, and the loss marker
+takes over after a repair. `check-objects` treats such an object like one in a damaged PG. If it lay beyond a size that may be outdated,
+`resolve-inodes` reports it. A mount's truncations are excused by their marks in the control object.
+
+**What failed.** At first a lost object 0 also overruled the verdict that a file without objects was purged. The check of the plan does not read the dataset,
+and corrected that. Such a file still goes to `lost+found/deleted` after a journal loss, with a finding at its path that names both causes.
+
+**Undecidable.** After an MDS has run, a client may have punched a hole, which removes an object and changes no `truncate_seq`, so nothing is
+inherited. With snapshots, a later object that was only listed may have been a whiteout, which trimming removes. Within the size it is reported, so
+the finding is `data-uncertain` and not `data-missing`. Beyond the size it is reported only if the planner had read it.
+
+**Tests.** `LostObjectTest`: 7 of its 9 cases failed before the change, and the other two require that there is no finding.
+
 ## A leading hole was reported as `data-missing`
 
 **Found by** the feature workload, seed 83063 on Ceph 16. A file in the second data pool was written only beyond its first object. Its

@@ -6,6 +6,7 @@
 #include "planner/object_writers.h"
 #include "recovery/inherited/earlier_plan.h"
 #include "recovery/inherited/inferred_owners.h"
+#include "recovery/inherited/lost_objects.h"
 #include "recovery/inherited/mount_changes.h"
 #include "recovery/inherited/purged_files.h"
 #include "recovery/inherited/uncertain_entries.h"
@@ -24,6 +25,7 @@ constexpr char kPurgesStage[] = "scan_purged_files";
 constexpr char kEntriesStage[] = "scan_uncertain_entries";
 // The parameter of its task is the number of the earlier job, or 0.
 constexpr char kWritersStage[] = "copy_writer_datasets";
+constexpr char kLostObjectsStage[] = "scan_lost_objects";
 
 // Calls `consume` if `job` requires the job with `number`. Returns whether it may require an earlier one.
 bool visit_predecessor(const job::RecoveryJob& job, uint64_t number,
@@ -37,7 +39,10 @@ bool visit_predecessor(const job::RecoveryJob& job, uint64_t number,
 }
 
 // Returns the number of the newest job before `job` that has a plan and since which no MDS has run, or 0.
-uint64_t find_planned_predecessor(const job::RecoveryJob& job) {
+// Calls `visit` for each job on the way, including that one.
+uint64_t find_planned_predecessor(
+    const job::RecoveryJob& job,
+    const std::function<void(const job::RecoveryJob&)>& visit = [](const auto& /*earlier*/) {}) {
   const store::FilesystemInfo filesystem =
       job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);
   for (uint64_t number = job.get_number() - 1; number > 0; --number) {
@@ -45,6 +50,7 @@ uint64_t find_planned_predecessor(const job::RecoveryJob& job) {
       const auto earlier = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
       if (!earlier) continue;
       if (earlier->get_parameters().format_version < 3 || earlier->has_mds_run(filesystem)) break;
+      visit(*earlier);
       if (earlier->get_engine_job().get_value(job::kPlanValue)) return number;
     } catch (const store::StoreError&) {
       throw;
@@ -65,6 +71,20 @@ void copy_writer_datasets(engine::TaskContext& context, const job::RecoveryJob& 
       context.get_output(dataset).append_payload(key, payload);
     });
   }
+}
+
+// It runs without a predecessor too, as in inherit_writer_datasets.
+void find_lost_objects(engine::StageRunner& runner, const job::RecoveryJob& job) {
+  if (job.get_number() == 1) return;
+  engine::StageSpec stage{.name = kLostObjectsStage,
+                          .function = kLostObjectsStage,
+                          .progress_label = "scan",
+                          .joined_inputs = {scan::kManifestDataset}};
+  std::vector<store::ObjectId> control_objects;
+  find_planned_predecessor(job, [&](const job::RecoveryJob& predecessor) {
+    add_lost_object_tasks(job, predecessor, control_objects, stage.tasks);
+  });
+  runner.run_stage(stage);
 }
 
 }  // namespace
@@ -104,6 +124,7 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
   registry[kPurgesStage] = [job](engine::TaskContext& context) { scan_purged_files(context, job); };
   registry[kEntriesStage] = [job](engine::TaskContext& context) { scan_uncertain_entries(context, job); };
   registry[kWritersStage] = [job](engine::TaskContext& context) { copy_writer_datasets(context, job); };
+  registry[kLostObjectsStage] = [job](engine::TaskContext& context) { scan_lost_objects(context, job); };
   register_mount_search_task(registry);
   registry[kOrphansStage] = scan_mount_orphans;
   registry[kNamesStage] = scan_mount_names;
@@ -157,6 +178,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
     stage->parameters = serialize(job.get_parameters().settings.metadata_pool);
     if (!stage->tasks.empty()) runner.run_stage(*stage);
   }
+  find_lost_objects(runner, job);
 }
 
 }  // namespace nsrebuild::recovery

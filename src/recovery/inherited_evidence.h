@@ -27,7 +27,7 @@ std::vector<std::string> list_writer_datasets();
 void inherit_writer_datasets(engine::StageRunner& runner, const job::RecoveryJob& job);
 
 // Appends the predecessors' unfinished moves and the effects of their mounts to evidence::kEvidenceDataset.
-// Runs after the scan.
+// Also writes planner::kLostObjectsDataset. Runs after the scan.
 void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::recovery

@@ -22,6 +22,8 @@ void read_without_outside_writes(engine::Coordinator& coordinator, const job::Re
 
 // Records the state of the pools after the last write of a repair that stays offline.
 void record_repaired_pools(engine::Coordinator& coordinator, const job::RecoveryJob& job);
+// Returns the dataset with the manifests of that state, if it is recorded.
+std::optional<std::string> find_repaired_manifests(const job::RecoveryJob& job);
 
 // Throws Error(kRefused), naming the object, if one has changed since the state was last recorded; the job is
 // then stale. With `omits_data_pools`, it omits the data pools once the job or a mount has written: a mount

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "engine/groups.h"
+#include "planner/lost_objects.h"
 #include "planner/stages.h"
 #include "planner/system_tables.h"
 #include "rules/resolve.h"
@@ -83,9 +84,9 @@ bool apply_expired_purge(const rules::Resolution& resolution, uint32_t purge_sec
   return true;
 }
 
-// `has_clone` is as in rules::confirm_purge.
-void check_file(InodeNumber inode, rules::IncompleteFile file, bool has_clone, engine::TaskContext& context,
-                Emitter& emitter) {
+// `has_clone` is as in rules::confirm_purge. `lost_indexes` is a result of read_lost_indexes.
+void check_file(InodeNumber inode, rules::IncompleteFile file, bool has_clone,
+                const std::vector<uint64_t>& lost_indexes, engine::TaskContext& context, Emitter& emitter) {
   const StageParameters& parameters = emitter.get_parameters();
   const cephfs::FileLayout layout = evidence::expand_layout(file.layout);
   const auto is_pg_damaged = [&](uint64_t index) {
@@ -95,8 +96,11 @@ void check_file(InodeNumber inode, rules::IncompleteFile file, bool has_clone, e
     return emit_purged_file(inode, file, *note, emitter);
   if (file.size > 0 && is_backtrace_unwritten(parameters, inode, file))
     file.backtrace_object = BacktraceObject::kUnwritten;
+  const auto may_be_lost = [&](uint64_t index) {
+    return absl::c_binary_search(lost_indexes, index) || is_pg_damaged(index);
+  };
   std::optional<rules::FindingNote> note =
-      rules::classify_absent_objects(file, is_pg_damaged, read_loss_marker(inode, file, context.get_store()));
+      rules::classify_absent_objects(file, may_be_lost, read_loss_marker(inode, file, context.get_store()));
   if (!note) return;
   if (!parameters.settings.incomplete_journal_ranks.empty() && file.object_indexes.empty() &&
       file.backtrace_object == BacktraceObject::kUnwritten && !file.has_loss_marker) {
@@ -182,6 +186,7 @@ void check_objects(engine::TaskContext& context) {
   engine::GroupReader<rules::IncompleteFile> files(context, kIncompleteFilesDataset);
   engine::GroupReader<rules::Resolution> resolutions(context, kResolutionsDataset);
   engine::GroupReader<scan::ExpiredPurge> expired_purges(context, scan::kExpiredPurgesDataset);
+  engine::GroupReader<LostObject> lost_objects(context, kLostObjectsDataset);
   engine::for_each_key_batch(context, {kIncompleteFilesDataset}, [&](std::span<const uint64_t> keys) {
     store::ReadQueue snap_sets(context.get_store());
     for (const uint64_t key : keys) {
@@ -191,16 +196,17 @@ void check_objects(engine::TaskContext& context) {
         const std::optional<rules::Resolution> resolution = resolutions.read_last(key);
         if (resolution && apply_expired_purge(*resolution, *seconds, file, emitter)) continue;
       }
+      const cephfs::FileLayout layout = evidence::expand_layout(file.layout);
+      const std::vector<uint64_t> lost_indexes = read_lost_indexes(lost_objects, key, layout);
       if (file.purge_trace != rules::PurgeTrace::kEmptied) {
-        check_file(inode, std::move(file), false, context, emitter);
+        check_file(inode, std::move(file), false, lost_indexes, context, emitter);
         continue;
       }
-      const cephfs::FileLayout layout = evidence::expand_layout(file.layout);
       snap_sets.add_read(
           {.object = {layout.pool, layout.pool_namespace, cephfs::format_object_name(inode, 0)},
            .snap_set = true},
-          [&, inode, file = std::move(file)](const store::ReadResult& result) {
-            check_file(inode, file, !result.snap_set.clones.empty(), context, emitter);
+          [&, inode, lost_indexes, file = std::move(file)](const store::ReadResult& result) {
+            check_file(inode, file, !result.snap_set.clones.empty(), lost_indexes, context, emitter);
           });
     }
     snap_sets.finish_reads();

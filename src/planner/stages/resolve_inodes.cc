@@ -8,6 +8,7 @@
 #include "planner/dirfrag_reader.h"
 #include "planner/discarded_updates.h"
 #include "planner/emitter.h"
+#include "planner/lost_objects.h"
 #include "planner/object_writers.h"
 #include "planner/renumbering.h"
 #include "planner/sequence_reader.h"
@@ -87,6 +88,7 @@ class InodeResolver {
   void resolve_range() {
     const auto cursor = context_.open_bulk_cursor(evidence::kEvidenceDataset);
     std::vector<uint64_t> system_keys = list_system_directory_keys(settings_, context_.get_range());
+    engine::GroupReader<LostObject> lost_objects(context_, kLostObjectsDataset);
     size_t batch_count = 0;
     while (cursor->is_valid() || !system_keys.empty()) {
       const bool is_system =
@@ -100,6 +102,8 @@ class InodeResolver {
         batch_count = 0;
         if (!context_.checkpoint(key)) return;
       }
+      lost_objects.read_group(
+          key, [&](LostObject&& lost) { lost_objects_[get_key_inode(key)].push_back(std::move(lost)); });
       read_inode(*cursor, key);
     }
     finish_batch();
@@ -130,7 +134,7 @@ class InodeResolver {
     evidence::PlainFile& file = files_[waiting_file_count_];
     file.reset(get_key_inode(key));
     while (has_record() && file.try_add_payload(cursor.get_payload())) cursor.advance();
-    if (!has_record() && file.is_consistent(settings_)) {
+    if (!has_record() && file.is_consistent(settings_) && !lost_objects_.contains(file.get_inode())) {
       const evidence::DataObject* last_object = file.find_last_object();
       if (last_object == nullptr || last_object->stat) return resolve_plain_file(file);
       waiting_bytes_ += file.get_other_objects().size() * kBytesPerWaitingObject;
@@ -333,6 +337,8 @@ class InodeResolver {
       context_.add_counter(get_detached_pool_counter(*pool), 1);
     Resolution resolution = rules::resolve_inode(evidence, settings_);
     discarded_updates_.report_changed_access(evidence, resolution);
+    if (const auto lost = lost_objects_.extract(evidence.inode))
+      report_lost_file_end(lost.mapped(), evidence, settings_, resolution);
     if (cephfs::is_regular_inode(evidence.inode))
       record_inode_in_use(evidence.inode, is_allocated(evidence, resolution));
     snapshots_.resolve_snapshots(evidence, resolution);
@@ -490,6 +496,7 @@ class InodeResolver {
   check::FactRecorder facts_{context_};
   InodeEvidence evidence_;
   // These, and the first waiting_file_count_ of files_, wait for the sizes of their last objects.
+  std::map<InodeNumber, std::vector<LostObject>> lost_objects_;  // Of the inodes that are not yet resolved.
   std::vector<WaitingInode> waiting_;
   std::vector<evidence::PlainFile> files_{kMaxWaitingInodes};
   size_t waiting_file_count_ = 0;

@@ -1,0 +1,30 @@
+// The data objects that a replaced job has listed, and that have disappeared without an MDS or a mount.
+#pragma once
+
+#include <span>
+
+#include "engine/groups.h"
+#include "evidence/inode_evidence.h"
+#include "evidence/settings.h"
+#include "rules/resolution.h"
+
+namespace nsrebuild::planner {
+
+// Key: the inode. A record may be repeated, and its object may have been written again.
+constexpr std::string_view kLostObjectsDataset = "lost_objects";
+struct LostObject {
+  evidence::DataObject object;
+  bool may_be_whiteout = false;  // It was only listed, so snapshot trimming may have removed it.
+  NSREBUILD_FIELDS(object, may_be_whiteout)
+};
+
+// Returns the indexes of the records of `key` whose objects are in `layout`, ascending.
+std::vector<uint64_t> read_lost_indexes(engine::GroupReader<LostObject>& reader, uint64_t key,
+                                        const cephfs::FileLayout& layout);
+
+// Adds a finding if one of `lost_objects` may have made the file larger than it is in `resolution`.
+// check_objects reports those within the size.
+void report_lost_file_end(std::span<const LostObject> lost_objects, const evidence::InodeEvidence& evidence,
+                          const evidence::Settings& settings, rules::Resolution& resolution);
+
+}  // namespace nsrebuild::planner
