@@ -103,13 +103,19 @@ Neither does one whose event is trimmed, or after which an MDS has raised the ve
 | Option | History 1 | History 2 |
 |---|---|---|
 | Keep the stored owner and mode | Right | An acknowledged `chmod 600` is undone although its record survives, and a former owner gets the file back |
-| Give only the access that both grant, and a file with two owners to root | Safe | One damaged header locks users out of each file whose owner was set recently |
-| **Apply it, and report both values** | The file gets a mode that its owner once set and the reset had discarded | Right |
+| Apply it, and report both values | The file gets a mode that the reset had discarded, such as 0666 | Right |
+| Intersect the modes, and make each inode with two owners or groups root's alone | Safe | One `chown` of a public directory locks everybody out of its subtree |
+| **Keep each permission that both copies grant** | Safe | A narrower mode is right. A wider one, or a new owner or group, needs its command again |
 
-The first history needs a reset, a second incident that spares exactly the old objects, and no change of the directory in between. The second
-needs one damaged object. And the applied value is no guess at who may have access: an authorized client has requested it, and the MDS has
-acknowledged it. So it applies, with `attributes-uncertain`. In the first history, access can thus be wider than in the tree that was last served,
-as after any [lost update](../docs/limits.md).
+We first applied the journal's value, since an authorized client had requested it and the first history is rare. A reviewer, a model, objected that
+access is then wider than in the tree that was last served. A `chmod` undoes a restriction, and nothing undoes a disclosure.
+
+An owner or a group that differs becomes root's, without its setuid or setgid bit. With two groups, the group and the other users keep the bits that both
+have. If the ACL differs, or has another group to apply to, they keep none. The sticky bit restricts, so either copy sets it. The snapshots that
+read the head attributes get the same values.
+
+A lost header alone restricts nothing else: not a written or renamed file, and not an inode that only the journal has, whatever its owner. The defaults
+of `cephfs-data-scan` count as no stored copy. An `old_inode` in such a journal keeps its mode.
 
 **Cost.** One read of the stored dentry for each inode that a journal without a header updates; not measured.
 

@@ -31,7 +31,7 @@ Each of the first five failed on real Ceph. The tests of those cases had passed,
 | A file moves into a private directory and is appended to. Its former directory gets a snapshot, and the rename's event is lost | The snapshot's copy of the stored dentry grows, and shows the append to anyone | [Fixed](snapshot-access.md): the copy does not grow |
 | A failover writes the backtrace of a snapshot's inode, and the dirfrag that it names is lost. The journals are complete | The file leaves its intact dentry in a private directory, with `location-uncertain` | [Fixed](ambiguous-backtraces.md): the dentry stays |
 | A file is created in the surviving part of a journal, and purged in the lost part | It returns as zeros, with `data-uncertain`. Its expired item was still in the purge queue's object | [Fixed](purged-files.md): expired items are read after a journal loss |
-| A reset discards a `chmod 666`, and the journal later loses its header and its newer objects | The mode applies, with `attributes-uncertain`, and is wider than in the tree that was last served | Not changed: it stays a [limit](log-salvage.md). The proposal was to keep only the permissions that both modes have |
+| A reset discards a `chmod 666`, and the journal later loses its header and its newer objects | The mode applies, with `attributes-uncertain`, and is wider than in the tree that was last served | [Fixed](log-salvage.md): only the permissions that both copies grant remain |
 | `mark_unfound_lost revert` shortens a journal object | Only the former client check named it, so nothing does now | [Fixed](log-salvage.md): it is `journal-damaged` |
 
 ## Changed tests

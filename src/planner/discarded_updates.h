@@ -1,5 +1,5 @@
 // Without its header, a journal may consist of entries that a reset has discarded. They apply, since each
-// was acknowledged and a lost header does not show a reset, but a change of access is reported.
+// was acknowledged and a lost header does not show a reset, but they widen no access.
 #pragma once
 
 #include <optional>
@@ -18,7 +18,8 @@ class DiscardedUpdateReporter {
   DiscardedUpdateReporter(engine::TaskContext& context, const evidence::Settings& settings)
       : context_(context), settings_(settings) {}
 
-  // Adds kAttributesUncertain if such a journal replaces the stored owner, mode or ACL.
+  // If such a journal replaces the stored owner, mode or ACL, keeps only the access that both copies grant,
+  // and adds kAttributesUncertain.
   void report_changed_access(const evidence::InodeEvidence& evidence, rules::Resolution& resolution);
 
  private:

@@ -51,7 +51,7 @@ def test_reset_of_a_flushed_journal_is_not_reported(cluster):
 
 
 @pytest.mark.parametrize("keeps_leftovers", [True, False], ids=["leftovers", "control"])
-def test_discarded_update_of_an_unchanged_directory_returns_only_with_a_finding(cluster, keeps_leftovers):
+def test_discarded_update_of_an_unchanged_directory_widens_no_access(cluster, keeps_leftovers):
     crash_after_chmod(cluster, 0o666)
     leftover_names = damage.list_journal_objects(cluster, 0)[1:] if keeps_leftovers else []
     cluster.reset_journal()
@@ -64,8 +64,34 @@ def test_discarded_update_of_an_unchanged_directory_returns_only_with_a_finding(
     findings = list_path_findings(cluster, "/project/file")
     if keeps_leftovers:
         # A live journal that has lost only its header leaves the same objects.
-        assert findings["attributes-uncertain"]["detail"] == "1000:1001 0644 -> 1000:1001 0666"
-        expected["/project/file"] = dataclasses.replace(expected["/project/file"], mode=0o666)
+        detail = findings["attributes-uncertain"]["detail"]
+        assert detail == "1000:1001 0644 -> 1000:1001 0666, restricted to 1000:1001 0644"
     else:
         assert not findings
+    assert_trees_equal(cluster.snapshot_tree(), expected)
+
+
+def test_live_journal_without_a_header_restricts_only_changes_of_stored_access(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        for name in ("narrowed", "transferred", "written"):
+            client.write_file(f"/project/{name}", b"data")
+            client.chown(f"/project/{name}", 1000, 1001)
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.chmod("/project/narrowed", 0o600)
+        client.chown("/project/transferred", 1002, 1001)
+        client.write_file("/project/written", b"more data")
+        client.write_file("/project/created", b"data")
+        client.chown("/project/created", 1002, 1003)
+        client.chmod("/project/created", 0o666)
+    expected = cluster.snapshot_tree()
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.delete_objects(cluster, damage.list_journal_objects(cluster, 0)[:1])
+    cluster.recover_filesystem()
+    path = "/project/transferred"
+    detail = list_path_findings(cluster, path)["attributes-uncertain"]["detail"]
+    assert detail == "1000:1001 0644 -> 1002:1001 0644, restricted to 0:1001 0644"
+    expected[path] = dataclasses.replace(expected[path], uid=0)
     assert_trees_equal(cluster.snapshot_tree(), expected)

@@ -166,7 +166,7 @@ def test_uncertain_findings_explain_only_times_in_range_and_names_of_their_direc
     assert_explained_only_by(make_finding("entries-uncertain", "review", head, "/intact"), "missing name")
 
 
-def test_moved_file_may_lose_exactly_its_group_and_other_bits_with_a_finding(cluster):
+def test_file_may_lose_exactly_the_access_that_its_finding_justifies(cluster):
     checker = damage_and_recover(cluster)
     head, path = checker.actual_views[HEAD], "/intact/file"
     entry = head.tree[path]
@@ -196,6 +196,17 @@ def test_moved_file_may_lose_exactly_its_group_and_other_bits_with_a_finding(clu
         assert list_rejections(mode) == [True, True], oct(mode)
     for changes in ({"code": "link-removed"}, {"inode": "0x2"}, {"detail": ""}):
         assert list_rejections(0o600, **changes) == [True, True], changes
+    assert list_rejections(0o600, code="descendant-override") == [True, True], "it is no directory"
+
+    # A second copy of the inode now survives, which has another mode.
+    copies = checker.surviving.copies[entry.inode]
+    finding.update(code="attributes-uncertain", detail="0:0 0644 -> 0:0 0660")
+    assert list_rejections(0o640) == [True, True], "no copy has mode 0660"
+    copies.add(dataclasses.replace(next(iter(copies)), mode=0o660, version=0))
+    assert list_rejections(0o640) == [False, False]
+    for mode in (0o600, 0o664):
+        assert list_rejections(mode) == [True, True], oct(mode)
+    assert list_rejections(0o640, inode="0x2") == [True, True]
 
 
 PUBLIC = {"uid": 1234, "mode": 0o777}

@@ -7,6 +7,7 @@ import stat
 
 from harness.differences import UNEXPECTED_NAME, compare_view
 from harness.surviving_records import (
+    find_common_ownership,
     has_owner_only_permissions,
     is_inferred_entry,
     is_mode_withheld,
@@ -21,9 +22,10 @@ def list_plan_corrections(findings):
 
 
 def has_reported_restriction(evidence, findings, entry):
-    return any(
+    common_ownerships = {find_common_ownership(evidence, finding, entry) for finding in findings} - {None}
+    return (entry.uid, entry.gid, entry.mode) in common_ownerships or any(
         (uid, gid) == (entry.uid, entry.gid) and is_mode_withheld(finding, entry, mode)
-        for uid, gid, mode in evidence.list_ownerships(entry.inode)
+        for uid, gid, mode in evidence.list_ownerships(entry.inode) | common_ownerships
         for finding in findings
     )
 
@@ -31,7 +33,8 @@ def has_reported_restriction(evidence, findings, entry):
 def list_guessed_access(evidence, views, findings, inodes_with_inferred_owner=()):
     """An entry has the owner and mode of a surviving copy, or is root's alone. An inferred one is root's.
 
-    With a finding that says so, a file lacks the group and other bits of that mode.
+    With a finding that says so, it lacks the group and other bits of that mode, or has only the access
+    that two copies both grant.
     """
     problems = []
     for view in views.values():

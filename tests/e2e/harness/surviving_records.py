@@ -1,5 +1,6 @@
 """Decides whether a difference contradicts a record that survived the damage. No finding excuses that."""
 
+import re
 import stat
 
 from harness.differences import (
@@ -22,12 +23,34 @@ def has_owner_only_permissions(entry):
 
 def is_mode_withheld(finding, entry, former_mode):
     """Returns whether `entry` lacks exactly its group and other bits, and `finding` has `former_mode`."""
+    codes = ("descendant-override",) if entry.is_directory else ("inode-reused", "location-uncertain")
     return (
-        finding["code"] in ("inode-reused", "location-uncertain")
+        finding["code"] in codes
         and int(finding["inode"], 16) == entry.inode
         and entry.mode == former_mode & ~0o077
-        and f"mode {former_mode:04o} becomes" in finding["detail"]
+        and f"mode {former_mode:04o} becomes" in finding.get("detail", "")
     )
+
+
+def find_common_ownership(evidence, finding, entry):
+    """Returns the uid, gid and mode that grant what both surviving copies in `finding` grant, or None."""
+    if finding["code"] != "attributes-uncertain" or int(finding["inode"], 16) != entry.inode:
+        return None
+    values = re.findall(r"(\d+):(\d+) (\d+)", finding["detail"])[:2]
+    copies = [(int(uid), int(gid), int(mode, 8)) for uid, gid, mode in values]
+    if len(copies) < 2 or not evidence.list_ownerships(entry.inode).issuperset(copies):
+        return None
+    (stored_uid, stored_gid, stored_mode), (uid, gid, mode) = copies
+    mode = stored_mode & mode | (stored_mode | mode) & stat.S_ISVTX
+    if stored_uid != uid:
+        uid, mode = 0, mode & ~stat.S_ISUID
+    if stored_gid != gid:
+        unequal_bits = (mode ^ mode >> 3) & 0o7
+        gid, mode = 0, mode & ~(stat.S_ISGID | unequal_bits * 0o11)
+    has_acl = any(name.startswith("system.posix_acl_") for name in entry.xattrs or ())
+    if "another ACL" in finding["detail"] or (has_acl and stored_gid != copies[1][1]):
+        mode &= ~0o077
+    return uid, gid, mode
 
 
 def is_root_only(entry):
