@@ -21,6 +21,16 @@ After a journal loss the backtrace still wins, which had the same exposure. So t
 further users can reach it there. We first left that open, because a file that its owner has moved from a private directory to a project leaves the
 same evidence. But a `chmod` undoes the restriction, from the mode in the finding, and nothing undoes a disclosure.
 
+A directory with `descendant-override` at first kept its mode, which exposed its whole subtree. It now loses the same bits, by the same comparison.
+
+| Option for a directory | Result |
+|---|---|
+| Keep the dentry, as `--prefer-dentries` does | Reverts each lost rename of a directory whose own backtrace was not yet written |
+| Restrict each directory that a backtrace moves | A directory's own backtrace is never a snapshot's, so that move is not in doubt |
+| **Restrict it with `descendant-override`, if further users can reach it** | One `chmod` for each such directory. Nothing below it changes |
+
+Its owner keeps access, even if a directory above the dentry had excluded that owner.
+
 **Cost.** `location-uncertain` also appears without damage, if a failover has written the backtrace of a snapshot that was removed since. After
 a journal loss, each file whose dentry follows a snapshot gets it if only its backtrace has a rename.
 

@@ -44,6 +44,13 @@ bool admits_no_further_user(const Ownership& target, const Ownership& source,
          (admits_group || (target.permissions & S_IXGRP) == 0);
 }
 
+// Whether `note` says that the inode may still be at its dentry, although a backtrace moves it.
+bool reports_uncertain_move(const rules::FindingNote& note, const rules::Resolution& resolution) {
+  return note.finding == Finding::kLocationUncertain ||
+         (note.finding == Finding::kDescendantOverride && resolution.location &&
+          resolution.location->source == evidence::Source::kDescendantBacktrace);
+}
+
 }  // namespace
 
 bool MovedFileRestrictor::exposes_file(InodeNumber source, InodeNumber target, uint32_t file_uid,
@@ -79,29 +86,32 @@ void MovedFileRestrictor::restrict_mode(const rules::Resolution& resolution,
   const auto is_undecided = [](const rules::LinkDecision& decision) {
     return decision.kind == rules::LinkDecision::kNoted && decision.note.finding == Finding::kInodeReused;
   };
-  const bool is_location_uncertain = absl::c_any_of(resolution.findings, [](const rules::FindingNote& note) {
-    return note.finding == Finding::kLocationUncertain;
+  const bool is_location_uncertain = absl::c_any_of(resolution.findings, [&](const rules::FindingNote& note) {
+    return reports_uncertain_move(note, resolution);
   });
   const std::optional<rules::PutPrimary>& dentry = placement.link.dentry;
   const auto conditional_note = conditional_notes_.extract(resolution.inode);
-  const bool may_share_number = conditional_note || absl::c_any_of(decisions, is_undecided);
+  const bool may_share_number =
+      !resolution.is_directory() && (conditional_note || absl::c_any_of(decisions, is_undecided));
   // The mode of a symlink has no effect.
-  if ((!is_location_uncertain && !may_share_number) || !dentry || !dentry->file || !resolution.summary ||
-      resolution.file_type == DT_LNK || dentry->file->is_root_only || placement.lost_reason) {
+  if ((!is_location_uncertain && !may_share_number) || !dentry || !resolution.summary ||
+      resolution.file_type == DT_LNK || (dentry->file && dentry->file->is_root_only) ||
+      placement.lost_reason) {
     return;
   }
   const bool has_grown =
       may_share_number && gains_data(resolution) && !emitter_.get_settings().incomplete_journal_ranks.empty();
-  if (!has_grown && (placement.parent != resolution.backtrace.parent ||
-                     !exposes_file(rules::get_source_location(resolution).parent, placement.parent,
-                                   resolution.summary->uid, !is_location_uncertain))) {
+  const bool follows_backtrace = resolution.is_directory() || placement.parent == resolution.backtrace.parent;
+  if (!has_grown &&
+      (!follows_backtrace || !exposes_file(rules::get_source_location(resolution).parent, placement.parent,
+                                           resolution.summary->uid, !is_location_uncertain))) {
     return;
   }
   const cephfs::Inode inode = read_dentry_source(context_.get_store(), emitter_.get_settings().metadata_pool,
                                                  resolution.inode, resolution.source)
                                   .store.inode;
   if ((inode.mode & (S_IRWXG | S_IRWXO)) == 0) return;
-  // Without group bits, a client ignores the file's ACL.
+  // Without group bits, a client ignores the inode's ACL.
   const Ownership ownership{inode.uid, inode.gid, inode.mode & ALLPERMS & ~(S_IRWXG | S_IRWXO)};
   emitter_.emit_entry_change(placement.parent, rules::SetAttributes{dentry->name, ownership});
   std::vector<rules::FindingNote>& notes = placement.link.findings.notes;
@@ -111,7 +121,7 @@ void MovedFileRestrictor::restrict_mode(const rules::Resolution& resolution,
     notes.insert(position, conditional_note.mapped());
   }
   for (rules::FindingNote& note : notes) {
-    if (note.finding != Finding::kInodeReused && note.finding != Finding::kLocationUncertain) continue;
+    if (note.finding != Finding::kInodeReused && !reports_uncertain_move(note, resolution)) continue;
     note.detail += fmt::format("; {}, so mode {:04o} becomes {:04o}",
                                has_grown ? "it has grown" : "more users can reach that directory",
                                inode.mode & ALLPERMS, ownership.permissions);

@@ -1,5 +1,6 @@
 // A file follows its backtrace even if that may be a snapshot's, or another file's (see
-// planner/shared_numbers.h). Neither that move nor a larger size may let further users read its data.
+// planner/shared_numbers.h). A directory follows its descendants' backtraces even if its own backtrace
+// confirms its dentry. Neither such a move nor a larger size may let further users read any data.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,9 +24,9 @@ class MovedFileRestrictor {
   // Removes a decision for which is_conditional_note() holds, and keeps its note for restrict_mode().
   void extract_conditional_note(InodeNumber inode, std::vector<rules::LinkDecision>& decisions);
 
-  // Clears the group and other bits of such a file if its new directory is reachable for users who could not
-  // reach its dentry, or if it may have grown into another file's data. Adds its former mode to the finding
-  // in `placement`.
+  // Clears the group and other bits of such an inode if its new directory is reachable for users who could
+  // not reach its dentry, or if it may have grown into another file's data. Adds its former mode to the
+  // finding in `placement`.
   void restrict_mode(const rules::Resolution& resolution, std::span<const rules::LinkDecision> decisions,
                      rules::Placement& placement);
 

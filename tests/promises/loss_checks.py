@@ -19,6 +19,25 @@ def get_attributes(dentry):
     )
 
 
+def has_reported_restriction(record, actual, expected):
+    """Returns whether an uncertain move has cleared exactly the group and other bits, with a finding."""
+    code = "descendant-override" if stat.S_ISDIR(actual.mode) else "inode-reused"
+    return (
+        actual.location[0] != expected.location[0]
+        and get_attributes(actual) == {**get_attributes(expected), "mode": oct(expected.mode & ~0o077)}
+        and any(
+            (finding["code"], int(finding["inode"], 16)) == (code, actual.inode)
+            and f"mode {stat.S_IMODE(expected.mode):04o} becomes" in finding.get("detail", "")
+            for finding in read_findings(record)
+        )
+    )
+
+
+def keeps_attributes(record, actual, expected):
+    is_equal = get_attributes(actual) == get_attributes(expected)
+    return is_equal or has_reported_restriction(record, actual, expected)
+
+
 def check_surviving_attributes(record):
     """P7: an inode keeps its newest stored attributes. After replaced jobs, it has those of the reference."""
     damaged, reference = record.get_snapshot("damaged"), record.get_snapshot("repaired")
@@ -27,7 +46,7 @@ def check_surviving_attributes(record):
             stored_dentries = damaged.dentries_by_inode.get(inode, [])
             expected = max(stored_dentries, key=lambda dentry: dentry.version, default=None)
             expected, actual = expected or reference.find_dentry(inode), snapshot.find_dentry(inode)
-            if not (actual and expected and get_attributes(actual) == get_attributes(expected)):
+            if not (actual and expected and keeps_attributes(record, actual, expected)):
                 yield f"round {round_index}: inode {inode:x} has {actual}, expected {expected}"
 
 
@@ -50,7 +69,7 @@ def check_losses_reported(record):
         path, actual = repaired.paths.get(expected.inode), repaired.find_dentry(expected.inode)
         if not actual:
             continue
-        if get_attributes(actual) != get_attributes(expected) and (path, "lost") not in severities:
+        if not keeps_attributes(record, actual, expected) and (path, "lost") not in severities:
             yield f"{path!r} has no finding of severity lost: {actual} was {expected}"
         is_relocated = is_within(path, LOST_AND_FOUND) and actual.location[0] not in original.paths
         if is_relocated and (path, "lost-found") not in severities:
