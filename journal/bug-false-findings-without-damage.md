@@ -11,6 +11,11 @@ damage that they resemble.
 **Remainder.** An entry that the crash tore was still `journal-damaged`, and is now [`journal-torn`](log-salvage.md). Deleted files
 that were not purged yet still go to lost+found, as every object must.
 
+**The first fix tested the wrong property**, that the name's winner has a journal claim, and only for stored links. A link that only a journal held still got
+`link-removed` when a journaled rename replaced it, and the oracle accepted any such finding for a link that was gone. Conversely, a rename that is inferred from a
+peer's record has a journal claim too, so a stored link that lost to one got `dentry-removed`, although it may be the newer entry. Both now ask whether a journal
+has a later dentry at that name. The oracle accepts the doubt only for the newest dentry at its name.
+
 **Cost.** Scripts that look for those codes see fewer records.
 
-**Tests.** `JournaledUnlinkOfAHardLinkNeedsNoReview` and `DirfragIsMissingOnlyIfItWasStored`.
+**Tests.** `recorded_change_test.cc`, `HardLinkThatLosesToARenameNeedsReview` and `test_replaced_hard_link.py`.

@@ -336,6 +336,13 @@ class InodePlacer {
     }
   }
 
+  // The removal of a hard link needs no review if a journal has a later dentry at its name.
+  static Finding classify_link_removal(const LinkDecision* cause) {
+    const bool is_journaled =
+        cause != nullptr && cause->winner && (cause->reason == Finding::kUnlinked || cause->is_replaced);
+    return is_journaled ? Finding::kDentryRemoved : Finding::kLinkRemoved;
+  }
+
   void plan_removals() {
     for (const StoredLink& link : resolution_.stored_links) {
       const Location location(link.address.parent, link.address.name);
@@ -349,9 +356,7 @@ class InodePlacer {
                  (location_ == nullptr || location != get_location(*location_))) {
         const auto decision = remote_decisions_.find(location);
         const LinkDecision* cause = decision == remote_decisions_.end() ? nullptr : decision->second;
-        const bool is_journaled =
-            cause != nullptr && cause->winner && cause->winner->source == Source::kJournal;
-        add_link_finding(location, is_journaled ? Finding::kDentryRemoved : Finding::kLinkRemoved, cause);
+        add_link_finding(location, classify_link_removal(cause), cause);
       }
     }
     // A link that only a journal holds has no dentry to remove, but losing its name is a decision too.
@@ -361,7 +366,7 @@ class InodePlacer {
       if (decision == remote_decisions_.end()) {
         if (!placement_.exists) add_link_finding(get_location(link.claim), Finding::kLinkRemoved, nullptr);
       } else if (decision->second->reason != Finding::kUnlinked) {
-        add_link_finding(decision->first, Finding::kLinkRemoved, decision->second);
+        add_link_finding(decision->first, classify_link_removal(decision->second), decision->second);
       }
     }
   }

@@ -68,8 +68,11 @@ class FalseDoubtChecker:
             return not copies and not any(evidence.backtrace_layouts[inode].values())
         if code == "link-removed":
             locations = {get_location(views[HEAD], path) for path in find_paths(views[HEAD].tree, inode)}
+            # A later dentry at the link's name records its removal.
             return any(
-                dentry.last == HEAD_SNAP_ID and not dentry.copies and dentry.location not in locations
+                dentry == evidence.get_dentry(dentry.location, HEAD_SNAP_ID)
+                and not dentry.copies
+                and dentry.location not in locations
                 for dentry in evidence.list_inode_dentries(inode)
             )
         if code == "location-uncertain":

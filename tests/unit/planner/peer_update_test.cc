@@ -260,6 +260,17 @@ TEST_F(PeerUpdateTest, RenameReplacesAnEarlierDentryInALeafWhoseMtimeASplitHasRe
   EXPECT_EQ(find_inode("/c/target"), file);
 }
 
+TEST_F(PeerUpdateTest, HardLinkThatLosesToARenameNeedsReview) {
+  const InodeNumber linked = fs.add_file(directory_b, "linked");
+  fs.add_link(directory_c, "target", linked);
+  fs.recover();
+  edit_fnode(directory_c, [](cephfs::Fnode& fnode) { fnode.fragstat.mtime = {}; });
+  prepare_rename("file");
+  recover_without_leader_journal();
+  EXPECT_EQ(find_inode("/c/target"), file);
+  EXPECT_THAT(outcome.list_codes(linked), Contains("link-removed"));
+}
+
 TEST_F(PeerUpdateTest, RenameLosesToALaterBacktraceIfTheDirfragIsLost) {
   const InodeNumber later = fs.add_file(directory_c, "target");
   fs.write_object({.object = get_dirfrag(directory_c), .remove = true});

@@ -29,6 +29,26 @@ TEST_F(RecordedChangeTest, JournaledUnlinkOfAHardLinkNeedsNoReview) {
   EXPECT_THAT(outcome.list_codes(file), Not(Contains("link-removed")));
 }
 
+TEST_F(RecordedChangeTest, JournaledReplacementOfAJournaledHardLinkNeedsNoReview) {
+  journal_change(directory_c, 500).remote_bits = {
+      {.name = "link", .version = 500, .inode = file, .dentry_type = DT_REG}};
+  const InodeNumber replacement = journal_creation(directory_c, "link", 502);
+  recover_ranks();
+  EXPECT_EQ(find_inode("/c/link"), replacement);
+  EXPECT_THAT(outcome.list_codes(file), Contains("dentry-removed"));
+  EXPECT_THAT(outcome.list_codes(file), Not(Contains("link-removed")));
+}
+
+TEST_F(RecordedChangeTest, JournaledHardLinkThatLosesToABacktraceNeedsReview) {
+  journal_change(directory_c, 500).remote_bits = {
+      {.name = "link", .version = 500, .inode = file, .dentry_type = DT_REG}};
+  const InodeNumber rival = fs.allocate_inode();
+  fs.write_backtrace(kDataPool, rival, {{directory_c, "link", 600}});
+  recover_ranks();
+  EXPECT_EQ(find_inode("/c/link"), rival);
+  EXPECT_EQ(outcome.get_record(file, Finding::kLinkRemoved).path, "/c/link");
+}
+
 TEST_F(RecordedChangeTest, DirfragIsMissingOnlyIfItWasStored) {
   journal_change(directory_c, 1).state = cephfs::kDirlumpComplete;
   for (const InodeNumber directory : {directory_b, directory_c})
