@@ -39,6 +39,27 @@ an outside write, so that no test could resume the job. `rados cp` keeps an obje
 `operator-sequence`, the target was restored and the source was not. An MDS started with no override, wrote both, and the file became root's. Such a
 rollback now keeps the interlock: `RollbackKeepsTheInterlockOnlyIfItLeavesAMoveHalfDone`.
 
+## Two names after a removed interlock: open
+
+**Problem.** If the operator removes the interlock of an unfinished job, an MDS can load a moved file's former primary dentry besides the published one.
+Unlinking the former name purges the data, and the new name reads as zeros. Two histories show it on real Ceph 16, and are the known issue `removed-interlock`:
+
+1. A publisher stopped after it had written the target, and before the source.
+2. `publish --subtree` completed, and no dirfrag has the former name. The old journal has it, and the MDS replays that journal.
+
+| Option | Why it fails |
+|---|---|
+| Write every removal before any insertion, since the move log is durable | Ends only the first history. A dirfrag with both kinds of change also needs two writes, with a state between them that is neither the prior nor the planned one. The guard of a repeated write and `undo` recognize only those two. Every moved inode would have no dentry during that interval |
+| Also reset the journals first | Until the dirfrags are written, the journals have the only copy of their updates in the filesystem. An MDS that starts then would lose all of those, and not just one file |
+| Append a null dentry for each former name to the old journal | A damaged journal has no valid end to append to, and a replacing job would take the event for an MDS's |
+| Raise `nlink` while the inode is in transit | The MDS counts in the copy that it loads, which is the former one: it is in the unwritten dirfrag or in the journal |
+| A second interlock | The operator who removes one to start an MDS removes the next too |
+
+**Decision.** The interlock stays the only guard, and the README says not to remove it. The evidence decides this case, so it is no row of [the table](../docs/limits.md).
+Only the two histories were run; the options were judged by reading.
+
+**Wrong guess.** That it takes a killed publisher, so that an order of writes could end it. The second history was written to test that.
+
 ## What cannot be decided
 
 Each case needs an interrupted publication, or one of an earlier release, and an operator who removes the interlock or lost job state. The result

@@ -52,12 +52,16 @@ def create_lost_renames(cluster, fail_filesystem):
     return tree
 
 
-def publish_source(cluster, tree):
-    """Another program touches /target just before the publisher's writes, so only /source is written."""
+def publish_all_but_directory(cluster, inode):
+    """Another program touches the dirfrag of `inode` just before the publisher's writes, which stops them."""
     command = faults.start_until_logged(cluster, faults.WRITE_LOG_LINE, "publish", "--yes")
-    target = objects.format_object_name(tree["/target"].inode)
-    cluster.open_pool(cluster.metadata_pool).set_xattr(target, "outside", b"write")
+    cluster.open_pool(cluster.metadata_pool).set_xattr(objects.format_object_name(inode), "outside", b"write")
     assert "modified by another program" in faults.resume_until_exit(command, faults.EXIT_FAILURE)
+
+
+def publish_source(cluster, tree):
+    """Of the two ends of the moves, only /source is written."""
+    publish_all_but_directory(cluster, tree["/target"].inode)
     pool = cluster.open_pool(cluster.metadata_pool)
     for path in ("/source", "/target"):
         assert not objects.read_omap(pool, objects.format_object_name(tree[path].inode))
