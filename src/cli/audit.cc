@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/plan_access.h"
+#include "report/audit_json.h"
 #include "report/audit_log.h"
 
 namespace nsrebuild::cli {

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/effective_findings.h"
 #include "cli/plan_access.h"
+#include "report/audit_json.h"
 #include "report/audit_log.h"
 #include "report/path_lookup.h"
 

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "cli/units.h"
+#include "cli/wrapped_list.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -49,23 +50,72 @@ std::string format_byte_suffix(const plan::LossAmount& amount) {
   return amount.bytes == 0 ? "" : fmt::format(" ({})", format_bytes(amount.bytes));
 }
 
+std::string format_total(LossKind kind, const plan::LossAmount& total) {
+  const LossDescription& description = *std::ranges::find(kDescriptions, kind, &LossDescription::kind);
+  return fmt::format("{}{} {}{}", description.bound, total.count,
+                     total.count == 1 ? description.singular : description.plural, format_byte_suffix(total));
+}
+
+std::string format_directory_rows(const plan::LossSummary& loss) {
+  std::string text;
+  uint64_t remaining_count = loss.total.count;
+  for (const auto& [path, amount] :
+       std::span(loss.directories).first(std::min(loss.directories.size(), kMaxPrintedDirectoryCount))) {
+    text += fmt::format("  {:>10}  in {}{}\n", amount.count, escape_name(path), format_byte_suffix(amount));
+    remaining_count -= amount.count;
+  }
+  return remaining_count == 0 ? text : text + fmt::format("  {:>10}  elsewhere\n", remaining_count);
+}
+
+Json make_loss_json(const plan::PlanSummary& summary, LossKind kind) {
+  const auto found = summary.losses.find(kind);
+  const plan::LossSummary loss = found != summary.losses.end() ? found->second : plan::LossSummary{};
+  Json directories = Json::array();
+  for (const auto& [path, amount] : loss.directories)
+    directories.push_back({{"path", escape_name(path)}, {"count", amount.count}, {"bytes", amount.bytes}});
+  return {{"count", loss.total.count}, {"bytes", loss.total.bytes}, {"directories", std::move(directories)}};
+}
+
 }  // namespace
+
+std::string format_blocked_directories(const plan::PlanSummary& summary) {
+  if (!summary.losses.contains(LossKind::kInaccessible)) return "";
+  const plan::LossSummary& inaccessible = summary.losses.at(LossKind::kInaccessible);
+  const std::string total = format_total(LossKind::kInaccessible, inaccessible.total);
+  if (!summary.assessment) return total + ":\n" + format_directory_rows(inaccessible);
+  const auto blocked = summary.losses.find(LossKind::kBlocked);
+  if (blocked == summary.losses.end()) return total + ". They are in lost+found.\n";
+  std::string text =
+      total + ". To unlock them, set the owners and modes:\n" + format_directory_rows(blocked->second);
+  if (const uint64_t count = inaccessible.total.count - blocked->second.total.count)
+    text += fmt::format("  {:>10}  in lost+found\n", count);
+  return text;
+}
 
 std::string format_losses(const plan::PlanSummary& summary) {
   std::string text;
+  for (const LossKind kind : {LossKind::kLostData, LossKind::kUncertainData, LossKind::kMissing}) {
+    if (!summary.losses.contains(kind)) continue;
+    const auto& [total, directories] = summary.losses.at(kind);
+    // The journals' own losses are usually many more, and have no count.
+    const bool omits_journals =
+        kind == LossKind::kMissing && summary.finding_counts.contains(audit::Finding::kJournalDamaged);
+    std::vector<std::string> paths;
+    paths.reserve(directories.size());
+    for (const plan::DirectoryLoss& directory : directories) paths.push_back(escape_name(directory.path));
+    text += format_wrapped_list(
+        format_total(kind, total) + (omits_journals ? ", besides the work to redo, in" : ", in"), paths,
+        {.line_count = 2});
+  }
+  return text.empty() ? "" : "\n" + text;
+}
+
+std::string format_loss_details(const plan::PlanSummary& summary) {
+  std::string text;
   for (const LossDescription& description : kDescriptions) {
     if (!summary.losses.contains(description.kind)) continue;
-    const auto& [total, directories] = summary.losses.at(description.kind);
-    text +=
-        fmt::format("\n{}{} {}{}:\n", description.bound, total.count,
-                    total.count == 1 ? description.singular : description.plural, format_byte_suffix(total));
-    uint64_t remaining_count = total.count;
-    for (const auto& [path, amount] :
-         std::span(directories).first(std::min(directories.size(), kMaxPrintedDirectoryCount))) {
-      text += fmt::format("  {:>10}  in {}{}\n", amount.count, escape_name(path), format_byte_suffix(amount));
-      remaining_count -= amount.count;
-    }
-    if (remaining_count > 0) text += fmt::format("  {:>10}  elsewhere\n", remaining_count);
+    const plan::LossSummary& loss = summary.losses.at(description.kind);
+    text += fmt::format("\n{}:\n{}", format_total(description.kind, loss.total), format_directory_rows(loss));
   }
   if (summary.finding_counts.contains(audit::Finding::kJournalDamaged)) text += kLostJournalNote;
   return text;
@@ -75,16 +125,10 @@ Json make_losses_json(const plan::PlanSummary& summary) {
   Json document;
   if (summary.format_version == 1) return document;
   for (const LossDescription& description : kDescriptions) {
-    if (summary.format_version < description.first_format_version) continue;
-    const auto found = summary.losses.find(description.kind);
-    const plan::LossSummary loss = found != summary.losses.end() ? found->second : plan::LossSummary{};
-    Json directories = Json::array();
-    for (const auto& [path, amount] : loss.directories) {
-      directories.push_back({{"path", escape_name(path)}, {"count", amount.count}, {"bytes", amount.bytes}});
-    }
-    document[description.json_key] = {
-        {"count", loss.total.count}, {"bytes", loss.total.bytes}, {"directories", std::move(directories)}};
+    if (summary.format_version >= description.first_format_version)
+      document[description.json_key] = make_loss_json(summary, description.kind);
   }
+  if (summary.assessment) document["blocked"] = make_loss_json(summary, LossKind::kBlocked);
   return document;
 }
 

@@ -15,6 +15,7 @@ void register_plan_command(CLI::App& app, CommonOptions& options) {
   const auto client_answer = std::make_shared<ClientAnswerOption>();
   client_answer->add_to_command(command);
   add_plan_options(command, *job_options);
+  add_details_option(command, options);
   add_worker_options(command, options);
   add_metrics_option(command, options);
   command.callback([&options, job_options, is_confirmed, client_answer] {

@@ -151,8 +151,9 @@ void run_status(const CommonOptions& options, bool is_watching) {
   if (control.mount) fmt::print("Writing mount: host '{}'\n", control.mount->host);
   fmt::print("{}{}{}", format_pending_clients(job), format_blocklisted_clients(job),
              format_ambiguous_clients(job));
-  fmt::print("{}", format_unread_replicas(job));
   print_unpublished_subtrees(fence.fenced);
+  fmt::print("{}", job.read_plan_summary() ? "\n" + format_summary(job, options.shows_details)
+                                           : format_unread_replicas(job));
   if (status.state != engine::RequestState::kRunning && !fence.stale_reason)
     fmt::print("{}", complete_advised_commands(describe_next_step(job)));
 }
@@ -161,10 +162,12 @@ void run_status(const CommonOptions& options, bool is_watching) {
 
 void register_status_command(CLI::App& app, CommonOptions& options) {
   const auto is_watching = std::make_shared<bool>(false);
-  CLI::App& command = add_command(app, options, "status",
-                                  "Show a job's progress, what it waits for and what is still fenced");
+  CLI::App& command =
+      add_command(app, options, "status",
+                  "Show a job's progress, what it waits for, what is still fenced and its summary");
   add_job_option(command, options);
   command.add_flag("-w,--watch", *is_watching, "Follow the job until it is finished, undone or replaced");
+  add_details_option(command, options);
   add_metrics_option(command, options);
   command.callback([&options, is_watching] { run_status(options, *is_watching); });
 }

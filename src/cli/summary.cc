@@ -6,8 +6,11 @@
 
 #include "base/text.h"
 #include "cli/advice.h"
+#include "cli/journal_summary.h"
 #include "cli/loss_summary.h"
-#include "cli/units.h"
+#include "cli/summary_details.h"
+#include "cli/verdict.h"
+#include "cli/wrapped_list.h"
 #include "recovery/inherited_evidence.h"
 #include "recovery/replica_comparison.h"
 
@@ -17,170 +20,154 @@ namespace {
 
 using audit::Finding;
 using audit::Severity;
-using FindingCounts = std::map<Finding, uint64_t>;
+using Json = nlohmann::ordered_json;
 
-constexpr size_t kMaxPrintedProjectCount = 20;
+constexpr size_t kMaxListLineCount = 3;
 
-uint64_t sum_counts(const FindingCounts& counts,
-                    const std::function<bool(const audit::FindingInfo&)>& is_included) {
-  uint64_t total = 0;
-  for (const auto& [finding, count] : counts)
-    total += is_included(audit::get_finding_info(finding)) ? count : 0;
-  return total;
-}
-
-std::string format_findings(const FindingCounts& counts, Severity severity, std::string_view heading) {
-  std::string rows;
+std::string format_finding_counts(const FindingCounts& counts, Severity severity, std::string heading) {
+  std::vector<std::string> items;
   for (const auto& [finding, count] : counts) {
     const audit::FindingInfo& info = audit::get_finding_info(finding);
-    if (info.severity == severity)
-      rows += fmt::format("  {:>10}  {:<22} {}\n", count, info.code, info.problem);
+    if (info.severity == severity) items.push_back(fmt::format("{} {}", count, info.code));
   }
-  return rows.empty() ? "" : fmt::format("\n{}:\n{}", heading, rows);
+  return items.empty() ? "" : format_wrapped_list(std::move(heading), items);
 }
 
-std::string format_lost_journal_ranges(const evidence::JournalReport& journal) {
-  constexpr size_t kMaxPrintedRangeCount = 3;
-  if (journal.is_purge_queue || (!journal.is_header_lost && journal.lost_ranges.empty())) return "";
-  std::vector<std::string> losses;
-  if (journal.is_header_lost) losses.emplace_back("its header");
-  uint64_t lost_bytes = 0;
-  std::vector<std::string> ranges;
-  for (const auto& [begin, end] : journal.lost_ranges) {
-    lost_bytes += end - begin;
-    if (ranges.size() <= kMaxPrintedRangeCount) {
-      ranges.push_back(
-          ranges.size() < kMaxPrintedRangeCount
-              ? fmt::format("{:#x}-{:#x}", begin, end)
-              : fmt::format("{} more ranges", journal.lost_ranges.size() - kMaxPrintedRangeCount));
-    }
+std::string format_findings(const plan::PlanSummary& summary) {
+  const FindingCounts counts = count_damage_findings(summary);
+  std::string text = format_finding_counts(counts, Severity::kLost, "Lost for good:") +
+                     format_finding_counts(counts, Severity::kLostFound, "In lost+found:") +
+                     format_finding_counts(counts, Severity::kReview, "To review:");
+  uint64_t repaired_count = 0;
+  uint64_t replay_count = 0;
+  for (const auto& [finding, count] : summary.finding_counts) {
+    const uint64_t damage_count = counts.contains(finding) ? counts.at(finding) : 0;
+    replay_count += count - damage_count;
+    if (audit::get_finding_info(finding).severity == Severity::kRepaired) repaired_count += damage_count;
   }
-  if (lost_bytes > 0)
-    losses.push_back(fmt::format("{} at {}", format_bytes(lost_bytes), fmt::join(ranges, ", ")));
-  return fmt::format("  The journal of rank {} has lost {}. Entries salvaged: {}.\n", journal.rank,
-                     fmt::join(losses, " and "), journal.entry_count);
-}
-
-// Says what the job's options mean for this plan.
-std::string format_option_notes(const FindingCounts& counts, const evidence::Settings& settings) {
-  // --restart keeps no option of the replaced job.
-  const std::string both_options = "--prefer-dentries --infer-owners";
-  std::string text;
-  if (counts.contains(Finding::kAttributesLost)) {
-    text += settings.infer_owners
-                ? "Inodes with lost attributes get an owner where the evidence names only "
-                  "one user (--infer-owners).\n"
-                  "The others become accessible to root only.\n"
-                : fmt::format(
-                      "Inodes with lost attributes become accessible to root only. `nsrebuild "
-                      "report` shows their likely\n"
-                      "owners. `--restart {}` applies those for which the evidence "
-                      "names only one user.\n",
-                      settings.prefer_dentries ? both_options : "--infer-owners");
-  }
-  if (counts.contains(Finding::kDescendantOverride)) {
-    text += settings.prefer_dentries ? "Dentries win against descendants' backtraces (--prefer-dentries).\n"
-                                     : fmt::format(
-                                           "Descendants' newer backtraces win against dentries. If "
-                                           "cephfs-data-scan has ever run on this\n"
-                                           "filesystem, use `--restart {}`.\n",
-                                           settings.infer_owners ? both_options : "--prefer-dentries");
+  std::vector<std::string> totals;
+  if (repaired_count > 0) totals.push_back(fmt::format("{} repaired", repaired_count));
+  if (replay_count > 0) totals.push_back(fmt::format("{} of ordinary replay", replay_count));
+  if (!totals.empty()) text += format_wrapped_list("Findings that need no review:", totals);
+  if (!counts.contains(Finding::kNoBacktrace) && summary.finding_counts.contains(Finding::kNoBacktrace)) {
+    text += fmt::format(
+        "Files whose creation was never journaled: {}. Replay drops them; the repair keeps them in "
+        "lost+found.\n",
+        summary.finding_counts.at(Finding::kNoBacktrace));
   }
   return text.empty() ? "" : "\n" + text;
 }
 
-std::string format_projects(const std::vector<plan::ProjectSummary>& projects) {
-  const auto format_row = [](const auto& cells, std::string_view name) {
-    return fmt::format("  {:>10}  {}\n", fmt::join(cells, " "), name);
-  };
-  std::vector<std::string> rows;
-  for (const plan::ProjectSummary& project : projects) {
-    const auto count_finding = [&](Finding finding) {
-      return sum_counts(project.finding_counts, [&](const auto& info) { return info.finding == finding; });
-    };
-    const std::vector<uint64_t> cells = {
-        count_finding(Finding::kDentryRestored),
-        count_finding(Finding::kMoved),
-        sum_counts(project.finding_counts,
-                   [](const auto& info) { return info.severity == Severity::kLostFound; }),
-        count_finding(Finding::kAttributesLost),
-        project.missing_entry_count,
-        project.possible_symlink_count,
-        count_finding(Finding::kDataMissing)};
-    if (cells != std::vector<uint64_t>(cells.size()))
-      rows.push_back(format_row(cells, escape_name(project.name)));
-  }
-  if (rows.empty()) return "";
-  std::string text = "\nInodes by top-level directory:\n";
-  text += fmt::format("{:35}{:-^43}\n", "", " lost for good ");
-  text +=
-      format_row(std::array{"rebuilt", "moved", "lost+found", "owner,mode", "entries", "symlinks*", "data"},
-                 "directory");
-  text +=
-      fmt::format("{}", fmt::join(std::span(rows).first(std::min(rows.size(), kMaxPrintedProjectCount)), ""));
-  if (rows.size() > kMaxPrintedProjectCount) text += "  `nsrebuild report` lists more directories.\n";
-  return text + "  * At most: a symlink that has lost its target comes back as an empty file.\n";
+std::string format_incomplete_snapshots(const plan::PlanSummary& summary, size_t max_line_count) {
+  std::vector<std::string> paths;
+  for (const std::string& path : summary.assessment->incomplete_snapshots) paths.push_back(escape_name(path));
+  if (paths.empty()) return "";
+  return "\n" +
+         format_wrapped_list("Incomplete snapshots:", paths,
+                             {max_line_count, summary.finding_counts.at(Finding::kSnapshotIncomplete)});
 }
 
-nlohmann::ordered_json make_findings_json(const FindingCounts& counts) {
-  nlohmann::ordered_json findings = nlohmann::ordered_json::object();
+// Says what the job's options mean for the lost attributes. --restart keeps no option of the replaced job.
+std::string format_owner_note(const evidence::Settings& settings) {
+  if (settings.infer_owners) {
+    return "  Inodes with lost attributes get an owner where the evidence names only one user "
+           "(--infer-owners).\n"
+           "  The others become accessible to root only.\n";
+  }
+  return fmt::format(
+      "  Inodes with lost attributes become accessible to root only. `nsrebuild report` shows their likely\n"
+      "  owners. `--restart {}--infer-owners` applies those for which the evidence names only one user.\n",
+      settings.prefer_dentries ? "--prefer-dentries " : "");
+}
+
+std::string format_override_note(const evidence::Settings& settings) {
+  if (settings.prefer_dentries) return "Dentries win against descendants' backtraces (--prefer-dentries).\n";
+  return fmt::format(
+      "Descendants' newer backtraces win against dentries. If cephfs-data-scan has ever run on this\n"
+      "filesystem, use `--restart --prefer-dentries{}`.\n",
+      settings.infer_owners ? " --infer-owners" : "");
+}
+
+// Everything between the verdict and the next command.
+std::string format_plan(const plan::PlanSummary& summary, const evidence::Settings& settings,
+                        bool shows_details) {
+  const size_t max_line_count = shows_details ? SIZE_MAX : kMaxListLineCount;
+  const FindingCounts counts = count_damage_findings(summary);
+  std::string text = summary.assessment ? format_work_to_redo(summary, max_line_count) : "";
+  const bool has_damage = get_verdict(summary) != Verdict::kNoDamage;
+  std::string access = has_damage ? format_blocked_directories(summary) : "";
+  if (counts.contains(Finding::kAttributesLost)) access += format_owner_note(settings);
+  if (!access.empty()) text += "\n" + access;
+  text += format_losses(summary);
+  if (summary.assessment) text += format_incomplete_snapshots(summary, max_line_count);
+  text += format_findings(summary);
+  if (counts.contains(Finding::kDescendantOverride)) text += format_override_note(settings);
+  return shows_details ? text + format_summary_details(summary) : text;
+}
+
+Json make_findings_json(const FindingCounts& counts) {
+  Json findings = Json::object();
   for (const auto& [finding, count] : counts)
     findings[std::string(audit::get_finding_info(finding).code)] = count;
   return findings;
 }
 
-std::string format_unrepaired_findings(const plan::PlanSummary& summary) {
-  std::string text = format_findings(summary.finding_counts, Severity::kReview, "To review");
-  text +=
-      format_findings(summary.finding_counts, Severity::kLostFound,
-                      "Sent to lost+found (a directory counts once, and takes everything below it along)");
-  text += format_findings(summary.finding_counts, Severity::kLost, "Lost for good");
-  for (const evidence::JournalReport& journal : summary.journals) text += format_lost_journal_ranges(journal);
-  return text;
-}
+struct ReplacedPlan {
+  plan::PlanSummary summary;
+  evidence::Settings settings;
+};
 
 // By job number. A later plan does not find the damage that these have repaired.
-std::map<uint64_t, plan::PlanSummary> read_replaced_summaries(const job::RecoveryJob& job) {
-  std::map<uint64_t, plan::PlanSummary> summaries;
+std::map<uint64_t, ReplacedPlan> read_replaced_plans(const job::RecoveryJob& job) {
+  std::map<uint64_t, ReplacedPlan> plans;
   recovery::for_each_readable_predecessor(job, [&](const job::RecoveryJob& predecessor) {
     if (!predecessor.get_control_object().read_control().has_started_publication) return;
     if (auto summary = predecessor.read_plan_summary())
-      summaries[predecessor.get_number()] = std::move(*summary);
+      plans[predecessor.get_number()] = {std::move(*summary), predecessor.get_parameters().settings};
   });
-  return summaries;
+  return plans;
 }
 
-std::string format_replaced_summaries(const job::RecoveryJob& job) {
+std::string format_replaced_plans(const job::RecoveryJob& job, bool shows_details) {
   std::string text;
-  for (const auto& [number, summary] : read_replaced_summaries(job)) {
-    const std::string findings = format_unrepaired_findings(summary) + format_losses(summary);
-    if (findings.empty()) continue;
+  for (const auto& [number, plan] : read_replaced_plans(job)) {
+    if (get_verdict(plan.summary) == Verdict::kNoDamage) continue;
     text += fmt::format(
         "\nThe writes of the replaced job {0} stay, so the counts above lack the findings that it has "
-        "published.\nIts whole plan had these; `nsrebuild audit --job {0}` lists them:\n{1}",
-        number, findings);
+        "published.\nIts whole plan had these; `nsrebuild audit --job {0}` lists them:\n{1}\n{2}",
+        number, format_verdict(plan.summary), format_plan(plan.summary, plan.settings, shows_details));
   }
   return text;
 }
 
+std::string format_headline(const job::RecoveryJob& job, const plan::PlanSummary& summary,
+                            bool has_earlier_damage) {
+  if (has_earlier_damage && get_verdict(summary) == Verdict::kNoDamage)
+    return "Damaged: a replaced job has repaired the damage, and this one has found no more.";
+  return format_verdict(summary) + (can_mds_replay(job) ? " An MDS can replay this." : "");
+}
+
 }  // namespace
 
-std::string format_summary(const job::RecoveryJob& job) {
+bool can_mds_replay(const job::RecoveryJob& job) {
+  const std::optional<plan::PlanSummary> summary = job.read_plan_summary();
+  if (!summary || get_verdict(*summary) != Verdict::kNoDamage) return false;
+  const job::Control control = job.get_control_object().read_control();
+  // An MDS also marks its rank for a corrupt session map, which no finding covers.
+  return control.phase == job::Phase::kPlanning && !control.has_writes() &&
+         read_replaced_plans(job).empty() &&
+         job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name).damaged_ranks.empty();
+}
+
+std::string format_summary(const job::RecoveryJob& job, bool shows_details) {
   const plan::PlanSummary summary = job.read_plan_summary().value();
-  std::string text = fmt::format("The repaired tree has {} files and {} directories.\n", summary.file_count,
+  const std::string replaced_text = format_replaced_plans(job, shows_details);
+  std::string text = fmt::format("{}\nThe repaired tree has {} files and {} directories.\n",
+                                 format_headline(job, summary, !replaced_text.empty()), summary.file_count,
                                  summary.directory_count);
-  text += summary.object_change_count == 0
-              ? "The plan has nothing to change in the tree.\n"
-              : fmt::format("The plan repairs {} directories and changes {} objects.\n",
-                            summary.planned_directory_count, summary.object_change_count);
-  text += format_findings(summary.finding_counts, Severity::kRepaired, "Repaired");
-  text += format_unrepaired_findings(summary);
-  text += format_projects(summary.projects);
-  text += format_losses(summary);
-  text += format_option_notes(summary.finding_counts, job.get_parameters().settings);
-  const std::string replaced_text = format_replaced_summaries(job);
-  if (!summary.finding_counts.empty() || !replaced_text.empty()) text += replaced_text + "\n";
-  return complete_advised_commands(text) + format_unread_replicas(job);
+  text += format_plan(summary, job.get_parameters().settings, shows_details) + replaced_text;
+  if (!shows_details && !summary.finding_counts.empty()) text += "`nsrebuild status --details` shows more.\n";
+  return complete_advised_commands(text) + format_unread_replicas(job) + "\n";
 }
 
 std::string format_unread_replicas(const job::RecoveryJob& job) {
@@ -197,37 +184,37 @@ std::string format_unread_replicas(const job::RecoveryJob& job) {
       fmt::join(pg_ids, " "));
 }
 
-nlohmann::ordered_json make_replaced_plans_json(const job::RecoveryJob& job) {
-  nlohmann::ordered_json plans = nlohmann::ordered_json::array();
-  for (const auto& [number, summary] : read_replaced_summaries(job))
-    plans.push_back({{"job", number}, {"plan", make_summary_json(summary)}});
+Json make_replaced_plans_json(const job::RecoveryJob& job) {
+  Json plans = Json::array();
+  for (const auto& [number, plan] : read_replaced_plans(job))
+    plans.push_back({{"job", number}, {"plan", make_summary_json(plan.summary)}});
   return plans;
 }
 
-nlohmann::ordered_json make_summary_json(const plan::PlanSummary& summary) {
-  nlohmann::ordered_json projects = nlohmann::ordered_json::array();
+Json make_summary_json(const plan::PlanSummary& summary) {
+  Json projects = Json::array();
   for (const plan::ProjectSummary& project : summary.projects) {
     projects.push_back({{"name", escape_name(project.name)},
                         {"findings", make_findings_json(project.finding_counts)},
                         {"possible_symlink_count", project.possible_symlink_count},
                         {"missing_entry_count", project.missing_entry_count}});
   }
-  nlohmann::ordered_json journals = nlohmann::ordered_json::array();
-  for (const evidence::JournalReport& journal : summary.journals) {
-    journals.push_back({{"rank", journal.rank},
-                        {"kind", journal.is_purge_queue ? "purge_queue" : "journal"},
-                        {"is_header_lost", journal.is_header_lost},
-                        {"entry_count", journal.entry_count},
-                        {"lost_ranges", journal.lost_ranges}});
-  }
-  return {{"file_count", summary.file_count},
-          {"directory_count", summary.directory_count},
-          {"planned_directory_count", summary.planned_directory_count},
-          {"object_change_count", summary.object_change_count},
-          {"findings", make_findings_json(summary.finding_counts)},
-          {"losses", make_losses_json(summary)},
-          {"projects", std::move(projects)},
-          {"journals", std::move(journals)}};
+  Json document = {{"verdict", get_verdict_name(get_verdict(summary))},
+                   {"file_count", summary.file_count},
+                   {"directory_count", summary.directory_count},
+                   {"planned_directory_count", summary.planned_directory_count},
+                   {"object_change_count", summary.object_change_count},
+                   {"findings", make_findings_json(summary.finding_counts)},
+                   {"losses", make_losses_json(summary)},
+                   {"projects", std::move(projects)},
+                   {"journals", make_journals_json(summary)}};
+  if (!summary.assessment) return document;
+  document["replay_findings"] = make_findings_json(summary.assessment->replay_counts);
+  document["uncertain_subtrees"] = make_subtrees_json(*summary.assessment);
+  Json& snapshots = document["incomplete_snapshots"] = Json::array();
+  for (const std::string& path : summary.assessment->incomplete_snapshots)
+    snapshots.push_back(escape_name(path));
+  return document;
 }
 
 }  // namespace nsrebuild::cli

@@ -8,7 +8,10 @@
 
 namespace nsrebuild::cli {
 
-std::string format_summary(const job::RecoveryJob& job);
+// One screen that begins with the verdict, and then the tables of `--details`.
+std::string format_summary(const job::RecoveryJob& job, bool shows_details = false);
+// Whether the plan has found no damage and nothing is written yet, so that the job can be abandoned.
+bool can_mds_replay(const job::RecoveryJob& job);
 // Empty if every copy of the objects that the plan changes has been compared.
 std::string format_unread_replicas(const job::RecoveryJob& job);
 nlohmann::ordered_json make_summary_json(const plan::PlanSummary& summary);

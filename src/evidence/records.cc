@@ -44,6 +44,7 @@ uint32_t get_inode_flags(const cephfs::Inode& inode) {
   if (!have_same_counts(inode.rstat, inode.accounted_rstat)) flags |= InodeSummary::kPendingStatistics;
   if (inode.is_directory() && cephfs::has_name_encoding(inode)) flags |= InodeSummary::kNameEncoding;
   if (inode.is_directory() && !inode.fscrypt_auth.empty()) flags |= InodeSummary::kEncrypted;
+  if (inode.is_directory() && inode.export_pin >= 0) flags |= InodeSummary::kExportPinned;
   // The MDS empties a stray that only snapshots use without updating its rstat.
   const bool is_emptied_stray = inode.nlink == 0 && inode.size == 0;
   if (!inode.is_directory() && !is_emptied_stray &&

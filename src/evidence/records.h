@@ -132,6 +132,7 @@ struct InodeSummary {
     kInjected = 1024,           // Its attributes are the defaults of cephfs-data-scan.
     kPartialLayout = 2048,      // A directory with an unusable layout. `layout` is the repaired one.
     kVersionAboveFnode = 4096,  // Of a stored dentry, whose dirfrag's fnode has a lower version.
+    kExportPinned = 8192,       // A directory with `ceph.dir.pin`.
     kInvalidSnapshotFields =
         1 << 16,               // See evidence/snapshot_validation.h. The summary has corrected values.
     kLostOwnership = 1 << 24,  // See InheritedDentry::has_lost_ownership.

@@ -93,6 +93,7 @@ enum class LossKind : uint8_t {
   kUncounted,         // Damaged directories of which no entry count survives.
   kUncertainData,     // Undeleted files that may have lost data.
   kUncertainEntries,  // Like kMissing, but lost journal entries may have moved or deleted them.
+  kBlocked,  // Like kInaccessible outside lost+found, by the directory whose attributes or dirfrag are lost.
 };
 
 struct LossAmount {
@@ -107,7 +108,7 @@ struct LossAmount {
 };
 
 struct DirectoryLoss {
-  std::string path;  // At most two components.
+  std::string path;  // At most two components, except for kBlocked.
   LossAmount amount;
   NSREBUILD_FIELDS(path, amount)
 };
@@ -116,6 +117,34 @@ struct LossSummary {
   LossAmount total;
   std::vector<DirectoryLoss> directories;  // Those with the highest counts, at most 100.
   NSREBUILD_FIELDS(total, directories)
+};
+
+// Times are seconds since the epoch, or 0 if unknown.
+struct DamagedJournal {
+  uint32_t rank = 0;
+  uint32_t start_seconds = 0;  // As in rules::LostChanges.
+  // The files with kNoBacktrace whose numbers the rank has allocated, and their oldest and newest mtime.
+  uint64_t nameless_file_count = 0;
+  uint32_t first_write_seconds = 0;
+  uint32_t last_write_seconds = 0;
+  NSREBUILD_FIELDS(rank, start_seconds, nameless_file_count, first_write_seconds, last_write_seconds)
+};
+
+struct UncertainSubtree {
+  std::string path;
+  rules::LostChanges lost_changes;
+  NSREBUILD_FIELDS(path, lost_changes)
+};
+
+// What the verdict and the operator's first decisions need. PlanSummary::finding_counts has the lists'
+// totals.
+struct Assessment {
+  std::map<audit::Finding, uint64_t>
+      replay_counts;  // The part of finding_counts with AuditRecord::is_replay.
+  std::vector<DamagedJournal> journals;
+  std::vector<UncertainSubtree> subtrees;         // The first 1,000 by path.
+  std::vector<std::string> incomplete_snapshots;  // Likewise.
+  NSREBUILD_FIELDS(replay_counts, journals, subtrees, incomplete_snapshots)
 };
 
 struct PlanSummary {
@@ -139,10 +168,11 @@ struct PlanSummary {
   // The `first` of the mount's dentries. It precedes the skipped ids, which a later job would take for used
   // ones.
   cephfs::SnapId mount_first_snap_id = cephfs::kFirstSnapId;
+  std::optional<Assessment> assessment;  // Absent in the plans of 0.3.0 and earlier.
   static constexpr size_t kRequiredFieldCount = 13;
   NSREBUILD_FIELDS(format_version, losses, object_change_count, planned_directory_count, file_count,
                    directory_count, finding_counts, projects, journals, free_inodes, mount_inodes,
-                   last_snap_id, released_snap_ids, mount_first_snap_id)
+                   last_snap_id, released_snap_ids, mount_first_snap_id, assessment)
 };
 
 }  // namespace nsrebuild::plan

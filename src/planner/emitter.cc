@@ -1,5 +1,6 @@
 #include "planner/emitter.h"
 
+#include "planner/assessment.h"
 #include "planner/stages.h"
 
 namespace nsrebuild::planner {
@@ -59,6 +60,7 @@ void Emitter::emit_primary_link(InodeNumber inode, InodeNumber parent, const std
 void Emitter::emit_audit_record(const rules::AuditRecord& record) {
   emit_record(rules::kAuditDataset, record.inode, record);
   context_.add_counter(get_finding_counter(record.finding), 1);
+  add_to_assessment(record, context_);
 }
 
 }  // namespace nsrebuild::planner

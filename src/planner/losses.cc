@@ -29,7 +29,9 @@ void keep_largest_losses(std::vector<plan::DirectoryLoss>& losses) {
 }  // namespace
 
 void LossCounter::add_loss(plan::LossKind kind, std::string_view directory_path, plan::LossAmount amount) {
-  if (amount.count > 0) amounts_[{kind, truncate_path(directory_path)}] += amount;
+  if (amount.count == 0) return;
+  amounts_[{kind, kind == plan::LossKind::kBlocked ? std::string(directory_path)
+                                                   : truncate_path(directory_path)}] += amount;
 }
 
 void LossCounter::flush_losses(engine::TaskContext& context) {

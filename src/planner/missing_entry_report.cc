@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include "planner/path_readers.h"
+
 namespace nsrebuild::planner {
 namespace {
 
@@ -43,10 +45,11 @@ uint64_t parse_entry_count(const rules::AuditRecord& record) {
 }
 
 void emit_entry_deficit(const rules::MissingEntries& missing, std::span<const Ancestor> chain,
-                        engine::TaskContext& context, Emitter& emitter) {
+                        const Ancestry& ancestry, engine::TaskContext& context, Emitter& emitter) {
   if (missing.entry_count + missing.uncounted_entry_count == 0 && !missing.is_count_lost) return;
   if (chain.back().inode != cephfs::kRootInode) return;
-  EntryDeficit deficit{format_path(chain, ""), missing};
+  EntryDeficit deficit{format_path(chain, ""), missing,
+                       find_directory_readers(ancestry, chain.front().inode)};
   const std::optional<Finding> lost_reason = find_lost_reason(chain, deficit.path);
   if (is_lost_found_structure(chain) || chain.front().row->is_deleted || lost_reason == Finding::kDeleted ||
       lost_reason == Finding::kLeaked) {
@@ -62,7 +65,7 @@ void emit_entry_deficit(const rules::MissingEntries& missing, std::span<const An
 
 void report_entry_deficit(InodeNumber directory, const EntryDeficit& deficit, engine::TaskContext& context,
                           Emitter& emitter, LossCounter& losses) {
-  const auto& [path, missing] = deficit;
+  const auto& [path, missing, readers] = deficit;
   if (missing.is_count_lost) losses.add_loss(plan::LossKind::kUncounted, path, {1});
   if (missing.entry_count == 0) return;
   const bool is_shown =
@@ -78,7 +81,8 @@ void report_entry_deficit(InodeNumber directory, const EntryDeficit& deficit, en
        .path = path,
        .detail = fmt::format("{} entries {}, {} of them directories", missing.entry_count,
                              is_shown ? "missing" : "moved, deleted or missing",
-                             missing.entry_count - missing.file_count)});
+                             missing.entry_count - missing.file_count),
+       .readers = readers});
   append_project_summary({.name = get_project_name(path, true),
                           .finding_counts = {{finding, 1}},
                           .missing_entry_count = is_shown ? missing.entry_count : 0},

@@ -19,7 +19,7 @@ uint64_t parse_entry_count(const rules::AuditRecord& record);
 
 // For trace_paths: emits the EntryDeficit of the first directory of `chain`, unless that was deleted.
 void emit_entry_deficit(const rules::MissingEntries& missing, std::span<const Ancestor> chain,
-                        engine::TaskContext& context, Emitter& emitter);
+                        const Ancestry& ancestry, engine::TaskContext& context, Emitter& emitter);
 
 // For sum_statistics, when kUncountedEntryCounter is known: emits the findings and adds the losses.
 // kUncertainEntriesDataset must be a side input.

@@ -5,14 +5,8 @@
 #include <dirent.h>
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
-#include "base/text.h"
-
 namespace nsrebuild::report {
 namespace {
-
-using Json = nlohmann::ordered_json;
 
 using Subtrees = std::set<std::string, std::less<>>;
 
@@ -55,28 +49,6 @@ Subtrees list_current_subtrees(engine::DatasetReader& plan, const std::string& p
   return roots;
 }
 
-std::string format_source_object(const evidence::Claim& claim) {
-  switch (claim.source) {
-    case evidence::Source::kJournal:
-      return claim.source_object == evidence::kEarlierJobRank ? "earlier job"
-                                                              : fmt::format("rank {}", claim.source_object);
-    case evidence::Source::kDentry:
-      return cephfs::format_object_name(claim.parent, claim.source_object);
-    case evidence::Source::kOwnBacktrace:
-      return fmt::format("pool {}", claim.source_object);
-    default:
-      return cephfs::format_object_name(claim.source_object, 0);
-  }
-}
-
-Json make_claim_json(const evidence::Claim& claim) {
-  return {{"parent", format_inode(claim.parent)},
-          {"name", escape_name(claim.name)},
-          {"version", claim.version},
-          {"source", evidence::get_source_name(claim.source)},
-          {"source_object", format_source_object(claim)}};
-}
-
 }  // namespace
 
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
@@ -91,25 +63,6 @@ void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filte
         is_within_any(record.previous_path, roots))
       consume(record);
   });
-}
-
-Json make_record_json(const rules::AuditRecord& record) {
-  Json document = {{"code", audit::get_finding_info(record.finding).code},
-                   {"inode", format_inode(record.inode)}};
-  if (record.inode != 0) document["type"] = get_type_name(record.file_type);
-  if (record.file_type == DT_REG) document["size"] = record.size;
-  if (!record.path.empty()) document["path"] = escape_name(record.path);
-  if (!record.previous_path.empty()) document["previous_path"] = escape_name(record.previous_path);
-  if (!record.detail.empty()) document["detail"] = record.detail;
-  if (record.lost_bytes > 0) document["lost_bytes"] = record.lost_bytes;
-  if (record.likely_ownership) document["likely_ownership"] = format_ownership(*record.likely_ownership);
-  if (record.claims.empty() && !record.winner) return document;
-  Json& claims = document["claims"] = Json::array();
-  for (const evidence::Claim& claim : record.claims) claims.push_back(make_claim_json(claim));
-  document["winner"] = record.winner ? make_claim_json(*record.winner) : Json();
-  if (record.other_inode != 0) document["winner_inode"] = format_inode(record.other_inode);
-  document["rule"] = evidence::get_rule_name(record.rule);
-  return document;
 }
 
 std::string format_inode(cephfs::InodeNumber inode) { return fmt::format("{:#x}", inode); }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <set>
 #include <string>
@@ -27,8 +26,6 @@ using RecordConsumer = std::function<void(const rules::AuditRecord&)>;
 // The order is the same for the same damage, however the job ran.
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
                            const RecordConsumer& consume);
-
-nlohmann::ordered_json make_record_json(const rules::AuditRecord& record);
 
 // Inode numbers exceed the integers that many JSON readers hold exactly, so they are always text:
 // "0x1000000002a".

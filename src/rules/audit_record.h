@@ -15,6 +15,38 @@ namespace nsrebuild::rules {
 
 constexpr std::string_view kAuditDataset = "audit";
 
+// Who may be shown a path, according to the owners and modes of its directories: see planner/path_readers.h.
+struct PathReaders {
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  bool is_public = false;
+  NSREBUILD_FIELDS(uid, gid, is_public)
+  bool operator==(const PathReaders&) const = default;
+};
+
+struct IntactSubtree {
+  std::string path;
+  PathReaders readers;
+  NSREBUILD_FIELDS(path, readers)
+};
+
+// What a damaged journal may have had for a subtree. Times are seconds since the epoch, or 0 if unknown.
+struct LostChanges {
+  std::vector<uint32_t> ranks;                 // One of these was its authority.
+  uint32_t start_seconds = 0;                  // Earlier changes were stored.
+  uint32_t end_seconds = 0;                    // The last activity before the failure that has left a trace.
+  bool is_partial = false;                     // Some dirfrags of the directory belonged to other ranks.
+  std::vector<IntactSubtree> intact_subtrees;  // The nested subtrees of complete journals.
+  NSREBUILD_FIELDS(ranks, start_seconds, end_seconds, is_partial, intact_subtrees)
+};
+
+struct DataLocation {
+  int64_t pool = -1;
+  std::string rados_namespace;
+  NSREBUILD_FIELDS(pool, rados_namespace)
+  bool operator==(const DataLocation&) const = default;
+};
+
 struct AuditRecord {
   audit::Finding finding = audit::Finding::kDentryRestored;
   cephfs::InodeNumber inode = 0;
@@ -31,9 +63,17 @@ struct AuditRecord {
   std::string detail;                                   // Valid UTF-8, for example "size 10 -> 4096".
   std::optional<evidence::Ownership> likely_ownership;  // For kAttributesLost and kOwnerInferred.
   uint64_t lost_bytes = 0;                              // How much of the file's data is lost.
+  bool is_replay = false;  // A crash without damage causes it: see planner/replay_findings.h.
+  PathReaders readers;     // Of `path`.
+  PathReaders previous_readers;
+  uint32_t change_seconds = 0;  // Of a regular file in lost+found: its last known change, or 0.
+  // Of such a file, or of the files that are created in the directory of a kSubtreeUncertain.
+  std::optional<DataLocation> data_location;
+  std::optional<LostChanges> lost_changes;  // For kSubtreeUncertain.
   static constexpr size_t kRequiredFieldCount = 12;
   NSREBUILD_FIELDS(finding, inode, file_type, size, path, previous_path, claims, winner, rule, other_inode,
-                   detail, likely_ownership, lost_bytes)
+                   detail, likely_ownership, lost_bytes, is_replay, readers, previous_readers, change_seconds,
+                   data_location, lost_changes)
 };
 
 }  // namespace nsrebuild::rules

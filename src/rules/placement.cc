@@ -111,12 +111,21 @@ class InodePlacer {
                     .claims = resolution_.claims,
                     .winner = resolution_.location,
                     .rule = resolution_.rule};
+    if (resolution_.summary) group.record.readers.uid = resolution_.summary->uid;
     if (decision != nullptr) {
       group.record.winner = decision->winner;
       group.record.other_inode = decision->winner_inode;
       group.record.rule = decision->rule;
     }
     return group;
+  }
+
+  // These help a user to recognize a file in lost+found.
+  void add_file_hints(AuditRecord& record) const {
+    const cephfs::FileLayout layout = evidence::expand_layout(resolution_.file.layout);
+    record.data_location = {layout.pool, layout.pool_namespace};
+    record.change_seconds = std::max(resolution_.summary ? resolution_.summary->ctime_ceiling : 0,
+                                     evidence::make_time(resolution_.file.mtime_ns).seconds);
   }
 
   void add_note(Finding finding, std::string detail = {}) { notes_.push_back({finding, std::move(detail)}); }
@@ -296,6 +305,7 @@ class InodePlacer {
         shown != nullptr ? make_group(shown->parent, shown->name, primary_decision_)
                          : make_group(0, "", primary_decision_);
     group.keeps_attributes = resolution_.summary.has_value();
+    if (placement_.lost_reason && resolution_.file_type == DT_REG) add_file_hints(group.record);
     // The MDS stores a new directory only when it trims the journal, which has all of its entries.
     for (FindingNote& note : notes_) {
       if (note.finding == Finding::kFragmentMissing && !resolution_.snapshots.has_lost_entries)

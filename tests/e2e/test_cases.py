@@ -22,6 +22,21 @@ for module in pkgutil.iter_modules(cases.__path__):
 
 # nlink is checked against the names that exist.
 KEPT_FIELDS = tuple(field for field in ALL_FIELDS if field != "nlink")
+# These leave only what a crash can leave.
+UNDAMAGED_CASES = {
+    "deletion_known_only_to_the_journal",
+    "entries_past_the_write_position",
+    "hard_link_primary_in_a_stray_directory",
+    "hard_links_only_in_the_journal",
+    "inline_data",
+    "intact_purge_queue",
+    "open_files_in_stray_directories",
+    "peer_update_that_the_leader_never_committed",
+    "rolled_back_peer_update",
+    "snapshot_only_in_the_journal",
+    "truncation_in_progress",
+    "unflushed_export_and_split",
+}
 
 
 def build_case(start_cluster, name):
@@ -52,8 +67,9 @@ def summarize_files(tree):
 def test_case_is_recovered(start_cluster, name):
     cluster, expectation = build_case(start_cluster, name)
 
-    cluster.recover_filesystem()
+    summary = cluster.recover_filesystem().stdout
 
+    assert summary.startswith("No damage" if name in UNDAMAGED_CASES else "Damaged"), summary
     assert expectation.codes <= {record["code"] for record in cluster.read_audit_log()}
     tree, lost = split_lost_and_found(cluster.snapshot_tree())
     assert_trees_equal(tree, expectation.tree, DATA_FIELDS)

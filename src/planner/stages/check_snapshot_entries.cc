@@ -9,6 +9,7 @@
 #include "check/snapshot_entries.h"
 #include "engine/groups.h"
 #include "planner/losses.h"
+#include "planner/path_readers.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -88,6 +89,7 @@ class ViolationReporter {
   void emit_finding(InodeNumber directory, std::string_view name, rules::AuditRecord record) {
     ancestry_.load_ancestors(std::array{get_inode_key(directory)});
     record.path = format_path(ancestry_.list_chain(directory), name);
+    record.readers = find_path_readers(ancestry_, directory, {});
     emitter_.emit_audit_record(record);
     append_project_summary({get_project_name(record.path, record.file_type == DT_DIR), {{record.finding, 1}}},
                            context_);

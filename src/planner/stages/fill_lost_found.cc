@@ -5,6 +5,7 @@
 #include "engine/groups.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
+#include "planner/replay_findings.h"
 #include "planner/stages.h"
 #include "rules/fragments.h"
 
@@ -42,8 +43,11 @@ class LostFoundBuilder {
 
   void link_lost_inodes() {
     for (const rules::FindingNote& note : emitter_.get_parameters().system_findings) {
-      emitter_.emit_audit_record({.finding = note.finding, .detail = note.detail});
+      emitter_.emit_audit_record(
+          {.finding = note.finding, .detail = note.detail, .is_replay = is_system_replay_finding(note)});
     }
+    for (const rules::FindingGroup& findings : emitter_.get_parameters().subtree_findings)
+      emitter_.emit_findings({findings});
     const auto cursor = context_.open_cursor(kLostInodesDataset, {});
     if (!cursor->is_valid()) return;
     Directory root{cephfs::kRootInode};

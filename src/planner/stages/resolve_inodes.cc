@@ -8,6 +8,7 @@
 #include "planner/dirfrag_reader.h"
 #include "planner/discarded_updates.h"
 #include "planner/emitter.h"
+#include "planner/journal_traces.h"
 #include "planner/lost_objects.h"
 #include "planner/object_writers.h"
 #include "planner/renumbering.h"
@@ -339,6 +340,7 @@ class InodeResolver {
     discarded_updates_.report_changed_access(evidence, resolution);
     if (const auto lost = lost_objects_.extract(evidence.inode))
       report_lost_file_end(lost.mapped(), evidence, settings_, resolution);
+    journal_traces_.record_resolution(resolution);
     if (cephfs::is_regular_inode(evidence.inode))
       record_inode_in_use(evidence.inode, is_allocated(evidence, resolution));
     snapshots_.resolve_snapshots(evidence, resolution);
@@ -493,6 +495,7 @@ class InodeResolver {
   ObjectWriters object_writers_{context_};
   SupersededLinkFinder link_finder_{context_, settings_};
   DiscardedUpdateReporter discarded_updates_{context_, settings_};
+  JournalTraceRecorder journal_traces_{context_, settings_};
   check::FactRecorder facts_{context_};
   InodeEvidence evidence_;
   // These, and the first waiting_file_count_ of files_, wait for the sizes of their last objects.

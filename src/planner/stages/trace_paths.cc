@@ -8,6 +8,8 @@
 #include "planner/losses.h"
 #include "planner/lost_attributes.h"
 #include "planner/missing_entry_report.h"
+#include "planner/path_readers.h"
+#include "planner/replay_findings.h"
 #include "planner/stages.h"
 #include "planner/stages/check_dentry_counts.h"
 #include "rules/fragments.h"
@@ -22,8 +24,15 @@ using evidence::Usage;
 
 // Returns the stored dentry that the inode leaves, if the plan moves it or removes a duplicate. An inode that
 // descendants' backtraces send to lost+found may never have had the name that they claim.
+// For a deleted inode that stays in a stray directory, returns its last claim outside those.
 const evidence::Claim* find_former_location(const rules::FindingGroup& findings) {
   const bool is_lost = !findings.record.path.empty();
+  if (cephfs::is_stray_directory(findings.parent)) {
+    const auto claim = absl::c_find_if(findings.record.claims, [](const evidence::Claim& candidate) {
+      return !cephfs::is_stray_directory(candidate.parent);
+    });
+    if (claim != findings.record.claims.end()) return &*claim;
+  }
   if (absl::c_none_of(findings.notes, [&](const rules::FindingNote& note) {
         return is_lost ? note.finding == Finding::kDescendantOverride
                        : note.finding == Finding::kMoved || note.finding == Finding::kDuplicatePrimary;
@@ -40,6 +49,7 @@ const evidence::Claim* find_former_location(const rules::FindingGroup& findings)
 // Audit records that still lack their previous path.
 struct MovedInode {
   evidence::Claim former_location;
+  EntryOwner owner;
   std::vector<rules::AuditRecord> records;
 };
 
@@ -135,7 +145,7 @@ class PathTracer {
     departures_.read_group(key, [&](const std::string&) { ++departed_count; });
     emit_entry_deficit(rules::count_missing_entries(*resolution, totals.fragment_changes, departed_count,
                                                     emitter_.get_settings()),
-                       chain, context_, emitter_);
+                       chain, ancestry_, context_, emitter_);
     Usage delta = totals.usage;
     if (resolution->summary) delta -= evidence::get_summary_usage(*resolution->summary);
     for (const Ancestor& ancestor : chain) deltas_[ancestor.inode] += delta;
@@ -168,6 +178,8 @@ class PathTracer {
                            TotalsRecord{InaccessibleSubtree{get_directory_path(), !record.path.empty()}});
     } else {
       losses_.add_loss(plan::LossKind::kInaccessible, get_directory_path(), {1, record.size});
+      if (record.path.empty())
+        losses_.add_loss(plan::LossKind::kBlocked, get_directory_path(), {1, record.size});
     }
   }
 
@@ -209,15 +221,26 @@ class PathTracer {
     count_losses(request.findings, chain);
     const std::optional<evidence::Ownership> likely_ownership = record.likely_ownership;
     const evidence::Claim* former_location = find_former_location(request.findings);
-    if (former_location != nullptr) moved_inodes_.push_back({*former_location});
-    for (rules::FindingNote& note : request.findings.notes) {
-      if (is_lost || note.finding == Finding::kDentryRemoved) {
+    const EntryOwner owner = get_entry_owner(request);
+    const InodeNumber directory = chain.empty() ? 0 : chain.front().inode;
+    const rules::PathReaders readers = request.findings.name.empty()
+                                           ? find_directory_readers(ancestry_, directory)
+                                           : find_path_readers(ancestry_, directory, owner);
+    if (former_location != nullptr) moved_inodes_.push_back({*former_location, owner});
+    record.readers = {};
+    for (const rules::FindingNote& note : request.findings.notes) {
+      // No user knows a path in a stray directory.
+      if (is_lost || note.finding == Finding::kDentryRemoved || former_path != path) {
         record.previous_path = former_path;
-      } else {
-        record.path = path;
+        record.previous_readers = readers;
       }
+      if (!is_lost && note.finding != Finding::kDentryRemoved) {
+        record.path = path;
+        if (former_path == path) record.readers = readers;
+      }
+      record.is_replay = is_replay_finding(note, request.findings, emitter_.get_parameters());
       record.finding = note.finding;
-      record.detail = std::move(note.detail);
+      record.detail = note.detail;
       record.lost_bytes = note.lost_bytes;
       const bool is_about_owner =
           note.finding == Finding::kAttributesLost || note.finding == Finding::kOwnerInferred;
@@ -245,8 +268,10 @@ class PathTracer {
     for (MovedInode& moved : std::exchange(moved_inodes_, {})) {
       const evidence::Claim& location = moved.former_location;
       for (rules::AuditRecord& record : moved.records) {
-        if (location.parent != 0)
+        if (location.parent != 0) {
           record.previous_path = former_ancestry_.format_former_path(location.parent, location.name);
+          record.previous_readers = find_path_readers(former_ancestry_, location.parent, moved.owner);
+        }
         emitter_.emit_audit_record(record);
       }
     }

@@ -185,6 +185,10 @@ class CrashedCluster:
         self.statistics["review_codes_without_damage"] = sorted(
             {finding["code"] for finding in self.findings if finding["severity"] == "review"}
         )
+        self.statistics["verdict_without_damage"] = self.cluster.query_nsrebuild("status")["plan"]["verdict"]
+        self.statistics["findings_beyond_replay"] = [
+            format_finding(finding) for finding in self.findings if not finding.get("is_replay")
+        ]
         reported_inodes = {
             int(finding["inode"], 16) for finding in self.findings if finding["code"] == "mtime-uncertain"
         }

@@ -36,6 +36,9 @@ class FalseDoubtChecker:
             return (self.is_journal_damaged and may_lack_dentries) or self.has_missing_name(inode)
         if code == "journal-torn":
             return int(re.match(r"rank (\d+):", finding["detail"])[1]) in self.evidence.torn_journal_ranks
+        if code == "subtree-uncertain":
+            original, surviving = self.checker.original.journal_objects, self.evidence.journal_objects
+            return all(original.get(rank) != surviving.get(rank) for rank in finding["lost_changes"]["ranks"])
         if code == "attributes-uncertain":
             return self.is_journal_damaged and len(self.evidence.copies[inode]) > 1
         if code == "owner-inferred":

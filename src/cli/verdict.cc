@@ -1,0 +1,105 @@
+#include "cli/verdict.h"
+
+#include <fmt/format.h>
+
+namespace nsrebuild::cli {
+namespace {
+
+using audit::Finding;
+
+struct Cause {
+  Finding finding;
+  std::string_view singular;
+  std::string_view plural;
+};
+
+constexpr auto kCauses = std::to_array<Cause>({
+    {Finding::kFragmentMissing, "directory lacks a dirfrag", "directories lack dirfrags"},
+    {Finding::kFnodeCorrupt, "directory has a corrupt header", "directories have corrupt headers"},
+    {Finding::kDentryCorrupt, "directory has corrupt entries", "directories have corrupt entries"},
+    {Finding::kDataMissing, "file has lost objects", "files have lost objects"},
+    {Finding::kPurgeQueueDamaged, "purge queue is unreadable", "purge queues are unreadable"},
+});
+
+// These name a limit of what can be known, and no damage.
+bool is_doubt(Finding finding) {
+  return finding == Finding::kJournalTorn || finding == Finding::kReplicaUnreadable;
+}
+
+size_t count_journals(const plan::PlanSummary& summary) {
+  return std::ranges::count(summary.journals, false, &evidence::JournalReport::is_purge_queue);
+}
+
+std::string format_no_damage(const plan::PlanSummary& summary) {
+  if (const auto torn = summary.finding_counts.find(Finding::kJournalTorn);
+      torn != summary.finding_counts.end()) {
+    return fmt::format("No damage, with one doubt: the last entry of {} is torn, as a crash can leave it.",
+                       torn->second == 1 ? "a journal" : fmt::format("{} journals", torn->second));
+  }
+  const size_t count = count_journals(summary);
+  return fmt::format("No damage: {} complete, and no dirfrag is missing.",
+                     count == 1 ? "the journal is" : fmt::format("{} journals are", count));
+}
+
+std::string format_causes(const plan::PlanSummary& summary) {
+  const FindingCounts counts = count_damage_findings(summary);
+  std::vector<std::string> causes;
+  if (const size_t count = summary.assessment->journals.size(); count > 0) {
+    const size_t total_count = count_journals(summary);
+    causes.push_back(total_count == 1 ? "the journal is incomplete"
+                                      : fmt::format("{} of {} journals {} incomplete", count, total_count,
+                                                    count == 1 ? "is" : "are"));
+  }
+  for (const Cause& cause : kCauses) {
+    if (const auto found = counts.find(cause.finding); found != counts.end())
+      causes.push_back(
+          fmt::format("{} {}", found->second, found->second == 1 ? cause.singular : cause.plural));
+    // The MDS purges the dirfrags of a deleted directory.
+    if (cause.finding == Finding::kFragmentMissing && counts.contains(cause.finding) &&
+        !summary.assessment->journals.empty())
+      causes.back() += " (lost, or deleted since)";
+  }
+  if (causes.empty()) return "the stored metadata has faults that replay does not repair";
+  return fmt::format("{}", fmt::join(causes, "; "));
+}
+
+}  // namespace
+
+FindingCounts count_damage_findings(const plan::PlanSummary& summary) {
+  FindingCounts counts = summary.finding_counts;
+  if (!summary.assessment) return counts;
+  for (const auto& [finding, count] : summary.assessment->replay_counts) {
+    if ((counts[finding] -= count) == 0) counts.erase(finding);
+  }
+  return counts;
+}
+
+Verdict get_verdict(const plan::PlanSummary& summary) {
+  if (!summary.assessment) return Verdict::kUnknown;
+  const FindingCounts counts = count_damage_findings(summary);
+  if (std::ranges::all_of(counts, is_doubt, &FindingCounts::value_type::first)) return Verdict::kNoDamage;
+  const bool is_repairable = std::ranges::all_of(counts, [](const auto& entry) {
+    return audit::get_finding_info(entry.first).severity == audit::Severity::kRepaired;
+  });
+  return is_repairable ? Verdict::kRepairable : Verdict::kDamaged;
+}
+
+std::string_view get_verdict_name(Verdict verdict) {
+  constexpr std::array kNames = {"unknown", "no-damage", "repairable", "damaged"};
+  return kNames.at(static_cast<size_t>(verdict));
+}
+
+std::string format_verdict(const plan::PlanSummary& summary) {
+  switch (get_verdict(summary)) {
+    case Verdict::kUnknown:
+      return "No verdict: an earlier release made this plan, and did not tell damage from ordinary replay.";
+    case Verdict::kNoDamage:
+      return format_no_damage(summary);
+    case Verdict::kRepairable:
+      return fmt::format("Damaged, and repairable without a known loss: {}.", format_causes(summary));
+    default:
+      return fmt::format("Damaged: {}.", format_causes(summary));
+  }
+}
+
+}  // namespace nsrebuild::cli

@@ -1,0 +1,75 @@
+#include "planner/journal_traces.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "engine/groups.h"
+#include "planner/dirfrag_reader.h"
+#include "planner/system_tables.h"
+#include "scan/journal_coverage.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+// The newest btime of a directory that has a backtrace. An MDS writes that when it trims the creation's
+// segment.
+constexpr std::string_view kStoredBirthMaximum = "stored_birth/";
+// The mtimes of the files without a backtrace. A stage has no minima, so the oldest one is complemented.
+constexpr std::string_view kFirstWriteMaximum = "first_nameless_write/";
+constexpr std::string_view kLastWriteMaximum = "last_nameless_write/";
+
+std::string format_maximum_name(std::string_view prefix, cephfs::Rank rank) {
+  return fmt::format("{}{}", prefix, rank);
+}
+
+}  // namespace
+
+void JournalTraceRecorder::record_resolution(const rules::Resolution& resolution) {
+  const auto is_incomplete = [&](cephfs::Rank rank) {
+    return absl::c_linear_search(settings_.incomplete_journal_ranks, rank);
+  };
+  if (settings_.incomplete_journal_ranks.empty() || !cephfs::is_regular_inode(resolution.inode)) return;
+  const cephfs::Rank rank = cephfs::get_inode_rank(resolution.inode);
+  if (const uint32_t seconds = evidence::make_time(resolution.file.mtime_ns).seconds;
+      resolution.lost_reason == Finding::kNoBacktrace && seconds != 0 && is_incomplete(rank)) {
+    context_.raise_maximum(format_maximum_name(kFirstWriteMaximum, rank), UINT32_MAX - seconds);
+    context_.raise_maximum(format_maximum_name(kLastWriteMaximum, rank), seconds);
+  }
+  if (!resolution.is_directory() || !resolution.summary) return;
+  if (resolution.backtrace.status == rules::BacktraceState::kReadable && is_incomplete(rank))
+    context_.raise_maximum(format_maximum_name(kStoredBirthMaximum, rank), resolution.summary->birth_seconds);
+  if ((resolution.summary->flags & evidence::InodeSummary::kExportPinned) == 0) return;
+  const auto pin = static_cast<cephfs::Rank>(
+      read_dentry_source(context_.get_store(), settings_.metadata_pool, resolution.inode, resolution.source)
+          .store.inode.export_pin);
+  if (is_incomplete(pin))
+    context_.get_output(kExportPinsDataset).append_record(get_inode_key(resolution.inode), pin);
+}
+
+std::vector<plan::DamagedJournal> date_damaged_journals(engine::DatasetReader& reader,
+                                                        const engine::StageResult& resolved,
+                                                        const std::vector<evidence::JournalReport>& reports) {
+  std::vector<plan::DamagedJournal> journals;
+  for (const evidence::JournalReport& report : reports) {
+    if (report.is_purge_queue || (!report.is_header_lost && report.lost_ranges.empty())) continue;
+    const auto get_seconds = [&](std::string_view prefix) {
+      return static_cast<uint32_t>(get_count(resolved.maxima, format_maximum_name(prefix, report.rank)));
+    };
+    plan::DamagedJournal& journal = journals.emplace_back(plan::DamagedJournal{.rank = report.rank});
+    journal.start_seconds =
+        engine::GroupReader<scan::JournalCoverage>(reader, scan::kJournalCoverageDataset, {})
+            .read_last(report.rank)
+            .value_or(scan::JournalCoverage{})
+            .complete_seconds;
+    if (journal.start_seconds == 0) journal.start_seconds = get_seconds(kStoredBirthMaximum);
+    journal.last_write_seconds = get_seconds(kLastWriteMaximum);
+    if (journal.last_write_seconds == 0) continue;
+    journal.first_write_seconds = UINT32_MAX - get_seconds(kFirstWriteMaximum);
+    // Another rank may have stored that directory, and the clocks of clients and daemons may differ.
+    journal.start_seconds = std::min(journal.start_seconds, journal.first_write_seconds);
+  }
+  std::ranges::sort(journals, {}, &plan::DamagedJournal::rank);
+  return journals;
+}
+
+}  // namespace nsrebuild::planner
