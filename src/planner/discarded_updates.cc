@@ -49,8 +49,8 @@ evidence::Ownership intersect_access(const cephfs::InodeStore& stored, const cep
 
 }  // namespace
 
-void DiscardedUpdateReporter::report_changed_access(const evidence::InodeEvidence& evidence,
-                                                    rules::Resolution& resolution) {
+void DiscardedUpdateRestrictor::restrict_access(const evidence::InodeEvidence& evidence,
+                                                rules::Resolution& resolution) {
   if (!evidence.journal_primary || evidence.stored_primaries.empty() || evidence.reuse ||
       resolution.is_unlinked_everywhere || rules::choose_attributes(evidence).stored != nullptr ||
       !may_have_discarded_entries(evidence.journal_primary->rank))
@@ -86,7 +86,7 @@ void DiscardedUpdateReporter::report_changed_access(const evidence::InodeEvidenc
   resolution.findings.push_back({audit::Finding::kAttributesUncertain, std::move(detail)});
 }
 
-bool DiscardedUpdateReporter::may_have_discarded_entries(cephfs::Rank rank) {
+bool DiscardedUpdateRestrictor::may_have_discarded_entries(cephfs::Rank rank) {
   if (!headerless_ranks_) {
     headerless_ranks_.emplace();
     for (const auto cursor = context_.open_cursor(scan::kJournalDiagnosesDataset, {}); cursor->is_valid();

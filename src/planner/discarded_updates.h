@@ -13,14 +13,14 @@
 namespace nsrebuild::planner {
 
 // The stage must have scan::kJournalDiagnosesDataset as a side input.
-class DiscardedUpdateReporter {
+class DiscardedUpdateRestrictor {
  public:
-  DiscardedUpdateReporter(engine::TaskContext& context, const evidence::Settings& settings)
+  DiscardedUpdateRestrictor(engine::TaskContext& context, const evidence::Settings& settings)
       : context_(context), settings_(settings) {}
 
   // If such a journal replaces the stored owner, mode or ACL, keeps only the access that both copies grant,
   // and adds kAttributesUncertain.
-  void report_changed_access(const evidence::InodeEvidence& evidence, rules::Resolution& resolution);
+  void restrict_access(const evidence::InodeEvidence& evidence, rules::Resolution& resolution);
 
  private:
   bool may_have_discarded_entries(cephfs::Rank rank);

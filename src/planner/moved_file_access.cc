@@ -53,15 +53,15 @@ bool reports_uncertain_move(const rules::FindingNote& note, const rules::Resolut
 
 }  // namespace
 
-bool MovedFileRestrictor::exposes_file(InodeNumber source, InodeNumber target, uint32_t file_uid,
-                                       bool may_share_number) {
+bool MovedInodeRestrictor::exposes_inode(InodeNumber source, InodeNumber target, uint32_t inode_uid,
+                                         bool may_share_number) {
   if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8);
   ancestry_->load_ancestors(std::array{get_inode_key(source), get_inode_key(target)});
   const Ownerships targets = collect_ownerships(*ancestry_, target);
   const auto directory = targets.find(target);
   if (directory == targets.end() || !directory->second) return false;
   // With a shared number, the directory's owner has either received the file, or written the lost one.
-  const std::array<uint32_t, 3> entitled_uids = {0, file_uid, may_share_number ? directory->second->uid : 0};
+  const std::array<uint32_t, 3> entitled_uids = {0, inode_uid, may_share_number ? directory->second->uid : 0};
   return absl::c_any_of(collect_ownerships(*ancestry_, source), [&](const auto& ancestor) {
     const Ownership ownership = ancestor.second.value_or(kRootOnly);
     const bool is_public = (ownership.permissions & S_IXGRP) != 0 && (ownership.permissions & S_IXOTH) != 0;
@@ -72,17 +72,17 @@ bool MovedFileRestrictor::exposes_file(InodeNumber source, InodeNumber target, u
   });
 }
 
-void MovedFileRestrictor::extract_conditional_note(InodeNumber inode,
-                                                   std::vector<rules::LinkDecision>& decisions) {
+void MovedInodeRestrictor::extract_conditional_note(InodeNumber inode,
+                                                    std::vector<rules::LinkDecision>& decisions) {
   const auto decision = absl::c_find_if(decisions, is_conditional_note);
   if (decision == decisions.end()) return;
   conditional_notes_[inode] = std::move(decision->note);
   decisions.erase(decision);
 }
 
-void MovedFileRestrictor::restrict_mode(const rules::Resolution& resolution,
-                                        std::span<const rules::LinkDecision> decisions,
-                                        rules::Placement& placement) {
+void MovedInodeRestrictor::restrict_mode(const rules::Resolution& resolution,
+                                         std::span<const rules::LinkDecision> decisions,
+                                         rules::Placement& placement) {
   const auto is_undecided = [](const rules::LinkDecision& decision) {
     return decision.kind == rules::LinkDecision::kNoted && decision.note.finding == Finding::kInodeReused;
   };
@@ -103,8 +103,8 @@ void MovedFileRestrictor::restrict_mode(const rules::Resolution& resolution,
       may_share_number && gains_data(resolution) && !emitter_.get_settings().incomplete_journal_ranks.empty();
   const bool follows_backtrace = resolution.is_directory() || placement.parent == resolution.backtrace.parent;
   if (!has_grown &&
-      (!follows_backtrace || !exposes_file(rules::get_source_location(resolution).parent, placement.parent,
-                                           resolution.summary->uid, !is_location_uncertain))) {
+      (!follows_backtrace || !exposes_inode(rules::get_source_location(resolution).parent, placement.parent,
+                                            resolution.summary->uid, !is_location_uncertain))) {
     return;
   }
   const cephfs::Inode inode = read_dentry_source(context_.get_store(), emitter_.get_settings().metadata_pool,

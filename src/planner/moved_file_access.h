@@ -16,9 +16,9 @@
 namespace nsrebuild::planner {
 
 // The stage must have plan::kDirectoryRowsDataset as a side input.
-class MovedFileRestrictor {
+class MovedInodeRestrictor {
  public:
-  MovedFileRestrictor(engine::TaskContext& context, Emitter& emitter)
+  MovedInodeRestrictor(engine::TaskContext& context, Emitter& emitter)
       : context_(context), emitter_(emitter) {}
 
   // Removes a decision for which is_conditional_note() holds, and keeps its note for restrict_mode().
@@ -31,7 +31,7 @@ class MovedFileRestrictor {
                      rules::Placement& placement);
 
  private:
-  bool exposes_file(InodeNumber source, InodeNumber target, uint32_t file_uid, bool may_share_number);
+  bool exposes_inode(InodeNumber source, InodeNumber target, uint32_t inode_uid, bool may_share_number);
 
   engine::TaskContext& context_;
   Emitter& emitter_;

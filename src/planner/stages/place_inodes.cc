@@ -142,7 +142,7 @@ size_t estimate_bytes(const Resolution& resolution) {
 
 // Empties `inodes`. resolve_inodes has counted the intact files.
 void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPlacer& placer,
-                 MovedFileRestrictor& restrictor, engine::TaskContext& context, Emitter& emitter) {
+                 MovedInodeRestrictor& restrictor, engine::TaskContext& context, Emitter& emitter) {
   for (auto& [resolution, decisions, placement] : inodes) {
     rules::apply_purge_verdict(resolution, decisions, emitter.get_settings());
     restrictor.extract_conditional_note(resolution.inode, decisions);
@@ -174,7 +174,7 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
 void place_inodes(engine::TaskContext& context) {
   Emitter emitter(context);
   SnapshotPlacer placer(context, emitter);
-  MovedFileRestrictor restrictor(context, emitter);
+  MovedInodeRestrictor restrictor(context, emitter);
   StaleLinkFinder stale_links(context, emitter.get_settings());
   SequenceReader sequence_reader(context);
   // Only the reads for snapshots gain from a batch.

@@ -337,7 +337,7 @@ class InodeResolver {
     if (const auto pool = rules::find_detached_pool(evidence, settings_))
       context_.add_counter(get_detached_pool_counter(*pool), 1);
     Resolution resolution = rules::resolve_inode(evidence, settings_);
-    discarded_updates_.report_changed_access(evidence, resolution);
+    discarded_updates_.restrict_access(evidence, resolution);
     if (const auto lost = lost_objects_.extract(evidence.inode))
       report_lost_file_end(lost.mapped(), evidence, settings_, resolution);
     journal_traces_.record_resolution(resolution);
@@ -494,7 +494,7 @@ class InodeResolver {
   SequenceReader sequence_reader_{context_};
   ObjectWriters object_writers_{context_};
   SupersededLinkFinder link_finder_{context_, settings_};
-  DiscardedUpdateReporter discarded_updates_{context_, settings_};
+  DiscardedUpdateRestrictor discarded_updates_{context_, settings_};
   JournalTraceRecorder journal_traces_{context_, settings_};
   check::FactRecorder facts_{context_};
   InodeEvidence evidence_;
