@@ -186,9 +186,13 @@ def test_file_may_lose_exactly_the_access_that_its_finding_justifies(cluster):
     # Only an entry that is not root's alone reaches the guarantee's comparison.
     entry = dataclasses.replace(entry, xattrs={"user.name": b"value"})
     assert list_rejections(0o600) == [True, False], "the file has not moved"
-    # The file's dentry now survives under another name.
-    dentries, directory = checker.surviving.dentries, head.tree["/intact"].inode
-    dentries[directory, "former"] = dentries.pop((directory, "file"))
+    # The file's dentries now survive in another directory.
+    dentries, source = checker.surviving.dentries, head.tree["/data"]
+    location = source.inode, "former"
+    moved_dentries = dentries.pop((head.tree["/intact"].inode, "file"))
+    dentries[location] = {dataclasses.replace(dentry, location=location) for dentry in moved_dentries}
+    assert list_rejections(0o600) == [True, False], "its source is public"
+    head.tree["/data"] = dataclasses.replace(source, mode=0o700)
     assert list_rejections(0o600) == [False, False]
     assert list_rejections(0o600, code="inode-reused") == [False, False]
     assert list_rejections(0o600, detail="it has grown, so mode 0644 becomes 0600") == [True, False]

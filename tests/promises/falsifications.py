@@ -373,30 +373,41 @@ def apply_refused_write(record):
 # Replaced jobs and reported losses.
 
 
-def change_owner(record, label, predicate, uid):
+def change_access(record, label, predicate, uid=None, cleared_bits=0):
     """Changes the first file of the snapshot with `label` that matches `predicate`."""
     snapshot = record.get_snapshot(label)
     dentry = next(dentry for dentry in snapshot.dentries if is_file(dentry) and predicate(dentry))
     key = f"{dentry.location[1]}_head"
-    fields = [struct.pack("<3I", dentry.mode, value, dentry.gid) for value in (dentry.uid, uid)]
+    changed = dentry.mode & ~cleared_bits, dentry.uid if uid is None else uid
+    fields = [struct.pack("<3I", *values, dentry.gid) for values in ((dentry.mode, dentry.uid), changed)]
     value = snapshot.objects[dentry.object_key].omap[key].replace(*fields)
     change_snapshot(record, label, edit_omap(snapshot, dentry.object_key, {key: value}))
 
 
 @detected_by(loss_checks.check_surviving_attributes)
 def lose_owner_in_replacement(record):
-    change_owner(record, "replaced", lambda dentry: dentry.uid != 0, uid=0)
+    change_access(record, "replaced", lambda dentry: dentry.uid != 0, uid=0)
 
 
 @detected_by(loss_checks.check_losses_reported, loss_checks.check_surviving_attributes)
 def lose_owner_without_finding(record):
     stored_inodes = record.get_snapshot("damaged").dentries_by_inode
-    change_owner(record, "repaired", lambda dentry: dentry.inode in stored_inodes, uid=0)
+    change_access(record, "repaired", lambda dentry: dentry.inode in stored_inodes, uid=0)
+
+
+@detected_by(loss_checks.check_losses_reported, loss_checks.check_surviving_attributes)
+def restrict_mode_without_finding(record):
+    stored_inodes = record.get_snapshot("damaged").dentries_by_inode
+
+    def is_public_and_stored(dentry):
+        return dentry.inode in stored_inodes and dentry.mode & 0o077
+
+    change_access(record, "repaired", is_public_and_stored, cleared_bits=0o077)
 
 
 @detected_by(loss_checks.check_inferred_owners)
 def infer_wrong_owner(record):
-    change_owner(record, "inferred", lambda dentry: dentry.uid == 0, uid=7)
+    change_access(record, "inferred", lambda dentry: dentry.uid == 0, uid=7)
 
 
 @detected_by(client_checks.check_served_tree)
