@@ -91,7 +91,8 @@ class WrittenDirectories {
 
   bool may_have_applied(const AuditRecord& record) const {
     // A finding for a journal, a table or a whole snapshot belongs to no single directory.
-    if ((record.path.empty() && record.previous_path.empty()) || !get_snapshot_suffix(record.path).empty())
+    if (record.lost_changes || (record.path.empty() && record.previous_path.empty()) ||
+        !get_snapshot_suffix(record.path).empty())
       return true;
     const auto has_intent = [&](const std::filesystem::path& path) {
       return publish::has_write_intent(intents_, path.native()) ||
@@ -158,6 +159,25 @@ void for_each_effective_record(const CommittedPlan& plan, const report::AuditFil
                                const report::RecordConsumer& consume) {
   report::for_each_audit_record(*plan.datasets, filter, consume);
   for_each_inherited_record(plan, filter, consume);
+}
+
+report::UncertainSubtrees read_uncertain_subtrees(const CommittedPlan& plan) {
+  report::UncertainSubtrees subtrees;
+  const auto add_record = [&](const AuditRecord& record) { subtrees.add_record(record); };
+  const auto add_subtrees = [&](const job::RecoveryJob& job) {
+    plan::PlanSummary summary = job.read_plan_summary().value_or(plan::PlanSummary{});
+    if (!summary.assessment) return;
+    if (summary.assessment->subtrees.size() < summary.finding_counts[Finding::kSubtreeUncertain])
+      return report::for_each_audit_record(*job.get_engine_job().open_datasets(),
+                                           {{Finding::kSubtreeUncertain}}, add_record);
+    for (const auto& [path, changes] : summary.assessment->subtrees)
+      add_record({.finding = Finding::kSubtreeUncertain, .path = path, .lost_changes = changes});
+  };
+  add_subtrees(plan.job);
+  recovery::for_each_readable_predecessor(plan.job, [&](const job::RecoveryJob& predecessor) {
+    if (predecessor.get_control_object().read_control().has_started_publication) add_subtrees(predecessor);
+  });
+  return subtrees;
 }
 
 }  // namespace nsrebuild::cli

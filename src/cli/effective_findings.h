@@ -3,6 +3,7 @@
 
 #include "cli/plan_access.h"
 #include "report/audit_log.h"
+#include "report/uncertain_subtrees.h"
 
 namespace nsrebuild::cli {
 
@@ -12,5 +13,8 @@ void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFil
 // Visits the records of `plan`, and then the inherited ones.
 void for_each_effective_record(const CommittedPlan& plan, const report::AuditFilter& filter,
                                const report::RecordConsumer& consume);
+
+// The subtrees of the damaged journals, also those of the replaced jobs that have begun to publish.
+report::UncertainSubtrees read_uncertain_subtrees(const CommittedPlan& plan);
 
 }  // namespace nsrebuild::cli

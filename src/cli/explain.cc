@@ -5,16 +5,20 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "base/time_text.h"
 #include "cli/commands.h"
 #include "cli/effective_findings.h"
 #include "cli/plan_access.h"
+#include "cli/wrapped_list.h"
 #include "report/audit_json.h"
 #include "report/audit_log.h"
+#include "report/inode_neighbors.h"
 #include "report/path_lookup.h"
 
 namespace nsrebuild::cli {
 namespace {
 
+using Json = nlohmann::ordered_json;
 using report::format_inode;
 using rules::AuditRecord;
 
@@ -54,20 +58,79 @@ std::vector<cephfs::InodeNumber> find_snapshot_inodes(const CommittedPlan& plan,
   return inodes;
 }
 
-std::vector<cephfs::InodeNumber> find_inodes(const CommittedPlan& plan, const std::string& target) {
-  if (const auto inode = report::parse_inode(target)) return {*inode};
-  const std::string path = normalize_path_argument(target);
-  std::vector<cephfs::InodeNumber> inodes = find_head_inodes(plan, path);
-  if (inodes.empty()) inodes = find_snapshot_inodes(plan, path);
-  if (inodes.empty()) {
-    throw Error(
-        fmt::format(
-            "{0} is in neither the damaged nor the repaired tree; paths start at the filesystem's root, "
-            "and `nsrebuild audit --path PATH` also searches last known paths",
-            escape_name(path)),
-        ExitCode::kRefused);
-  }
+// The inodes that the plan removes from `path` or from a directory that has moved, or sends to lost+found.
+std::vector<cephfs::InodeNumber> find_former_inodes(const CommittedPlan& plan, const std::string& path) {
+  std::vector<cephfs::InodeNumber> inodes;
+  for_each_effective_record(plan, {}, [&](const AuditRecord& record) {
+    if (record.previous_path == path && !absl::c_linear_search(inodes, record.inode))
+      inodes.push_back(record.inode);
+  });
   return inodes;
+}
+
+std::string describe_uncertain_subtree(const AuditRecord& subtree) {
+  const rules::LostChanges& changes = subtree.lost_changes.value();
+  return fmt::format(
+      "It lies in {}, {} the damaged journal of rank {} covered. Changes since {} may be lost.",
+      escape_name(subtree.path), changes.is_partial ? "a part of which" : "which",
+      fmt::join(changes.ranks, " or "),
+      changes.start_seconds == 0 ? "an unknown time" : format_time(changes.start_seconds));
+}
+
+std::vector<cephfs::InodeNumber> find_path_inodes(const CommittedPlan& plan, const std::string& path,
+                                                  const report::UncertainSubtrees& subtrees) {
+  for (const auto find_inodes : {find_head_inodes, find_snapshot_inodes, find_former_inodes}) {
+    if (std::vector<cephfs::InodeNumber> inodes = find_inodes(plan, path); !inodes.empty()) return inodes;
+  }
+  const AuditRecord* subtree = subtrees.find_covering_subtree(path);
+  throw Error(fmt::format("{} does not exist: it is in neither the damaged nor the repaired tree, and no "
+                          "finding has it as a last "
+                          "known path. {}",
+                          escape_name(path),
+                          subtree != nullptr ? describe_uncertain_subtree(*subtree)
+                                             : "Paths start at the filesystem's root."),
+              ExitCode::kRefused);
+}
+
+struct Explanation {
+  cephfs::InodeNumber inode = 0;
+  std::vector<AuditRecord> records;
+  std::string path;  // In the repaired tree, or else the last known one. It may be empty.
+  const AuditRecord* subtree = nullptr;
+  report::InodeNeighbors neighbors;  // These two are for a nameless file.
+  std::vector<std::string> fitting_paths;
+};
+
+std::string find_repaired_path(const CommittedPlan& plan, cephfs::InodeNumber inode) {
+  if (inode == cephfs::kRootInode) return "/";
+  for (const bool is_directory : {false, true}) {
+    if (auto location = report::find_inode_location(*plan.datasets, plan.job.get_backend().store,
+                                                    plan.job.get_parameters().settings, inode, is_directory))
+      return std::move(location->path);
+  }
+  return "";
+}
+
+// `path` is the one by which the operator has named the inode, or empty.
+Explanation explain_inode(const CommittedPlan& plan, cephfs::InodeNumber inode, const std::string& path,
+                          const report::UncertainSubtrees& subtrees) {
+  Explanation explanation{.inode = inode, .path = path};
+  for_each_effective_record(plan, {.inode = inode}, [&](const AuditRecord& record) {
+    explanation.records.push_back(record);
+    if (explanation.path.empty())
+      explanation.path = record.previous_path.empty() ? record.path : record.previous_path;
+    if (record.finding != audit::Finding::kNoBacktrace) return;
+    explanation.neighbors = report::NeighborFinder(plan.job.get_backend().store,
+                                                   plan.job.get_parameters().settings.data_pools.front())
+                                .find_neighbors(inode);
+    for (const AuditRecord* subtree : subtrees.list_fitting_subtrees(record))
+      explanation.fitting_paths.push_back(escape_name(subtree->path));
+  });
+  if (explanation.path.empty() && explanation.records.empty())
+    explanation.path = find_repaired_path(plan, inode);
+  if (!report::is_lost_found_path(explanation.path))
+    explanation.subtree = subtrees.find_covering_subtree(explanation.path);
+  return explanation;
 }
 
 void print_claims(const AuditRecord& record) {
@@ -86,17 +149,16 @@ void print_claims(const AuditRecord& record) {
   fmt::print("Rule: {}\n", evidence::get_rule_name(record.rule));
 }
 
-void print_explanation(cephfs::InodeNumber inode, const std::vector<AuditRecord>& records) {
-  if (records.empty())
-    return fmt::print(
-        "Inode {} has no finding: it is intact, or does not exist. `nsrebuild audit --path` lists the "
-        "findings below a directory.\n",
-        format_inode(inode));
+void print_records(cephfs::InodeNumber inode, const std::vector<AuditRecord>& records) {
   const AuditRecord* previous = nullptr;
   for (const AuditRecord& record : records) {
     if (previous == nullptr || previous->path != record.path || previous->winner != record.winner) {
       fmt::print("Inode {} ({})\n", format_inode(inode), report::get_type_name(record.file_type));
-      if (!record.path.empty()) fmt::print("Path: {}\n", escape_name(record.path));
+      if (record.path.starts_with('~') && !record.previous_path.empty()) {
+        fmt::print("It was deleted, and only snapshots keep it.\n");
+      } else if (!record.path.empty()) {
+        fmt::print("Path: {}\n", escape_name(record.path));
+      }
       if (!record.previous_path.empty())
         fmt::print("Last known path: {}\n", escape_name(record.previous_path));
       if (!record.claims.empty()) print_claims(record);
@@ -106,21 +168,59 @@ void print_explanation(cephfs::InodeNumber inode, const std::vector<AuditRecord>
                record.detail.empty() ? "" : " (" + record.detail + ")");
     if (record.likely_ownership)
       fmt::print("  Likely uid:gid and mode: {}\n", report::format_ownership(*record.likely_ownership));
+    if (record.change_seconds != 0 && info.severity == audit::Severity::kLostFound)
+      fmt::print("  {} bytes, last changed at {}\n", record.size, format_time(record.change_seconds));
     previous = &record;
   }
 }
 
+void print_explanation(const Explanation& explanation) {
+  const auto& [inode, records, path, subtree, neighbors, fitting_paths] = explanation;
+  if (!records.empty()) {
+    print_records(inode, records);
+  } else if (path.empty()) {
+    fmt::print("Inode {} does not exist in the repaired tree, and has no finding.\n", format_inode(inode));
+  } else {
+    fmt::print(
+        "{} (inode {}) has no finding: {}. `nsrebuild audit --path` lists the findings below a directory.\n",
+        escape_name(path), format_inode(inode),
+        subtree == nullptr ? "it is intact" : "it is as it was last stored");
+  }
+  if (subtree != nullptr) fmt::print("{}\n", describe_uncertain_subtree(*subtree));
+  if (!fitting_paths.empty())
+    fmt::print("{}", format_wrapped_list("Its rank and pool fit these subtrees:", fitting_paths));
+  if (!neighbors.lower_path.empty())
+    fmt::print("The next lower inode with a name is {}\n", escape_name(neighbors.lower_path));
+  if (!neighbors.higher_path.empty())
+    fmt::print("The next higher inode with a name is {}\n", escape_name(neighbors.higher_path));
+}
+
+Json make_explanation_json(const Explanation& explanation) {
+  const auto& [inode, records, path, subtree, neighbors, fitting_paths] = explanation;
+  Json document = {{"inode", format_inode(inode)},
+                   {"path", path.empty() ? Json() : Json(escape_name(path))},
+                   {"uncertain_subtree", subtree == nullptr ? Json() : Json(escape_name(subtree->path))},
+                   {"records", Json::array()}};
+  for (const AuditRecord& record : records) document["records"].push_back(report::make_record_json(record));
+  if (!fitting_paths.empty()) document["fitting_subtrees"] = fitting_paths;
+  if (!neighbors.lower_path.empty()) document["lower_neighbor_path"] = escape_name(neighbors.lower_path);
+  if (!neighbors.higher_path.empty()) document["higher_neighbor_path"] = escape_name(neighbors.higher_path);
+  return document;
+}
+
 void run_explain(const CommonOptions& options, const std::string& target) {
   const CommittedPlan plan(options);
-  nlohmann::ordered_json documents = nlohmann::ordered_json::array();
-  for (const cephfs::InodeNumber inode : find_inodes(plan, target)) {
-    std::vector<AuditRecord> records;
-    for_each_effective_record(plan, {.inode = inode},
-                              [&](const AuditRecord& record) { records.push_back(record); });
-    if (!options.is_json()) print_explanation(inode, records);
-    documents.push_back({{"inode", format_inode(inode)}, {"records", nlohmann::ordered_json::array()}});
-    for (const AuditRecord& record : records)
-      documents.back()["records"].push_back(report::make_record_json(record));
+  const report::UncertainSubtrees subtrees = read_uncertain_subtrees(plan);
+  const std::optional<cephfs::InodeNumber> target_inode = report::parse_inode(target);
+  const std::string path = target_inode ? "" : normalize_path_argument(target);
+  Json documents = Json::array();
+  for (const cephfs::InodeNumber inode :
+       target_inode ? std::vector{*target_inode} : find_path_inodes(plan, path, subtrees)) {
+    // The inodes of a path in a snapshot are those outside it.
+    const Explanation explanation =
+        explain_inode(plan, inode, path.find("/.snap/") == std::string::npos ? path : "", subtrees);
+    if (!options.is_json()) print_explanation(explanation);
+    documents.push_back(make_explanation_json(explanation));
   }
   if (options.is_json()) print_json(documents);
 }

@@ -94,7 +94,8 @@ std::string format_blocked_directories(const plan::PlanSummary& summary) {
 
 std::string format_losses(const plan::PlanSummary& summary) {
   std::string text;
-  for (const LossKind kind : {LossKind::kLostData, LossKind::kUncertainData, LossKind::kMissing}) {
+  for (const LossKind kind :
+       {LossKind::kLostData, LossKind::kUncertainData, LossKind::kMissing, LossKind::kUncertainEntries}) {
     if (!summary.losses.contains(kind)) continue;
     const auto& [total, directories] = summary.losses.at(kind);
     // The journals' own losses are usually many more, and have no count.

@@ -20,6 +20,12 @@ CommittedPlan::CommittedPlan(const CommonOptions& options)
   datasets = job.get_engine_job().open_datasets();
 }
 
+std::map<int64_t, std::string> read_pool_names(const CommittedPlan& plan) {
+  std::map<int64_t, std::string> names;
+  for (const store::PoolInfo& pool : plan.job.get_backend().cluster.list_pools()) names[pool.id] = pool.name;
+  return names;
+}
+
 cephfs::InodeNumber parse_inode_argument(const std::string& text) {
   if (const auto inode = report::parse_inode(text)) return *inode;
   throw Error(fmt::format("'{}' is not an inode number (0x and hex digits, or decimal)", escape_name(text)),

@@ -17,6 +17,8 @@ struct CommittedPlan {
   std::unique_ptr<engine::DatasetReader> datasets;
 };
 
+std::map<int64_t, std::string> read_pool_names(const CommittedPlan& plan);
+
 // Both throw Error(kUsage) for an invalid argument.
 cephfs::InodeNumber parse_inode_argument(const std::string& text);
 // Returns an absolute path without `.`, `..` or a trailing slash. A relative one starts at the root.

@@ -1,86 +1,148 @@
-#include <dirent.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
+#include <spdlog/spdlog.h>
 
-#include <filesystem>
-#include <fstream>
-#include <nlohmann/json.hpp>
-
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/effective_findings.h"
 #include "cli/job_json.h"
 #include "cli/plan_access.h"
-#include "cli/summary.h"
-#include "planner/losses.h"
-#include "planner/missing_entry_report.h"
-#include "report/html_report.h"
+#include "report/audit_file.h"
+#include "report/report_files.h"
 
 namespace nsrebuild::cli {
 namespace {
 
-void require_written(std::ofstream& file, const std::filesystem::path& path) {
-  if (!file.flush()) throw fmt::system_error(errno, "cannot write {}", path.string());
+using Json = nlohmann::ordered_json;
+using report::Audience;
+
+constexpr const char* kDefaultHtmlName = "nsrebuild-report.html";
+
+struct ReportOptions {
+  std::string output_path = kDefaultHtmlName;
+  std::optional<std::string> path;
+  std::string split_by;
+  std::optional<std::string> audit_path;
+};
+
+report::ReportRequest make_request(const ReportOptions& options) {
+  report::ReportRequest request{.html_path = options.output_path};
+  if (!request.html_path.has_filename()) std::filesystem::create_directories(request.html_path);
+  if (std::filesystem::is_directory(request.html_path)) request.html_path /= kDefaultHtmlName;
+  if (options.path) request.path = normalize_path_argument(*options.path);
+  if (!options.split_by.empty())
+    request.audience_kind = options.split_by == "owner" ? Audience::kUser : Audience::kGroup;
+  return request;
 }
 
-// The report names every user's files.
-std::ofstream open_private_file(const std::filesystem::path& path) {
-  using std::filesystem::perms;
-  umask(S_IRWXG | S_IRWXO);
-  if (std::filesystem::is_regular_file(path))
-    std::filesystem::permissions(path, perms::group_all | perms::others_all,
-                                 std::filesystem::perm_options::remove);
-  std::ofstream file(path);
-  require_written(file, path);
-  return file;
+report::ReportResult report_exported_log(report::ReportRequest request, const CommonOptions& options,
+                                         const std::string& audit_path) {
+  request.for_each_record = std::bind_front(report::for_each_exported_record, audit_path);
+  request.job = {{"filesystem", options.selector.filesystem_name}};
+  return report::write_reports(request);
 }
 
-// The finding counts are those of for_each_effective_record.
-nlohmann::ordered_json make_effective_job_json(const CommittedPlan& plan) {
-  plan::PlanSummary summary = plan.job.read_plan_summary().value();
-  for_each_inherited_record(plan, {}, [&](const rules::AuditRecord& record) {
-    ++summary.finding_counts[record.finding];
-    const bool is_lost = record.path.empty() || record.path.starts_with("/lost+found");
-    const std::string& path = is_lost && !record.previous_path.empty() ? record.previous_path : record.path;
-    if (path.empty()) return;
-    const std::string name = planner::get_project_name(path, record.file_type == DT_DIR);
-    auto project = std::ranges::find(summary.projects, name, &plan::ProjectSummary::name);
-    if (project == summary.projects.end()) project = summary.projects.insert(project, {name});
-    ++project->finding_counts[record.finding];
-    if (record.finding == audit::Finding::kAttributesLost && record.file_type == DT_REG && record.size == 0)
-      ++project->possible_symlink_count;
-    if (record.finding == audit::Finding::kEntriesMissing)
-      project->missing_entry_count += planner::parse_entry_count(record);
-  });
-  nlohmann::ordered_json document = make_job_json(plan.job);
-  document["plan"] = make_summary_json(summary);
-  return document;
+// The job's document also has the clients' addresses, and paths from the whole tree.
+void describe_job(const job::RecoveryJob& job, report::ReportRequest& request) {
+  const Json document = make_job_json(job);
+  Json stages = Json::array();
+  for (const Json& stage : document.at("stages"))
+    stages.push_back({{"phase", stage.at("phase")},
+                      {"start_time", stage.at("start_time")},
+                      {"seconds", stage.at("seconds")}});
+  request.job = {{"filesystem", document.at("filesystem")},
+                 {"number", document.at("job")},
+                 {"phase", document.at("phase")},
+                 {"start_time", stages.empty() ? Json() : stages.front().at("start_time")}};
+  request.statistics = {{"file_count", document.at("plan").at("file_count")},
+                        {"directory_count", document.at("plan").at("directory_count")},
+                        {"scan", document.at("scan")},
+                        {"stages", std::move(stages)}};
 }
 
-void run_report(const CommonOptions& options, const std::filesystem::path& html_path) {
+report::ReportResult report_job(report::ReportRequest request, const CommonOptions& options) {
   const CommittedPlan plan(options);
-  const std::filesystem::path csv_path =
-      html_path.parent_path() / (html_path.stem().string() + "-lost-found.csv");
-  std::ofstream html = open_private_file(html_path);
-  std::ofstream csv = open_private_file(csv_path);
-  report::write_report(std::bind_front(for_each_effective_record, std::cref(plan)),
-                       make_effective_job_json(plan), csv_path.filename(), html, csv);
-  require_written(html, html_path);
-  require_written(csv, csv_path);
-  if (options.is_json()) return print_json({{"html", html_path}, {"csv", csv_path}});
-  fmt::print("Wrote {} and {}. Both list file names from the whole filesystem, so only you can read them.\n",
-             html_path.string(), csv_path.string());
+  request.for_each_record = [&](const std::set<audit::Finding>& findings,
+                                const report::RecordConsumer& consume) {
+    for_each_effective_record(plan, {findings}, consume);
+  };
+  describe_job(plan.job, request);
+  request.pool_names = read_pool_names(plan);
+  report::NeighborFinder neighbor_finder(plan.job.get_backend().store,
+                                         plan.job.get_parameters().settings.data_pools.front());
+  request.neighbor_finder = &neighbor_finder;
+  report::ReportResult result = report::write_reports(request);
+  if (neighbor_finder.is_incomplete())
+    spdlog::warn(
+        "some nameless files lack the paths of their neighbors; `nsrebuild explain INODE` finds them");
+  return result;
+}
+
+Json make_files_json(const report::ReportFiles& files) {
+  return {{"html", files.html_path}, {"csv", files.lost_found_path}, {"findings_csv", files.findings_path}};
+}
+
+void print_split_result(const report::ReportResult& result, const CommonOptions& options) {
+  Json reports = Json::array();
+  for (const report::ReportFiles& files : result.reports) {
+    const auto [kind, id] = files.audience;
+    reports.push_back(make_files_json(files));
+    if (kind != Audience::kEveryone)
+      reports.back().update({{kind == Audience::kUser ? "uid" : "gid", id}, {"name", files.account_name}});
+    if (!options.is_json())
+      fmt::print("{}  {}\n", files.html_path.string(),
+                 kind == Audience::kEveryone ? "for all others" : files.account_name);
+  }
+  if (options.is_json())
+    return print_json(
+        {{"reports", std::move(reports)}, {"unassigned_finding_count", result.unassigned_count}});
+  fmt::print(
+      "Wrote these {} pages, each with two CSV files. Only you can read them until you hand them out.\n",
+      result.reports.size());
+  if (result.unassigned_count > 0) {
+    fmt::print(
+        "Findings that need attention and are on no page, since it is unknown who may see them: {}. The "
+        "report without --split-by has them.\n",
+        result.unassigned_count);
+  }
+}
+
+void run_report(const CommonOptions& options, const ReportOptions& own) {
+  const report::ReportRequest request = make_request(own);
+  const report::ReportResult result =
+      own.audit_path ? report_exported_log(request, options, *own.audit_path) : report_job(request, options);
+  if (!own.split_by.empty()) return print_split_result(result, options);
+  const report::ReportFiles& files = result.reports.front();
+  if (options.is_json()) return print_json(make_files_json(files));
+  fmt::print(
+      "Wrote {}, {} and {}.\nThey list file names from {}, private ones too, so only you can read them. "
+      "--split-by gives each user or group its own.\n",
+      files.html_path.string(), files.findings_path.string(), files.lost_found_path.string(),
+      request.path ? "all of " + escape_name(*request.path) : "the whole filesystem");
 }
 
 }  // namespace
 
 void register_report_command(CLI::App& app, CommonOptions& options) {
-  const auto html_path = std::make_shared<std::string>("nsrebuild-report.html");
+  const auto own = std::make_shared<ReportOptions>();
   CLI::App& command = add_command(app, options, "report",
-                                  "Write an HTML report for the filesystem's users, and lost+found as CSV");
+                                  "Write an HTML report for the filesystem's users, and its lists as CSV");
   add_job_option(command, options);
-  command.add_option("-o,--output", *html_path, "The HTML file; the CSV file is written beside it")
+  command
+      .add_option("-o,--output", own->output_path,
+                  "The HTML file, or its directory; the other files are written beside it")
       ->capture_default_str();
-  command.callback([&options, html_path] { run_report(options, *html_path); });
+  command.add_option("--path", own->path, "Only what is or was at or below this path")->type_name("PATH");
+  command
+      .add_option("--split-by", own->split_by,
+                  "Write a report for each user or group, with only the names that it may see")
+      ->check(CLI::IsMember({"owner", "group"}).description(""))
+      ->type_name("owner|group");
+  command
+      .add_option("--from-audit", own->audit_path,
+                  "Read this export of `audit` instead of the cluster, as after `cleanup`")
+      ->type_name("FILE")
+      ->excludes("--job");
+  command.callback([&options, own] { run_report(options, *own); });
 }
 
 }  // namespace nsrebuild::cli

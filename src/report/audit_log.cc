@@ -8,7 +8,12 @@
 namespace nsrebuild::report {
 namespace {
 
-using Subtrees = std::set<std::string, std::less<>>;
+void visit_records(engine::DatasetReader& plan, engine::KeyRange range, const RecordConsumer& consume) {
+  for (auto cursor = plan.open_cursor(rules::kAuditDataset, range); cursor->is_valid(); cursor->advance())
+    consume(deserialize<rules::AuditRecord>(cursor->get_payload()));
+}
+
+}  // namespace
 
 bool is_within_any(std::string_view path, const Subtrees& roots) {
   if (!path.starts_with('/')) return false;
@@ -18,26 +23,30 @@ bool is_within_any(std::string_view path, const Subtrees& roots) {
   return roots.contains("/");
 }
 
-void visit_records(engine::DatasetReader& plan, engine::KeyRange range, const RecordConsumer& consume) {
-  for (auto cursor = plan.open_cursor(rules::kAuditDataset, range); cursor->is_valid(); cursor->advance())
-    consume(deserialize<rules::AuditRecord>(cursor->get_payload()));
+bool is_lost_found_path(std::string_view path) {
+  return path.starts_with("/lost+found/") || path.starts_with("/lost+found.");
 }
 
-// Returns `path`, and where the plan has moved the directories that were above, at or below it. Only the
-// record of a moved directory has a previous path, and that starts with the repaired path of its former
-// parent.
-Subtrees list_current_subtrees(engine::DatasetReader& plan, const std::string& path) {
+// The previous path of a moved directory starts with the repaired path of its former parent.
+Subtrees list_current_subtrees(const RecordSource& for_each_record, const std::string& path,
+                               Departures departures) {
+  std::set findings{audit::Finding::kMoved, audit::Finding::kDuplicatePrimary};
+  for (const audit::FindingInfo& info : audit::list_findings()) {
+    if (info.severity == audit::Severity::kLostFound) findings.insert(info.finding);
+  }
   Subtrees roots{path};
   std::set<cephfs::InodeNumber> followed_inodes;  // A directory can move below its own former path.
   for (size_t root_count = 0; path != "/" && root_count < roots.size();) {
     root_count = roots.size();
-    visit_records(plan, {}, [&](const rules::AuditRecord& record) {
+    for_each_record(findings, [&](const rules::AuditRecord& record) {
       const std::string& previous = record.previous_path;
       if (record.file_type != DT_DIR || record.path.empty() || !previous.starts_with('/') ||
           followed_inodes.contains(record.inode))
         return;
       std::vector<std::string> moved;
-      if (is_within_any(previous, roots)) moved.push_back(record.path);
+      if (departures == Departures::kAll || is_lost_found_path(record.path) ? is_within_any(previous, roots)
+                                                                            : roots.contains(previous))
+        moved.push_back(record.path);
       for (auto root = roots.lower_bound(previous + '/');
            root != roots.end() && root->starts_with(previous + '/'); ++root)
         moved.push_back(record.path + root->substr(previous.size()));
@@ -49,13 +58,16 @@ Subtrees list_current_subtrees(engine::DatasetReader& plan, const std::string& p
   return roots;
 }
 
-}  // namespace
-
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,
                            const RecordConsumer& consume) {
   engine::KeyRange range;
   if (filter.inode) range = {evidence::get_inode_key(*filter.inode), evidence::get_inode_key(*filter.inode)};
-  const Subtrees roots = filter.path ? list_current_subtrees(plan, *filter.path) : Subtrees{};
+  const RecordSource source = [&](const std::set<audit::Finding>& findings,
+                                  const RecordConsumer& consume_any) {
+    for_each_audit_record(plan, {findings}, consume_any);
+  };
+  const Subtrees roots =
+      filter.path ? list_current_subtrees(source, *filter.path, Departures::kAll) : Subtrees{};
   visit_records(plan, range, [&](const rules::AuditRecord& record) {
     if (!filter.findings.empty() && !filter.findings.contains(record.finding)) return;
     // Every record, also one without a path, is within the root.

@@ -22,6 +22,19 @@ struct AuditFilter {
 };
 
 using RecordConsumer = std::function<void(const rules::AuditRecord&)>;
+// Visits the records that have one of the findings, or all if there are none.
+using RecordSource = std::function<void(const std::set<audit::Finding>&, const RecordConsumer&)>;
+using Subtrees = std::set<std::string, std::less<>>;
+
+bool is_within_any(std::string_view path, const Subtrees& roots);
+bool is_lost_found_path(std::string_view path);
+
+enum class Departures : uint8_t { kAll, kOnlyToLostFound };
+
+// Returns `path`, and where the plan has moved the directories that were above or at it. `departures` selects
+// among those that were below it.
+Subtrees list_current_subtrees(const RecordSource& for_each_record, const std::string& path,
+                               Departures departures);
 
 // The order is the same for the same damage, however the job ran.
 void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filter,

@@ -2,12 +2,11 @@
 
 #include <absl/strings/str_replace.h>
 #include <dirent.h>
-#include <fmt/format.h>
-#include <fmt/ostream.h>
-
-#include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "report/account_names.h"
+#include "report/audit_json.h"
+#include "report/audit_log.h"
 #include "report/report_template.h"
 
 namespace nsrebuild::report {
@@ -15,75 +14,93 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// A path starts with '/', '<' or '~', so no spreadsheet takes a field for a formula.
-std::string quote_csv_path(std::string_view path) {
-  return '"' + absl::StrReplaceAll(escape_name(path), {{"\"", "\"\""}}) + '"';
-}
+constexpr std::string_view kTemplate = kReportTemplate;
+constexpr std::string_view kDataMarker = "REPORT_DATA";
+constexpr size_t kRowsPerScript = 2000;
 
-struct BoundedList {
-  Json rows = Json::array();
-  uint64_t total_count = 0;
-
-  void append_row(Json row) {
-    if (total_count++ < kMaxListedEntryCount) rows.push_back(std::move(row));
-  }
-  Json make_json() const { return {{"rows", rows}, {"total_count", total_count}}; }
-};
+Json make_path_json(const std::optional<std::string>& path) { return path ? Json(*path) : Json(); }
 
 }  // namespace
 
-void write_report(const RecordSource& for_each_record, const Json& job, const std::string& csv_name,
-                  std::ostream& html, std::ostream& csv) {
-  using enum audit::Finding;
-  AuditFilter filter{{kAttributesLost, kMoved, kDataMissing, kDataUncertain, kEncryptionContextLost}};
-  Json findings = Json::array();
+PageWriter::PageWriter(std::ostream& html, uint64_t max_finding_count)
+    : html_(html), max_finding_count_(max_finding_count) {
+  html_ << kTemplate.substr(0, kTemplate.find(kDataMarker));
+}
+
+// No name can end the script element, and the page inserts names only as text nodes.
+void PageWriter::write_script(std::string_view attribute, const Json& value) {
+  html_ << "<script " << attribute << " type=\"application/json\">"
+        << absl::StrReplaceAll(value.dump(-1, ' ', false, Json::error_handler_t::replace), {{"<", "\\u003c"}})
+        << "</script>\n";
+}
+
+// readEntries in report.html reads these arrays.
+Json PageWriter::make_row_json(const ReportRow& row) {
+  const rules::AuditRecord& record = row.record;
+  Json extras = Json::object();
+  if (!row.detail.empty()) extras["detail"] = row.detail;
+  if (record.likely_ownership && record.likely_ownership->uid != 0)
+    extras["likelyUid"] = *uids_.insert(record.likely_ownership->uid).first;
+  if (audit::get_finding_info(record.finding).severity == audit::Severity::kLostFound) {
+    if (record.file_type == DT_REG) extras["size"] = record.size;
+    if (record.change_seconds != 0) extras["changeTime"] = record.change_seconds;
+  }
+  if (const auto& changes = record.lost_changes) {
+    extras.update({{"startTime", make_time_json(changes->start_seconds)},
+                   {"endTime", make_time_json(changes->end_seconds)},
+                   {"isPartial", changes->is_partial},
+                   {"intactPaths", row.intact_paths}});
+  }
+  if (row.hints) {
+    const Json origin = {
+        {"pool", row.pool},
+        {"radosNamespace", record.data_location ? escape_name(record.data_location->rados_namespace) : ""},
+        {"rank", cephfs::get_inode_rank(record.inode)},
+        {"subtreePaths", row.hints->subtree_paths},
+        {"omittedSubtreeCount", row.hints->omitted_subtree_count}};
+    extras["originIndex"] = origin_indexes_.try_emplace(origin.dump(), origin_indexes_.size()).first->second;
+    // After a lost journal, the higher neighbor is nearly always another client's.
+    extras["neighborPath"] = row.hints->lower_neighbor_path;
+  }
+  Json cells = {static_cast<int>(record.finding), record.is_replay ? 1 : 0,
+                format_inode(record.inode),       record.file_type == DT_DIR ? 1 : 0,
+                make_path_json(row.path),         make_path_json(row.previous_path)};
+  if (!extras.empty()) cells.push_back(std::move(extras));
+  return cells;
+}
+
+void PageWriter::write_row(const ReportRow& row) {
+  const audit::Finding finding = row.record.finding;
+  ++finding_counts_[finding];
+  const bool is_routine = audit::get_finding_info(finding).severity == audit::Severity::kRepaired &&
+                          finding != audit::Finding::kMoved;
+  // Without its subtrees, the page would call their paths unaffected.
+  if (!row.record.lost_changes && ++(is_routine ? routine_count_ : other_count_) > max_finding_count_) return;
+  rows_.push_back(make_row_json(row));
+  if (rows_.size() == kRowsPerScript) write_script("class=\"rows\"", std::exchange(rows_, Json::array()));
+}
+
+void PageWriter::finish_page(Json page) {
+  write_script("class=\"rows\"", rows_);
+  Json& findings = page["findings"] = Json::array();
   for (const audit::FindingInfo& info : audit::list_findings()) {
-    if (info.severity == audit::Severity::kLostFound) filter.findings.insert(info.finding);
     findings.push_back({{"code", info.code},
                         {"severity", audit::get_severity_name(info.severity)},
                         {"problem", info.problem},
-                        {"action", info.action}});
+                        {"action", info.action},
+                        {"count", finding_counts_[info.finding]}});
   }
-
-  BoundedList lost_found;
-  BoundedList lost_attributes;
-  BoundedList lost_data;
-  BoundedList moved;
-  csv << "last_known_path,current_path,reason,type,size,inode\r\n";
-  for_each_record(filter, [&](const rules::AuditRecord& record) {
-    const std::string_view type = get_type_name(record.file_type);
-    if (record.finding == kAttributesLost) {
-      return lost_attributes.append_row(Json::array(
-          {escape_name(record.path), type,
-           record.likely_ownership ? format_ownership(*record.likely_ownership) : "", record.detail}));
-    }
-    const std::string_view code = audit::get_finding_info(record.finding).code;
-    if (record.finding == kMoved)
-      return moved.append_row(
-          Json::array({escape_name(record.previous_path), escape_name(record.path), type}));
-    if (record.finding == kDataMissing || record.finding == kDataUncertain ||
-        record.finding == kEncryptionContextLost)
-      return lost_data.append_row(
-          Json::array({escape_name(record.path), escape_name(record.previous_path), code, record.detail}));
-    // The audit log has no size for a subtree, and 0 would suggest that it is empty.
-    const bool has_size = record.file_type != DT_DIR;
-    fmt::print(csv, "{},{},{},{},{},{}\r\n", quote_csv_path(record.previous_path),
-               quote_csv_path(record.path), code, type, has_size ? std::to_string(record.size) : "",
-               format_inode(record.inode));
-    lost_found.append_row(Json::array({escape_name(record.previous_path), escape_name(record.path), code,
-                                       type, has_size ? Json(record.size) : Json("")}));
-  });
-
-  const Json data = {{"job", job},
-                     {"findings", findings},
-                     {"csv_name", escape_name(csv_name)},
-                     {"lost_found", lost_found.make_json()},
-                     {"lost_attributes", lost_attributes.make_json()},
-                     {"lost_data", lost_data.make_json()},
-                     {"moved", moved.make_json()}};
-  // No name can end the script element, and the page inserts names only as text nodes.
-  html << absl::StrReplaceAll(kReportTemplate,
-                              {{"REPORT_DATA", absl::StrReplaceAll(data.dump(), {{"<", "\\u003c"}})}});
+  page["omitted_routine_count"] = routine_count_ - std::min(routine_count_, max_finding_count_);
+  page["omitted_other_count"] = other_count_ - std::min(other_count_, max_finding_count_);
+  Json& user_names = page["user_names"] = Json::object();
+  for (const uint32_t uid : uids_) {
+    if (std::string name = find_user_name(uid); !name.empty())
+      user_names[std::to_string(uid)] = std::move(name);
+  }
+  Json& origins = page["origins"] = Json::array();
+  for (const auto& [text, index] : origin_indexes_) origins[index] = Json::parse(text);
+  write_script("id=\"data\"", page);
+  html_ << kTemplate.substr(kTemplate.find(kDataMarker) + kDataMarker.size());
 }
 
 }  // namespace nsrebuild::report

@@ -1,20 +1,38 @@
-// The report for the filesystem's users: one self-contained HTML page, and the whole lost+found list as CSV.
+// The report for the filesystem's users: one self-contained HTML page, which is written as the rows arrive.
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
+#include <map>
+#include <nlohmann/json.hpp>
 #include <ostream>
+#include <set>
 
-#include "report/audit_log.h"
+#include "report/report_row.h"
 
 namespace nsrebuild::report {
 
-// Each list of the page has at most this many entries, and says how many it omits.
-constexpr size_t kMaxListedEntryCount = 20000;
+// A page holds this many findings that need no review, and as many others. It says how many it omits.
+constexpr uint64_t kMaxPageFindingCount = 1'000'000;
 
-using RecordSource = std::function<void(const AuditFilter&, const RecordConsumer&)>;
+class PageWriter {
+ public:
+  explicit PageWriter(std::ostream& html, uint64_t max_finding_count = kMaxPageFindingCount);
 
-// `job` is the job's status document. The page links to the CSV file as `csv_name`.
-void write_report(const RecordSource& for_each_record, const nlohmann::ordered_json& job,
-                  const std::string& csv_name, std::ostream& html, std::ostream& csv);
+  void write_row(const ReportRow& row);
+  // `page` has the members that the page's script reads besides those about the rows.
+  void finish_page(nlohmann::ordered_json page);
+
+ private:
+  void write_script(std::string_view attribute, const nlohmann::ordered_json& value);
+  nlohmann::ordered_json make_row_json(const ReportRow& row);
+
+  std::ostream& html_;
+  uint64_t max_finding_count_;
+  nlohmann::ordered_json rows_ = nlohmann::ordered_json::array();  // Those that are not written yet.
+  std::map<audit::Finding, uint64_t> finding_counts_;
+  uint64_t routine_count_ = 0;
+  uint64_t other_count_ = 0;
+  std::set<uint32_t> uids_;
+  std::map<std::string, size_t> origin_indexes_;  // By the JSON of the hints that many files share.
+};
 
 }  // namespace nsrebuild::report

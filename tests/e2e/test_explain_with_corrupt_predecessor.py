@@ -4,8 +4,9 @@ import pytest
 
 from harness.faults import EXIT_FAILURE
 from harness.golden import STATE_POOL
+from harness.report import list_reported_paths
 from test_corrupt_control_record import corrupt_state
-from test_report_of_replaced_job import read_report, requires_fuse
+from test_report_of_replaced_job import requires_fuse
 from test_unpublished_findings import lose_private_dentry, publish_urgent_subtree
 
 
@@ -22,7 +23,7 @@ def test_findings_of_the_finished_job_are_shown(cluster, fault):
     finish_and_corrupt_predecessor(cluster, fault)
 
     assert "attributes-lost" in cluster.run_nsrebuild("explain", "/home/file").stdout
-    assert "/home/file" in [row[0] for row in read_report(cluster)["lost_attributes"]["rows"]]
+    assert "/home/file" in list_reported_paths(cluster, "attributes-lost")
 
 
 @requires_fuse

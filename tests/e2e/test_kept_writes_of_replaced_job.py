@@ -1,8 +1,6 @@
 """The successor of a job whose writes stay because a mount has written."""
 
-import json
 import os
-import re
 
 import pytest
 
@@ -10,6 +8,7 @@ import harness.cluster
 from harness import damage
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import get_ceph_major_version
+from harness.report import read_report_rows
 from test_upgrade import SECOND_UID, build_previous_release, lose_private_file_in_shared_directory
 
 pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
@@ -64,10 +63,11 @@ def test_report_counts_the_findings_of_the_replaced_job(cluster, has_mount_write
     cluster.recover_filesystem("--keep-offline")
     summary = cluster.recover_filesystem("--restart").stdout
     assert "journal-damaged" in summary and "attributes-lost" in summary
-    report_path = cluster.directory / "report.html"
-    cluster.run_nsrebuild("report", "--output", report_path)
-    document = json.loads(re.search(r'application/json">(.*?)</script>', report_path.read_text())[1])
-    counts = document["job"]["plan"]["findings"]
-    assert (counts["journal-damaged"], counts["attributes-lost"]) == (1, 1)
+    codes = [row["code"] for row in read_report_rows(cluster)]
+    assert [codes.count(code) for code in ("journal-damaged", "subtree-uncertain", "attributes-lost")] == [
+        1,
+        1,
+        1,
+    ]
     replaced_jobs = [entry["job"] for entry in cluster.query_nsrebuild("status")["replaced_plans"]]
     assert replaced_jobs == [1] * has_mount_write

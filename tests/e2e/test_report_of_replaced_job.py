@@ -1,7 +1,6 @@
 """The report must keep the findings of a replaced job whose writes stay."""
 
-import json
-import re
+import collections
 
 import pytest
 
@@ -11,18 +10,17 @@ from harness import damage, objects
 from harness.cluster import Cluster
 from harness.interrupted_jobs import create_lost_renames
 from harness.mount import Mount, is_fuse_accessible
+from harness.report import list_reported_paths, read_report_rows
 
 requires_fuse = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
 
 
-def read_report(cluster):
-    path = cluster.directory / "report.html"
-    cluster.run_nsrebuild("report", "--output", path)
-    return json.loads(re.search(r'application/json">(.*?)</script>', path.read_text())[1])
+def list_reported_moves(cluster):
+    return [[row["previous_path"], row["path"]] for row in read_report_rows(cluster, "moved")]
 
 
 def read_finding_counts(cluster):
-    return read_report(cluster)["job"]["plan"]["findings"]
+    return collections.Counter(row["code"] for row in read_report_rows(cluster))
 
 
 @requires_fuse
@@ -62,7 +60,7 @@ def test_findings_have_current_paths_and_omit_a_deleted_file(cluster):
     cluster.recover_filesystem("--restart")
 
     expected_paths = sorted(f"/project/renamed/lost/{name}" for name in (kept.name, "new_name"))
-    assert sorted(row[0] for row in read_report(cluster)["lost_attributes"]["rows"]) == expected_paths
+    assert list_reported_paths(cluster, "attributes-lost") == expected_paths
     for path in expected_paths:
         assert "attributes-lost" in cluster.run_nsrebuild("explain", path).stdout
 
@@ -96,7 +94,7 @@ def test_move_is_reported_only_if_it_stays(cluster, is_published):
     damage.delete_dirfrags(cluster, lost)
     cluster.run_nsrebuild("plan")
     expected_move = ["/first/source/directory", "/first/target/directory"]
-    assert [row[:2] for row in read_report(cluster)["moved"]["rows"]] == [expected_move]
+    assert list_reported_moves(cluster) == [expected_move]
     cluster.run_nsrebuild("publish", "--yes", "--subtree", "/second")
     if is_published:
         cluster.run_nsrebuild("publish", "--yes", "--subtree", "/first")
@@ -106,7 +104,7 @@ def test_move_is_reported_only_if_it_stays(cluster, is_published):
     cluster.recover_filesystem("--restart", "--prefer-dentries")
 
     assert expected_move[is_published] in cluster.snapshot_tree()
-    assert [row[:2] for row in read_report(cluster)["moved"]["rows"]] == [expected_move] * is_published
+    assert list_reported_moves(cluster) == [expected_move] * is_published
 
 
 @pytest.mark.parametrize("is_stale", [True, False], ids=["stale", "control"])
@@ -135,11 +133,17 @@ def test_project_rows_equal_those_of_a_kept_repair(cluster):
     cluster.recover_filesystem("--keep-offline")
 
     def read_projects():
-        return {project["name"]: project for project in read_report(cluster)["job"]["plan"]["projects"]}
+        return sorted(
+            tuple(row.values()) for row in read_report_rows(cluster) if row["path"] or row["previous_path"]
+        )
 
     expected = read_projects()
-    assert (expected["first"]["missing_entry_count"], expected["first"]["possible_symlink_count"]) == (2, 1)
-    assert expected["second"]["findings"]["link-removed"] == 1
+    details = {(path, code): detail for path, _, code, *_, detail in expected}
+    assert details["/first/lost", "entries-missing"].startswith("2 entries")
+    assert {
+        ("/first/lost/empty", "attributes-lost"),
+        ("/second/dangling_link", "link-removed"),
+    } <= details.keys()
     cluster.open_pool(cluster.metadata_pool).set_xattr("1.00000000", "outside", b"write")
 
     cluster.recover_filesystem()
@@ -165,5 +169,4 @@ def test_renamed_inodes_without_backtraces_are_reported(cluster):
 
     for command in (("plan", "--restart"), ("publish", "--yes")):
         cluster.run_nsrebuild(*command)
-        rows = read_report(cluster)["lost_attributes"]["rows"]
-        assert [row[0] for row in rows] == ["/project/renamed/lost/new_name"]
+        assert list_reported_paths(cluster, "attributes-lost") == ["/project/renamed/lost/new_name"]

@@ -3,8 +3,9 @@
 import pytest
 
 from harness.mount import Mount
+from harness.report import list_reported_paths
 from test_corrupt_control_record import corrupt_state
-from test_report_of_replaced_job import read_report, requires_fuse
+from test_report_of_replaced_job import requires_fuse
 from test_unpublished_findings import lose_private_dentry, publish_urgent_subtree
 
 
@@ -22,4 +23,4 @@ def test_findings_of_the_intact_job_are_shown(cluster, fault):
     corrupt_state(cluster, fault)
 
     assert "attributes-lost" in cluster.run_nsrebuild("explain", "/home/file").stdout
-    assert "/home/file" in [row[0] for row in read_report(cluster)["lost_attributes"]["rows"]]
+    assert "/home/file" in list_reported_paths(cluster, "attributes-lost")

@@ -1,21 +1,20 @@
 """`audit`, `explain`, `report` and `findings` on a damaged filesystem whose names are hostile."""
 
-import csv
 import json
 import os
-import shutil
 from pathlib import Path
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
-from selenium.webdriver.common.by import By
 
 from harness import damage, objects
+from harness.browser import start_browser
 from harness.cluster import Cluster
 from harness.interrupted_jobs import create_lost_renames
 from harness.process import NSREBUILD, run_program
+from harness.report import read_csv
 from test_snapshots import BACKUP, write_files
+
+page = pytest.fixture(start_browser, name="page")
 
 # Each name, and the text that stands for it.
 HOSTILE_NAMES = {
@@ -96,61 +95,28 @@ def test_audit_filters_and_explain(planned_cluster):
     cluster.run_nsrebuild("cleanup")
 
 
-@pytest.fixture
-def browser(tmp_path):
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for argument in (
-        "headless",
-        "disable-gpu",
-        "disable-quic",
-        "no-first-run",
-        "disable-background-networking",
-        "disable-component-update",
-        "disable-sync",
-        f"user-data-dir={tmp_path / 'profile'}",
-    ):
-        options.add_argument(f"--{argument}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(options=options, service=Service(shutil.which("chromedriver"))) as driver:
-        yield driver
-
-
-def read_column(browser, table_id, column):
-    cells = browser.find_elements(By.CSS_SELECTOR, f"#{table_id} td:nth-child({column})")
-    return [cell.get_attribute("textContent") for cell in cells]
-
-
-def test_report_shows_hostile_names_as_text(planned_cluster, browser, tmp_path):
-    files = planned_cluster.query_nsrebuild("report", "--output", tmp_path / "report.html")
+@pytest.mark.parametrize("is_exported", [False, True], ids=["job", "export"])
+def test_report_shows_hostile_names_as_text(planned_cluster, page, tmp_path, is_exported):
+    audit_path = tmp_path / "audit.jsonl"
+    audit_path.write_text(planned_cluster.run_nsrebuild("audit").stdout)
+    options = ("--from-audit", audit_path) if is_exported else ()
+    files = planned_cluster.query_nsrebuild("report", "--output", tmp_path / "report.html", *options)
     lost_paths = sorted(f"/shared/{text}" for text in HOSTILE_NAMES.values())
-    with open(files["csv"], newline="") as csv_file:
-        assert sorted(row["last_known_path"] for row in csv.DictReader(csv_file)) == lost_paths
+    assert sorted(row["last_known_path"] for row in read_csv(files["csv"])) == lost_paths
 
-    browser.get(Path(files["html"]).as_uri())
-    assert browser.get_log("browser") == []
-    assert browser.title == "Recovery of filesystem cephfs"
-    assert browser.find_elements(By.CSS_SELECTOR, "img, i") == []
-    assert sorted(read_column(browser, "lost-found", 1)) == lost_paths
-    assert {"<i>project", "shared"} <= set(read_column(browser, "projects", 1))
-    browser.find_element(By.ID, "lost-found-search").send_keys("QUOTED")
-    assert read_column(browser, "lost-found", 1) == ['/shared/=1+1,"quoted"']
-    # A path also matches the entries above it.
-    browser.find_element(By.ID, "lost-attributes-search").send_keys("/<i>project/results/below")
-    assert read_column(browser, "lost-attributes", 1) == ["/<i>project/results"]
-
-    *counts, total = (int(text.replace(",", "")) for text in read_column(browser, "objects", 2))
-    pools = (planned_cluster.metadata_pool, planned_cluster.data_pool)
-    assert (
-        sum(counts)
-        == total
-        == sum(len(objects.read_object_versions(planned_cluster, pool)) for pool in pools)
-    )
-    assert read_column(browser, "timeline", 1)[:3] == ["fence", "scan", "resolve"]
+    page.open_file(files["html"])
+    assert "/<i>project" in page.read_texts("#topic-locked li button")
+    page.search_text("name-collision")
+    assert sorted(page.read_results()) == lost_paths
+    assert page.driver.title == "Recovery of filesystem cephfs"
+    assert page.find_elements("img, i") == []
+    page.search_text("QUOTED")
+    assert list(page.read_results()) == ['/shared/=1+1,"quoted"']
+    assert "At or below /<i>project/results: 1 file" in page.search_text("/<i>project/results")
+    assert page.find_elements("img, i") == []
 
 
-def test_report_finds_moved_entries_and_lost_data_and_is_private(cluster, browser, tmp_path):
+def test_report_finds_moved_entries_and_lost_data_and_is_private(cluster, page, tmp_path):
     tree = create_lost_renames(cluster, Cluster.fail_filesystem)
     name = objects.format_object_name(tree["/target/directory/nested"].inode)
     damage.delete_objects(cluster, [name], cluster.data_pool)
@@ -159,19 +125,14 @@ def test_report_finds_moved_entries_and_lost_data_and_is_private(cluster, browse
     html_path.touch()
     html_path.chmod(0o644)
     files = cluster.query_nsrebuild("report", "--output", html_path)
-    assert [Path(path).stat().st_mode & 0o777 for path in files.values()] == [0o600, 0o600]
+    assert [Path(path).stat().st_mode & 0o777 for path in files.values()] == [0o600] * 3
 
-    browser.get(html_path.as_uri())
-    assert browser.get_log("browser") == []
-    assert read_column(browser, "lost-data", 1) == ["/target/directory/nested"]
-    for path, expected in (
-        ("/source/file", "/target/file"),
-        ("/source/directory/nested", "/target/directory"),
-    ):
-        search = browser.find_element(By.ID, "moved-search")
-        search.clear()
-        search.send_keys(path)
-        assert read_column(browser, "moved", 2) == [expected]
+    page.open_file(html_path)
+    assert page.read_texts("#topic-data li button") == ["/target/directory"]
+    page.search_text("/source/file")
+    assert "Now at /target/file" in page.read_results()["/source/file"]
+    assert "has moved, so look at /target/directory/nested" in page.search_text("/source/directory/nested")
+    assert "Part of its data is lost" in page.read_results()["/target/directory/nested"]
 
     assert "data-missing" in cluster.run_nsrebuild("audit", "--path", "/source/directory").stdout
     text = cluster.run_nsrebuild(
@@ -180,7 +141,7 @@ def test_report_finds_moved_entries_and_lost_data_and_is_private(cluster, browse
     assert text == f"moved {tree['/target/file'].inode:#x} /target/file (was /source/file)\n"
 
 
-def test_report_search_accepts_pasted_paths(cluster, browser, tmp_path):
+def test_report_search_takes_whole_path_components(cluster, page, tmp_path):
     paths = ("/data/file", "/data2/file", "/other/data/file")
     write_files(cluster, dict.fromkeys(paths, b"data"))
     tree = cluster.snapshot_tree()
@@ -189,21 +150,41 @@ def test_report_search_accepts_pasted_paths(cluster, browser, tmp_path):
     for path in paths:
         damage.delete_dirfrags(cluster, tree[os.path.dirname(path)].inode)
     cluster.run_nsrebuild("plan")
-    files = cluster.query_nsrebuild("report", "--output", tmp_path / "report.html")
+    page.open_file(cluster.query_nsrebuild("report", "--output", tmp_path / "report.html")["html"])
 
-    browser.get(Path(files["html"]).as_uri())
-    assert "applied none" in browser.find_element(By.ID, "inferred-owners").text
+    assert "not fully in effect" in page.read_text("#state") and not page.find_elements("#topic-owner")
     for text, expected_paths, expected_message in (
-        ("/data", ["/data/file"], "1 of 1 matches"),
-        ("'/data2/file'", ["/data2/file"], "1 of 1 matches"),
-        ('"/mnt/cephfs/other/data/file"', ["/other/data/file"], "mounted at /mnt/cephfs"),
-        ("/data/intact", [], "No entry of this list matches"),
+        ("/data", {"/data", "/data/file"}, "1 file or directory gives"),
+        ("'/data2/file'", {"/data2/file"}, "1 file or directory gives"),
+        ('"/mnt/cephfs/other/data/file"', set(), "mounted at /mnt/cephfs, search for /other/data/file"),
+        ("/data/intact", set(), "Nothing is recorded"),
     ):
-        search = browser.find_element(By.ID, "lost-attributes-search")
-        search.clear()
-        search.send_keys(text)
-        assert read_column(browser, "lost-attributes", 1) == expected_paths
-        assert expected_message in browser.find_element(By.ID, "lost-attributes-count").text
+        assert expected_message in page.search_text(text)
+        assert page.read_results().keys() == expected_paths
+
+
+def test_hard_link_returns_a_file_into_a_quota_without_a_copy(cluster):
+    """The runbook advises it, because a client refuses a rename into another quota."""
+    write_files(cluster, {"/project/old": b"data"})
+    client = cluster.mount_client()
+    client.setxattr("/project", "ceph.quota.max_bytes", b"1000000000", 0)
+    client.sync_fs()
+    cluster.flush_journals()
+    client.write_file("/project/new", b"content")
+    inode = client.get_inode("/project/new")
+    client.sync_fs()
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.overwrite_journal(cluster, 0)
+    cluster.recover_filesystem()
+    (record,) = (record for record in cluster.read_audit_log() if record["code"] == "no-backtrace")
+
+    with cluster.mount_client() as administrator:
+        administrator.link(record["path"], "/project/new")
+        administrator.unlink(record["path"])
+
+    entry = cluster.snapshot_tree()["/project/new"]
+    assert (entry.inode, entry.content, entry.nlink) == (inode, b"content", 1)
 
 
 def test_explain_accepts_a_path_in_a_snapshot(cluster):

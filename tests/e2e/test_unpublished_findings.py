@@ -5,7 +5,8 @@ import pytest
 from cases import create_files
 from harness import damage, faults, objects
 from harness.mount import Mount
-from test_report_of_replaced_job import read_report, requires_fuse
+from harness.report import list_reported_paths, read_report_rows
+from test_report_of_replaced_job import requires_fuse
 
 pytestmark = requires_fuse
 UID = 1001
@@ -58,7 +59,7 @@ def test_restored_dentry_is_not_reported_as_lost(cluster, has_mount_write):
     cluster.recover_filesystem("--restart")
 
     assert cluster.snapshot_tree()["/home/file"].uid == UID
-    assert [row[0] for row in read_report(cluster)["lost_attributes"]["rows"]] == ["/urgent/lost/f0"]
+    assert list_reported_paths(cluster, "attributes-lost") == ["/urgent/lost/f0"]
 
 
 def test_findings_of_a_written_and_uncommitted_directory_stay(cluster):
@@ -87,7 +88,7 @@ def test_finding_is_unconfirmed_after_a_killed_publisher(cluster):
     cluster.recover_filesystem("--restart")
 
     assert cluster.snapshot_tree()["/home/file"].uid == UID
-    details = {row[0]: row[-1] for row in read_report(cluster)["lost_attributes"]["rows"]}
+    details = {row["path"]: row["detail"] for row in read_report_rows(cluster, "attributes-lost")}
     assert {path: "unconfirmed: job 1" in detail for path, detail in details.items()} == {
         "/home/file": True,
         "/urgent/lost/f0": False,

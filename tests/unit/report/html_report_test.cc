@@ -2,34 +2,31 @@
 
 #include <gmock/gmock.h>
 
-#include <nlohmann/json.hpp>
 #include <sstream>
 
 namespace nsrebuild::report {
 namespace {
 
-std::string render_report(audit::Finding finding, const std::string& path) {
-  rules::AuditRecord record;
-  record.finding = finding;
-  record.path = path;
+using audit::Finding;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+TEST(HtmlReportTest, RoutineFindingsDisplaceNoLossAndEachOmissionIsCounted) {
   std::ostringstream html;
-  std::ostringstream csv;
-  write_report(
-      [&](const AuditFilter& filter, const RecordConsumer& consume) {
-        if (filter.findings.contains(finding)) consume(record);
-      },
-      nlohmann::ordered_json::object(), "report.csv", html, csv);
-  return html.str();
-}
-
-TEST(HtmlReportTest, FileThatCannotBeDecryptedIsListedWithLostData) {
-  EXPECT_THAT(render_report(audit::Finding::kEncryptionContextLost, "/vault/file"),
-              testing::HasSubstr(R"("lost_data":{"rows":[["/vault/file","","encryption-context-lost")"));
-}
-
-TEST(HtmlReportTest, FileThatLostOnlyAttributesIsNotListedWithLostData) {
-  EXPECT_THAT(render_report(audit::Finding::kAttributesLost, "/vault/file"),
-              testing::HasSubstr(R"("lost_data":{"rows":[])"));
+  PageWriter writer(html, 1);
+  const auto write_finding = [&](Finding finding, const std::string& path) {
+    rules::AuditRecord record{.finding = finding};
+    if (finding == Finding::kSubtreeUncertain) record.lost_changes.emplace();
+    writer.write_row({.record = record, .path = path});
+  };
+  for (const char* path : {"/routine1", "/routine2", "/routine3"}) write_finding(Finding::kStatistics, path);
+  for (const char* path : {"/loss1", "/loss2"}) write_finding(Finding::kDataMissing, path);
+  write_finding(Finding::kSubtreeUncertain, "/subtree");
+  writer.finish_page({});
+  EXPECT_THAT(html.str(), AllOf(HasSubstr("/routine1"), Not(HasSubstr("/routine2")), HasSubstr("/loss1"),
+                                Not(HasSubstr("/loss2")), HasSubstr("\"/subtree\""),
+                                HasSubstr(R"("omitted_routine_count":2,"omitted_other_count":1)")));
 }
 
 }  // namespace
