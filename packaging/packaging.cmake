@@ -16,7 +16,8 @@ add_custom_target(installed-files ALL
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME nsrebuild)
 install(TARGETS nsrebuild)
-install(FILES ${CMAKE_CURRENT_LIST_DIR}/nsrebuild-agent@.service DESTINATION lib/systemd/system)
+install(FILES ${CMAKE_CURRENT_LIST_DIR}/nsrebuild-agent@.service ${CMAKE_CURRENT_LIST_DIR}/nsrebuild-backup@.service
+        ${CMAKE_CURRENT_LIST_DIR}/nsrebuild-backup@.timer DESTINATION lib/systemd/system)
 install(FILES ${generated_directory}/nsrebuild.8.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
 install(FILES ${generated_directory}/nsrebuild.bash RENAME nsrebuild
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/plan_access.h"
+#include "cli/standard_output.h"
 #include "report/audit_json.h"
 #include "report/audit_log.h"
 
@@ -60,10 +61,7 @@ void run_audit(const CommonOptions& options, const AuditOptions& audit_options, 
     has_match = true;
     fmt::print("{}\n", prints_text ? format_record_text(record) : report::make_record_json(record).dump());
   });
-  // A pipe, a socket or a terminal cannot be synchronized.
-  if (std::fflush(stdout) != 0 ||
-      (is_export && fsync(STDOUT_FILENO) != 0 && errno != EINVAL && errno != EROFS))
-    throw fmt::system_error(errno, "cannot write the audit log");
+  sync_standard_output("the audit log");
   if (!has_match) fmt::print(stderr, "No audit record of job {} matches.\n", plan.job.get_number());
   if (is_export) set_audit_exported(plan.job, true);
 }

@@ -10,6 +10,7 @@
 #include "job/job_owner.h"
 #include "recovery/lost_job_objects.h"
 #include "recovery/verification.h"
+#include "restore/change_log.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -19,6 +20,17 @@ store::ObjectId select_first_written_object(const job::RecoveryJob& job) {
   const job::ControlObject control_object = job.get_control_object();
   if (control_object.read_control().phase != job::Phase::kRetired) return control_object.get_object_id();
   return {job.get_location().pool, job.get_location().rados_namespace, engine::kJobObjectName};
+}
+
+void require_exported_change_log(const job::RecoveryJob& job) {
+  if (!restore::ChangeLog(job.get_store(), job.get_location().pool, job.get_location().rados_namespace)
+           .needs_export())
+    return;
+  throw Error(
+      fmt::format("the log of restore-attributes in job {0} has not been exported; run `nsrebuild "
+                  "restore-attributes --fs {1} --job {0} --show-log > FILE`, or add --discard-audit-log",
+                  job.get_number(), job.get_parameters().filesystem_name),
+      ExitCode::kRefused);
 }
 
 void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
@@ -37,6 +49,7 @@ void run_cleanup(const CommonOptions& options, bool discards_audit_log) {
     const job::RecoveryJob job = job::open_own_job(backend, selector);
     admin::require_writable_object(job, select_first_written_object(job));
     recovery::require_control_object(job);
+    if (!discards_audit_log) require_exported_change_log(job);
     recovery::clean_up_job(job, discards_audit_log);
     number = job.get_number();
   }

@@ -17,6 +17,8 @@ void register_findings_command(CLI::App& app);
 void register_verify_command(CLI::App& app, CommonOptions& options);
 void register_undo_command(CLI::App& app, CommonOptions& options);
 void register_mount_command(CLI::App& app, CommonOptions& options);
+void register_backup_command(CLI::App& app, CommonOptions& options);
+void register_restore_attributes_command(CLI::App& app, CommonOptions& options);
 void register_cleanup_command(CLI::App& app, CommonOptions& options);
 void register_manual_command(CLI::App& app);
 void register_completion_command(CLI::App& app);

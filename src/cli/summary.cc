@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "backup/selection.h"
 #include "base/text.h"
 #include "cli/advice.h"
 #include "cli/journal_summary.h"
@@ -88,6 +89,16 @@ std::string format_override_note(const evidence::Settings& settings) {
       settings.infer_owners ? " --infer-owners" : "");
 }
 
+std::string format_restoration_advice(const job::RecoveryJob& job, const plan::PlanSummary& summary) {
+  if (get_verdict(summary) == Verdict::kNoDamage) return "";
+  if (const std::optional<std::string> backup = backup::describe_latest_backup(job))
+    return fmt::format("After reopening, `nsrebuild restore-attributes --backup latest` uses\n  {}.\n",
+                       *backup);
+  return summary.finding_counts.contains(Finding::kAttributesLost)
+             ? "After reopening, `nsrebuild restore-attributes --infer` gives access back.\n"
+             : "";
+}
+
 // Everything between the verdict and the next command.
 std::string format_plan(const plan::PlanSummary& summary, const evidence::Settings& settings,
                         bool shows_details) {
@@ -166,6 +177,7 @@ std::string format_summary(const job::RecoveryJob& job, bool shows_details) {
                                  format_headline(job, summary, !replaced_text.empty()), summary.file_count,
                                  summary.directory_count);
   text += format_plan(summary, job.get_parameters().settings, shows_details) + replaced_text;
+  text += format_restoration_advice(job, summary);
   if (!shows_details && !summary.finding_counts.empty()) text += "`nsrebuild status --details` shows more.\n";
   return complete_advised_commands(text) + format_unread_replicas(job) + "\n";
 }

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "plan/inode_context.h"
 #include "planner/owner_inference.h"
 
 namespace nsrebuild::planner {
@@ -21,12 +22,22 @@ bool has_ancestor(std::span<const Ancestor> chain, Predicate predicate) {
   });
 }
 
+void emit_inode_context(const AuditRequest& request, std::span<const Ancestor> chain, Emitter& emitter) {
+  plan::InodeContext context{.has_one_name = request.has_one_name};
+  for (const auto& [ancestor, row] : chain) {
+    if (row != nullptr && row->ownership && !row->has_lost_attributes)
+      context.ancestor_modes[ancestor] = *row->ownership;
+  }
+  emitter.emit_record(plan::kInodeContextsDataset, request.findings.record.inode, context);
+}
+
 }  // namespace
 
 void add_lost_attribute_findings(AuditRequest& request, std::span<const Ancestor> chain, Emitter& emitter) {
   rules::FindingGroup& findings = request.findings;
   rules::AuditRecord& record = findings.record;
   if (!has_finding(findings, Finding::kAttributesLost)) return;
+  emit_inode_context(request, chain, emitter);
   record.likely_ownership = record.inode == cephfs::kRootInode
                                 ? evidence::Ownership{0, 0, 0755}
                                 : guess_likely_owner(record.file_type, request.child_owner, chain);

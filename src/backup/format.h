@@ -1,0 +1,112 @@
+// The stored records of a backup: see docs/backup-format.md.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cephfs/types.h"
+#include "job/state_pointer.h"
+
+namespace nsrebuild::backup {
+
+using cephfs::InodeNumber;
+
+constexpr uint32_t kFormatVersion = 1;
+
+struct DentryName {
+  InodeNumber parent = 0;
+  std::string name;
+  NSREBUILD_FIELDS(parent, name)
+  auto operator<=>(const DentryName&) const = default;
+};
+
+struct JournalPosition {
+  cephfs::Rank rank = 0;
+  uint64_t offset = 0;
+  NSREBUILD_FIELDS(rank, offset)
+};
+
+// The part of an inode's history that was still in a journal.
+struct JournalState {
+  std::optional<JournalPosition> creation;
+  std::optional<JournalPosition> update;  // Of the newest record, unless a dirfrag had that version.
+  uint64_t version = 0;                   // Of the newest record, like `ctime`.
+  cephfs::Time ctime;
+  NSREBUILD_FIELDS(creation, update, version, ctime)
+};
+
+struct InodeRecord {
+  uint32_t mode = 0;  // With the file type.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t device = 0;
+  uint64_t size = 0;  // 0 unless it is a regular file.
+  cephfs::Time mtime;
+  cephfs::Time btime;
+  std::vector<DentryName> names;  // The primary dentry first, unless that is a stray. The root has none.
+  std::string symlink_target;
+  // With the ACLs. Quotas, pins and a directory's layout are in the form that setxattr accepts.
+  std::map<std::string, std::string> xattrs;
+  bool has_encoded_name = false;  // It is encrypted or case-folded, so no client can create it by that name.
+  std::optional<JournalState> journal;
+  NSREBUILD_FIELDS(mode, uid, gid, device, size, mtime, btime, names, symlink_target, xattrs,
+                   has_encoded_name, journal)
+};
+
+// Each is a multiset of records under evidence::get_inode_key() of an inode.
+enum Table : uint8_t {
+  kInodeTable,      // The InodeRecord.
+  kChildTable,      // Key: a directory. The number of each inode without data whose first name is in it.
+  kJournaledTable,  // Empty. The inode's record has a JournalState.
+  kTableCount,
+};
+
+// An object with all records of one table in a range of keys.
+struct SegmentInfo {
+  uint64_t first_key = 0;
+  uint64_t last_key = 0;
+  uint64_t byte_count = 0;
+  std::string checksum;  // The object's first bytes, which also name it.
+  NSREBUILD_FIELDS(first_key, last_key, byte_count, checksum)
+};
+
+// A lost monitor store changes a filesystem's id, but none of these.
+struct FilesystemIdentity {
+  int64_t metadata_pool = -1;
+  int64_t first_data_pool = -1;
+  std::optional<cephfs::Time> root_btime;  // Absent if it is unknown.
+  NSREBUILD_FIELDS(metadata_pool, first_data_pool, root_btime)
+
+  bool matches(const FilesystemIdentity& other) const {
+    return metadata_pool == other.metadata_pool && first_data_pool == other.first_data_pool &&
+           (!root_btime || !other.root_btime || root_btime == other.root_btime);
+  }
+};
+
+struct Manifest {
+  uint32_t version = kFormatVersion;
+  std::string filesystem_name;
+  FilesystemIdentity filesystem;
+  int64_t start_time_ns = 0;
+  int64_t end_time_ns = 0;
+  job::JobSeries job_series;
+  uint64_t job_number = 0;  // Of the newest job of `job_series` at the start, or 0.
+  uint64_t inode_count = 0;
+  uint64_t corrupt_dentry_count = 0;
+  std::map<Table, std::vector<SegmentInfo>> segments;  // In key order.
+  NSREBUILD_FIELDS(version, filesystem_name, filesystem, start_time_ns, end_time_ns, job_series, job_number,
+                   inode_count, corrupt_dentry_count, segments)
+
+  std::string get_id() const;  // The start time in UTC, so ids sort by age.
+  std::vector<SegmentInfo> list_segments() const;
+  uint64_t count_bytes() const;
+};
+
+bool is_valid_id(std::string_view text);
+
+// Returns nullopt if `stored` is damaged. Throws Error(kRefused) for a newer version.
+std::optional<Manifest> decode_manifest(std::string_view stored);
+
+}  // namespace nsrebuild::backup

@@ -1,0 +1,12 @@
+// Turns an MDS's inode into the record of a backup.
+#pragma once
+
+#include "backup/format.h"
+#include "cephfs/dirfrag.h"
+
+namespace nsrebuild::backup {
+
+// `dentry` is primary. The parent in `location` is 0 for the root.
+InodeRecord make_inode_record(DentryName location, const cephfs::Dentry& dentry);
+
+}  // namespace nsrebuild::backup

@@ -1,0 +1,127 @@
+#include "backup/selection.h"
+
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/range/adaptor/reversed.hpp>
+#include <set>
+
+#include "evidence/plausibility.h"
+#include "job/backup_pool_name.h"
+#include "job/start_time.h"
+
+namespace nsrebuild::backup {
+namespace {
+
+std::optional<cephfs::Time> read_root_btime(store::ObjectReader& reader, store::PoolId metadata_pool) {
+  const store::ObjectId object{metadata_pool, "", cephfs::format_base_inode_object_name(cephfs::kRootInode)};
+  const std::optional<cephfs::InodeStore> root = evidence::try_decode_base_inode(
+      cephfs::kRootInode, reader.read_object({object, store::ByteRange{}}).data);
+  return root ? std::optional(root->inode.btime) : std::nullopt;
+}
+
+bool has_lost_root(const job::RecoveryJob& job) {
+  bool is_lost = false;
+  job.get_engine_job()
+      .open_datasets()
+      ->open_table(rules::kAuditDataset)
+      ->lookup_keys(
+          std::array{evidence::get_inode_key(cephfs::kRootInode)}, [&](uint64_t, std::string_view payload) {
+            is_lost |= deserialize<rules::AuditRecord>(payload).finding == audit::Finding::kAttributesLost;
+          });
+  return is_lost;
+}
+
+}  // namespace
+
+std::optional<BackupPool> find_backup_pool(const job::Backend& backend, const std::string& filesystem_name) {
+  const std::optional<store::PoolInfo> pool =
+      backend.cluster.find_pool(job::get_backup_pool_name(filesystem_name));
+  if (!pool) return std::nullopt;
+  return BackupPool(backend.open_state_store(pool->id), pool->id);
+}
+
+BackupPool open_backup_pool(const job::Backend& backend, const std::string& filesystem_name) {
+  if (const std::optional<BackupPool> pool = find_backup_pool(backend, filesystem_name)) return *pool;
+  throw Error(
+      fmt::format("filesystem '{}' has no backup; `nsrebuild backup --import FILE` stores an exported one",
+                  filesystem_name),
+      ExitCode::kRefused);
+}
+
+FilesystemIdentity read_identity(store::ObjectReader& reader, const store::FilesystemInfo& filesystem) {
+  return {filesystem.metadata_pool, filesystem.data_pools.front(),
+          read_root_btime(reader, filesystem.metadata_pool)};
+}
+
+FilesystemIdentity read_identity(const job::RecoveryJob& job) {
+  const evidence::Settings& settings = job.get_parameters().settings;
+  return {settings.metadata_pool, settings.data_pools.front(),
+          job.read_plan_summary() && has_lost_root(job)
+              ? std::nullopt
+              : read_root_btime(job.get_store(), settings.metadata_pool)};
+}
+
+bool is_before_job(const Manifest& manifest, const job::RecoveryJob& job) {
+  // The numbers of one series of jobs need no clock.
+  if (manifest.job_series == job.get_counter().get_series()) return manifest.job_number < job.get_number();
+  // No backup ends while a job that has not run a stage yet keeps the filesystem stopped.
+  return manifest.end_time_ns < job::read_start_time_ns(job).value_or(INT64_MAX);
+}
+
+std::optional<Manifest> select_latest_backup(const std::vector<BackupListing>& listings,
+                                             const job::RecoveryJob& job) {
+  const FilesystemIdentity identity = read_identity(job);
+  for (const BackupListing& listing : boost::adaptors::reverse(listings)) {
+    const Manifest& manifest = listing.manifest;
+    if (listing.state == BackupListing::kComplete && manifest.filesystem.matches(identity) &&
+        is_before_job(manifest, job))
+      return manifest;
+  }
+  return std::nullopt;
+}
+
+std::string describe_backup(const Manifest& manifest) {
+  return fmt::format(
+      "backup {} (UTC), {:.1f} days old", manifest.get_id(),
+      absl::FDivDuration(absl::Now() - absl::FromUnixNanos(manifest.start_time_ns), absl::Hours(24)));
+}
+
+std::optional<std::string> describe_latest_backup(const job::RecoveryJob& job) {
+  const job::Backend& backend = job.get_backend();
+  try {
+    const std::optional<BackupPool> pool = find_backup_pool(backend, job.get_counter().get_filesystem_name());
+    if (!pool) return std::nullopt;
+    if (std::ranges::any_of(backend.cluster.list_pg_placements(pool->get_pool()),
+                            &store::PgPlacement::is_inactive))
+      throw Error("their pool has an inactive PG");
+    if (const std::optional<Manifest> latest = select_latest_backup(pool->list_backups(), job))
+      return describe_backup(*latest);
+  } catch (const Error& error) {
+    spdlog::warn("cannot read the backups: {}", error.what());
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> delete_old_backups(const BackupPool& pool, uint64_t count,
+                                            std::span<const job::RecoveryJob> jobs) {
+  const std::vector<BackupListing> listings = pool.list_backups();
+  std::set<std::string> required_ids;
+  for (const job::RecoveryJob& job : jobs) {
+    if (const std::optional<Manifest> latest = select_latest_backup(listings, job))
+      required_ids.insert(latest->get_id());
+  }
+  std::vector<std::string> deleted_ids;
+  for (const BackupListing& listing : boost::adaptors::reverse(listings)) {
+    if (count > 0) {
+      count -= listing.state == BackupListing::kComplete ? 1 : 0;
+    } else if (listing.state != BackupListing::kNewerFormat && !required_ids.contains(listing.id) &&
+               pool.delete_backup(listing)) {
+      deleted_ids.push_back(listing.id);
+    }
+  }
+  return deleted_ids;
+}
+
+}  // namespace nsrebuild::backup

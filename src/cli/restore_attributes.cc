@@ -1,0 +1,182 @@
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/confirmation.h"
+#include "cli/effective_findings.h"
+#include "cli/standard_output.h"
+#include "job/start_time.h"
+#include "recovery/inherited_evidence.h"
+#include "restore/entry_planner.h"
+#include "restore/field_values.h"
+#include "restore/job_losses.h"
+#include "restore/live_entry.h"
+#include "restore/restoration.h"
+#include "restore/result_output.h"
+
+namespace nsrebuild::cli {
+namespace {
+
+struct RestoreOptions {
+  std::string backup_id;
+  restore::ListingOptions listing;
+  std::string listing_time;
+  bool infers = false;
+  bool is_dry_run = false;
+  bool is_confirmed = false;
+  bool shows_log = false;
+  uint32_t thread_count = 32;
+};
+
+// An earlier source takes precedence, and is evidence for a later one.
+std::vector<std::unique_ptr<restore::AttributeSource>> make_sources(RestoreOptions options,
+                                                                    restore::BackupEvidence* backup,
+                                                                    restore::RepairedState repaired) {
+  std::vector<std::unique_ptr<restore::AttributeSource>> sources;
+  if (!options.listing_time.empty()) options.listing.time_ns = restore::parse_time(options.listing_time);
+  if (!options.listing.path.empty()) sources.push_back(restore::make_listing_source(options.listing));
+  if (backup != nullptr) sources.push_back(restore::make_backup_source(*backup));
+  if (options.infers) sources.push_back(restore::make_inference_source(std::move(repaired)));
+  return sources;
+}
+
+restore::ChangeLog open_change_log(const job::RecoveryJob& job) {
+  return {job.get_store(), job.get_location().pool, job.get_location().rados_namespace};
+}
+
+void require_served_repair(const job::RecoveryJob& job, const std::string& filesystem_name) {
+  const job::Phase phase = job.get_control_object().read_control().phase;
+  if (phase != job::Phase::kActivating && phase != job::Phase::kFinished) {
+    throw Error(
+        fmt::format("job {} is in phase '{}', so no MDS serves its repair; run `nsrebuild recover` first",
+                    job.get_number(), job::get_phase_name(phase)),
+        ExitCode::kRefused);
+  }
+  if (!job.get_backend().cluster.get_filesystem(filesystem_name).are_all_ranks_active()) {
+    throw Error(fmt::format("not every rank of filesystem '{}' is active; repeat the command when `ceph fs "
+                            "status` shows that they are",
+                            filesystem_name),
+                ExitCode::kRefused);
+  }
+}
+
+restore::JobLosses read_losses(const CommittedPlan& plan) {
+  using restore::JobLosses;
+  const std::vector<audit::Finding> findings = JobLosses::list_relevant_findings();
+  const report::AuditFilter filter{{findings.begin(), findings.end()}};
+  const job::JobParameters& parameters = plan.job.get_parameters();
+  const JobLosses::Origin origin = parameters.format_version == 1 && parameters.settings.infer_owners
+                                       ? JobLosses::kOwnJobWithAppliedHints
+                                       : JobLosses::kOwnJob;
+  JobLosses losses;
+  report::for_each_audit_record(*plan.datasets, filter,
+                                [&](const rules::AuditRecord& record) { losses.add_record(record, origin); });
+  for_each_inherited_record(plan, filter, [&](const rules::AuditRecord& record) {
+    losses.add_record(record, JobLosses::kReplacedJob);
+  });
+  losses.add_ancestors(*plan.datasets);
+  recovery::for_each_readable_predecessor(plan.job, [&](const job::RecoveryJob& predecessor) {
+    losses.add_ancestors(*predecessor.get_engine_job().open_datasets());
+  });
+  return losses;
+}
+
+void show_change_log(const restore::ChangeLog& log) {
+  if (isatty(STDOUT_FILENO) != 0) return restore::print_log(log);
+  log.export_records([&] {
+    restore::print_log(log);
+    sync_standard_output("the log of changes");
+  });
+}
+
+void run_restore_attributes(const CommonOptions& options, const RestoreOptions& restore_options) {
+  if (restore_options.shows_log) return show_change_log(open_change_log(CommittedPlan(options).job));
+  if (restore_options.backup_id.empty() && restore_options.listing.path.empty() && !restore_options.infers)
+    throw Error("name a source: --backup latest, --listing FILE, --infer or several", ExitCode::kUsage);
+  const CommittedPlan plan(options);
+  require_served_repair(plan.job, options.selector.filesystem_name);
+  restore::JobLosses losses = read_losses(plan);
+  restore::LostInodes inodes = losses.take_inodes();
+  const auto backup = restore_options.backup_id.empty()
+                          ? nullptr
+                          : std::make_unique<restore::BackupEvidence>(plan.job, restore_options.backup_id);
+  const auto sources =
+      make_sources(restore_options, backup.get(),
+                   {losses.take_ancestor_modes(), job::read_start_time_ns(plan.job).value_or(0)});
+  if (inodes.empty())
+    spdlog::warn("job {} has reported no lost attributes; --job selects an earlier one",
+                 plan.job.get_number());
+  const restore::ChangeLog log = open_change_log(plan.job);
+  const store::MdsClient client(options.connection, options.selector.filesystem_name,
+                                restore_options.is_dry_run ? "" : "nsrebuild-restore-attributes");
+  const restore::ParallelMds mds{client, restore_options.thread_count,
+                                 make_interruptible_worker(options).should_stop};
+  restore::inspect_inodes(inodes, log, mds);
+  for (const auto& source : sources) {
+    fmt::print(stderr, "Source: {}.\n", source->describe_origin());
+    restore::plan_changes(inodes, *source, mds);
+  }
+  restore::LostEntries entries;
+  if (backup) entries = restore::plan_entries(*backup, plan.job, *plan.datasets, inodes, log, mds);
+  fmt::print(stderr, "{}{}", restore::format_plan(inodes),
+             restore::format_entries(entries, /*lists_creations=*/false));
+  if (!restore_options.is_dry_run) {
+    const auto has_change = [](const auto& entry) { return entry.second.change.has_value(); };
+    const auto is_pending = [](const restore::LostEntry& entry) {
+      return entry.change && entry.change->outcome == restore::ChangeRecord::kPending;
+    };
+    if (!restore_options.is_confirmed &&
+        (std::ranges::any_of(inodes, has_change) || std::ranges::any_of(entries, is_pending))) {
+      confirm_action("Change them?");
+      make_interruptible_worker(options);  // The question has removed the signal handlers.
+    }
+    restore::apply_changes(inodes, log, mds);
+    restore::apply_entries(entries, log, mds);
+  }
+  if (options.is_json()) return print_json(restore::make_result_json(inodes, entries));
+  if (restore_options.is_dry_run) return restore::print_csv(inodes, entries);
+  fmt::print("{}{}", restore::format_entries(entries, /*lists_creations=*/true),
+             restore::format_result(inodes));
+}
+
+}  // namespace
+
+void register_restore_attributes_command(CLI::App& app, CommonOptions& options) {
+  const auto restore_options = std::make_shared<RestoreOptions>();
+  CLI::App& command = add_command(app, options, "restore-attributes",
+                                  "Give lost owners, modes and names back through the running MDS");
+  add_job_option(command, options);
+  CLI::Option* backup = command
+                            .add_option("--backup", restore_options->backup_id,
+                                        "Use this backup, or with `latest` the newest from before the job")
+                            ->type_name("ID");
+  CLI::Option* listing = command
+                             .add_option("--listing", restore_options->listing.path,
+                                         "Use this CSV, TSV or output of getfacl -R from before the incident")
+                             ->type_name("FILE");
+  command
+      .add_option("--listing-prefix", restore_options->listing.prefix,
+                  "The mount point with which the listed paths start")
+      ->type_name("PATH")
+      ->needs(listing);
+  command
+      .add_option("--listing-time", restore_options->listing_time,
+                  "When the listing was begun, as in 2026-01-31T14:30:00 (default: the file's mtime)")
+      ->type_name("TIME")
+      ->needs(listing);
+  CLI::Option* infer =
+      command.add_flag("--infer", restore_options->infers, "Use the owners and modes that survive nearby");
+  command.add_flag("--dry-run", restore_options->is_dry_run,
+                   "Change nothing, and print the changes as a CSV that --listing accepts");
+  command.add_flag("-y,--yes", restore_options->is_confirmed, "Do not ask");
+  command
+      .add_flag("--show-log", restore_options->shows_log, "Print the log of earlier changes as JSON Lines")
+      ->excludes(backup, listing, infer);
+  command.add_option("--threads", restore_options->thread_count, "Concurrent MDS requests (default: 32)")
+      ->check(CLI::Range(1, 1024));
+  command.callback([&options, restore_options] { run_restore_attributes(options, *restore_options); });
+}
+
+}  // namespace nsrebuild::cli

@@ -1,0 +1,158 @@
+#include "restore/acl.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "restore/field_values.h"
+
+namespace nsrebuild::restore {
+namespace {
+
+enum Tag : uint16_t {
+  kOwner = 1,
+  kNamedUser = 2,
+  kOwningGroup = 4,
+  kNamedGroup = 8,
+  kMask = 16,
+  kOther = 32
+};
+
+// As in linux/posix_acl_xattr.h. The entries follow a version of 4 bytes, sorted.
+struct Entry {
+  Tag tag;
+  uint16_t bits;
+  uint32_t id;
+};
+static_assert(sizeof(Entry) == 8 && std::endian::native == std::endian::little);
+
+using Entries = std::vector<Entry>;
+
+constexpr std::string_view kVersion("\2\0\0\0", 4);
+constexpr uint32_t kNoId = UINT32_MAX;
+
+Entries decode_entries(std::string_view acl) {
+  if (acl.size() < kVersion.size() + sizeof(Entry)) return {};
+  Entries entries((acl.size() - kVersion.size()) / sizeof(Entry));
+  std::memcpy(entries.data(), acl.data() + kVersion.size(), entries.size() * sizeof(Entry));
+  return entries;
+}
+
+std::string encode_entries(const Entries& entries) {
+  if (entries.empty()) return "";
+  return std::string(kVersion).append(reinterpret_cast<const char*>(entries.data()),
+                                      entries.size() * sizeof(Entry));
+}
+
+bool has_tag(const Entries& entries, Tag tag) { return std::ranges::count(entries, tag, &Entry::tag) > 0; }
+
+// Returns the position in the mode of the bits that `entry` mirrors, or -1.
+int get_mode_shift(const Entry& entry, const Entries& entries) {
+  const Tag group_class = has_tag(entries, kMask) ? kMask : kOwningGroup;
+  return entry.tag == kOwner ? 6 : entry.tag == group_class ? 3 : entry.tag == kOther ? 0 : -1;
+}
+
+Entry parse_entry(const std::string& text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, ':');
+  const auto is_kind = [&](std::string_view kind) {
+    return parts[0] == kind || parts[0] == kind.substr(0, 1);
+  };
+  const bool is_user = is_kind("user");
+  const bool is_group = is_kind("group");
+  if (parts.size() != 3 || parts[2].size() != 3 || parts[2].find_first_not_of("rwx-") != std::string::npos ||
+      !(is_user || is_group || ((is_kind("mask") || is_kind("other")) && parts[1].empty())))
+    throw_invalid_value("ACL entry", text, "an entry such as group:core:r-x");
+  const auto get_bit = [&](char letter, int bit) {
+    return parts[2].find(letter) == std::string::npos ? 0 : bit;
+  };
+  const auto bits = static_cast<uint16_t>(get_bit('r', 4) | get_bit('w', 2) | get_bit('x', 1));
+  if (parts[1].empty())
+    return {is_user ? kOwner : is_group ? kOwningGroup : is_kind("mask") ? kMask : kOther, bits, kNoId};
+  const std::string name = unescape_name(parts[1]);
+  return is_user ? Entry{kNamedUser, bits, parse_user(name)} : Entry{kNamedGroup, bits, parse_group(name)};
+}
+
+void sort_and_validate(Entries& entries) {
+  const auto get_key = [](const Entry& entry) { return std::pair(entry.tag, entry.id); };
+  std::ranges::sort(entries, {}, get_key);
+  const bool has_named_entry = has_tag(entries, kNamedUser) || has_tag(entries, kNamedGroup);
+  if (!has_tag(entries, kOwner) || !has_tag(entries, kOwningGroup) || !has_tag(entries, kOther) ||
+      (has_named_entry && !has_tag(entries, kMask)) ||
+      std::ranges::adjacent_find(entries, {}, get_key) != entries.end()) {
+    throw Error("an ACL needs user::, group::, other:: and, with named entries, mask::, each exactly once",
+                ExitCode::kUsage);
+  }
+}
+
+void append_entries(std::string& text, const Entries& entries, std::string_view prefix) {
+  for (const Entry& entry : entries) {
+    const char* kind = entry.tag <= kNamedUser    ? "user"
+                       : entry.tag <= kNamedGroup ? "group"
+                       : entry.tag == kMask       ? "mask"
+                                                  : "other";
+    const bool is_named = entry.tag == kNamedUser || entry.tag == kNamedGroup;
+    text += fmt::format("{}{}{}:{}:{}{}{}", text.empty() ? "" : ",", prefix, kind,
+                        is_named ? std::to_string(entry.id) : "", (entry.bits & 4) != 0 ? 'r' : '-',
+                        (entry.bits & 2) != 0 ? 'w' : '-', (entry.bits & 1) != 0 ? 'x' : '-');
+  }
+}
+
+}  // namespace
+
+AclPair parse_acl_entries(const std::vector<std::string>& entries) {
+  Entries access_entries;
+  Entries default_entries;
+  for (const std::string& text : entries) {
+    const bool is_default = text.starts_with("default:") || text.starts_with("d:");
+    (is_default ? default_entries : access_entries)
+        .push_back(parse_entry(is_default ? text.substr(text.find(':') + 1) : text));
+  }
+  sort_and_validate(access_entries);
+  if (!default_entries.empty()) sort_and_validate(default_entries);
+  AclPair acls{has_tag(access_entries, kMask) ? encode_entries(access_entries) : "",
+               encode_entries(default_entries)};
+  for (const Entry& entry : access_entries) {
+    if (const int shift = get_mode_shift(entry, access_entries); shift >= 0)
+      acls.permissions |= entry.bits << shift;
+  }
+  return acls;
+}
+
+std::string format_acl_entries(std::string_view access_acl, uint32_t permissions,
+                               std::string_view default_acl) {
+  if (access_acl.empty() && default_acl.empty()) return "";
+  const std::string minimal_acl =
+      encode_entries({{kOwner, 0, kNoId}, {kOwningGroup, 0, kNoId}, {kOther, 0, kNoId}});
+  std::string text;
+  append_entries(
+      text, decode_entries(apply_permissions(access_acl.empty() ? minimal_acl : access_acl, permissions)),
+      "");
+  append_entries(text, decode_entries(default_acl), "default:");
+  return text;
+}
+
+std::string apply_permissions(std::string_view acl, uint32_t permissions) {
+  Entries entries = decode_entries(acl);
+  for (Entry& entry : entries) {
+    if (const int shift = get_mode_shift(entry, entries); shift >= 0) entry.bits = (permissions >> shift) & 7;
+  }
+  return encode_entries(entries);
+}
+
+uint32_t restrict_permissions(uint32_t permissions, std::string_view acl) {
+  const uint32_t mask = (permissions >> 3) & 7;
+  uint32_t group_bits = mask;
+  uint32_t other_bits = permissions & 7;
+  // Without the ACL, a named user gets the group's or the others' bits, and a named group gets the latter.
+  for (const Entry& entry : decode_entries(acl)) {
+    if (entry.tag == kOwningGroup || entry.tag == kNamedUser) group_bits &= entry.bits;
+    if (entry.tag == kNamedGroup || entry.tag == kNamedUser) other_bits &= entry.bits & mask;
+  }
+  return (permissions & ~(S_IRWXG | S_IRWXO)) | group_bits << 3 | other_bits;
+}
+
+}  // namespace nsrebuild::restore

@@ -1,0 +1,48 @@
+// A source of lost attributes. It only proposes: restore/restoration.h decides what may be changed, removes
+// what must never be restored, logs and applies.
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "restore/lost_inode.h"
+#include "restore/parallel_mds.h"
+#include "restore/repaired_state.h"
+
+namespace nsrebuild::restore {
+
+class BackupEvidence;
+
+struct Proposal {
+  Attributes attributes;
+  std::string detail;  // Valid UTF-8, for example "line 12".
+};
+
+using Decisions = std::map<uint64_t, std::variant<Reason, Proposal>>;
+
+class AttributeSource {
+ public:
+  virtual ~AttributeSource() = default;
+
+  // For the operator and the log, with the source's age.
+  virtual std::string describe_origin() const = 0;
+  // A guess replaces only the repair's attributes, and is never evidence for another guess.
+  virtual bool is_guess() const = 0;
+  // Otherwise the repair's own values in it show nothing.
+  virtual bool predates_job() const { return false; }
+  // Decides for those of `inodes` that accept its proposal. It changes nothing.
+  virtual Decisions decide_attributes(const LostInodes& inodes, const ParallelMds& mds) const = 0;
+};
+
+struct ListingOptions {
+  std::string path;
+  std::string prefix = "/";        // Where the listed paths have the filesystem's root.
+  std::optional<int64_t> time_ns;  // When the listing was begun. Default: the file's mtime.
+};
+
+// Throws Error(kUsage) if the listing has no time.
+std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options);
+std::unique_ptr<AttributeSource> make_backup_source(BackupEvidence& backup);
+std::unique_ptr<AttributeSource> make_inference_source(RepairedState repaired);
+
+}  // namespace nsrebuild::restore

@@ -1,0 +1,155 @@
+// The rules are in journal/backup-restoration.md.
+#include "restore/backup_evidence.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "backup/selection.h"
+#include "restore/acl.h"
+
+namespace nsrebuild::restore {
+namespace {
+
+backup::BackupReader open_backup(const job::RecoveryJob& job, const std::string& id) {
+  const std::string& filesystem_name = job.get_counter().get_filesystem_name();
+  const backup::BackupPool pool = backup::open_backup_pool(job.get_backend(), filesystem_name);
+  if (id == backup::kLatestId) {
+    if (std::optional<backup::Manifest> latest = backup::select_latest_backup(pool.list_backups(), job))
+      return {pool, std::move(*latest)};
+    throw Error(fmt::format("filesystem '{}' has no complete backup from before job {}", filesystem_name,
+                            job.get_number()),
+                ExitCode::kRefused);
+  }
+  backup::Manifest manifest = pool.read_manifest(id);
+  if (!manifest.filesystem.matches(backup::read_identity(job)))
+    throw Error(fmt::format("backup {} is of another filesystem", id), ExitCode::kRefused);
+  if (!backup::is_before_job(manifest, job)) {
+    throw Error(
+        fmt::format("backup {} is from after job {}, so it has the repair's attributes; use --backup latest",
+                    id, job.get_number()),
+        ExitCode::kRefused);
+  }
+  return {pool, std::move(manifest)};
+}
+
+// A deleted job may have been one.
+bool has_repair_between(const backup::Manifest& manifest, const job::RecoveryJob& job) {
+  const bool is_same_series = manifest.job_series == job.get_counter().get_series();
+  for (uint64_t number = is_same_series ? manifest.job_number + 1 : 1; number < job.get_number(); ++number) {
+    const auto earlier = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
+    if (!earlier || earlier->get_control_object().read_control().has_ended_incident()) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+int64_t count_nanoseconds(cephfs::Time time) {
+  return static_cast<int64_t>(evidence::count_nanoseconds(time));
+}
+
+Attributes get_attributes(const backup::InodeRecord& record) {
+  Attributes attributes{.uid = record.uid,
+                        .gid = record.gid,
+                        .permissions = record.mode & ALLPERMS,
+                        .mtime_ns = count_nanoseconds(record.mtime),
+                        .symlink_target = record.symlink_target,
+                        .xattrs = record.xattrs};
+  if (auto acl = attributes.xattrs.extract(kAccessAclXattr)) attributes.access_acl = std::move(acl.mapped());
+  if (auto acl = attributes.xattrs.extract(kDefaultAclXattr))
+    attributes.default_acl = std::move(acl.mapped());
+  return attributes;
+}
+
+BackupEvidence::BackupEvidence(const job::RecoveryJob& job, const std::string& id)
+    : reader_(open_backup(job, id)),
+      journals_(job.read_plan_summary().value().journals),
+      has_earlier_repair_(has_repair_between(reader_.get_manifest(), job)) {
+  std::erase_if(journals_, [](const evidence::JournalReport& report) {
+    return report.is_purge_queue || (!report.is_header_lost && report.lost_ranges.empty());
+  });
+}
+
+std::string BackupEvidence::describe_origin() const {
+  return backup::describe_backup(reader_.get_manifest());
+}
+
+void BackupEvidence::load_records(std::vector<uint64_t> inodes) {
+  while (true) {
+    std::erase_if(inodes, [&](uint64_t inode) { return !records_.try_emplace(inode).second; });
+    if (inodes.empty()) return;
+    std::vector<uint64_t> parents;
+    const auto add_record = [&](uint64_t inode, std::string_view payload) {
+      for (const backup::DentryName& name :
+           records_.at(inode).emplace(deserialize<backup::InodeRecord>(payload)).names)
+        parents.push_back(name.parent);
+    };
+    for (const uint64_t inode : reader_.lookup_inodes(backup::kInodeTable, std::move(inodes), add_record))
+      unreadable_inodes_.insert(inode);
+    inodes = std::move(parents);
+  }
+}
+
+const backup::InodeRecord* BackupEvidence::find_record(uint64_t inode) const {
+  const auto found = records_.find(inode);
+  if (found == records_.end()) return nullptr;
+  const std::optional<backup::InodeRecord>& record = found->second;
+  return record ? &*record : nullptr;
+}
+
+Reason BackupEvidence::explain_absence(uint64_t inode) const {
+  return unreadable_inodes_.contains(inode) ? Reason::kBackupDamaged : Reason::kNotInBackup;
+}
+
+std::vector<uint64_t> BackupEvidence::list_ancestors(const backup::DentryName& name) const {
+  std::vector<uint64_t> ancestors{name.parent};
+  while (true) {
+    const backup::InodeRecord* record = find_record(ancestors.back());
+    // Renames during the backup can leave a cycle.
+    if (record == nullptr || record->names.empty() ||
+        std::ranges::count(ancestors, record->names.front().parent) > 0)
+      return ancestors;
+    ancestors.push_back(record->names.front().parent);
+  }
+}
+
+std::string BackupEvidence::format_path(const backup::DentryName& name) const {
+  std::vector<uint64_t> ancestors = list_ancestors(name);
+  std::string path = ancestors.back() == cephfs::kRootInode ? "" : fmt::format("<{:x}>", ancestors.back());
+  for (ancestors.pop_back(); !ancestors.empty(); ancestors.pop_back())
+    path += "/" + find_record(ancestors.back())->names.front().name;
+  return path + "/" + name.name;
+}
+
+bool BackupEvidence::has_lost_journal() const { return !journals_.empty(); }
+
+bool BackupEvidence::is_lost(const std::optional<backup::JournalPosition>& position) const {
+  if (!position || has_earlier_repair_) return false;
+  const auto report = std::ranges::find(journals_, position->rank, &evidence::JournalReport::rank);
+  if (report == journals_.end()) return false;
+  // Without a header or an object, nothing delimits the journal.
+  if (report->entry_count == 0 && report->lost_ranges.empty()) return true;
+  return std::ranges::any_of(report->lost_ranges, [&](const auto& range) {
+    return range.first <= position->offset && position->offset < range.second;
+  });
+}
+
+// The repair has set the btime to the newest mtime of the inode's objects.
+bool BackupEvidence::is_unwritten(const LostInode& lost) const {
+  return lost.status.btime_ns <= reader_.get_manifest().start_time_ns;
+}
+
+bool BackupEvidence::is_same_inode(const LostInode& lost, const backup::InodeRecord& record,
+                                   const store::MdsClient& client) const {
+  if (lost.inode == cephfs::kRootInode) return true;
+  if (!lost.is_directory() && lost.status.btime_ns != 0 && is_unwritten(lost)) return true;
+  if (record.journal && is_lost(record.journal->creation)) return true;
+  if (has_earlier_repair_ && (lost.status.btime_ns == 0 || !is_unwritten(lost))) return false;
+  return std::ranges::any_of(record.names, [&](const backup::DentryName& name) {
+    if (lost.ancestors) return name == backup::DentryName{lost.ancestors->front(), lost.get_name()};
+    const std::optional<store::MdsInode> parent = client.open_inode(name.parent);
+    return parent && parent->find_entry(name.name).value_or(store::InodeStatus{}).inode == lost.inode;
+  });
+}
+
+}  // namespace nsrebuild::restore

@@ -1,0 +1,53 @@
+// A backup, and what a job shows about the time since. Memory grows with the job's losses.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "backup/segment.h"
+#include "job/recovery_job.h"
+#include "restore/lost_inode.h"
+
+namespace nsrebuild::restore {
+
+class BackupEvidence {
+ public:
+  // `id` may be "latest". Throws Error(kRefused) if the backup is damaged, is another filesystem's or is from
+  // after the job began.
+  BackupEvidence(const job::RecoveryJob& job, const std::string& id);
+
+  const backup::BackupReader& get_reader() const { return reader_; }
+  std::string describe_origin() const;
+
+  // Loads the records of `inodes` and of the directories above all their names.
+  void load_records(std::vector<uint64_t> inodes);
+  const backup::InodeRecord* find_record(uint64_t inode) const;
+  // Why find_record has returned null.
+  Reason explain_absence(uint64_t inode) const;
+  // Returns the directories above `name`, nearest first. It ends early at one without a record.
+  std::vector<uint64_t> list_ancestors(const backup::DentryName& name) const;
+  std::string format_path(const backup::DentryName& name) const;
+
+  bool has_lost_journal() const;
+  // Whether the job has lost the journal entry at `position`.
+  bool is_lost(const std::optional<backup::JournalPosition>& position) const;
+  // Whether no object of `lost` has been written since the backup.
+  bool is_unwritten(const LostInode& lost) const;
+  // Whether `record` is of `lost`, and not of another inode that had its number.
+  bool is_same_inode(const LostInode& lost, const backup::InodeRecord& record,
+                     const store::MdsClient& client) const;
+
+ private:
+  backup::BackupReader reader_;
+  std::vector<evidence::JournalReport> journals_;
+  bool has_earlier_repair_;  // Since the backup. A repair can free the number of an inode that has left no
+                             // trace.
+  std::map<uint64_t, std::optional<backup::InodeRecord>> records_;
+  std::set<uint64_t> unreadable_inodes_;
+};
+
+// The mtime and the symlink target are set too.
+Attributes get_attributes(const backup::InodeRecord& record);
+int64_t count_nanoseconds(cephfs::Time time);
+
+}  // namespace nsrebuild::restore

@@ -1,0 +1,147 @@
+#include "restore/live_entry.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include "cephfs/types.h"
+#include "restore/live_inode.h"
+#include "restore/restoration.h"
+
+namespace nsrebuild::restore {
+namespace {
+
+using store::InodeStatus;
+using store::MdsInode;
+using store::StatusFields;
+
+// Whether `status` is the new inode of an interrupted `change`, before or after it has got its owner.
+bool is_own_creation(const InodeStatus& status, const ChangeRecord& change) {
+  const uint32_t file_type = change.entry.value().file_type;
+  const Attributes ownership{status.uid, status.gid, status.mode & ALLPERMS};
+  return (status.mode & S_IFMT) == file_type &&
+         (S_ISDIR(file_type) || S_ISLNK(file_type) || status.size == 0) &&
+         (status.uid == 0 || ownership.has_same_ownership(change.planned));
+}
+
+bool create_inode(const MdsInode& parent, LostEntry& lost, const store::MdsClient& client) {
+  ChangeRecord& change = lost.change.value();
+  EntryChange& entry = change.entry.value();
+  // Only root can open it until it has its ACL.
+  std::optional<MdsInode> inode =
+      S_ISLNK(entry.file_type)
+          ? parent.create_symlink(entry.name, change.planned.symlink_target, 0, 0)
+          : parent.create_entry(entry.name, entry.file_type | (S_ISDIR(entry.file_type) ? S_IRWXU : 0),
+                                entry.device);
+  if (!inode && lost.is_logged)
+    inode = client.open_inode(parent.find_entry(entry.name).value_or(InodeStatus{}).inode);
+  const InodeStatus status = inode ? inode->read_status(StatusFields::kAll) : InodeStatus{};
+  if (!inode || !is_own_creation(status, change)) return false;
+  entry.created_inode = status.inode;
+  if (status.uid == 0) initialize_inode(*inode, status, change.planned);
+  return true;
+}
+
+// Returns the directory of `path`, which only root can change, and sets `name`.
+std::optional<MdsInode> open_lost_found_directory(const std::string& path, std::string& name,
+                                                  const store::MdsClient& client) {
+  std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
+  name = names.back();
+  names.pop_back();
+  std::optional<MdsInode> directory = client.open_inode(cephfs::kRootInode);
+  for (const std::string& component : names) {
+    const std::optional<InodeStatus> child = directory ? directory->find_entry(component) : std::nullopt;
+    directory = child && S_ISDIR(child->mode) ? client.open_inode(child->inode) : std::nullopt;
+  }
+  return directory;
+}
+
+// A rename would replace a name, and cannot enter a quota.
+bool link_inode(const MdsInode& parent, const ChangeRecord& change, const store::MdsClient& client) {
+  const EntryChange& entry = change.entry.value();
+  const auto has_name = [&](const MdsInode& directory, const std::string& name) {
+    return directory.find_entry(name).value_or(InodeStatus{}).inode == change.inode;
+  };
+  std::string source_name;
+  std::optional<MdsInode> source;
+  if (entry.kind == EntryChange::kMove)
+    source = open_lost_found_directory(entry.lost_found_path, source_name, client);
+  const bool has_source = source && has_name(*source, source_name);
+  const std::optional<MdsInode> inode = client.open_inode(change.inode);
+  if (inode && inode->read_status(StatusFields::kOwnership).link_count > 0 &&
+      (has_source || entry.kind == EntryChange::kLink))
+    parent.link_entry(entry.name, *inode);
+  if (!has_name(parent, entry.name)) return false;
+  if (has_source) source->unlink_entry(source_name);
+  return true;
+}
+
+void apply_entry(LostEntry& lost, const std::map<uint64_t, uint64_t>& created_inodes,
+                 const store::MdsClient& client) {
+  ChangeRecord& change = lost.change.value();
+  const EntryChange& entry = change.entry.value();
+  const auto created = created_inodes.find(entry.parent);
+  const std::optional<MdsInode> parent =
+      client.open_inode(created != created_inodes.end() ? created->second : entry.parent);
+  bool is_applied = false;
+  lost.reason = Reason::kParentMissing;
+  if (parent && parent->read_status(StatusFields::kOwnership).link_count > 0) {
+    lost.reason = Reason::kNameTaken;
+    change_directory(*parent, entry.parent_mtime_ns, [&] {
+      is_applied = entry.kind == EntryChange::kCreate ? create_inode(*parent, lost, client)
+                                                      : link_inode(*parent, change, client);
+    });
+  }
+  change.outcome = is_applied ? ChangeRecord::kApplied : ChangeRecord::kSkipped;
+  spdlog::debug("{} the entry of inode {:#x}", is_applied ? "sent" : "skipped", lost.inode);
+}
+
+std::vector<ChangeRecord> copy_records(std::span<LostEntry* const> entries) {
+  std::vector<ChangeRecord> records;
+  for (const LostEntry* entry : entries) records.push_back(entry->change.value());
+  return records;
+}
+
+}  // namespace
+
+void apply_entries(LostEntries& entries, const ChangeLog& log, const ParallelMds& mds) {
+  std::vector<LostEntry*> unlogged;
+  std::vector<LostEntry*> pending;
+  std::map<uint64_t, uint64_t>
+      created_inodes;  // By their numbers in the backup. 0 if the creation is skipped.
+  const auto note_creation = [&](const ChangeRecord& change) {
+    if (change.entry.value().kind == EntryChange::kCreate)
+      created_inodes[change.inode] = change.entry.value().created_inode;
+  };
+  for (LostEntry& entry : entries) {
+    if (!entry.change) continue;
+    note_creation(*entry.change);
+    if (entry.change->outcome == ChangeRecord::kPending) pending.push_back(&entry);
+    if (entry.is_logged) continue;
+    entry.change->time_ns = absl::GetCurrentTimeNanos();
+    unlogged.push_back(&entry);
+  }
+  // All are logged first, because each one changes the evidence for the others. An inode's names are in one
+  // object of the log, so one write has them all unless a batch ends between them.
+  std::ranges::stable_sort(unlogged, {}, &LostEntry::inode);
+  for (std::span rest(unlogged); !rest.empty();) {
+    size_t count = std::min(kBatchSize, rest.size());
+    while (count < rest.size() && rest[count]->inode == rest[count - 1]->inode) ++count;
+    log.append_records(copy_records(rest.first(count)));
+    rest = rest.subspan(count);
+  }
+  spdlog::debug("the log has {} new entries", unlogged.size());
+  for (std::span rest(pending); !rest.empty();) {
+    size_t count = 1;
+    while (count < std::min(kBatchSize, rest.size()) && rest[count]->depth == rest.front()->depth) ++count;
+    mds.for_each_index(count, [&](size_t index) { apply_entry(*rest[index], created_inodes, mds.client); });
+    mds.client.sync_changes();
+    const std::vector<ChangeRecord> records = copy_records(rest.first(count));
+    log.store_outcomes(records);
+    std::ranges::for_each(records, note_creation);
+    rest = rest.subspan(count);
+  }
+}
+
+}  // namespace nsrebuild::restore

@@ -1,0 +1,21 @@
+// Overlaps the round trips to the MDS.
+#pragma once
+
+#include <functional>
+
+#include "store/mds_client.h"
+
+namespace nsrebuild::restore {
+
+struct ParallelMds {
+  const store::MdsClient& client;
+  uint32_t thread_count = 1;
+  std::function<bool()> should_stop;
+
+  // Throws Error(kPaused) if should_stop() is true.
+  void check_interruption() const;
+  // Calls `action` for each index below `count`. After an exception it starts no other, and rethrows that.
+  void for_each_index(size_t count, const std::function<void(size_t)>& action) const;
+};
+
+}  // namespace nsrebuild::restore
