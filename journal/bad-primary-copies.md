@@ -57,6 +57,26 @@ and compare it. So `replica-unreadable` is written only for a state that the job
 one that refuses for 30 s. The PGs of an OSD that fails during the job are stored beside the plan, and the summary and `status` name them. There is one finding for each PG, because a dead host would otherwise
 give one for each changed directory. Each later request before the first write compares the unread objects again.
 
+## A write between the reads
+
+The promise check once refused a plan on healthy copies: of `mds1_sessionmap`, one OSD had version 350 without omap keys, and two had version 403 with one.
+OSDs had been killed, so the first guess was the outdated copy of a recovering replica. But an OSD refuses an object that it has yet to recover, and a
+backfill target gets no reads. The logs had another cause: in the same second a mount took the write lease, and its first write stores the
+[interlock](mds-interlock.md), one key in each session map. One read preceded that write. The next `plan` passed only because the job then had writes.
+
+| Option | Outcome |
+|---|---|
+| Ignore a copy with a lower version | Rejected: a primary that has lost its newest write looks the same |
+| Compare only in clean PGs | Rejected: it needs ceph-mgr, and a write races in a clean PG too |
+| Exclude the mount during the comparison | Rejected: it covers one writer, and not a change of the PG's OSDs |
+| Read the page again from every OSD | Chosen: equal copies cost no further read |
+
+Different contents at one version count at once. Different versions count if two OSDs return them in two consecutive rounds, because both then held
+them at one instant. An object that is written during 17 consecutive rounds is not compared; the check for outside writes covers it.
+
+The false refusal then stopped every successor, because only ceph-mgr could end it, and that cluster has none. A refusal now stores up to 1,024 differing
+objects, and a new job compares them again. It starts if every copy is read and equal. A scrub's error still needs a deep scrub, since its objects are unknown.
+
 ## The repair
 
 `ceph pg repair` takes the primary's copy when no recorded digest contradicts it. On 16.2.15 no shard had an error, and it removed both dentries from

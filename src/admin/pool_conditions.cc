@@ -85,9 +85,25 @@ std::set<std::string> query_inconsistent_pgs(store::Cluster& cluster, const stor
                             [&] { return cluster.list_inconsistent_pgs(pool.id, earlier_pg_ids); });
 }
 
-// Its data is the reason for the refusal, and its omap keys are the ids of the PGs.
+// Its data is the reason for the refusal, and its omap has the ids of PGs with empty values, and a
+// DifferingObject for each key "PG_ID/NAME".
 store::ObjectId get_refusal_object(const job::RecoveryJob& job) {
   return {job.get_location().pool, job.get_location().rados_namespace, "inconsistent_pgs"};
+}
+
+// Returns the PGs of those `objects` of `pool` that have a copy which differs or cannot be read.
+std::set<std::string> compare_objects_again(store::Cluster& cluster, store::PoolId pool,
+                                            const std::map<std::string, DifferingObject>& objects) {
+  std::vector<store::ReplicaRequest> requests;
+  requests.reserve(objects.size());
+  for (const auto& [name, object] : objects) requests.push_back(object.request);
+  std::set<std::string> pg_ids;
+  for (const store::ReplicaResult& result :
+       cluster.get_replica_comparator()->compare_copies(pool, requests, /*waits_for_recovery=*/true)) {
+    if (!result.difference.empty() || result.is_undersized || !result.unread_osds.empty())
+      pg_ids.insert(result.pg_id);
+  }
+  return pg_ids;
 }
 
 std::string describe_inconsistent_pgs(const store::PoolInfo& pool, const std::set<std::string>& pg_ids) {
@@ -136,26 +152,38 @@ void require_consistent_pgs(store::Cluster& cluster, const store::PoolInfo& pool
 void InconsistentPgsError::store_refusal(const job::RecoveryJob& job) const {
   store::WriteRequest request{.object = get_refusal_object(job), .replace_data = what()};
   for (const std::string& pg_id : pg_ids_) request.set_omap[pg_id] = "";
+  for (const DifferingObject& object : objects_)
+    request.set_omap[object.pg_id + "/" + object.request.name] = serialize(object);
   job.get_store().write_object(request);
 }
 
 void require_repaired_pgs(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                           const job::RecoveryJob* previous_job) {
   std::set<std::string> refused_pg_ids;
+  std::map<store::PoolId, std::map<std::string, DifferingObject>> objects;  // By pool and name.
+  const auto read_entry = [&](const std::string& key, const std::string& value) {
+    if (value.empty()) {
+      refused_pg_ids.insert(key);
+    } else {
+      const auto object = deserialize<DifferingObject>(value);
+      objects[object.pool][object.request.name] = object;
+    }
+  };
   const auto read_refusal = [&](const job::RecoveryJob& job) {
-    store::for_each_omap_entry(
-        job.get_store(), get_refusal_object(job), "",
-        [&](const std::string& pg_id, const std::string& /*value*/) { refused_pg_ids.insert(pg_id); });
+    store::for_each_omap_entry(job.get_store(), get_refusal_object(job), "", read_entry);
   };
   if (previous_job != nullptr) read_refusal(*previous_job);
   job::visit_jobs_in_other_pools(
       backend, filesystem, previous_job != nullptr ? previous_job->get_location().pool : -1, read_refusal);
-  if (refused_pg_ids.empty()) return;
+  if (refused_pg_ids.empty() && objects.empty()) return;
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
+    if (!filesystem.uses_pool(pool.id)) continue;
     std::set<std::string> pg_ids;  // Omits a PG that has merged into another.
     for (uint32_t index = 0; index < pool.pg_count; ++index)
       pg_ids.insert(refused_pg_ids.extract(store::format_pg_id(pool.id, index)));
-    if (pg_ids.empty() || !filesystem.uses_pool(pool.id)) continue;
+    if (objects.contains(pool.id))
+      pg_ids.merge(compare_objects_again(backend.cluster, pool.id, objects.at(pool.id)));
+    if (pg_ids.empty()) continue;
     pg_ids = query_inconsistent_pgs(backend.cluster, pool, pg_ids);
     if (pg_ids.empty()) continue;
     throw Error(

@@ -14,6 +14,8 @@ constexpr char kUnreadPgsValue[] = "unread_replica_pgs";
 constexpr size_t kMaxUnreadPgCount = 10'000;
 constexpr size_t kBatchSize = 1024;
 constexpr size_t kMaxDescribedPgCount = 10;
+// A refusal stores this many objects. The PG of a further one needs a deep scrub.
+constexpr size_t kMaxStoredObjectCount = 1024;
 // Counted from the job's start, so it delays only a small filesystem.
 constexpr std::chrono::seconds kOsdRestartTimeout{30};
 constexpr std::chrono::milliseconds kOsdPollInterval{500};
@@ -95,9 +97,16 @@ void require_no_difference(engine::DatasetReader& datasets, const job::RecoveryJ
   uint64_t object_count = 0;
   std::set<std::string> pg_ids;
   std::vector<std::string> examples;
+  std::vector<admin::DifferingObject> stored_objects;
+  std::set<std::string> further_pg_ids;
   for (auto cursor = datasets.open_cursor(dataset, {}); cursor->is_valid();
        cursor->advance(), ++object_count) {
     const auto [request, result] = deserialize<ComparedObject>(cursor->get_payload());
+    if (stored_objects.size() < kMaxStoredObjectCount) {
+      stored_objects.push_back({get_key_pool(cursor->get_key()), result.pg_id, request});
+    } else {
+      further_pg_ids.insert(result.pg_id);
+    }
     if (pg_ids.insert(result.pg_id).second && examples.size() < kMaxDescribedPgCount)
       examples.push_back(fmt::format("of {} in PG {}, {}", request.name, result.pg_id, result.difference));
   }
@@ -105,7 +114,7 @@ void require_no_difference(engine::DatasetReader& datasets, const job::RecoveryJ
   const std::string message =
       fmt::format("the copies of {} objects differ ({}). Repair the PGs {}; {}", object_count,
                   fmt::join(examples, "; "), fmt::join(pg_ids, " "), admin::kPgRepairAdvice);
-  admin::InconsistentPgsError(message, pg_ids).store_refusal(job);
+  admin::InconsistentPgsError(message, further_pg_ids, stored_objects).store_refusal(job);
   admin::require_no_stored_refusal(job);
 }
 

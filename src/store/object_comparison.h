@@ -1,4 +1,5 @@
-// The comparison of one object's copies, page by page. It does no I/O.
+// The comparison of one object's copies, page by page. It does no I/O. A round reads a page from each OSD.
+// Its reads are not simultaneous, so different versions count only if the next round returns them again.
 #pragma once
 
 #include <map>
@@ -28,22 +29,26 @@ class ObjectComparison {
   bool is_complete() const { return is_complete_; }
   const ReadRequest& get_page_request() const { return page_request_; }
   bool has_page_from(int32_t osd) const { return pages_.contains(osd); }
+  bool is_repeating_page() const { return !previous_pages_.empty(); }
   // See ReplicaResult::difference.
   const std::string& get_difference() const { return difference_; }
 
-  // Records a reply to get_page_request(). Returns whether it has completed the page.
+  // Records a reply to get_page_request(). Returns whether it has completed the round.
   bool add_page(int32_t osd, PageSummary page);
-  // Completes the current page without the other OSDs, and expects no more copies of the later pages.
+  // Completes the current round without the other OSDs, and expects no more copies of the later pages.
   void omit_unread_copies();
 
  private:
-  void complete_page();
+  void complete_round();
+  bool has_confirmed_difference() const;
   bool request_next_page(const PageSummary& page);
 
   bool compares_data_;
   size_t copy_count_;
   ReadRequest page_request_;
-  std::map<int32_t, PageSummary> pages_;  // By OSD.
+  std::map<int32_t, PageSummary> pages_;           // By OSD.
+  std::map<int32_t, PageSummary> previous_pages_;  // Of the previous round, if their versions differed.
+  int repeated_round_count_ = 0;
   uint64_t equal_key_count_ = 0;
   std::string difference_;
   bool is_complete_ = false;

@@ -144,6 +144,8 @@ class RadosReplicaComparator : public ReplicaComparator {
       object.result->is_undersized |= std::ssize(osds.acting_or_up) < pool.size;
       if (!unread_osds.empty()) object.result->unread_osds = std::move(unread_osds);
       object.comparison.omit_unread_copies();
+      // Otherwise the first refusal by an unread OSD would end the round that must confirm a difference.
+      if (object.comparison.is_repeating_page()) object.remaining_retry_count = kRecoveryRetryCount;
     }
     if (!refusing_pgs.empty())
       write_version_probes(client_, pool.id, pool.pg_count, {refusing_pgs.begin(), refusing_pgs.end()});

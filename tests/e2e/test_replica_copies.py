@@ -125,6 +125,18 @@ def test_journal_object_that_only_the_primary_lacks_is_refused(start_cluster, is
     assert f"osd.{primary} has no copy" in refusal and f"osd.{replica} has version" in refusal
 
 
+def test_refusal_ends_without_a_manager_once_the_copies_are_equal(start_cluster):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1)
+    create_tree(cluster)
+    pg_id, (primary, replica) = locate_object(cluster, "mds_snaptable")
+    restart_after_edits(cluster, primary, [("mds_snaptable", "remove")])
+    cluster.run_nsrebuild("plan", expected_code=EXIT_REFUSED)
+    refusal = cluster.run_nsrebuild("plan", "--restart", expected_code=EXIT_REFUSED).stderr
+    assert f"inconsistent PGs ({pg_id})" in refusal
+    restart_after_edits(cluster, replica, [("mds_snaptable", "remove")])
+    cluster.run_nsrebuild("plan", "--restart")
+
+
 def test_first_object_of_a_file_that_only_the_primary_lacks_is_refused(start_cluster):
     """A new backtrace would make the object empty on the replica too."""
     cluster = start_cluster(osds=2, replicas=2, pgs=1, manager=True, conf=SCRUB_CONF)

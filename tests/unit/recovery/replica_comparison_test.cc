@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "admin/pool_conditions.h"
 #include "cephfs/journal.h"
 #include "job_fixture.h"
 #include "plan/plan.h"
@@ -20,6 +21,12 @@ class ReplicatedCluster : public lab::MemoryCluster, store::ReplicaComparator {
   using MemoryCluster::MemoryCluster;
 
   ReplicaComparator* get_replica_comparator() override { return this; }
+
+  // Without ceph-mgr, no scrub clears a PG of `earlier_pg_ids`.
+  std::set<std::string> list_inconsistent_pgs(store::PoolId /*pool*/,
+                                              const std::set<std::string>& earlier_pg_ids) override {
+    return earlier_pg_ids;
+  }
 
   std::map<std::string, store::ReplicaResult>
       results;  // By object name. The other objects' copies are equal.
@@ -128,6 +135,31 @@ TEST_F(ReplicaComparisonTest, DifferenceLeavesNoPlanAndRefusesUntilARestart) {
   EXPECT_TRUE(dump_filesystem() == damaged_contents_);
   run_request(restart_job(), RequestKind::kRecover);
   EXPECT_THAT(lab::check_filesystem(store_, parameters_, damage_).examples, ::testing::IsEmpty());
+}
+
+TEST_F(ReplicaComparisonTest, RefusalIsInheritedUntilAllCopiesAreReadAndEqual) {
+  store::ReplicaResult& result = replicated_.results["mds_snaptable"];
+  result = {"1.3", "osd.0 has no copy, osd.1 has version 7"};
+  expect_error(ExitCode::kRefused, "osd.0 has no copy", [&] { plan_job(); });
+  const auto expect_refusal = [&] {
+    expect_error(ExitCode::kRefused, "inconsistent PGs (1.3)", [&] { restart_job(); });
+  };
+  expect_refusal();
+  result = {.pg_id = "1.3", .is_undersized = true};
+  expect_refusal();
+  result = {.pg_id = "1.3", .unread_osds = {1}};
+  expect_refusal();
+  result = {.pg_id = "1.3"};
+  EXPECT_TRUE(plan_job().read_plan_summary());
+}
+
+TEST_F(ReplicaComparisonTest, EqualCopiesDoNotEndTheRefusalOfAScrubError) {
+  replicated_.results["mds_snaptable"] = {"1.3", "osd.0 has no copy, osd.1 has version 7"};
+  const job::RecoveryJob job = restart_job();
+  expect_error(ExitCode::kRefused, "osd.0 has no copy", [&] { run_request(job, RequestKind::kPlan); });
+  admin::InconsistentPgsError("a scrub error", {"1.3"}).store_refusal(job);
+  replicated_.results.clear();
+  expect_error(ExitCode::kRefused, "inconsistent PGs (1.3)", [&] { restart_job(); });
 }
 
 TEST_F(ReplicaComparisonTest, UnreadCopyHasAFindingAndDoesNotStopTheJob) {

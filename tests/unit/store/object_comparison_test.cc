@@ -82,8 +82,68 @@ TEST_F(ObjectComparisonTest, RepeatedRepliesOfOneOsdCompleteNoPage) {
   for (int count = 0; count < 5; ++count) EXPECT_FALSE(comparison.add_page(0, summarize_page({})));
   EXPECT_FALSE(comparison.add_page(2, summarize_page({.exists = true})));
   comparison.omit_unread_copies();
+  comparison.add_page(0, summarize_page({}));
+  comparison.add_page(2, summarize_page({.exists = true}));
   EXPECT_TRUE(comparison.is_complete());
   EXPECT_THAT(comparison.get_difference(), HasSubstr("osd.0 has no copy, osd.2 has version"));
+}
+
+// Version 0 stands for an absent object.
+PageSummary make_page(uint64_t version) {
+  return summarize_page({.exists = version != 0, .version = version});
+}
+
+// Reads three OSDs in turn until the comparison is complete. `get_version` gets the read's index and its OSD.
+std::string compare_versions(const std::function<uint64_t(int, int32_t)>& get_version) {
+  ObjectComparison comparison(kObject.pool, {kObject.name}, 3);
+  for (int index = 0; index < 1000 && !comparison.is_complete(); ++index)
+    comparison.add_page(index % 3, make_page(get_version(index, index % 3)));
+  EXPECT_TRUE(comparison.is_complete());
+  return comparison.get_difference();
+}
+
+TEST_F(ObjectComparisonTest, WriteBetweenTheReadsIsNoDifference) {
+  for (const auto& versions : {std::pair(350, 403), std::pair(0, 403), std::pair(350, 0)}) {
+    for (const int write_index : {1, 2}) {
+      EXPECT_EQ(compare_versions([&](int index, int32_t /*osd*/) {
+                  return index < write_index ? versions.first : versions.second;
+                }),
+                "");
+    }
+  }
+  EXPECT_EQ(compare_versions([](int index, int32_t /*osd*/) { return index + 1; }), "");
+}
+
+TEST_F(ObjectComparisonTest, CopyThatStaysOutdatedOrAbsentIsADifference) {
+  EXPECT_THAT(compare_versions([](int /*index*/, int32_t osd) { return osd == 0 ? 350 : 403; }),
+              HasSubstr("osd.0 has version 350"));
+  EXPECT_THAT(compare_versions([](int index, int32_t osd) { return osd == 0    ? 0
+                                                                   : index < 3 ? 350
+                                                                               : 403; }),
+              HasSubstr("osd.0 has no copy"));
+}
+
+TEST_F(ObjectComparisonTest, RecoveredOsdDoesNotReplaceOneWhoseCopyHasDiffered) {
+  ObjectComparison comparison(kObject.pool, {kObject.name}, 3);
+  comparison.add_page(0, make_page(0));
+  comparison.add_page(1, make_page(403));
+  comparison.omit_unread_copies();
+  comparison.add_page(1, make_page(403));
+  EXPECT_FALSE(comparison.add_page(2, make_page(403)));
+  EXPECT_TRUE(comparison.add_page(0, make_page(0)));
+  EXPECT_THAT(comparison.get_difference(), HasSubstr("osd.0 has no copy"));
+}
+
+TEST_F(ObjectComparisonTest, OutdatedCopyOfAnOsdThatHasLeftThePgIsNoDifference) {
+  ObjectComparison comparison(kObject.pool, {kObject.name}, 3);
+  comparison.add_page(0, make_page(350));
+  for (int round = 0; round < 2; ++round) {
+    comparison.add_page(1, make_page(403));
+    comparison.add_page(2, make_page(403));
+  }
+  comparison.omit_unread_copies();
+  EXPECT_TRUE(comparison.is_complete());
+  EXPECT_EQ(comparison.get_difference(), "");
 }
 
 TEST(LoggedReplyTest, OnlyAReplyOfAnOsdIsParsed) {
