@@ -25,7 +25,7 @@ std::string read_name(const Json& document, const char* key) {
     } else if (text.compare(++index, 1, "x") != 0) {
       name += '\\';
     } else {
-      name += absl::HexStringToBytes(text.substr(index + 1, 2));
+      name += static_cast<char>(std::strtoul(text.substr(index + 1, 2).c_str(), nullptr, 16));
       index += 2;
     }
   }
