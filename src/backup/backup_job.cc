@@ -100,6 +100,9 @@ void serve_backup(const job::Backend& backend, const job::JobCounter& counter,
     if (!backend.cluster.has_pool(job::get_backup_pool_name(counter.get_filesystem_name()))) return;
     const std::optional<engine::Job> job = find_job(backend, counter);
     if (!job || job->get_status().state != engine::RequestState::kRunning) return;
+    // With a key that predates the backup pool, this agent would fail its tasks.
+    backend.probe_write_access(
+        {deserialize<BackupParameters>(job->get_parameters()).backup_pool, "", "manifest"});
     // The job of a killed command exists until the next backup.
     std::atomic<bool> has_ended = false;
     const auto wakeup = backend.runtime.create_event();

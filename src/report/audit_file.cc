@@ -1,7 +1,6 @@
 #include "report/audit_file.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <dirent.h>
 #include <fmt/format.h>
 

@@ -16,13 +16,14 @@ using store::InodeStatus;
 using store::MdsInode;
 using store::StatusFields;
 
-// Whether `status` is the new inode of an interrupted `change`, before or after it has got its owner.
-bool is_own_creation(const InodeStatus& status, const ChangeRecord& change) {
-  const uint32_t file_type = change.entry.value().file_type;
-  const Attributes ownership{status.uid, status.gid, status.mode & ALLPERMS};
-  return (status.mode & S_IFMT) == file_type &&
-         (S_ISDIR(file_type) || S_ISLNK(file_type) || status.size == 0) &&
-         (status.uid == 0 || ownership.has_same_ownership(change.planned));
+// Whether `inode` is as create_inode makes it, so that giving it away exposes nothing.
+bool is_uninitialized(const MdsInode& inode, const InodeStatus& status) {
+  if (status.uid != 0) return false;
+  if (S_ISLNK(status.mode)) return true;
+  bool is_empty = S_ISDIR(status.mode) || (status.size == 0 && status.link_count == 1);
+  if (S_ISDIR(status.mode))
+    inode.for_each_entry(StatusFields::kOwnership, [&](const InodeStatus&) { return is_empty = false; });
+  return is_empty && (status.mode & (S_IRWXG | S_IRWXO)) == 0;
 }
 
 bool create_inode(const MdsInode& parent, LostEntry& lost, const store::MdsClient& client) {
@@ -34,12 +35,17 @@ bool create_inode(const MdsInode& parent, LostEntry& lost, const store::MdsClien
           ? parent.create_symlink(entry.name, change.planned.symlink_target, 0, 0)
           : parent.create_entry(entry.name, entry.file_type | (S_ISDIR(entry.file_type) ? S_IRWXU : 0),
                                 entry.device);
+  // An interrupted command may have created it.
   if (!inode && lost.is_logged)
     inode = client.open_inode(parent.find_entry(entry.name).value_or(InodeStatus{}).inode);
   const InodeStatus status = inode ? inode->read_status(StatusFields::kAll) : InodeStatus{};
-  if (!inode || !is_own_creation(status, change)) return false;
+  if (!inode || (status.mode & S_IFMT) != entry.file_type) return false;
+  if (is_uninitialized(*inode, status)) {
+    initialize_inode(*inode, status, change.planned);
+  } else if (!change.planned.has_same_ownership({status.uid, status.gid, status.mode & ALLPERMS})) {
+    return false;
+  }
   entry.created_inode = status.inode;
-  if (status.uid == 0) initialize_inode(*inode, status, change.planned);
   return true;
 }
 

@@ -46,6 +46,7 @@ InodeStatus convert_status(const struct ceph_statx& status) {
 
 [[noreturn]] void throw_mds_error(int result, std::string_view action) {
   const char* advice = result == -ESHUTDOWN ? "; a later command or the MDS has evicted this client"
+                       : result == -EDQUOT  ? "; raise the quota above it, and repeat the command"
                        : result == -EACCES || result == -EPERM || result == -EROFS
                            ? "; the key needs the MDS capability 'allow rw', without root_squash"
                            : "";
