@@ -43,15 +43,16 @@ def create_files(client):
     client.write_file("/links/file", b"data")
     client.link("/links/file", "/links/link")
     client.write_file("/snapshotted/deleted")
-    client.sync_fs()
-    client.mkdir(SNAPSHOT, 0o755)
-    client.mkdir(INTACT_SNAPSHOT, 0o755)
-    client.unlink("/snapshotted/deleted")
 
 
 def damage_and_recover(cluster):
     with cluster.mount_client() as client:
         create_files(client)
+    # The unmount releases the write caps. The checker accepts any size of a file that a snapshot has as open.
+    with cluster.mount_client() as client:
+        client.mkdir(SNAPSHOT, 0o755)
+        client.mkdir(INTACT_SNAPSHOT, 0o755)
+        client.unlink("/snapshotted/deleted")
     cluster.wait_until_purged()
     expected = read_views(cluster)
     cluster.fail_flushed_filesystem()
