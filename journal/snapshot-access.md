@@ -50,6 +50,23 @@ That was false at first, as a review by a model showed: the copy took its size f
 owner out of a dentry that survived, so it keeps the dentry's size instead, and the head has the rest. An append that did precede the snapshot is then absent from it.
 `test_snapshot_access.py` asserts that result. By reading, a remote copy still reads the snapshot's recorded `old_inode`, which can be larger.
 
+The copy still showed what was overwritten after the move, and a directory's copy showed the files that were created after it.
+
+| Option | Verdict |
+|---|---|
+| Only report it | A guess gives access, although the evidence shows the doubt. |
+| Make the copy root's | Whoever moves a file into a private directory loses it in the earlier snapshots. |
+| Keep the owner, and clear the group and other bits (chosen) | The entry stays, and the finding has its mode. Other users lose it in the snapshots that did precede the move. |
+
+It applies if a journal is lost, only a backtrace has the new directory, and the former one admits further users. That is the comparison for moved files
+in `MovedInodeRestrictor`, with the two directories exchanged. A remote copy gets the mode through its planned `old_inode`, so the inode's other names have it too in
+those snapshots. An `old_inode` of the surviving dentry stays: it shows that the dentry outlasted its snapshot.
+
+**Not covered.** The comparison reads the directories' head modes. The inode's owner keeps access. A dentry that returns although every journal is complete,
+or whose inode survives in a newer dentry, keeps its mode.
+
+**Tests.** `SnapshotCopyAccessTest`, whose three restricting cases failed first, and `test_snapshot_access.py` for both histories on Ceph 16.
+
 ## A snapshot showed a directory's later owner
 
 **Found.** By a model, with the feature workload. No finding named the snapshot.

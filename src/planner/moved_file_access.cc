@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 
+#include "evidence/snapshot_validation.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/shared_numbers.h"
 #include "rules/snapshots/snapshot_resolution.h"
@@ -49,6 +50,52 @@ bool reports_uncertain_move(const rules::FindingNote& note, const rules::Resolut
   return note.finding == Finding::kLocationUncertain ||
          (note.finding == Finding::kDescendantOverride && resolution.location &&
           resolution.location->source == evidence::Source::kDescendantBacktrace);
+}
+
+// Without group bits, a client ignores the inode's ACL.
+uint32_t clear_group_and_other_bits(uint32_t mode) { return mode & ~(S_IRWXG | S_IRWXO); }
+
+std::string describe_restriction(std::string_view reason, uint32_t mode) {
+  return fmt::format("; {}, so mode {:04o} becomes {:04o}", reason, mode & ALLPERMS,
+                     clear_group_and_other_bits(mode) & ALLPERMS);
+}
+
+// Whether only a backtrace shows that the inode has moved to another directory of the tree.
+bool is_moved_by_backtrace(const rules::Resolution& resolution) {
+  const std::optional<evidence::Claim>& location = resolution.location;
+  return resolution.summary && location && location->source > evidence::Source::kDentry &&
+         !cephfs::is_stray_directory(location->parent) &&
+         location->parent != rules::get_source_location(resolution).parent;
+}
+
+// Gives the snapshot `copies` of `source` the mode without group and other bits, and returns the ranges that
+// change. A remote copy reads an old_inode of `head`. One that `source` has already stays: it shows that the
+// dentry outlasted its snapshots.
+std::vector<evidence::SnapRange> restrict_copies(std::span<rules::SnapshotCopy* const> copies,
+                                                 cephfs::Dentry source,
+                                                 std::optional<rules::PutPrimary>& head) {
+  cephfs::Dentry restricted = source;
+  restricted.store.inode.mode = clear_group_and_other_bits(source.store.inode.mode);
+  std::vector<evidence::SnapRange> ranges;
+  for (rules::SnapshotCopy* copy : copies) {
+    const evidence::SnapRange copy_range = copy->version.range;
+    if (!copy->is_remote) {
+      copy->source = {.encoded_dentry = cephfs::encode_dentry(restricted)};
+      ranges.push_back(copy_range);
+      continue;
+    }
+    if (!head || !head->snapshots) continue;
+    for (const rules::OldInodeEdit& version : head->snapshots->old_inodes) {
+      const evidence::SnapRange range = version.range;
+      if (version.resets_ownership || range.last < copy_range.first || range.first > copy_range.last)
+        continue;
+      // The edit starts from the old_inode of its range, if the source has one.
+      source.store.old_inodes[range.last] = {range.first, restricted.store.inode, source.store.xattrs};
+      head->source = {.encoded_dentry = cephfs::encode_dentry(source)};
+      ranges.push_back(range);
+    }
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -110,9 +157,8 @@ void MovedInodeRestrictor::restrict_mode(const rules::Resolution& resolution,
   const cephfs::Inode inode = read_dentry_source(context_.get_store(), emitter_.get_settings().metadata_pool,
                                                  resolution.inode, resolution.source)
                                   .store.inode;
-  if ((inode.mode & (S_IRWXG | S_IRWXO)) == 0) return;
-  // Without group bits, a client ignores the inode's ACL.
-  const Ownership ownership{inode.uid, inode.gid, inode.mode & ALLPERMS & ~(S_IRWXG | S_IRWXO)};
+  if (inode.mode == clear_group_and_other_bits(inode.mode)) return;
+  const Ownership ownership{inode.uid, inode.gid, clear_group_and_other_bits(inode.mode) & ALLPERMS};
   emitter_.emit_entry_change(placement.parent, rules::SetAttributes{dentry->name, ownership});
   std::vector<rules::FindingNote>& notes = placement.link.findings.notes;
   if (conditional_note) {
@@ -122,9 +168,45 @@ void MovedInodeRestrictor::restrict_mode(const rules::Resolution& resolution,
   }
   for (rules::FindingNote& note : notes) {
     if (note.finding != Finding::kInodeReused && !reports_uncertain_move(note, resolution)) continue;
-    note.detail += fmt::format("; {}, so mode {:04o} becomes {:04o}",
-                               has_grown ? "it has grown" : "more users can reach that directory",
-                               inode.mode & ALLPERMS, ownership.permissions);
+    note.detail +=
+        describe_restriction(has_grown ? "it has grown" : "more users can reach that directory", inode.mode);
+  }
+}
+
+void MovedInodeRestrictor::restrict_snapshot_copies(const rules::Resolution& resolution,
+                                                    rules::Placement& placement,
+                                                    rules::SnapshotViews& views) {
+  const evidence::Settings& settings = emitter_.get_settings();
+  if (settings.incomplete_journal_ranks.empty() || resolution.file_type == DT_LNK ||
+      !is_moved_by_backtrace(resolution)) {
+    return;
+  }
+  const rules::EntryLocation location = rules::get_source_location(resolution);
+  std::vector<rules::SnapshotCopy*> copies;
+  for (auto& [parent, dentry] : views.dentries) {
+    rules::SnapshotCopy& copy = *dentry.copy;
+    if (!copy.is_inferred && serialize(copy.source) == serialize(resolution.source)) copies.push_back(&copy);
+  }
+  if (copies.empty() ||
+      !exposes_inode(resolution.location->parent, location.parent, resolution.summary->uid, false)) {
+    return;
+  }
+  cephfs::Dentry source =
+      read_dentry_source(context_.get_store(), settings.metadata_pool, resolution.inode, resolution.source);
+  const uint32_t mode = source.store.inode.mode;
+  if (mode == clear_group_and_other_bits(mode)) return;
+  evidence::repair_snapshot_fields(source.store);
+  const std::vector<evidence::SnapRange> ranges =
+      restrict_copies(copies, std::move(source), placement.link.dentry);
+  if (ranges.empty()) return;
+  for (rules::FindingGroup& group : views.findings) {
+    if (group.parent != location.parent || group.name != location.name) continue;
+    for (rules::FindingNote& note : group.notes) {
+      if (note.finding != Finding::kSnapshotEntryInferred) continue;
+      note.detail += fmt::format("{} in snapshots {} to {}",
+                                 describe_restriction("fewer users can reach its new directory", mode),
+                                 ranges.front().first, ranges.back().last);
+    }
   }
 }
 

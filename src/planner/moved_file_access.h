@@ -1,6 +1,7 @@
 // A file follows its backtrace even if that may be a snapshot's, or another file's (see
 // planner/shared_numbers.h). A directory follows its descendants' backtraces even if its own backtrace
-// confirms its dentry. Neither such a move nor a larger size may let further users read any data.
+// confirms its dentry. Neither such a move nor a larger size may let further users read any data. Nor
+// may the snapshot copy of the dentry that it leaves, since the move may have preceded that snapshot.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,6 +13,7 @@
 #include "planner/ancestry.h"
 #include "planner/emitter.h"
 #include "rules/placement.h"
+#include "rules/snapshots/snapshot_views.h"
 
 namespace nsrebuild::planner {
 
@@ -29,6 +31,11 @@ class MovedInodeRestrictor {
   // finding in `placement`.
   void restrict_mode(const rules::Resolution& resolution, std::span<const rules::LinkDecision> decisions,
                      rules::Placement& placement);
+
+  // Likewise for the copies of resolution.source in `views`, if a journal is lost, only a backtrace has the
+  // inode's new directory, and further users can reach the former one. Adds the mode to their finding.
+  void restrict_snapshot_copies(const rules::Resolution& resolution, rules::Placement& placement,
+                                rules::SnapshotViews& views);
 
  private:
   bool exposes_inode(InodeNumber source, InodeNumber target, uint32_t inode_uid, bool may_share_number);

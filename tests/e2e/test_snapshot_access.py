@@ -1,23 +1,36 @@
 """A recovery must not let a snapshot show a private file to another user."""
 
+import dataclasses
+import time
+
 import pytest
 
 from harness import damage
+from harness.crashed_cluster import list_problems_after_damage
+from harness.differences import compare_views
+from harness.evidence import Evidence
+from harness.guarantees import list_guessed_access
+from harness.losses import LossChecker, read_findings
 from harness.objects import format_object_name, read_omap
+from harness.views import HEAD, read_views
 from test_snapshots import list_finding_paths
 
 OWNER_UID, OTHER_UID = 1000, 2000
 
 
-def read_as_other_user(cluster, path):
-    """Returns None if `path` does not exist or OTHER_UID may not read it."""
-    user = str(OTHER_UID)
+def read_as_user(cluster, path, uid):
+    """Returns None if `path` does not exist or `uid` may not read it."""
+    user = str(uid)
     conf = {"client_permissions": "true", "client_mount_uid": user, "client_mount_gid": user}
     with cluster.mount_client(conf) as client:
         try:
             return client.read_file(path)
         except (FileNotFoundError, PermissionError):
             return None
+
+
+def read_as_other_user(cluster, path):
+    return read_as_user(cluster, path, OTHER_UID)
 
 
 @pytest.mark.parametrize("loses_dirfrag", [True, False], ids=["lost-destination", "control"])
@@ -92,6 +105,7 @@ def test_stored_dentry_reaches_no_further_bytes_of_a_file_that_was_moved_out(clu
         client.make_directories("/shared")
         client.mkdir("/private", 0o700)
         client.write_file("/shared/file", b"public")
+        client.chown("/shared/file", OWNER_UID, OWNER_UID)
         shared_object = format_object_name(client.get_inode("/shared"))
         private_inode = client.get_inode("/private")
     cluster.flush_journals()
@@ -108,8 +122,75 @@ def test_stored_dentry_reaches_no_further_bytes_of_a_file_that_was_moved_out(clu
 
     cluster.recover_filesystem()
 
-    assert read_as_other_user(cluster, "/shared/.snap/nightly/file") == b"PUBLIC"
+    assert read_as_other_user(cluster, "/shared/.snap/nightly/file") is None
+    assert read_as_user(cluster, "/shared/.snap/nightly/file", uid=OWNER_UID) == b"PUBLIC"
     assert read_as_other_user(cluster, "/private/file") is None
     assert cluster.snapshot_tree()["/private/file"].content == b"PUBLIC and secret"
     assert "/shared/file" in list_finding_paths(cluster, "snapshot-entry-inferred")
     assert list_finding_paths(cluster, "snapshot-uncertain") == ["/shared/.snap/nightly"]
+
+
+def test_move_after_the_snapshot_costs_only_the_group_and_other_bits(cluster):
+    """The evidence is that of a move before the snapshot. The checkers accept exactly this restriction."""
+    modes = {"directory": 0o700, "file": 0o600, "linked": 0o600}
+    with cluster.mount_client() as client:
+        client.make_directories("/shared/directory")
+        client.mkdir("/private", 0o700)
+        for name in ("directory/file", "file", "linked"):
+            client.write_file(f"/shared/{name}", b"public")
+        client.link("/shared/linked", "/private/link")
+        for name in modes:
+            client.chown(f"/shared/{name}", OWNER_UID, OWNER_UID)
+        shared_object = format_object_name(client.get_inode("/shared"))
+        private_inode = client.get_inode("/private")
+    cluster.flush_journals()
+    stored_dentries = read_omap(cluster.open_pool(cluster.metadata_pool), shared_object)
+    with cluster.mount_client() as client:
+        client.mkdir("/shared/.snap/nightly", 0o755)
+        for name in modes:
+            client.rename(f"/shared/{name}", f"/private/{name}")
+    expected_views = read_views(cluster)
+    snap_id = expected_views["nightly"].snap_id
+    cluster.fail_flushed_filesystem()
+    original = Evidence(cluster, [0], [view.snap_id for view in expected_views.values()])
+    for name in modes:
+        damage.set_omap_value(cluster, shared_object, f"{name}_{snap_id:x}", None)
+        damage.set_omap_value(cluster, shared_object, f"{name}_head", stored_dentries[f"{name}_head"])
+        damage.delete_dentry(cluster, private_inode, name)
+    damage.delete_journal(cluster, 0)
+    surviving = Evidence(cluster, [], [view.snap_id for view in expected_views.values()])
+    crash_time = time.time_ns()
+
+    cluster.recover_filesystem()
+
+    views, findings = read_views(cluster), read_findings(cluster)
+    snapshot, head = views["nightly"].tree, views[HEAD].tree
+    for name, mode in modes.items():
+        assert snapshot[f"/shared/.snap/nightly/{name}"].mode == mode
+        assert head[f"/private/{name}"].mode == expected_views[HEAD].tree[f"/private/{name}"].mode
+    for name in ("directory/file", "file", "linked"):
+        assert read_as_other_user(cluster, f"/shared/.snap/nightly/{name}") is None
+        assert read_as_user(cluster, f"/shared/.snap/nightly/{name}", uid=OWNER_UID) == b"public"
+    checker = LossChecker(views, expected_views, original, surviving, set(), crash_time)
+    assert list_problems_after_damage(checker, findings, has_snapshots=True) == []
+
+    path = "/shared/.snap/nightly/file"
+    (difference,) = (
+        difference
+        for difference in compare_views(views, expected_views)
+        if (difference.kind, difference.path) == ("mode", path)
+    )
+
+    def list_acceptances(old="", new=""):
+        """Returns whether the loss checker and the guarantee accept `difference` with `new` for `old`."""
+        changed = [{**finding, "detail": finding.get("detail", "").replace(old, new)} for finding in findings]
+        return [
+            any(checker.is_access_withheld(difference, finding) for finding in changed),
+            not list_guessed_access(surviving, views, changed),
+        ]
+
+    assert list_acceptances() == [True, True]
+    assert list_acceptances("mode 0644", "mode 0640") == [False, False]
+    assert list_acceptances(f"to {snap_id}", f"to {snap_id - 1}") == [False, False]
+    head["/private"] = dataclasses.replace(head["/private"], mode=0o755)
+    assert not list_acceptances()[0], "the destination is public"

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
+#include "planner/moved_file_access.h"
 #include "planner/snapshots/snapshot_extents.h"
 #include "planner/stages.h"
 #include "planner/stages/classify_absent_objects.h"
@@ -171,7 +172,7 @@ std::map<InodeNumber, std::vector<rules::JournaledRemoval>> SnapshotPlacer::read
   return removals;
 }
 
-void SnapshotPlacer::place_inodes(std::span<PlacedInode> inodes) {
+void SnapshotPlacer::place_inodes(std::span<PlacedInode> inodes, MovedInodeRestrictor& restrictor) {
   load_realms(inodes);
   const auto removals = read_journaled_removals(inodes);
   const auto get_realm = [&](InodeNumber directory) -> const rules::Realm& {
@@ -219,6 +220,7 @@ void SnapshotPlacer::place_inodes(std::span<PlacedInode> inodes) {
         place_inode(inode);
         views = rules::plan_snapshot_views(context, inode.resolution, extents, inode.placement);
       }
+      restrictor.restrict_snapshot_copies(inode.resolution, inode.placement, views);
       emit_views(std::move(views));
       inodes = inodes.subspan(1);
     }

@@ -65,12 +65,14 @@ struct PlacedInode {
   rules::Placement placement;
 };
 
+class MovedInodeRestrictor;
+
 class SnapshotPlacer {
  public:
   SnapshotPlacer(engine::TaskContext& context, Emitter& emitter);
 
   // Sets each `placement`, and emits the snapshot dentries, findings and marks that go with it.
-  void place_inodes(std::span<PlacedInode> inodes);
+  void place_inodes(std::span<PlacedInode> inodes, MovedInodeRestrictor& restrictor);
 
  private:
   bool may_have_lost_subvolume(const rules::Resolution& resolution);

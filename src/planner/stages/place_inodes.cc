@@ -153,7 +153,7 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
     row.state = DirectoryRow::kLive;
     emitter.emit_record(plan::kDirectoryRowsDataset, resolution.inode, row);
   }
-  placer.place_inodes(inodes);
+  placer.place_inodes(inodes, restrictor);
   uint64_t file_count = 0;
   uint64_t directory_count = 0;
   for (auto& [resolution, decisions, placement] : inodes) {

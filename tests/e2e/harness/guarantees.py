@@ -21,10 +21,10 @@ def list_plan_corrections(findings):
     return [f"plan corrected: {finding}" for finding in findings if finding["code"] == "plan-corrected"]
 
 
-def has_reported_restriction(evidence, findings, entry):
+def has_reported_restriction(evidence, findings, entry, snap_id):
     common_ownerships = {find_common_ownership(evidence, finding, entry) for finding in findings} - {None}
     return (entry.uid, entry.gid, entry.mode) in common_ownerships or any(
-        (uid, gid) == (entry.uid, entry.gid) and is_mode_withheld(finding, entry, mode)
+        (uid, gid) == (entry.uid, entry.gid) and is_mode_withheld(finding, entry, mode, snap_id)
         for uid, gid, mode in evidence.list_ownerships(entry.inode) | common_ownerships
         for finding in findings
     )
@@ -48,7 +48,7 @@ def list_guessed_access(evidence, views, findings, inodes_with_inferred_owner=()
                 reason = "no surviving dentry"
             elif ownership in evidence.list_ownerships(entry.inode):
                 continue
-            elif has_reported_restriction(evidence, findings, entry):
+            elif has_reported_restriction(evidence, findings, entry, view.snap_id):
                 continue
             elif view.snap_id == HEAD_SNAP_ID and entry.inode in inodes_with_inferred_owner:
                 if has_owner_only_permissions(entry):

@@ -21,9 +21,12 @@ def has_owner_only_permissions(entry):
     return entry.file_type == stat.S_IFLNK or entry.mode & ~0o700 == 0
 
 
-def is_mode_withheld(finding, entry, former_mode):
+def is_mode_withheld(finding, entry, former_mode, snap_id):
     """Returns whether `entry` lacks exactly its group and other bits, and `finding` has `former_mode`."""
     codes = ("descendant-override",) if entry.is_directory else ("inode-reused", "location-uncertain")
+    snap_range = re.search(r"in snapshots (\d+) to (\d+)$", finding.get("detail", ""))
+    if snap_range and int(snap_range[1]) <= snap_id <= int(snap_range[2]):
+        codes = ("snapshot-entry-inferred",)
     return (
         finding["code"] in codes
         and int(finding["inode"], 16) == entry.inode

@@ -1,0 +1,85 @@
+// The snapshot copy of a dentry gives no access to what was written after a move into a private directory.
+#include "rules/dentry_builder.h"
+#include "snapshot_fixture.h"
+
+namespace nsrebuild::testing {
+namespace {
+
+using ::testing::EndsWith;
+
+// /a has snapshot 2. Only a backtrace shows that an entry of /a has become /c/moved.
+class SnapshotCopyAccessTest : public SnapshotFixture {
+ protected:
+  void SetUp() override {
+    FindingTest::SetUp();
+    create_snapshot("a");
+    const store::ObjectId root{kMetadataPool, "", cephfs::format_base_inode_object_name(kRoot)};
+    cephfs::InodeStore root_inode = cephfs::decode_base_inode(fs.read_object(root).data);
+    root_inode.inode.mode = S_IFDIR | 0755;
+    fs.write_object({.object = root, .replace_data = cephfs::encode_base_inode(root_inode)});
+    set_permissions(kRoot, "a", 0755);
+    set_permissions(kRoot, "c", 0700);
+    set_permissions(directory_a, "file", 0644);
+    set_permissions(directory_a, "b", 0755);
+  }
+
+  void set_permissions(InodeNumber parent, const std::string& name, uint32_t permissions) {
+    fs.edit_dentry(parent, name, [&](cephfs::Dentry& dentry) {
+      rules::apply_ownership({1001, 2001, permissions}, dentry.store.inode);
+    });
+  }
+
+  // Returns the permissions that snapshot 2 reads at /a/`name`.
+  uint32_t recover_snapshot_permissions(const std::string& name) {
+    const cephfs::Inode stored = fs.read_dentry(directory_a, name).store.inode;
+    fs.write_backtrace(stored.is_directory() ? kMetadataPool : kDataPool, stored.number,
+                       {{directory_c, "moved", stored.version + 1000}, {kRoot, "c", 1}});
+    fs.write_object({.object = get_dirfrag(directory_c), .remove = true});
+    fs.write_journal({});
+    recover_and_verify();
+    const cephfs::InodeStore& head = tree.at("/c/moved").store;
+    EXPECT_EQ(head.inode.mode, stored.mode);
+    EXPECT_THAT(outcome.list_codes(stored.number), ::testing::Not(::testing::Contains("plan-corrected")));
+    const std::string key = cephfs::format_dentry_key(name, 2);
+    const cephfs::Dentry copy =
+        cephfs::decode_dentry(fs.get_store()
+                                  .read_object({.object = get_dirfrag(directory_a), .omap_keys = {key}})
+                                  .omap.at(0)
+                                  .second);
+    const cephfs::Inode& inode = copy.is_primary() ? copy.store.inode : head.old_inodes.at(2).inode;
+    EXPECT_EQ(std::tuple(inode.uid, inode.gid, inode.size), std::tuple(1001U, 2001U, stored.size));
+    return inode.mode & ALLPERMS;
+  }
+};
+
+TEST_F(SnapshotCopyAccessTest, FileThatMovedToAPrivateDirectoryIsOnlyItsOwners) {
+  EXPECT_EQ(recover_snapshot_permissions("file"), 0600);
+  EXPECT_THAT(outcome.get_record(file, Finding::kSnapshotEntryInferred).detail,
+              EndsWith("mode 0644 becomes 0600 in snapshots 2 to 2"));
+}
+TEST_F(SnapshotCopyAccessTest, HardLinkedFileGetsARestrictedOldInode) {
+  fs.add_link(directory_b, "link", file);
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { dentry.store.inode.nlink = 2; });
+  EXPECT_EQ(recover_snapshot_permissions("file"), 0600);
+}
+TEST_F(SnapshotCopyAccessTest, DirectoryGetsARestrictedOldInode) {
+  EXPECT_EQ(recover_snapshot_permissions("b"), 0700);
+}
+TEST_F(SnapshotCopyAccessTest, RecordedOldInodeKeepsItsMode) {
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) {
+    dentry.store.old_inodes[2] = {2, dentry.store.inode};
+    dentry.store.oldest_snap = 2;
+  });
+  EXPECT_EQ(recover_snapshot_permissions("file"), 0644);
+}
+TEST_F(SnapshotCopyAccessTest, PublicDestinationKeepsTheMode) {
+  set_permissions(kRoot, "c", 0755);
+  EXPECT_EQ(recover_snapshot_permissions("file"), 0644);
+}
+TEST_F(SnapshotCopyAccessTest, EquallyPrivateSourceKeepsTheMode) {
+  set_permissions(kRoot, "a", 0700);
+  EXPECT_EQ(recover_snapshot_permissions("file"), 0644);
+}
+
+}  // namespace
+}  // namespace nsrebuild::testing
