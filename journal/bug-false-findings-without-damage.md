@@ -16,6 +16,9 @@ that were not purged yet still go to lost+found, as every object must.
 peer's record has a journal claim too, so a stored link that lost to one got `dentry-removed`, although it may be the newer entry. Both now ask whether a journal
 has a later dentry at that name. The oracle accepts the doubt only for the newest dentry at its name.
 
+A random crash then showed one more: the link of a file whose last name a journal has removed too. Such a link competes for no name, so it had no decision at all.
+A journaled stray with `nlink` 0 now counts as the record of its removal.
+
 **Cost.** Scripts that look for those codes see fewer records.
 
 **Tests.** `recorded_change_test.cc`, `HardLinkThatLosesToARenameNeedsReview` and `test_replaced_hard_link.py`.

@@ -308,7 +308,9 @@ class InodePlacer {
     if (placement_.lost_reason && resolution_.file_type == DT_REG) add_file_hints(group.record);
     // The MDS stores a new directory only when it trims the journal, which has all of its entries.
     for (FindingNote& note : notes_) {
-      if (note.finding == Finding::kFragmentMissing && !resolution_.snapshots.has_lost_entries)
+      if ((note.finding == Finding::kFragmentMissing ||
+           (note.finding == Finding::kFnodeCorrupt && resolution_.snapshots.is_unstored)) &&
+          !resolution_.snapshots.has_lost_entries)
         note = {Finding::kJournalUpdate, "its dirfrag was not stored yet"};
     }
     absl::c_stable_sort(notes_,
@@ -346,10 +348,13 @@ class InodePlacer {
     }
   }
 
-  // The removal of a hard link needs no review if a journal has a later dentry at its name.
-  static Finding classify_link_removal(const LinkDecision* cause) {
+  // The removal of a hard link needs no review if a journal has a later dentry at its name, or shows that the
+  // inode has no name left.
+  Finding classify_link_removal(const LinkDecision* cause) const {
     const bool is_journaled =
-        cause != nullptr && cause->winner && (cause->reason == Finding::kUnlinked || cause->is_replaced);
+        cause != nullptr ? cause->winner && (cause->reason == Finding::kUnlinked || cause->is_replaced)
+                         : resolution_.is_unlinked_everywhere && resolution_.location &&
+                               resolution_.location->source == Source::kJournal;
     return is_journaled ? Finding::kDentryRemoved : Finding::kLinkRemoved;
   }
 

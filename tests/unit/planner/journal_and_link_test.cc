@@ -226,7 +226,7 @@ TEST_F(UnlinkTest, StaleLinkDoesNotReviveADeletedFile) {
   fs.add_link(directory_c, "stale", file);
   journal_unlink(0);
   recover_and_verify();
-  EXPECT_THAT(outcome.list_codes(file), ::testing::IsSupersetOf({"deleted", "link-removed"}));
+  EXPECT_THAT(outcome.list_codes(file), ::testing::IsSupersetOf({"deleted", "dentry-removed"}));
   EXPECT_EQ(find_inode("/c/stale"), 0);
 }
 

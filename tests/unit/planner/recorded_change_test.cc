@@ -29,6 +29,20 @@ TEST_F(RecordedChangeTest, JournaledUnlinkOfAHardLinkNeedsNoReview) {
   EXPECT_THAT(outcome.list_codes(file), Not(Contains("link-removed")));
 }
 
+TEST_F(RecordedChangeTest, JournaledUnlinkOfEveryNameNeedsNoReview) {
+  fs.add_link(directory_c, "link", file);
+  fs.recover();
+  journal_change(directory_c, 500).null_bits = {{.name = "link", .version = 500}};
+  journal_change(directory_a, 500).null_bits = {{.name = "file", .version = 500}};
+  cephfs::FullBit stray = make_full_bit(directory_a, "file", fmt::format("{:x}", file), 502);
+  stray.store.inode.nlink = 0;
+  journal_change(kStray, 502).full_bits = {stray};
+  recover_ranks();
+  EXPECT_FALSE(tree.contains("/c/link"));
+  EXPECT_EQ(outcome.get_record(file, Finding::kDentryRemoved).previous_path, "/c/link");
+  EXPECT_THAT(outcome.list_codes(file), Not(Contains("link-removed")));
+}
+
 TEST_F(RecordedChangeTest, JournaledReplacementOfAJournaledHardLinkNeedsNoReview) {
   journal_change(directory_c, 500).remote_bits = {
       {.name = "link", .version = 500, .inode = file, .dentry_type = DT_REG}};
