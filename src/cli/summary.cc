@@ -109,7 +109,7 @@ std::string format_plan(const plan::PlanSummary& summary, const evidence::Settin
   std::string access = has_damage ? format_blocked_directories(summary) : "";
   if (counts.contains(Finding::kAttributesLost)) access += format_owner_note(settings);
   if (!access.empty()) text += "\n" + access;
-  text += format_losses(summary);
+  if (has_damage) text += format_losses(summary);
   if (summary.assessment) text += format_incomplete_snapshots(summary, max_line_count);
   text += format_findings(summary);
   if (counts.contains(Finding::kDescendantOverride)) text += format_override_note(settings);

@@ -78,6 +78,11 @@ Verdict get_verdict(const plan::PlanSummary& summary) {
   if (!summary.assessment) return Verdict::kUnknown;
   const FindingCounts counts = count_damage_findings(summary);
   if (std::ranges::all_of(counts, is_doubt, &FindingCounts::value_type::first)) return Verdict::kNoDamage;
+  if (counts.contains(Finding::kDataUncertain) && std::ranges::all_of(counts, [](const auto& entry) {
+        return is_doubt(entry.first) || entry.first == Finding::kDataUncertain ||
+               entry.first == Finding::kSnapshotUncertain;
+      }))
+    return Verdict::kDataUncertain;
   const bool is_repairable = std::ranges::all_of(counts, [](const auto& entry) {
     return audit::get_finding_info(entry.first).severity == audit::Severity::kRepaired;
   });
@@ -85,7 +90,7 @@ Verdict get_verdict(const plan::PlanSummary& summary) {
 }
 
 std::string_view get_verdict_name(Verdict verdict) {
-  constexpr std::array kNames = {"unknown", "no-damage", "repairable", "damaged"};
+  constexpr std::array kNames = {"unknown", "no-damage", "data-uncertain", "repairable", "damaged"};
   return kNames.at(static_cast<size_t>(verdict));
 }
 
@@ -95,6 +100,9 @@ std::string format_verdict(const plan::PlanSummary& summary) {
       return "No verdict: an earlier release made this plan, and did not tell damage from ordinary replay.";
     case Verdict::kNoDamage:
       return format_no_damage(summary);
+    case Verdict::kDataUncertain:
+      return "No damage to the metadata, but some files or snapshots lack objects, which are holes or lost "
+             "data.";
     case Verdict::kRepairable:
       return fmt::format("Damaged, and repairable without a known loss: {}.", format_causes(summary));
     default:

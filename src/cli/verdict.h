@@ -10,9 +10,10 @@ namespace nsrebuild::cli {
 using FindingCounts = std::map<audit::Finding, uint64_t>;
 
 enum class Verdict : uint8_t {
-  kUnknown,     // An earlier release has made the plan.
-  kNoDamage,    // Replay explains every finding, except those of torn entries and unread replicas.
-  kRepairable,  // Every other finding has the severity `repaired`.
+  kUnknown,        // An earlier release has made the plan.
+  kNoDamage,       // Replay explains every finding, except those of torn entries and unread replicas.
+  kDataUncertain,  // The same, but absent objects may be holes or lost data.
+  kRepairable,     // Every other finding has the severity `repaired`.
   kDamaged,
 };
 

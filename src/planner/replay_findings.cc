@@ -11,8 +11,15 @@ bool is_journal_claim(const evidence::Claim& claim) {
 
 }  // namespace
 
+bool is_being_refragmented(const rules::Resolution& directory) {
+  return absl::c_any_of(directory.claims, is_journal_claim) &&
+         absl::c_any_of(directory.findings, [](const rules::FindingNote& note) {
+           return note.finding == Finding::kFragmentLeftover || note.finding == Finding::kFragTreeChanged;
+         });
+}
+
 bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup& findings,
-                       const StageParameters& parameters) {
+                       const StageParameters& parameters, bool is_parent_refragmented) {
   const rules::AuditRecord& record = findings.record;
   const auto has_finding = [&](Finding finding) {
     return absl::c_any_of(findings.notes, [&](const auto& other) { return other.finding == finding; });
@@ -37,7 +44,10 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
       return has_journal_winner;
     case Finding::kBacktraceStale:
       return is_journaled || is_discarded || (has_finding(Finding::kLinkPromoted) && has_no_lost_record);
+    case Finding::kDentryMisplaced:
+      return is_parent_refragmented;
     case Finding::kDuplicatePrimary:
+      return is_journaled || is_discarded || is_parent_refragmented;
     case Finding::kVersionBehind:
     case Finding::kBacktraceMissing:
     case Finding::kStatistics:
@@ -50,15 +60,23 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
       return has_no_lost_record;
     case Finding::kMtimeUncertain:
       return has_no_lost_record || has_finding(Finding::kOpenForWriting);
+    case Finding::kLinkRemoved:
+      return is_journaled && !parameters.may_have_lost_renames;
     case Finding::kSizeGrown:
+      // The MDS records that a stray which only snapshots use is empty, and removes its data meanwhile.
+      if (cephfs::is_stray_directory(findings.parent) && has_no_lost_record) return true;
+      [[fallthrough]];
     case Finding::kTruncateScheduled:
       return has_finding(Finding::kOpenForWriting) || has_finding(Finding::kTruncateInterrupted);
+    case Finding::kDataUncertain:  // The writer's cache had the absent data, if there was any.
+      return is_discarded || (is_journaled && has_finding(Finding::kOpenForWriting) &&
+                              !parameters.may_have_lost_renames && !parameters.has_damaged_pgs());
+    case Finding::kFnodeCorrupt:
     case Finding::kDeleted:
     case Finding::kNoBacktrace:
     case Finding::kAttributesLost:
     case Finding::kOwnerInferred:
     case Finding::kObjectSizeInferred:
-    case Finding::kDataUncertain:
       return is_discarded;
     default:
       return false;

@@ -70,7 +70,7 @@ def test_plan_is_published_only_after_confirmation(damaged_cluster):
     expected_versions = read_all_versions(cluster)
     for answer in ["", "no\n"]:
         result = cluster.run_nsrebuild("recover", stdin_text=answer, expected_code=faults.EXIT_PAUSED)
-        assert "fragment-missing" in result.stderr
+        assert "\nDamaged: " in result.stderr and " dirfrag" in result.stderr
     assert read_all_versions(cluster) == expected_versions
     cluster.run_nsrebuild("publish", "--keep-offline", stdin_text=" Yes\r\n")
     assert_recovered(cluster)

@@ -119,6 +119,7 @@ class PathTracer {
   // Key 0 holds the requests of inodes that have no parent; its chain is empty.
   void trace_directory(uint64_t key) {
     const std::vector<Ancestor> chain = ancestry_.list_chain(get_key_inode(key));
+    is_refragmented_ = false;
     if (is_reachable(chain)) {
       total_entry_changes(key, chain);
     } else {
@@ -140,6 +141,7 @@ class PathTracer {
       totals.add_change(change);
     });
     if (!resolution) return;
+    is_refragmented_ = is_being_refragmented(*resolution);
 
     uint64_t departed_count = 0;
     departures_.read_group(key, [&](const std::string&) { ++departed_count; });
@@ -238,7 +240,8 @@ class PathTracer {
         record.path = path;
         if (former_path == path) record.readers = readers;
       }
-      record.is_replay = is_replay_finding(note, request.findings, emitter_.get_parameters());
+      record.is_replay =
+          is_replay_finding(note, request.findings, emitter_.get_parameters(), is_refragmented_);
       record.finding = note.finding;
       record.detail = note.detail;
       record.lost_bytes = note.lost_bytes;
@@ -282,6 +285,7 @@ class PathTracer {
   Ancestry ancestry_;
   Ancestry former_ancestry_;  // Loading rows invalidates the chains of an Ancestry.
   std::vector<MovedInode> moved_inodes_;
+  bool is_refragmented_ = false;  // Of the directory whose requests are served.
   LossCounter losses_;
   engine::GroupReader<EntryChange> changes_;
   engine::GroupReader<PathRequest> requests_;
