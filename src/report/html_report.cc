@@ -49,6 +49,7 @@ Json PageWriter::make_row_json(const ReportRow& row) {
     extras.update({{"startTime", make_time_json(changes->start_seconds)},
                    {"endTime", make_time_json(changes->end_seconds)},
                    {"isPartial", changes->is_partial},
+                   {"isOwn", row.is_own},
                    {"intactPaths", row.intact_paths}});
   }
   if (row.hints) {

@@ -105,7 +105,7 @@ std::set<Audience> list_candidate_audiences(const rules::AuditRecord& record, Au
   };
   add_readers(record.readers);
   add_readers(record.previous_readers);
-  if (record.finding != audit::Finding::kNoBacktrace) return audiences;
+  if (!is_of_nameless_file(record)) return audiences;
   if (const auto& subtrees = context.uncertain_subtrees.list_fitting_subtrees(record); !subtrees.empty())
     add_readers(subtrees.front()->readers);
   return audiences;

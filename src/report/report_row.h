@@ -28,6 +28,7 @@ struct ReportRow {
   std::string pool;                       // Its name, or else its id.
   std::vector<std::string> intact_paths;  // See rules::LostChanges.
   std::optional<NamelessHints> hints;
+  bool is_own = false;  // The report's user or group is a reader of `path`, which is not just public.
 };
 
 }  // namespace nsrebuild::report

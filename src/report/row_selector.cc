@@ -51,6 +51,12 @@ std::string format_user_path(std::string_view path) { return path.starts_with('~
 
 }  // namespace
 
+bool is_of_nameless_file(const AuditRecord& record) {
+  return record.finding == Finding::kNoBacktrace ||
+         (record.data_location && !record.lost_changes && record.previous_path.empty() &&
+          record.path.find("/no-backtrace") != std::string::npos);
+}
+
 bool RowSelector::is_reader(const rules::PathReaders& readers) const {
   switch (audience_.kind) {
     case Audience::kUser:
@@ -82,7 +88,7 @@ bool RowSelector::is_own_record(const AuditRecord& record) const {
   if ((is_reader(record.readers) && is_in_scope(record.path)) ||
       (is_reader(record.previous_readers) && is_in_scope(record.previous_path)))
     return true;
-  return record.finding == Finding::kNoBacktrace && find_hints(record).has_value();
+  return is_of_nameless_file(record) && find_hints(record).has_value();
 }
 
 // Whether `record` is about a directory at or above a root, and applies to what is below it.
@@ -142,7 +148,8 @@ std::optional<NamelessHints> RowSelector::find_hints(const AuditRecord& record) 
 
 ReportRow RowSelector::make_row(const AuditRecord& record) const {
   ReportRow row{record};
-  if (record.finding == Finding::kNoBacktrace) row.hints = find_hints(record);
+  if (is_of_nameless_file(record)) row.hints = find_hints(record);
+  row.is_own = is_reader(record.readers);
   const bool is_previous_visible = is_visible(record.previous_path, record.previous_readers);
   if (is_previous_visible || record.previous_path.empty())
     row.previous_path = format_user_path(record.previous_path);
@@ -156,6 +163,7 @@ ReportRow RowSelector::make_row(const AuditRecord& record) const {
     const auto name = context_.pool_names.find(location->pool);
     row.pool = name == context_.pool_names.end() ? std::to_string(location->pool) : escape_name(name->second);
   }
+  if (record.finding != Finding::kNoBacktrace) row.hints.reset();
   if (!record.lost_changes) return row;
   for (const auto& [path, readers] : record.lost_changes->intact_subtrees) {
     if (is_visible(path, readers)) row.intact_paths.push_back(escape_name(path));

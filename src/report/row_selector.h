@@ -28,6 +28,9 @@ struct SelectionContext {
   NeighborFinder* neighbor_finder = nullptr;
 };
 
+// Whether `record` is any finding of a file that has kNoBacktrace.
+bool is_of_nameless_file(const rules::AuditRecord& record);
+
 class RowSelector {
  public:
   RowSelector(const SelectionContext& context, Audience audience) : context_(context), audience_(audience) {}

@@ -357,8 +357,11 @@ def test_each_person_and_group_sees_only_their_names(site, page):
 
     page.open_file(site.directory / f"owners-user-{ALICE}.html")
     assert "may be lost below /seq" in page.search_text("/seq/runs")
+    assert page.read_texts("#topic-redo li button") == []
     page.search_text("gift")
     assert "now in a directory that this page does not cover" in page.read_text("#results")
+    page.open_file(site.directory / f"owners-user-{SEQUENCER}.html")
+    assert page.read_texts("#topic-redo li button") == ["/seq"]
     page.open_file(site.directory / "project.html")
     assert "covers only /projects/cancer/alice" in page.search_text("/home/alice")
     assert "/projects/.snap/daily" in page.read_text("#topic-snapshots") and not page.find_elements(
