@@ -11,9 +11,9 @@ The object class has no monitor connection, and passes the object to the agent a
 **Rejected.** A setting of the job: the decoders are free functions that the scan, the planner, the mount and `verify` call, and all must
 agree. `require_osd_release`: it rises only after the MDS daemons are upgraded.
 
-**Limit.** On a release after 20.2.4, damage and a new encoding leave the same evidence, and the plan still stops.
+**Limit.** On [an unknown release](newer-releases.md#which-releases-are-known), damage and a new encoding leave the same evidence, and the plan still stops.
 
 **Cost.** A newer MDS that ran against older monitors, and is gone, is not seen. Its incompatible records would count as corrupt.
 
 **Tests.** `test_incompatible_encoding_is_damage_in_a_cluster_of_a_known_release`. `test_incompatible_encoding_stops_the_plan` now runs a
-daemon that reports release 21.
+daemon that reports release 22.

@@ -1,9 +1,36 @@
 #include "cephfs/inode.h"
 
-#include "cephfs/snapshot.h"
+#include "cephfs/new_snap_realm.h"
 #include "cephfs/wire_fields.h"
 
 namespace nsrebuild::cephfs {
+namespace {
+
+// Version 20 appends a list of optional metadata in an envelope. Each item is a kind and an envelope. A list
+// that does not decode may have held a character map.
+bool has_character_map(const Inode& inode) {
+  constexpr uint64_t kCharacterMapKind = 1;
+  if (inode.envelope.version < 20 || inode.envelope.tail.empty()) return false;
+  try {
+    uint8_t version = 0;
+    uint8_t compat_version = 0;
+    std::string list;
+    wire::Reader(inode.envelope.tail, "optional metadata")(version, compat_version, list);
+    wire::Reader reader(list, "optional metadata");
+    uint32_t item_count = 0;
+    for (reader(item_count); item_count > 0; --item_count) {
+      uint64_t kind = 0;
+      std::string payload;
+      reader(kind, version, compat_version, payload);
+      if (kind == kCharacterMapKind) return true;
+    }
+    return false;
+  } catch (const DecodeError&) {
+    return true;
+  }
+}
+
+}  // namespace
 
 Inode make_inode(InodeNumber number, uint32_t mode, Time time, const FileLayout& layout) {
   Inode inode{.number = number, .ctime = time, .mode = mode, .layout = layout};
@@ -18,14 +45,7 @@ Inode make_inode(InodeNumber number, uint32_t mode, Time time, const FileLayout&
   return inode;
 }
 
-bool has_name_encoding(const Inode& inode) {
-  // Version 20 appends a list of optional metadata in an envelope. Its only kind is the character map.
-  constexpr size_t kCountOffset = 6;
-  const std::string_view tail = inode.envelope.tail;
-  const bool has_character_map =
-      inode.envelope.version >= 20 && tail.size() > kCountOffset && tail[kCountOffset] != 0;
-  return has_character_map || !inode.fscrypt_auth.empty();
-}
+bool has_name_encoding(const Inode& inode) { return has_character_map(inode) || !inode.fscrypt_auth.empty(); }
 
 InodeStore decode_inode_store(std::string_view bytes) {
   return wire::decode_prefix<InodeStore>(bytes, "inode");
@@ -57,7 +77,7 @@ InodeStore make_root_inode(int64_t data_pool, Time time) {
 
 InodeStore make_system_directory_inode(InodeNumber number, Time time) {
   InodeStore store{make_inode(number, S_IFDIR | 0500, time)};
-  if (is_base_inode(number)) store.snap_blob = encode_snap_realm({});
+  if (is_base_inode(number)) store.snap_blob = encode_snap_realm(make_snap_realm(store.inode));
   return store;
 }
 

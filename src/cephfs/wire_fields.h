@@ -112,11 +112,11 @@ void transcode(Codec& codec, Ref<Codec, Quota> quota) {
   });
 }
 
-// Versions 20 and 21 append optional metadata and a referent inode, which stay in envelope.tail.
+// Version 20 appends optional metadata, which stays in envelope.tail. No release has a version 21.
 template <class Codec>
 void transcode(Codec& codec, Ref<Codec, Inode> inode) {
   reset_on_version_change(codec, inode);
-  codec.transcode_envelope({"inode_t", 6, 21}, inode, [&](Codec& fields, uint8_t version) {
+  codec.transcode_envelope({"inode_t", 6, 20}, inode, [&](Codec& fields, uint8_t version) {
     fields(inode.number, inode.rdev, inode.ctime, inode.mode, inode.uid, inode.gid, inode.nlink,
            inode.unused_anchored, inode.dir_hash, inode.unused_dir_layout, inode.layout, inode.size,
            inode.truncate_seq, inode.truncate_size, inode.truncate_from, inode.truncate_pending, inode.mtime,

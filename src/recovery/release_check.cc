@@ -1,6 +1,7 @@
 #include "recovery/release_check.h"
 
 #include "cephfs/envelope.h"
+#include "cephfs/known_releases.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -20,7 +21,7 @@ bool ReleaseCheck::may_have_newer_release() {
   const std::lock_guard lock(mutex_);
   if (const auto now = std::chrono::steady_clock::now(); now >= expiry_time_) {
     const std::optional<store::Release> release = cluster_.query_newest_release();
-    has_only_known_releases_ = release && *release <= cephfs::kNewestKnownRelease;
+    has_only_known_releases_ = release && cephfs::is_known_release(*release);
     expiry_time_ = now + kAnswerLifetime;
   }
   return !has_only_known_releases_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cephfs/new_snap_realm.h"
 #include "cephfs/snapshot.h"
 #include "evidence/snapshot_validation.h"
 
@@ -70,8 +71,8 @@ void apply_file_state(const FileState& file, cephfs::InodeStore& store) {
 }
 
 void restore_snapshots(const std::vector<cephfs::SnapInfo>& snapshots, cephfs::InodeStore& store) {
-  cephfs::SnapRealm realm =
-      store.snap_blob.empty() ? cephfs::SnapRealm{} : cephfs::decode_snap_realm(store.snap_blob);
+  cephfs::SnapRealm realm = store.snap_blob.empty() ? cephfs::make_snap_realm(store.inode)
+                                                    : cephfs::decode_snap_realm(store.snap_blob);
   for (const cephfs::SnapInfo& snapshot : snapshots) {
     realm.snapshots[snapshot.id] = snapshot;
     realm.sequence = std::max(realm.sequence, snapshot.id);
@@ -147,7 +148,7 @@ void preserve_snapshot_attributes(SnapRange range, cephfs::Dentry& dentry) {
 
 void update_snap_realm(const SnapshotEdit& edit, cephfs::InodeStore& store) {
   if (!edit.realm_snap_ids && edit.removed_snapshots.empty()) return;
-  cephfs::SnapRealm realm = store.snap_blob.empty() ? cephfs::SnapRealm{.created = edit.last_snap_id}
+  cephfs::SnapRealm realm = store.snap_blob.empty() ? cephfs::make_snap_realm(store.inode, edit.last_snap_id)
                                                     : cephfs::decode_snap_realm(store.snap_blob);
   for (const SnapId id : edit.removed_snapshots) realm.snapshots.erase(id);
   realm.sequence = std::max(realm.sequence, edit.last_snap_id);

@@ -102,9 +102,26 @@ def raise_envelope_versions(cluster, structure):
     return tree, name
 
 
-@pytest.mark.parametrize("structure", ["dentry", "backtrace"])
-def test_incompatible_encoding_is_damage_in_a_cluster_of_a_known_release(cluster, structure):
+def report_release(cluster, daemon_type, release):
+    cluster.stop_daemons(daemon_type)
+    cluster.environment["ceph_debug_version_for_testing"] = release
+    cluster.start_daemons(daemon_type)
+    del cluster.environment["ceph_debug_version_for_testing"]
+    wait_until(
+        lambda: release
+        in cluster.run_monitor_command(f"{daemon_type} count-metadata", property="ceph_version_short"),
+        "the daemon reports the newer release",
+    )
+
+
+@pytest.mark.parametrize(
+    "structure, release",
+    [("dentry", None), ("backtrace", None), ("dentry", "20.2.5"), ("backtrace", "21.2.0")],
+)
+def test_incompatible_encoding_is_damage_in_a_cluster_of_a_known_release(cluster, structure, release):
     tree, _ = raise_envelope_versions(cluster, structure)
+    if release:
+        report_release(cluster, "mon", release)
     cluster.recover_filesystem()
     assert tree["/file"].inode in {int(record["inode"], 16) for record in cluster.read_audit_log()}
     assert_trees_equal(assert_usable(cluster), tree, DATA_FIELDS)
@@ -114,15 +131,7 @@ def test_incompatible_encoding_is_damage_in_a_cluster_of_a_known_release(cluster
 @pytest.mark.parametrize("structure", ["dentry", "backtrace"])
 def test_incompatible_encoding_stops_the_plan(cluster, structure, daemon_type):
     _, name = raise_envelope_versions(cluster, structure)
-    cluster.stop_daemons(daemon_type)
-    cluster.environment["ceph_debug_version_for_testing"] = "21.2.0"
-    cluster.start_daemons(daemon_type)
-    del cluster.environment["ceph_debug_version_for_testing"]
-    wait_until(
-        lambda: "21.2.0"
-        in cluster.run_monitor_command(f"{daemon_type} count-metadata", property="ceph_version_short"),
-        "the daemon reports the newer release",
-    )
+    report_release(cluster, daemon_type, "22.2.0")
 
     def read_versions():
         return [

@@ -34,7 +34,7 @@ TEST(VersioningTest, UnknownFieldsSurviveAnEditAtEveryLevel) {
 }
 
 TEST(VersioningTest, NewerCompatVersionIsIncompatibleOnlyIfPlausible) {
-  const std::vector<uint8_t> newest_versions = {2, 6, 21, 2, 3, 3, 1};
+  const std::vector<uint8_t> newest_versions = {2, 6, 20, 2, 3, 3, 1};
   for (size_t index = 0; index < newest_versions.size(); ++index) {
     const auto decode_with = [&](int version_increase, int compat_increase) {
       Dentry dentry = make_file_dentry();

@@ -322,6 +322,7 @@ TEST_F(FindingTest, SnapTableRestoresTheSnapshotsOfSurvivingDirectories) {
   EXPECT_THAT(outcome.list_codes(directory_b), Contains("snapshot-restored"));
   EXPECT_EQ(outcome.list_codes(missing), Codes{"snapshot-lost"});
   EXPECT_EQ(cephfs::decode_snap_realm(tree.at("/a/b").store.snap_blob).snapshots.at(2).name, "kept");
+  EXPECT_EQ(cephfs::decode_snap_realm(tree.at("/a/b").store.snap_blob).flags, 4) << "the .snap is visible";
   EXPECT_EQ(get_inode("/a").rstat.snapshot_count, 1);
 }
 
