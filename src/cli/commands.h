@@ -9,6 +9,7 @@ void register_recover_command(CLI::App& app, CommonOptions& options);
 void register_plan_command(CLI::App& app, CommonOptions& options);
 void register_publish_command(CLI::App& app, CommonOptions& options);
 void register_agent_command(CLI::App& app, CommonOptions& options);
+void register_agent_spec_command(CLI::App& app, CommonOptions& options);
 void register_create_keys_command(CLI::App& app, CommonOptions& options);
 void register_status_command(CLI::App& app, CommonOptions& options);
 void register_audit_command(CLI::App& app, CommonOptions& options);
