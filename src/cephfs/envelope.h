@@ -5,7 +5,6 @@
 // bytes that any Ceph release from Jewel on writes.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -25,9 +24,6 @@ class IncompatibleEncodingError : public Error {
  public:
   explicit IncompatibleEncodingError(const std::string& message) : Error(message, ExitCode::kRefused) {}
 };
-
-// The newest release whose encodings the codec knows, as its major, minor and patch numbers.
-inline constexpr std::array kNewestKnownRelease{20, 2, 4};
 
 // Damage can produce the very bytes of a newer release. So before a decoder throws IncompatibleEncodingError,
 // it calls `query`, and throws DecodeError instead if no newer release can have written to the cluster.
