@@ -1,0 +1,18 @@
+# The target `bundled_libraries`: every library except Ceph's and the C and C++ runtimes, as static archives.
+# A program then runs on any distribution that has those three. See journal/portable-program.md.
+pkg_check_modules(BUNDLED REQUIRED absl_btree absl_flat_hash_map absl_flat_hash_set absl_node_hash_map absl_strings
+                  absl_time fuse3 libxxhash libzstd)
+set(archives ${BUNDLED_LIBRARIES} csv)
+list(REMOVE_ITEM archives atomic dl m pthread rt)
+list(TRANSFORM archives REPLACE "(.+)" "-l:lib\\1.a")
+list(JOIN archives "," archives)
+
+add_library(bundled_libraries STATIC ${CMAKE_CURRENT_LIST_DIR}/fmt.cc ${CMAKE_CURRENT_LIST_DIR}/spdlog.cc
+            ${CMAKE_CURRENT_LIST_DIR}/condition_variable.cc)
+target_compile_definitions(bundled_libraries PUBLIC $<TARGET_PROPERTY:spdlog::spdlog,INTERFACE_COMPILE_DEFINITIONS>)
+target_include_directories(bundled_libraries SYSTEM PUBLIC ${BUNDLED_INCLUDE_DIRS})
+target_link_libraries(bundled_libraries PUBLIC $<LINK_GROUP:RESCAN,${archives}> Threads::Threads)
+# --exclude-libs: Ceph's libraries use another version of fmt, and must not bind to the definitions in a program.
+# -z lazy: a program must start with a librados that lacks a function, so that it can name the cause.
+target_link_options(bundled_libraries INTERFACE LINKER:--exclude-libs,ALL LINKER:-z,lazy
+                    LINKER:--wrap=_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE)
