@@ -1,5 +1,5 @@
-// GCC 12 binds std::condition_variable::wait to GLIBCXX_3.4.30, which the libstdc++ of RHEL 9 lacks. The linker
-// option --wrap redirects its callers to this function.
+// GCC 12 binds std::condition_variable::wait to GLIBCXX_3.4.30, which the libstdc++ of RHEL 9 lacks. The
+// linker option --wrap redirects its callers to this function.
 #include <pthread.h>
 
 #include <condition_variable>

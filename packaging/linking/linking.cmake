@@ -12,7 +12,7 @@ add_library(bundled_libraries STATIC ${CMAKE_CURRENT_LIST_DIR}/fmt.cc ${CMAKE_CU
 target_compile_definitions(bundled_libraries PUBLIC $<TARGET_PROPERTY:spdlog::spdlog,INTERFACE_COMPILE_DEFINITIONS>)
 target_include_directories(bundled_libraries SYSTEM PUBLIC ${BUNDLED_INCLUDE_DIRS})
 target_link_libraries(bundled_libraries PUBLIC $<LINK_GROUP:RESCAN,${archives}> Threads::Threads)
-# --exclude-libs: Ceph's libraries use another version of fmt, and must not bind to the definitions in a program.
-# -z lazy: a program must start with a librados that lacks a function, so that it can name the cause.
-target_link_options(bundled_libraries INTERFACE LINKER:--exclude-libs,ALL LINKER:-z,lazy
-                    LINKER:--wrap=_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE)
+target_link_options(bundled_libraries INTERFACE LINKER:--wrap=_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE)
+
+# With lazy binding, the program starts with a librados that lacks a function, and can name the cause.
+set(portable_link_options LINKER:-z,lazy LINKER:--version-script=${CMAKE_CURRENT_LIST_DIR}/exports.map)
