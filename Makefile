@@ -2,7 +2,7 @@
 # make demo     damages and recovers a throwaway Ceph cluster
 # make test     runs the unit tests and the end-to-end tests
 # make test-ceph-18  builds and runs the same tests on Ceph 18, in a Debian 13 root below build-debian-13
-# make package  writes the Debian packages build/nsrebuild_*.deb and build/nsrebuild-osd-class_*.deb
+# make package  writes a tarball, an RPM and the Debian packages to build/packages
 # make install  installs the files of the package nsrebuild below PREFIX, and honours DESTDIR
 # make bench    times the stock procedure and nsrebuild; BENCH_OPTIONS=--help lists the options
 # make lint     runs the formatter check and the linters
@@ -31,11 +31,12 @@ demo: configure-cluster all
 
 test: unit-test e2e-test
 
-test-ceph-18:
+# One test runs this host's packages in the root.
+test-ceph-18: package
 	tests/run-in-debian-13 make test JOBS=$(JOBS)
 
 test-programs: configure-test
-	$(NINJA)
+	$(NINJA) all packages
 
 unit-test: test-programs
 	tests/run-unit
@@ -47,9 +48,7 @@ e2e-test: test-programs
 	tests/run-e2e
 
 package: configure-build
-	$(NINJA) installed-files
-	rm -f build/nsrebuild*.deb
-	cd build && cpack
+	$(NINJA) packages
 
 install: configure-build
 	$(NINJA) installed-files

@@ -38,7 +38,7 @@ The log level, for example
 .BR debug .
 .SH SEE ALSO
 .BR ceph (8),
-and runbook.md in /usr/share/doc/nsrebuild.
+and runbook.md in /usr/share/doc/nsrebuild/docs.
 )";
 
 // The leading zero-width character keeps a line that starts with a period from being a request.
