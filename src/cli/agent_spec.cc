@@ -19,9 +19,8 @@ std::vector<std::string> list_agent_options(const CLI::App& command) {
 }
 
 // Agents with another filesystem's key would fail on every host, where nobody sees their messages.
-store::CephxKey require_agent_key(store::KeyDatabase& database, const CommonOptions& options) {
-  const Connection connection(options);
-  store::Cluster& cluster = connection.get_backend().cluster;
+store::CephxKey require_agent_key(store::Cluster& cluster, store::KeyDatabase& database,
+                                  const CommonOptions& options) {
   const std::vector<admin::KeyRole> roles =
       admin::list_key_roles({cluster.get_filesystem(options.selector.filesystem_name), cluster.list_pools(),
                              options.selector.get_state_pool_name()});
@@ -39,10 +38,12 @@ void run_agent_spec(const CLI::App& command, const CommonOptions& options,
   const bool is_cephadm = options.format == "cephadm";
   if (is_cephadm && command.count("--namespace") > 0)
     throw Error("--namespace requires --format kubernetes", ExitCode::kUsage);
+  const Connection connection(options);  // Refuses an unsupported librados, so it precedes KeyDatabase.
   store::KeyDatabase database(options.connection);
   deployment.filesystem_name = options.selector.filesystem_name;
   deployment.agent_options = list_agent_options(command);
-  deployment.keyring_text = require_agent_key(database, options).format_keyring();
+  deployment.keyring_text =
+      require_agent_key(connection.get_backend().cluster, database, options).format_keyring();
   deployment.conf_text = database.generate_minimal_conf();
   print_json(is_cephadm ? admin::make_cephadm_specification(deployment)
                         : admin::make_kubernetes_specification(deployment));

@@ -118,3 +118,12 @@ def test_librados_without_an_imported_function_is_refused(program_path):
     program_path.write_bytes(content.replace(b"5Rados11mgr_command", b"5Rados11old_command"))
     message = run_status(program_path, faults.EXIT_REFUSED, NSREBUILD_ALLOW_UNTESTED_LIBRADOS="1")
     assert re.search(r"lacks functions that this build of nsrebuild calls: \w+old_command\w+;", message)
+
+
+def test_agent_spec_checks_librados_before_it_connects(program_path):
+    """Unlike the other commands, it also opens a connection for the key database."""
+    arguments = ("agent-spec", "--fs", "cephfs", "--format", "cephadm", "--image", "image")
+    arguments += ("--conf", program_path.with_name("missing.conf"))
+    environment = {**os.environ, "ceph_debug_version_for_testing": "19.2.3"}
+    result = run_program(program_path, *arguments, env=environment, expected_code=faults.EXIT_REFUSED)
+    assert "librados 19.2.3 on this host is untested" in result.stderr
