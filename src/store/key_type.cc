@@ -63,8 +63,8 @@ std::optional<std::string> find_unsupported_key(const KeyOptions& options, std::
   const std::optional<std::string> location = find_aes256k_key(options);
   if (!location) return std::nullopt;
   return fmt::format(
-      "{} has the type aes256k, which librados {} on this host lacks; use a key of the type aes, or an "
-      "nsrebuild that is built for librados 19.2.6, 20.2.4 or a later release",
+      "{} has the type aes256k, which librados {} on this host lacks; use a key of the type aes, or a "
+      "host or container with librados 19.2.6, 20.2.4 or a later release",
       *location, library_version);
 }
 

@@ -4,9 +4,9 @@ import base64
 import os
 import struct
 
-from harness.faults import EXIT_REFUSED
 import pytest
 
+from harness.faults import EXIT_REFUSED
 from harness.process import NSREBUILD, run_program
 
 AES256K_SECRET = base64.b64encode(struct.pack("<HQH", 2, 0, 32) + bytes(range(32))).decode()
