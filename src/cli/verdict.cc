@@ -78,7 +78,7 @@ Verdict get_verdict(const plan::PlanSummary& summary) {
   if (!summary.assessment) return Verdict::kUnknown;
   const FindingCounts counts = count_damage_findings(summary);
   if (std::ranges::all_of(counts, is_doubt, &FindingCounts::value_type::first)) return Verdict::kNoDamage;
-  if (counts.contains(Finding::kDataUncertain) && std::ranges::all_of(counts, [](const auto& entry) {
+  if (std::ranges::all_of(counts, [](const auto& entry) {
         return is_doubt(entry.first) || entry.first == Finding::kDataUncertain ||
                entry.first == Finding::kSnapshotUncertain;
       }))
@@ -101,8 +101,7 @@ std::string format_verdict(const plan::PlanSummary& summary) {
     case Verdict::kNoDamage:
       return format_no_damage(summary);
     case Verdict::kDataUncertain:
-      return "No damage to the metadata, but some files or snapshots lack objects, which are holes or lost "
-             "data.";
+      return "No damage to the metadata, but some files or snapshots may have lost data.";
     case Verdict::kRepairable:
       return fmt::format("Damaged, and repairable without a known loss: {}.", format_causes(summary));
     default:
