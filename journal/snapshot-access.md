@@ -35,8 +35,8 @@ The first row also had a cause of its own: only stored dentries were told of a l
 journaled dentry with the newest attributes, and four feature seeds (7021, 7024, 7066, 7087) then had a root-only entry under a backtrace's name that a journal had ended.
 
 **Cost.** An intact directory is rewritten if it returns under a former name. Its owner needs root's help to read it in those snapshots. Anyone who
-can list the directory can read an inferred symlink's target. An outdated journaled dentry reaches the planner as a claim without its `first`, so its entry is
-root's too, as in feature seed 7039. That only narrows access.
+can list the directory can read an inferred symlink's target. An outdated journaled dentry reaches the planner without its attributes, so its entry is
+root's too unless an `old_inode` or a hard link has them. That only narrows access.
 
 **Tests.** `test_snapshot_access.py`, `InferredEntryTest`.
 

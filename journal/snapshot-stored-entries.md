@@ -29,6 +29,31 @@ snapshot silently lacked a name that only a peer's rename recorded, which the in
 
 **Tests.** `test_snapshot_of_moved_subtree_root.py`, `RemovedDentryTest`.
 
+## An outdated journaled dentry served no snapshot
+
+**Found by** a model, in feature seed 1 on Ceph 16. Two files were created, snapshotted and renamed across ranks. The source rank's journal, with the
+snapshot dentries, was lost. The snapshot lacked both files, although the dentry of each creation survived, and one had no finding at all.
+
+**Verdict.** Ours: the dentry `[16,head]`, and the `first` and `old_inode` of the rename's event, decide snapshot 19.
+
+**Cause.** Only the newest journaled primary dentry counted as surviving. The others were claims without a `first`, which were used only in a directory
+with lost entries, and a dirfrag that was never stored has none. The scan also merged the dentries of one name that differed in `first`.
+
+| Option | Verdict |
+|---|---|
+| Use the claims in every directory after a journal loss | Without `first`, the newest former name would take the snapshots of all earlier ones. |
+| Copy the outdated dentry's own attributes | A creation has size 0, and every journaled copy would stay in memory. |
+| Keep the `first` of each journaled name (chosen) | Each ends at the inode's next dentry, or at its journaled removal. An intact dirfrag that was stored later proves that no copy is lost. |
+
+The copy is remote if an `old_inode` or a hard link has the snapshot's attributes, as the MDS's own is. Otherwise it is root's alone.
+
+**Found next,** in another crash of the same seed. A peer's dentry `[18,head]` at a rename's destination tied in version with the stored source, which gave
+the attributes. Its `first` was ignored too, so snapshot 19 had a directory under its old name. That `first` now dates the rename.
+
+**Cost.** One journal record for each `first` of a name, instead of one for the name. Not measured.
+
+**Tests.** `OutdatedDentryTest`, `OutdatedJournalDentryTest`, and both crash images by hand.
+
 ## A reused name takes its former entry out of the snapshots
 
 **Found by** a tester, a model, in feature seed 1212033 and then in short histories of renames under a snapshot.

@@ -34,6 +34,19 @@ void add_clone_backtrace(std::vector<CloneBacktrace>& backtraces, CloneBacktrace
   last.range = range;
 }
 
+void add_journaled_name(std::vector<JournaledName>& names, const JournalPrimary& record) {
+  const JournaledName added{record.parent, record.name, record.summary.first, record.summary.version};
+  const auto get_key = [](const JournaledName& entry) {
+    return std::tie(entry.parent, entry.name, entry.first);
+  };
+  const auto position = std::ranges::lower_bound(names, get_key(added), {}, get_key);
+  if (position != names.end() && get_key(*position) == get_key(added)) {
+    position->version = std::max(position->version, added.version);
+  } else {
+    names.insert(position, added);
+  }
+}
+
 // The order decides ties, so it must not depend on whether a record was stored in its plain form.
 template <class Record>
 void insert_in_sort_order(std::vector<Record>& records, Record record) {
@@ -80,6 +93,7 @@ struct RecordCollector {
     add_snapshots(record.summary);
     add_claim(evidence.claims,
               {record.parent, record.name, record.summary.version, Source::kJournal, record.rank});
+    add_journaled_name(evidence.journaled_names, record);
     evidence.has_dirty_journal_primary |= record.is_dirty;
     evidence.has_pending_backtrace |= record.has_pending_backtrace;
     evidence.is_created_in_journal |= record.is_creation;
@@ -167,6 +181,7 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   stored_primaries.clear();
   journal_primary.reset();
   older_journal_primary.reset();
+  journaled_names.clear();
   reuse.reset();
   write_ceiling.reset();
   has_ignored_claims = false;

@@ -1,6 +1,8 @@
 // The evidence about one inode, collected from its records.
 #pragma once
 
+#include <absl/algorithm/container.h>
+
 #include <optional>
 #include <vector>
 
@@ -13,6 +15,13 @@ inline SnapId get_last_old_inode_id(const InodeSummary& summary) {
   return summary.versions ? summary.versions->last_old_inode_id : 0;
 }
 
+// Whether an old_inode serves the snapshot `id`.
+inline bool has_old_inode(const InodeSummary& summary, SnapId id) {
+  return summary.versions &&
+         absl::c_any_of(summary.versions->old_inodes,
+                        [&](const OldInodeSummary& old_inode) { return old_inode.range.contains(id); });
+}
+
 // See rules/location/reused_numbers.h.
 struct NumberReuse {
   InodeNumber shared_number = 0;
@@ -22,12 +31,22 @@ struct NumberReuse {
   std::optional<uint32_t> later_writer_uid;  // Another user's file has overwritten some of its bytes.
 };
 
+// The location and the age of a JournalPrimary.
+struct JournaledName {
+  InodeNumber parent = 0;
+  std::string name;
+  SnapId first = 0;
+  uint64_t version = 0;
+};
+
 struct InodeEvidence {
   InodeNumber inode = 0;
   std::vector<StoredPrimary> stored_primaries;
   std::optional<JournalPrimary> journal_primary;  // The newest.
   // Of the other journaled copies, the one with the highest last_old_inode_id, unless that is 0.
   std::optional<JournalPrimary> older_journal_primary;
+  std::vector<JournaledName>
+      journaled_names;  // One for each parent, name and `first`, with its newest version.
   bool has_dirty_journal_primary = false;
   bool has_pending_backtrace = false;  // These two hold for some JournalPrimary.
   bool is_created_in_journal = false;

@@ -272,6 +272,8 @@ class NameConflictResolver {
         rules::find_fragment(directory, rules::find_name_leaf(directory, state.name));
     if (has_unrecorded_departure(state, leaf))
       emitter_.emit_record(kDepartedEntriesDataset, state.parent, state.name);
+    if (leaf != nullptr && leaf->fnode)
+      emit_stored_removals(state, rules::get_committed_version(directory, *leaf));
     if (!state.has_conflict() && state.snapshot_dentries.empty()) return;
     state.conflict.is_parent_closed = !row.accepts_entries();
     state.conflict.is_spelling_lost = row.has_character_map() && !state.has_dentry_of_candidate();
@@ -386,6 +388,18 @@ class NameConflictResolver {
       emitter_.emit_record(kDeferredNamesDataset, state.parent, conflict);
     } else {
       emit_name_decisions(decisions, emitter_);
+    }
+  }
+
+  // Tells the inodes that have left the name if its dirfrag, stored at `committed_version`, includes that
+  // change.
+  void emit_stored_removals(const NameState& state, uint64_t committed_version) {
+    if (!emitter_.get_parameters().snapshot_history.has_snapshots) return;
+    for (const JournaledSource& source : state.journaled_sources) {
+      if (source.version > committed_version) continue;
+      emitter_.emit_record(
+          kJournaledRemovalsDataset, source.inode,
+          rules::JournaledRemoval{.parent = state.parent, .name = state.name, .is_dirfrag_newer = true});
     }
   }
 

@@ -16,7 +16,7 @@ struct RemovedDentry {
 const JournaledRemoval* find_journaled_removal(const SnapshotContext& context,
                                                const EntryLocation& location) {
   const auto found = absl::c_find_if(context.journaled_removals, [&](const JournaledRemoval& removal) {
-    return get_entry_location(removal) == location;
+    return !removal.is_dirfrag_newer && get_entry_location(removal) == location;
   });
   return found == context.journaled_removals.end() ? nullptr : &*found;
 }
@@ -39,6 +39,7 @@ class EntryLocator {
     index_links();
     locate_head();
     for (const RemovedDentry& dentry : list_removed_dentries()) preserve_dentry(dentry);
+    for (const OutdatedDentry& dentry : state_.outdated_dentries) preserve_outdated_dentry(dentry);
     restore_lost_dentries();
     if (entries_.is_first_inferred) infer_head_first();
     report_rename_destinations();
@@ -83,6 +84,10 @@ class EntryLocator {
     return state_.replaced_link_first;
   }
 
+  bool is_rename_dated() const {
+    return state_.destination_first != 0 && inode_.is_valid_first(state_.destination_first);
+  }
+
   void locate_head() {
     if (!placement_.exists) return;
     const SnapId next_id = context_.history.last_snap_id + 1;
@@ -100,6 +105,8 @@ class EntryLocator {
     if (link_first != 0 && inode_.is_valid_first(link_first)) {
       entries_.new_first = link_first;
       entries_.is_link_promoted = true;
+    } else if (link_first == 0 && is_rename_dated()) {
+      entries_.new_first = std::max(state_.destination_first, uncopied);
     } else if (link_first == 0 && inode_.has_recorded_first() && uncopied <= summary_->first) {
       // The snapshots survive and the rename's event does not, so the rename is most likely the later one.
       entries_.new_first = next_id;
@@ -183,8 +190,14 @@ class EntryLocator {
       first = std::min(first, inode_.is_valid_first(link_first) ? link_first : 0);
     }
     if (location == entries_.head) first = std::min(first, inode_.get_head_first());
-    if (summary_ && !dentry.view.is_hard_link && dentry.view.source != &resolution_.source)
+    if (!summary_ || dentry.view.is_hard_link) return first;
+    if (dentry.view.source != &resolution_.source)
       first = std::min({first, summary_->first, find_next_stored_first(dentry)});
+    if (is_rename_dated() && !entries_.is_link_promoted) first = std::min(first, state_.destination_first);
+    for (const OutdatedDentry& outdated : state_.outdated_dentries) {
+      if (outdated.location != dentry.location && outdated.range.first > dentry.first)
+        first = std::min(first, outdated.range.first);
+    }
     return first;
   }
 
@@ -205,6 +218,13 @@ class EntryLocator {
     return first;
   }
 
+  // Whether a surviving snapshot dentry replaces the inode's dentry at `location` in the snapshot `id`.
+  bool has_copy(const EntryLocation& location, SnapId id, bool is_hard_link) const {
+    return absl::c_any_of(state_.references, [&](const evidence::SnapshotReference& reference) {
+      return reference.range.contains(id) && is_copy_of(reference, location, is_hard_link);
+    });
+  }
+
   // No snapshot loses an entry whose stored dentry survived: until a surviving record replaces the dentry,
   // each snapshot of its directory gets a copy of it, or else a finding.
   void preserve_dentry(const RemovedDentry& dentry) {
@@ -215,11 +235,7 @@ class EntryLocator {
     for (const SnapId id : evidence::select_snap_ids(
              context_.history.has_damaged_journal ? realm.snap_ids : realm.visible_snap_ids,
              {dentry.first, successor_first - 1})) {
-      const auto is_copy = [&](const evidence::SnapshotReference& reference) {
-        return reference.range.contains(id) &&
-               is_copy_of(reference, dentry.location, dentry.view.is_hard_link);
-      };
-      if (absl::c_any_of(state_.references, is_copy)) continue;
+      if (has_copy(dentry.location, id, dentry.view.is_hard_link)) continue;
       if (may_exist_in(id) && try_add_view(dentry.location, id, dentry.view)) continue;
       if (!dentry.is_stored || !absl::c_binary_search(realm.visible_snap_ids, id)) continue;
       add_uncertain_ids(dentry.location, {&id, 1});
@@ -227,12 +243,58 @@ class EntryLocator {
     }
   }
 
+  // An intact dirfrag that was stored after the MDS replaced `dentry` has every copy of it.
+  bool is_replacement_stored(const OutdatedDentry& dentry) const {
+    const EntryLocation& location = dentry.location;
+    const auto is_stored_removal = [&](const JournaledRemoval& removal) {
+      return removal.is_dirfrag_newer && get_entry_location(removal) == location;
+    };
+    const auto is_later_link = [&](const StoredLink& link) {
+      return get_entry_location(link.address) == location && link.first > dentry.range.first;
+    };
+    return !context_.get_realm(location.parent).has_lost_entries &&
+           (absl::c_any_of(context_.journaled_removals, is_stored_removal) ||
+            absl::c_any_of(resolution_.stored_links, is_later_link));
+  }
+
+  // The event that replaced `dentry` had its snapshot dentry, and may be lost. The entry keeps its owner only
+  // where an old_inode or a hard link has the snapshot's attributes.
+  void preserve_outdated_dentry(const OutdatedDentry& dentry) {
+    if (!inode_.has_recorded_first() || is_replacement_stored(dentry)) return;
+    const EntryLocation& location = dentry.location;
+    SnapId end_id = location == entries_.head && !entries_.is_first_inferred ? inode_.get_head_first()
+                                                                             : cephfs::kHeadSnapId;
+    if (const JournaledRemoval* removal = find_journaled_removal(context_, location))
+      end_id = std::min(end_id, removal->next_first);
+    for (const RemoteLink& link : resolution_.remote_links) {
+      if (get_entry_location(link.claim) == location) end_id = std::min(end_id, link.first);
+    }
+    for (const SnapId id :
+         evidence::select_snap_ids(context_.get_realm(location.parent).visible_snap_ids, dentry.range)) {
+      if (id >= end_id || entries_.located_ids.contains(id) || has_copy(location, id, false)) continue;
+      if (!may_exist_in(id) ||
+          (resolution_.is_directory() && context_.may_be_below(location.parent, resolution_.inode, id))) {
+        if (placement_.exists) add_uncertain_ids(location, {&id, 1});
+      } else if (placement_.exists && evidence::has_old_inode(*summary_, id)) {
+        try_add_view(location, id, View{&resolution_.source});
+      } else if (placement_.exists && is_shown_by_hard_link(id)) {
+        try_add_view(location, id, View{&resolution_.source, true});
+      } else {
+        add_inferred_view(location, id);
+      }
+    }
+  }
+
+  bool is_shown_by_hard_link(SnapId id) const {
+    return absl::c_binary_search(entries_.linked_ids, id) ||
+           (entries_.is_link_promoted && id >= entries_.new_first &&
+            !list_snapshots(context_, entries_.head->parent, {id, id}).empty());
+  }
+
   // A client has one inode for all names of a file in a snapshot. So where a surviving hard link shows the
   // file with its owner, no other name can be root's alone.
   void add_inferred_view(const EntryLocation& location, SnapId id) {
-    const bool is_promoted_link = entries_.is_link_promoted && id >= entries_.new_first &&
-                                  !list_snapshots(context_, entries_.head->parent, {id, id}).empty();
-    if (summary_ && (is_promoted_link || absl::c_binary_search(entries_.linked_ids, id))) {
+    if (summary_ && is_shown_by_hard_link(id)) {
       if (!entries_.located_ids.contains(id)) add_uncertain_ids(location, {&id, 1});
     } else {
       try_add_view(location, id, View{});

@@ -133,7 +133,8 @@ SnapIds list_needed_extents(const SnapshotContext& context, const Resolution& re
   const std::optional<InodeSummary>& summary = resolution.summary;
   const bool is_recorded = summary && summary->first <= context.history.max_first && placement.exists &&
                            !placement.lost_reason && !resolution.snapshots.source_location &&
-                           !changes_data(resolution) && !resolution.snapshots.has_later_whiteout;
+                           !changes_data(resolution) && !resolution.snapshots.has_later_whiteout &&
+                           resolution.snapshots.outdated_dentries.empty();
   const auto has_lost_entries = [&](InodeNumber directory) {
     return context.get_realm(directory).has_lost_entries;
   };

@@ -170,6 +170,57 @@ std::optional<ReplicaState> find_replica_state(const InodeEvidence& evidence, co
   return ReplicaState{absl::c_any_of(evidence.stored_primaries, has_other_ownership)};
 }
 
+template <class Record>
+std::pair<SnapId, uint64_t> get_age(const Record& record) {
+  return {record.first, record.version};
+}
+
+// Oldest first. A rename that was rolled back leaves no claim, and is omitted.
+std::vector<evidence::JournaledName> list_journaled_names(const InodeEvidence& evidence,
+                                                          const Resolution& resolution) {
+  std::vector<evidence::JournaledName> names;
+  absl::c_copy_if(evidence.journaled_names, std::back_inserter(names),
+                  [&](const evidence::JournaledName& entry) {
+                    return absl::c_any_of(resolution.claims, [&](const Claim& claim) {
+                      return claim.parent == entry.parent && claim.name == entry.name;
+                    });
+                  });
+  std::ranges::stable_sort(names, {}, get_age<evidence::JournaledName>);
+  return names;
+}
+
+// A peer journals the destination of a rename with the version of its replica, which the source's may exceed.
+bool is_rename_destination(const evidence::JournaledName& entry, const Resolution& resolution) {
+  const std::optional<Claim>& location = resolution.location;
+  const InodeSummary& summary = *resolution.summary;
+  return resolution.snapshots.source_location && location && !resolution.lost_reason &&
+         entry.parent == location->parent && entry.name == location->name &&
+         (resolution.rename_stamp ? entry.first >= summary.first : get_age(entry) >= get_age(summary));
+}
+
+// Each journaled primary dentry ends at the `first` of the inode's next one, whether journaled or stored.
+void resolve_journaled_names(const InodeEvidence& evidence, Resolution& resolution) {
+  // The journaled names of a reused number may be those of the other inode.
+  if (!resolution.summary || evidence.reuse) return;
+  SnapshotState& state = resolution.snapshots;
+  const SnapId source_first = resolution.summary->first;
+  const std::vector<evidence::JournaledName> names = list_journaled_names(evidence, resolution);
+  for (size_t index = 0; index < names.size(); ++index) {
+    const evidence::JournaledName& entry = names[index];
+    if (entry.parent == 0 || cephfs::is_stray_directory(entry.parent)) continue;
+    SnapId end_id = state.source_location && entry.first > source_first ? cephfs::kHeadSnapId : source_first;
+    if (index + 1 < names.size()) end_id = std::min(end_id, names[index + 1].first);
+    for (const evidence::StoredPrimary& stored : evidence.stored_primaries) {
+      if (get_age(stored.summary) >= get_age(entry)) end_id = std::min(end_id, stored.summary.first);
+    }
+    if (is_rename_destination(entry, resolution) && entry.first == names.back().first) {
+      state.destination_first = entry.first;
+    } else if (entry.first < end_id) {
+      state.outdated_dentries.push_back({{entry.parent, entry.name}, {entry.first, end_id - 1}});
+    }
+  }
+}
+
 void add_own_snapshots(const std::vector<cephfs::SnapInfo>& snapshots, SnapIds& ids) {
   for (const cephfs::SnapInfo& snapshot : snapshots) evidence::insert_snap_ids(ids, {&snapshot.id, 1});
 }
@@ -177,12 +228,13 @@ void add_own_snapshots(const std::vector<cephfs::SnapInfo>& snapshots, SnapIds& 
 // The links of a directory whose realm is lost, or was recorded before the directory's last move.
 void add_inferred_links(const Resolution& resolution, std::vector<RealmLink>& links) {
   const SnapshotState& state = resolution.snapshots;
-  SnapId head_first = 0;
+  SnapId head_first = state.destination_first;
   for (const evidence::SnapshotReference& reference : state.references) {
     links.push_back({RealmLink::kSnapshotDentry, reference.parent, reference.range});
     head_first = std::max(head_first, reference.range.last + 1);
   }
-  if (resolution.location && (!resolution.summary || head_first > resolution.summary->first))
+  if (resolution.location &&
+      (!resolution.summary || state.destination_first != 0 || head_first > resolution.summary->first))
     links.push_back({RealmLink::kHeadDentry, resolution.location->parent, {head_first}});
   if (resolution.summary) return;
   for (const evidence::CloneBacktrace& backtrace : state.clone_backtraces)
@@ -208,8 +260,8 @@ bool may_affect_snapshots(const InodeEvidence& evidence) {
 
 bool may_have_snapshot_dentries(const Resolution& resolution) {
   const SnapshotState& state = resolution.snapshots;
-  return state.has_later_whiteout || !state.references.empty() || !state.clone_backtraces.empty() ||
-         state.oldest_snap_id < resolution.summary->first ||
+  return state.has_later_whiteout || !state.references.empty() || !state.outdated_dentries.empty() ||
+         !state.clone_backtraces.empty() || state.oldest_snap_id < resolution.summary->first ||
          evidence::get_last_old_inode_id(*resolution.summary) != 0;
 }
 
@@ -226,6 +278,7 @@ void resolve_snapshot_state(const InodeEvidence& evidence, const Settings& setti
     state.rename_destinations.push_back({rename.parent, rename.name});
   state.lacks_objects = lacks_first_object(evidence, resolution.summary);
   if (resolution.summary) resolve_source(evidence, resolution);
+  if (!settings.incomplete_journal_ranks.empty()) resolve_journaled_names(evidence, resolution);
   if (resolution.summary && (resolution.summary->flags & InodeSummary::kInvalidSnapshotFields) != 0)
     resolution.findings.push_back({Finding::kSnapRealmStale, "its realm or an old_inode has invalid values"});
   if (resolution.is_directory()) {

@@ -55,6 +55,13 @@ struct ReplicaState {
   NSREBUILD_FIELDS(changes_ownership)
 };
 
+// A journaled primary head dentry that a later one has replaced, with the snapshots up to that one's `first`.
+struct OutdatedDentry {
+  EntryLocation location;
+  evidence::SnapRange range;
+  NSREBUILD_FIELDS(location, range)
+};
+
 // The part of a Resolution that only the rules for snapshots use.
 struct SnapshotState {
   std::vector<evidence::SnapshotReference> references;
@@ -78,10 +85,13 @@ struct SnapshotState {
   bool has_larger_clones = false;  // They do: see require_clone_sizes.
   bool is_unnamed = false;  // After a journal loss, the file has objects, and no record has a name for it.
   std::vector<EntryLocation> rename_destinations;  // Of the renames that only a peer rank may have recorded.
+  std::vector<OutdatedDentry> outdated_dentries;   // Empty unless a journal is incomplete.
+  // Of a journaled dentry at Resolution::location that is later than Resolution::source, or 0.
+  SnapId destination_first = 0;
   NSREBUILD_FIELDS(references, clone_backtraces, purge_context, object_ranges, source_location,
                    replaced_link_first, oldest_snap_id, removed_snapshots, has_lost_entries, lacks_objects,
                    is_unstored, replica, has_later_whiteout, has_larger_clones, is_unnamed,
-                   rename_destinations)
+                   rename_destinations, outdated_dentries, destination_first)
 };
 
 // The snapshots in `range` of `parent` include the directory.

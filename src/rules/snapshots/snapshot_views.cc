@@ -162,12 +162,7 @@ class ViewPlanner {
   }
 
   // The old_inodes of a file start with its first hard link or realm. Earlier snapshots would read the head.
-  bool has_recorded_old_inode(SnapId id) const {
-    return summary_ && summary_->versions &&
-           absl::c_any_of(summary_->versions->old_inodes, [&](const evidence::OldInodeSummary& old_inode) {
-             return old_inode.range.contains(id);
-           });
-  }
+  bool has_recorded_old_inode(SnapId id) const { return summary_ && evidence::has_old_inode(*summary_, id); }
 
   // Those of shown_ids_ from `first_id` on that the repaired head attributes cannot serve.
   std::span<const SnapId> list_outdated_snapshots(SnapId first_id) const {
@@ -229,7 +224,7 @@ class ViewPlanner {
                       .file_type = resolution_.file_type,
                       .is_remote = is_remote,
                       .is_inferred = view.is_inferred(),
-                      .is_renamed = view.is_inferred() && summary_ &&
+                      .is_renamed = (view.is_inferred() || view.source == &resolution_.source) && summary_ &&
                                     get_source_location(resolution_).name != location.name,
                       .source = view.source != nullptr ? *view.source : resolution_.source,
                       .version = {.range = {id, id}}};

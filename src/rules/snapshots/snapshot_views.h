@@ -41,8 +41,11 @@ struct JournaledRemoval {
   std::string name;
   SnapId next_first =
       0;  // The lowest `first` of the later journaled dentries of the name; kHeadSnapId if none.
+  // If set, the record shows no event, but that the dirfrag was stored after the journaled dentry and lacks
+  // it.
+  bool is_dirfrag_newer = false;
   static constexpr size_t kRequiredFieldCount = 2;
-  NSREBUILD_FIELDS(parent, name, next_first)
+  NSREBUILD_FIELDS(parent, name, next_first, is_dirfrag_newer)
 };
 
 struct SnapshotContext {

@@ -170,5 +170,114 @@ TEST_F(RemovedDentryTest, SnapshotThatTheDirectorysRealmLacksIsReported) {
   EXPECT_EQ(views.findings.front().notes.front().detail, "snapshots 2, 4");
 }
 
+class OutdatedDentryTest : public SnapshotViewTest {
+ protected:
+  void add_outdated_dentry(const std::string& name, SnapId first, uint64_t version = 10) {
+    cephfs::Dentry dentry = make_dentry(file_type, first);
+    dentry.store.inode.version = version;
+    evidence.add_record(evidence::JournalPrimary{kParent, name, evidence::summarize_inode(dentry), true, 0, 0,
+                                                 cephfs::encode_dentry(dentry)});
+  }
+
+  // The leader's event of a rename after snapshot 6. The source rank's event has the snapshot dentry.
+  void add_renamed_dentry(bool has_old_inode) {
+    cephfs::Dentry dentry = make_dentry(file_type, 7);
+    if (has_old_inode) dentry.store.old_inodes[6] = {2, dentry.store.inode};
+    add_journaled_dentry(kOtherParent, "new", dentry);
+    if (file_type == S_IFREG) add_data();
+  }
+
+  uint32_t file_type = S_IFREG;
+};
+
+TEST_F(OutdatedDentryTest, FileWithAnOldInodeGetsARemoteCopy) {
+  add_outdated_dentry("old", 3);
+  add_renamed_dentry(true);
+  plan_inode();
+  ASSERT_THAT(copies, ElementsAre(Key(DentryKey{"old", {4, 6}})));
+  EXPECT_FALSE(copies.begin()->second.is_primary());
+  EXPECT_EQ(head.store.old_inodes.at(6).inode.uid, 1000);
+  EXPECT_THAT(views.uncertain_snap_ids, ElementsAre(4, 6));
+}
+
+TEST_F(OutdatedDentryTest, FileWithoutAnOldInodeIsRootOnlyAndHasTheSizeOfItsClone) {
+  add_outdated_dentry("old", 5);
+  add_renamed_dentry(false);
+  extents = {{6, make_clone(60)}};
+  plan_inode();
+  ASSERT_THAT(copies, ElementsAre(Key(DentryKey{"old", {6, 6}})));
+  EXPECT_THAT(copies.begin()->second.store.inode, IsRootOnly());
+  EXPECT_EQ(copies.begin()->second.store.inode.size, 60);
+}
+
+TEST_F(OutdatedDentryTest, DirectoryKeepsItsFormerName) {
+  file_type = S_IFDIR;
+  add_outdated_dentry("old", 2);
+  add_renamed_dentry(true);
+  evidence.add_record(evidence::FragmentSummary{.fnode = evidence::FragmentSummary::Fnode{.version = 1}});
+  realms[kInode] = realms[kParent];
+  plan_inode();
+  EXPECT_THAT(copies, ElementsAre(Key(DentryKey{"old", {2, 6}})));
+}
+
+TEST_F(OutdatedDentryTest, EachDentryEndsAtTheNextOne) {
+  add_dentry(kParent, "stored", make_dentry());
+  add_outdated_dentry("b", 3, 11);
+  add_outdated_dentry("a", 3, 12);
+  add_outdated_dentry("c", 5, 13);
+  add_renamed_dentry(true);
+  plan_inode();
+  EXPECT_THAT(copies, ElementsAre(Key(DentryKey{"a", {4, 4}}), Key(DentryKey{"c", {6, 6}}),
+                                  Key(DentryKey{"stored", {2, 2}})));
+}
+
+TEST_F(OutdatedDentryTest, DentryOfTheCurrentNameServesTheSnapshotsWithoutACopy) {
+  add_outdated_dentry("file", 2);
+  evidence.add_record(evidence::make_snapshot_reference(kParent, "file", 6, make_dentry(S_IFREG, 5)));
+  add_journaled_dentry(kParent, "file", make_dentry(S_IFREG, 7));
+  add_data();
+  plan_inode();
+  EXPECT_THAT(copies, ElementsAre(Key(DentryKey{"file", {2, 4}})));
+}
+
+TEST_F(OutdatedDentryTest, PeersDentryAtTheDestinationDatesTheRename) {
+  add_dentry(kParent, "old", make_dentry());
+  add_backtrace(kParent, "old", 10);
+  add_data();
+  add_outdated_dentry("new", 5, 9);
+  evidence::PeerRename rename{
+      .rank = 1, .source_parent = kParent, .source_name = "old", .parent = kParent, .name = "new"};
+  rename.version = 10;
+  rename.stamp = {20, 0};
+  evidence.add_record(rename);
+  plan_inode();
+  EXPECT_THAT(copies, ElementsAre(Key(DentryKey{"old", {2, 4}})));
+  EXPECT_EQ(head.first, 5);
+}
+
+TEST_F(OutdatedDentryTest, DentryEndsAtItsJournaledRemoval) {
+  add_outdated_dentry("old", 2);
+  add_renamed_dentry(true);
+  journaled_removals = {{kParent, "old", 3}};
+  plan_inode();
+  EXPECT_THAT(copies, ElementsAre(Key(DentryKey{"old", {2, 2}})));
+}
+
+TEST_F(OutdatedDentryTest, NewerIntactDirfragProvesThatNoCopyIsLost) {
+  add_outdated_dentry("old", 2);
+  add_renamed_dentry(true);
+  journaled_removals = {{.parent = kParent, .name = "old", .is_dirfrag_newer = true}};
+  plan_inode();
+  EXPECT_THAT(copies, IsEmpty());
+}
+
+TEST_F(OutdatedDentryTest, CompleteJournalsProveThatNoCopyIsLost) {
+  has_damaged_journal = false;
+  add_outdated_dentry("old", 2);
+  add_renamed_dentry(true);
+  plan_inode();
+  EXPECT_THAT(copies, IsEmpty());
+}
+
 }  // namespace
 }  // namespace nsrebuild::rules::snapshot_view_test

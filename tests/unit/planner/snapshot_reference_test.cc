@@ -56,5 +56,46 @@ TEST_F(SnapshotReferenceTest, FileWithoutASurvivingSnapshotDentryGetsOne) {
   EXPECT_THAT(list_snapshot_keys_of_file(), ElementsAre("moved_2"));
 }
 
+// A journal that has lost entries has a dentry /a/former of /c/moved, which predates snapshot 2 of /a.
+class OutdatedJournalDentryTest : public SnapshotFixture {
+ protected:
+  void SetUp() override {
+    create_snapshot("a");
+    fs.edit_dentry(directory_c, "moved", [](cephfs::Dentry& dentry) { dentry.first = 3; });
+    FindingTest::SetUp();
+  }
+
+  // `later_name` in `later_parent` is the inode's dentry after the snapshot.
+  bool recover_and_find_copy(uint64_t former_version, InodeNumber later_parent,
+                             const std::string& later_name) {
+    cephfs::MetaBlob metablob;
+    cephfs::FullBit former = make_full_bit(directory_c, "moved", "former", former_version);
+    former.first = 2;
+    metablob.add_lump({directory_a}).full_bits = {former};
+    cephfs::FullBit later = make_full_bit(directory_c, "moved", later_name, 600);
+    later.first = 3;
+    metablob.add_lump({later_parent}).full_bits.push_back(later);
+    fs.write_journal(metablob);
+    recover_and_verify();
+    return absl::c_any_of(fs.read_object(get_dirfrag(directory_a)).omap,
+                          [](const auto& entry) { return entry.first == "former_2"; });
+  }
+
+  const InodeNumber moved = fs.add_file(directory_c, "moved");
+};
+
+TEST_F(OutdatedJournalDentryTest, RenamedFileStaysInTheSnapshot) {
+  EXPECT_TRUE(recover_and_find_copy(500, directory_c, "moved"));
+  EXPECT_THAT(outcome.list_codes(moved), Contains("snapshot-entry-inferred"));
+}
+
+TEST_F(OutdatedJournalDentryTest, FileWithARaisedFirstStaysInTheSnapshot) {
+  EXPECT_TRUE(recover_and_find_copy(500, directory_a, "former"));
+}
+
+TEST_F(OutdatedJournalDentryTest, DentryThatPrecedesTheStoredDirfragGetsNoCopy) {
+  EXPECT_FALSE(recover_and_find_copy(kInitialVersion - 2, directory_c, "moved"));
+}
+
 }  // namespace
 }  // namespace nsrebuild::testing
