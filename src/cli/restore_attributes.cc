@@ -1,6 +1,8 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
@@ -83,6 +85,30 @@ restore::JobLosses read_losses(const CommittedPlan& plan) {
   return losses;
 }
 
+// If no MDS accepts the key, the libcephfs of Ceph 18 retries forever, and no call cancels that.
+std::unique_ptr<store::MdsClient> mount_filesystem(const CommonOptions& options,
+                                                   const std::string& session_name) {
+  static constexpr std::chrono::seconds kMountTimeout(60);
+  engine::Runtime& runtime = engine::get_system_runtime();
+  const auto completion = runtime.create_event();
+  std::atomic<bool> has_returned = false;
+  const auto watchdog = runtime.start_thread([&] {
+    completion->wait_for(kMountTimeout);
+    if (has_returned) return;
+    fmt::print(
+        stderr,
+        "nsrebuild: no MDS has opened a session within {} s; the key needs the MDS capability 'allow rw'\n",
+        kMountTimeout.count());
+    std::_Exit(static_cast<int>(ExitCode::kRefused));
+  });
+  const absl::Cleanup stop_watchdog = [&] {
+    has_returned = true;
+    completion->notify();
+  };
+  return std::make_unique<store::MdsClient>(options.connection, options.selector.filesystem_name,
+                                            session_name);
+}
+
 void show_change_log(const restore::ChangeLog& log) {
   if (isatty(STDOUT_FILENO) != 0) return restore::print_log(log);
   log.export_records([&] {
@@ -109,9 +135,9 @@ void run_restore_attributes(const CommonOptions& options, const RestoreOptions& 
     spdlog::warn("job {} has reported no lost attributes; --job selects an earlier one",
                  plan.job.get_number());
   const restore::ChangeLog log = open_change_log(plan.job);
-  const store::MdsClient client(options.connection, options.selector.filesystem_name,
-                                restore_options.is_dry_run ? "" : "nsrebuild-restore-attributes");
-  const restore::ParallelMds mds{client, restore_options.thread_count,
+  const auto client =
+      mount_filesystem(options, restore_options.is_dry_run ? "" : "nsrebuild-restore-attributes");
+  const restore::ParallelMds mds{*client, restore_options.thread_count,
                                  make_interruptible_worker(options).should_stop};
   restore::inspect_inodes(inodes, log, mds);
   for (const auto& source : sources) {
