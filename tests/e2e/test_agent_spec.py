@@ -56,6 +56,12 @@ def check_kubernetes_value(value, type_name):
             check_kubernetes_value(item, model.openapi_types[attributes[field]])
 
 
+def list_entrypoint_arguments(service):
+    """Ceph 16 keeps each argument as a string. Ceph 18 wraps it in an ArgumentSpec, which splits it."""
+    items = service.extra_entrypoint_args
+    return [word for item in items for word in ([item] if isinstance(item, str) else item.to_args())]
+
+
 def parse_cephadm_container(text):
     service = ServiceSpec.from_json(yaml.safe_load(text))
     service.validate()
@@ -69,7 +75,7 @@ def parse_cephadm_container(text):
     assert service.dirs == [directory]
     user_id, group_id = map(int, options["--user"].split(":"))
     return Container(
-        command=[service.entrypoint, *map(str, service.extra_entrypoint_args)],
+        command=[service.entrypoint, *list_entrypoint_arguments(service)],
         environment={},
         user_id=user_id,
         group_id=group_id,
@@ -147,7 +153,7 @@ def test_options_reach_the_specification(cluster, tmp_path):
     text = cluster.run_nsrebuild("agent-spec", "--format", "cephadm", "--label", "osd", *options).stdout
     service = ServiceSpec.from_json(yaml.safe_load(text))
     service.validate()
-    assert service.placement.label == "osd" and expected_words < set(map(str, service.extra_entrypoint_args))
+    assert service.placement.label == "osd" and expected_words < set(list_entrypoint_arguments(service))
 
     options += ("--label", "role=storage", "--namespace", "ceph")
     text = cluster.run_nsrebuild("agent-spec", "--format", "kubernetes", *options).stdout
