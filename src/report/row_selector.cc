@@ -1,5 +1,6 @@
 #include "report/row_selector.h"
 
+#include <absl/strings/str_split.h>
 #include <dirent.h>
 
 #include "base/path.h"
@@ -35,15 +36,16 @@ std::string_view get_affected_directory(std::string_view path) {
   return end == std::string_view::npos ? path : path.substr(0, std::max<size_t>(end, 1));
 }
 
-std::string_view get_last_name(std::string_view path) { return path.substr(path.rfind('/') + 1); }
-
-// Whether the path in lost+found has no name besides that of the previous path.
-bool repeats_previous_name(const AuditRecord& record) {
-  const std::string_view name = get_last_name(record.path);
-  const size_t dot = name.find('.');
-  return is_lost_found_path(record.path) &&
-         (dot == std::string_view::npos || name.substr(dot + 1) == get_last_name(record.previous_path) ||
-          name == get_last_name(record.previous_path));
+// Whether the path in lost+found has no names besides the last ones of the previous path.
+bool repeats_previous_names(const AuditRecord& record) {
+  if (!is_lost_found_path(record.path)) return false;
+  // The path is /lost+found/<finding code>/<bucket>/<inode>[.<name>][/<name>...].
+  constexpr size_t kEntryIndex = 4;
+  const std::vector<std::string> parts = absl::StrSplit(record.path, absl::MaxSplits('/', kEntryIndex));
+  if (parts.size() <= kEntryIndex) return true;
+  const size_t inode_end = parts[kEntryIndex].find_first_of("./");
+  return inode_end == std::string::npos ||
+         record.previous_path.ends_with("/" + parts[kEntryIndex].substr(inode_end + 1));
 }
 
 // No user knows a path in an MDS's private directory.
@@ -154,7 +156,7 @@ ReportRow RowSelector::make_row(const AuditRecord& record) const {
   if (is_previous_visible || record.previous_path.empty())
     row.previous_path = format_user_path(record.previous_path);
   if (is_visible(record.path, record.readers) || record.path.empty() || record.path.starts_with('~') ||
-      row.hints || (is_previous_visible && repeats_previous_name(record)))
+      row.hints || (is_previous_visible && repeats_previous_names(record)))
     row.path = format_user_path(record.path);
   if ((audience_.kind == Audience::kUnrestricted && !context_.roots) ||
       has_only_numbers_in_detail(record.finding))

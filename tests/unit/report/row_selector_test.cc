@@ -44,6 +44,24 @@ TEST(RowSelectorTest, PathInLostFoundIsShownOnlyIfItHasThePreviousName) {
   EXPECT_EQ(RowSelector(context, kAliceAudience).select_row(record).value().path, std::nullopt);
 }
 
+TEST(RowSelectorTest, PathBelowALostFoundEntryIsShownOnlyIfThePreviousPathHasAllItsNames) {
+  const SelectionContext context;
+  const auto is_path_shown = [&](const std::string& path) {
+    const AuditRecord record{.finding = Finding::kMoved,
+                             .path = path,
+                             .previous_path = "/alice/runs/one",
+                             .previous_readers = {kAlice}};
+    return RowSelector(context, kAliceAudience).select_row(record).value().path.has_value();
+  };
+  EXPECT_TRUE(is_path_shown("/lost+found/cycle/1/2a"));
+  EXPECT_TRUE(is_path_shown("/lost+found/cycle/1/2a/one"));
+  EXPECT_TRUE(is_path_shown("/lost+found/cycle/1/2a.runs/one"));
+  EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/2a.secret/one"));
+  EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/2a.runs/secret/one"));
+  EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/2a/secret"));
+  EXPECT_FALSE(is_path_shown("/lost+found/cycle/1/2a/secret.one"));
+}
+
 TEST(RowSelectorTest, PrivateIntactSubtreeIsNotNamed) {
   const SelectionContext context;
   AuditRecord record = make_subtree("/", {.is_public = true});
