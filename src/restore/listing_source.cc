@@ -62,6 +62,11 @@ class LineMatcher {
   }
 
   void add_entry(const ListingEntry& entry) {
+    if (entry.inode && !entry.path.empty() && !is_within_subtree(entry.path, prefix_)) {
+      // Another filesystem has the same inode numbers.
+      has_foreign_line_ = true;
+      return;
+    }
     const LostInode* at_path = find_by_path(entry.path, prefix_);
     const LostInode* lost = at_path;
     if (entry.inode) {
@@ -78,6 +83,12 @@ class LineMatcher {
       throw Error(fmt::format("no line of the listing names a lost inode; if its paths start with the mount "
                               "point, add --listing-prefix, for example '{}'",
                               escape_name(likely_prefix_)),
+                  ExitCode::kUsage);
+    }
+    if (matches_.empty() && has_foreign_line_) {
+      throw Error(fmt::format("no line of the listing names a lost inode, and some paths are outside "
+                              "--listing-prefix '{}'; correct or omit that option",
+                              escape_name(prefix_)),
                   ExitCode::kUsage);
     }
     std::vector<Match> matches;
@@ -116,6 +127,7 @@ class LineMatcher {
   std::unordered_map<std::string_view, const LostInode*> inodes_by_path_;
   std::map<uint64_t, Match> matches_;
   std::string likely_prefix_;
+  bool has_foreign_line_ = false;
 };
 
 class MatchChecker {

@@ -102,6 +102,22 @@ def test_getfacl_output_and_its_dry_run_restore_the_acls(cluster):
     assert restore_attributes(cluster, *arguments) == (set(), {})
 
 
+def test_line_of_another_filesystem_does_not_apply_by_its_inode(cluster):
+    with cluster.mount_client() as client:
+        client.call_function(create_entries, [("/d/", 0, 0, 0o755), ("/d/file", ALICE, GROUP, 0o600)])
+    inode = lose_dirfrags(cluster, ["/d"])["/d/file"].inode
+    row = {"inode": inode, "path": "/mnt/other/file", "owner": BOB, "group": GROUP, "mode": "600"}
+    arguments = ("--listing", write_rows(cluster.directory / "rows.csv", [row]), "--listing-prefix=/mnt/ceph")
+
+    result = cluster.run_nsrebuild(COMMAND, *arguments, "--yes", expected_code=2)
+    assert "outside --listing-prefix" in result.stderr
+    assert cluster.snapshot_tree()["/d/file"].uid == 0
+
+    write_rows(arguments[1], [row, row | {"path": "/mnt/ceph/d/former name", "owner": ALICE}])
+    restore_attributes(cluster, *arguments)
+    assert cluster.snapshot_tree()["/d/file"].uid == ALICE
+
+
 def test_masks_symlinks_times_and_bad_lines(cluster):
     names = ("marked", "dated", "conflict", "other_type")
     with cluster.mount_client() as client:
