@@ -132,13 +132,16 @@ def test_project_rows_equal_those_of_a_kept_repair(cluster):
     damage.delete_objects(cluster, [object_name], cluster.data_pool)
     cluster.recover_filesystem("--keep-offline")
 
-    def read_projects():
+    def read_rows():
         return sorted(
             tuple(row.values()) for row in read_report_rows(cluster) if row["path"] or row["previous_path"]
         )
 
-    expected = read_projects()
-    details = {(path, code): detail for path, _, code, *_, detail in expected}
+    projects = {project["name"]: project for project in cluster.query_nsrebuild("status")["plan"]["projects"]}
+    assert (projects["first"]["missing_entry_count"], projects["first"]["possible_symlink_count"]) == (2, 1)
+    assert projects["second"]["findings"]["link-removed"] == 1
+    expected_rows = read_rows()
+    details = {(path, code): detail for path, _, code, *_, detail in expected_rows}
     assert details["/first/lost", "entries-missing"].startswith("2 entries")
     assert {
         ("/first/lost/empty", "attributes-lost"),
@@ -149,7 +152,7 @@ def test_project_rows_equal_those_of_a_kept_repair(cluster):
     cluster.recover_filesystem()
 
     assert cluster.query_nsrebuild("status")["job"] == 2
-    assert read_projects() == expected
+    assert read_rows() == expected_rows
 
 
 @requires_fuse

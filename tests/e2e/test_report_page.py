@@ -394,6 +394,17 @@ def test_exported_log_gives_the_same_report_without_a_cluster(site, page, tmp_pa
     assert "line 1 of" in result.stderr
 
 
+@pytest.mark.parametrize("code, is_listed", [("encryption-context-lost", True), ("attributes-lost", False)])
+def test_file_that_cannot_be_decrypted_is_listed_with_lost_data(page, tmp_path, code, is_listed):
+    audit_path, page_path = tmp_path / "audit.jsonl", tmp_path / "report.html"
+    record = {"code": code, "inode": "0x10000000001", "type": "file", "path": "/vault/file"}
+    audit_path.write_text(json.dumps(record) + "\n")
+    options = ("--from-audit", audit_path, "--conf", tmp_path / "absent.conf", "-o", page_path)
+    run_program(NSREBUILD, "report", "--fs", "cephfs", *options)
+    page.open_file(page_path)
+    assert ("1 file has lost data" in page.read_text("#topic-data")) == is_listed
+
+
 def test_explain_tells_intact_from_absent_and_names_the_lost_journal(site):
     expected_answers = {
         "/home/bob/intact": (0, "it is intact"),
