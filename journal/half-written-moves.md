@@ -4,7 +4,7 @@ A move is two independent writes: one removes the dentry from its source, and on
 primary dentry, or two. [The move log](job-replacement.md) keeps the copy. This file has the bugs of one kind: an MDS has run in between,
 and a later job must decide whether the logged owner and mode still hold.
 
-## No completed command leaves one
+## No completed command leaves one in the dirfrags
 
 **Problem.** `publish --subtree /target` wrote only the target. After the interlock was removed, a client unlinked `/source/file`, the MDS purged the
 data, and `/target/file` read as zeros, in 2 of 2 runs. For the same reason a replacing job's mount gave EIO for a `/lost+found` that was
