@@ -408,8 +408,9 @@ bool is_intact_file(const Resolution& resolution) {
          resolution.summary->link_count == 1 && resolution.stored_links.size() == 1 &&
          resolution.remote_links.empty() && resolution.directory.restored_snapshots.empty() &&
          !may_have_snapshot_dentries(resolution) && backtrace.status == BacktraceState::kReadable &&
-         !backtrace.lacks_first_pool_copy && !backtrace.is_outdated && backtrace.parent == location->parent &&
-         backtrace.name == location->name && absl::c_all_of(resolution.claims, [](const Claim& claim) {
+         !backtrace.lacks_first_pool_copy && !backtrace.is_outdated && !backtrace.has_stale_layout &&
+         backtrace.parent == location->parent && backtrace.name == location->name &&
+         absl::c_all_of(resolution.claims, [](const Claim& claim) {
            return claim.source == Source::kDentry || claim.source == Source::kOwnBacktrace;
          });
 }

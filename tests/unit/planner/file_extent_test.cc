@@ -151,6 +151,8 @@ TEST_F(FileExtentTest, LayoutXattrOfANonemptyFileWinsOnlyIfTheObjectsFitNoOther)
     recover_and_verify();
     EXPECT_EQ(get_inode("/a/file").layout, small);
     EXPECT_EQ(get_inode("/a/file").size, 65540);
+    EXPECT_EQ(fs.read_object(get_data_object(file)).xattrs.at(cephfs::kLayoutXattr),
+              cephfs::encode_layout(small));
   }
 }
 
