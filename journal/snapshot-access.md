@@ -62,8 +62,14 @@ It applies if a journal is lost, only a backtrace has the new directory, and the
 in `MovedInodeRestrictor`, with the two directories exchanged. A remote copy gets the mode through its planned `old_inode`, so the inode's other names have it too in
 those snapshots. An `old_inode` of the surviving dentry stays: it shows that the dentry outlasted its snapshot.
 
-**Not covered.** The comparison reads the directories' head modes. The inode's owner keeps access. A dentry that returns although every journal is complete,
-or whose inode survives in a newer dentry, keeps its mode.
+A review by a model then found, on Ceph 16, that less damage exposed more: if the newer dentry survived too, the copy of the losing one kept its mode.
+Its primary copies now get the same comparison, also with complete journals, since its dirfrag has lost an update either way.
+
+The same review refuted the guess that a target directory with lost attributes stays root's: `restore-attributes` opens it, and another user read a doubtfully
+moved file there. Such a target now counts as public, as its ancestors did. The cost is a `chmod` for files that were moved between two such directories.
+
+**Not covered.** The comparison reads the directories' head modes. The inode's owner keeps access. A dentry that a backtrace moves although every journal is complete
+keeps its mode. So does a remote copy of a losing dentry, which reads the winning dentry's attributes. None of these was reproduced.
 
 **Tests.** `SnapshotCopyAccessTest`, whose three restricting cases failed first, and `test_snapshot_access.py` for both histories on Ceph 16.
 

@@ -11,6 +11,7 @@
 #include "evidence/snapshot_validation.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/shared_numbers.h"
+#include "rules/snapshots/snapshot_entries.h"
 #include "rules/snapshots/snapshot_resolution.h"
 
 namespace nsrebuild::planner {
@@ -60,12 +61,19 @@ std::string describe_restriction(std::string_view reason, uint32_t mode) {
                      clear_group_and_other_bits(mode) & ALLPERMS);
 }
 
-// Whether only a backtrace shows that the inode has moved to another directory of the tree.
-bool is_moved_by_backtrace(const rules::Resolution& resolution) {
-  const std::optional<evidence::Claim>& location = resolution.location;
-  return resolution.summary && location && location->source > evidence::Source::kDentry &&
-         !cephfs::is_stray_directory(location->parent) &&
-         location->parent != rules::get_source_location(resolution).parent;
+// Adds the former `mode` of the snapshot copies in `ranges` to their finding at `location`.
+void report_restriction(const rules::EntryLocation& location, uint32_t mode,
+                        const std::vector<evidence::SnapRange>& ranges, rules::SnapshotViews& views) {
+  if (ranges.empty()) return;
+  for (rules::FindingGroup& group : views.findings) {
+    if (group.parent != location.parent || group.name != location.name) continue;
+    for (rules::FindingNote& note : group.notes) {
+      if (note.finding != Finding::kSnapshotEntryInferred) continue;
+      note.detail += fmt::format("{} in snapshots {} to {}",
+                                 describe_restriction("fewer users can reach its new directory", mode),
+                                 ranges.front().first, ranges.back().last);
+    }
+  }
 }
 
 // Gives the snapshot `copies` of `source` the mode without group and other bits, and returns the ranges that
@@ -106,9 +114,11 @@ bool MovedInodeRestrictor::exposes_inode(InodeNumber source, InodeNumber target,
   ancestry_->load_ancestors(std::array{get_inode_key(source), get_inode_key(target)});
   const Ownerships targets = collect_ownerships(*ancestry_, target);
   const auto directory = targets.find(target);
-  if (directory == targets.end() || !directory->second) return false;
+  if (directory == targets.end()) return false;
+  // A directory with lost attributes counts as public, since restore-attributes may open it.
   // With a shared number, the directory's owner has either received the file, or written the lost one.
-  const std::array<uint32_t, 3> entitled_uids = {0, inode_uid, may_share_number ? directory->second->uid : 0};
+  const uint32_t directory_uid = may_share_number ? directory->second.value_or(kRootOnly).uid : 0;
+  const std::array<uint32_t, 3> entitled_uids = {0, inode_uid, directory_uid};
   return absl::c_any_of(collect_ownerships(*ancestry_, source), [&](const auto& ancestor) {
     const Ownership ownership = ancestor.second.value_or(kRootOnly);
     const bool is_public = (ownership.permissions & S_IXGRP) != 0 && (ownership.permissions & S_IXOTH) != 0;
@@ -176,37 +186,40 @@ void MovedInodeRestrictor::restrict_mode(const rules::Resolution& resolution,
 void MovedInodeRestrictor::restrict_snapshot_copies(const rules::Resolution& resolution,
                                                     rules::Placement& placement,
                                                     rules::SnapshotViews& views) {
+  if (views.dentries.empty() || resolution.file_type == DT_LNK || !resolution.summary ||
+      !resolution.location || cephfs::is_stray_directory(resolution.location->parent)) {
+    return;
+  }
   const evidence::Settings& settings = emitter_.get_settings();
-  if (settings.incomplete_journal_ranks.empty() || resolution.file_type == DT_LNK ||
-      !is_moved_by_backtrace(resolution)) {
-    return;
-  }
-  const rules::EntryLocation location = rules::get_source_location(resolution);
-  std::vector<rules::SnapshotCopy*> copies;
-  for (auto& [parent, dentry] : views.dentries) {
-    rules::SnapshotCopy& copy = *dentry.copy;
-    if (!copy.is_inferred && serialize(copy.source) == serialize(resolution.source)) copies.push_back(&copy);
-  }
-  if (copies.empty() ||
-      !exposes_inode(resolution.location->parent, location.parent, resolution.summary->uid, false)) {
-    return;
-  }
-  cephfs::Dentry source =
-      read_dentry_source(context_.get_store(), settings.metadata_pool, resolution.inode, resolution.source);
-  const uint32_t mode = source.store.inode.mode;
-  if (mode == clear_group_and_other_bits(mode)) return;
-  evidence::repair_snapshot_fields(source.store);
-  const std::vector<evidence::SnapRange> ranges =
-      restrict_copies(copies, std::move(source), placement.link.dentry);
-  if (ranges.empty()) return;
-  for (rules::FindingGroup& group : views.findings) {
-    if (group.parent != location.parent || group.name != location.name) continue;
-    for (rules::FindingNote& note : group.notes) {
-      if (note.finding != Finding::kSnapshotEntryInferred) continue;
-      note.detail += fmt::format("{} in snapshots {} to {}",
-                                 describe_restriction("fewer users can reach its new directory", mode),
-                                 ranges.front().first, ranges.back().last);
+  const auto restrict_source = [&](const rules::DentrySource& dentry_source,
+                                   const rules::EntryLocation& location, bool includes_remote_copies) {
+    if (location.parent == resolution.location->parent) return;
+    std::vector<rules::SnapshotCopy*> copies;
+    for (auto& [parent, dentry] : views.dentries) {
+      rules::SnapshotCopy& copy = *dentry.copy;
+      if (!copy.is_inferred && (includes_remote_copies || !copy.is_remote) &&
+          serialize(copy.source) == serialize(dentry_source)) {
+        copies.push_back(&copy);
+      }
     }
+    if (copies.empty() ||
+        !exposes_inode(resolution.location->parent, location.parent, resolution.summary->uid, false)) {
+      return;
+    }
+    cephfs::Dentry source =
+        read_dentry_source(context_.get_store(), settings.metadata_pool, resolution.inode, dentry_source);
+    const uint32_t mode = source.store.inode.mode;
+    if (mode == clear_group_and_other_bits(mode)) return;
+    evidence::repair_snapshot_fields(source.store);
+    report_restriction(location, mode, restrict_copies(copies, std::move(source), placement.link.dentry),
+                       views);
+  };
+  if (!settings.incomplete_journal_ranks.empty() && resolution.location->source > evidence::Source::kDentry)
+    restrict_source(resolution.source, rules::get_source_location(resolution), true);
+  // A remote copy of a losing dentry reads the attributes of the winning one.
+  for (const rules::StoredLink& link : placement.removed_links) {
+    if (link.is_primary && link.address != resolution.source.address)
+      restrict_source({.address = link.address}, rules::get_entry_location(link.address), false);
   }
 }
 

@@ -34,6 +34,7 @@ class MovedInodeRestrictor {
 
   // Likewise for the copies of resolution.source in `views`, if a journal is lost, only a backtrace has the
   // inode's new directory, and further users can reach the former one. Adds the mode to their finding.
+  // The primary copies of a losing primary dentry need only the last condition.
   void restrict_snapshot_copies(const rules::Resolution& resolution, rules::Placement& placement,
                                 rules::SnapshotViews& views);
 

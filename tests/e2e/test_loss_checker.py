@@ -1,5 +1,6 @@
 """The loss checkers accept the findings of a real recovery, and fail on each missing or false one."""
 
+import collections
 import copy
 import dataclasses
 import posixpath
@@ -208,6 +209,13 @@ def test_file_may_lose_exactly_the_access_that_its_finding_justifies(cluster):
     finding.update(code="attributes-uncertain", detail="0:0 0644 -> 0:0 0660")
     assert list_rejections(0o640) == [True, True], "no copy has mode 0660"
     copies.add(dataclasses.replace(next(iter(copies)), mode=0o660, version=0))
+    original = checker.original = copy.copy(checker.original)
+    journaled = dataclasses.replace(next(iter(moved_dentries)), source="journal 0")
+    original.dentries = collections.defaultdict(set, {**original.dentries, location: {journaled}})
+    original.journal_objects = {0: {"200.0": 1, "200.1": 2}, 1: {"201.0": 3, "201.1": 4}}
+    checker.surviving.journal_objects = {0: {"200.0": 1}, 1: {"201.1": 4}}
+    assert list_rejections(0o640) == [True, False], "the journal of that copy has its header"
+    checker.surviving.journal_objects[0] = {"200.1": 2}
     assert list_rejections(0o640) == [False, False]
     for mode in (0o600, 0o664):
         assert list_rejections(mode) == [True, True], oct(mode)

@@ -12,6 +12,7 @@ from harness.evidence import Evidence
 from harness.guarantees import list_guessed_access
 from harness.losses import LossChecker, read_findings
 from harness.objects import format_object_name, read_omap
+from harness.restore import create_entries, restore_attributes, write_listing
 from harness.views import HEAD, read_views
 from test_snapshots import list_finding_paths
 
@@ -128,6 +129,46 @@ def test_stored_dentry_reaches_no_further_bytes_of_a_file_that_was_moved_out(clu
     assert cluster.snapshot_tree()["/private/file"].content == b"PUBLIC and secret"
     assert "/shared/file" in list_finding_paths(cluster, "snapshot-entry-inferred")
     assert list_finding_paths(cluster, "snapshot-uncertain") == ["/shared/.snap/nightly"]
+
+
+def test_losing_dentry_and_lost_target_attributes_give_no_access(cluster):
+    """/shared keeps a stale dentry besides the newer one. Only a backtrace moves a file to /public/lost."""
+    paths = ["/shared/", "/private/", "/shared/file", "/private/moved", "/public/", "/public/lost/"]
+    modes = [0o755, 0o700, 0o644, 0o644, 0o755, 0o755]
+    with cluster.mount_client() as client:
+        entries = [(path, OWNER_UID, OWNER_UID, mode) for path, mode in zip(paths, modes)]
+        client.call_function(create_entries, entries)
+        inodes = {path: client.get_inode(path) for path in ("/shared", "/private", "/public", "/public/lost")}
+    cluster.flush_journals()
+    pool = cluster.open_pool(cluster.metadata_pool)
+    keys = {
+        format_object_name(inodes["/shared"]): "file_head",
+        format_object_name(inodes["/private"]): "moved_head",
+    }
+    stored_dentries = {name: read_omap(pool, name)[key] for name, key in keys.items()}
+    with cluster.mount_client() as client:
+        client.rename("/private/moved", "/public/lost/moved")
+        client.rename("/shared/file", "/private/file")
+        client.write_file("/private/file", b"SECRET")
+        client.sync_fs()
+        client.mkdir("/shared/.snap/nightly", 0o755)
+        client.chown("/private/file", OWNER_UID, OTHER_UID)  # The newer dentry now starts after the snapshot.
+    tree = cluster.snapshot_tree()
+    cluster.fail_flushed_filesystem()
+    for name, key in keys.items():
+        damage.set_omap_value(cluster, name, key, stored_dentries[name])
+    damage.delete_dirfrags(cluster, inodes["/public/lost"])
+    damage.delete_dentry(cluster, inodes["/public"], "lost")
+    damage.delete_journal(cluster, 0)
+
+    cluster.recover_filesystem()
+    listing = write_listing(cluster.directory / "listing.csv", {"/public/lost": tree["/public/lost"]})
+    restore_attributes(cluster, "--listing", listing)
+
+    assert cluster.snapshot_tree()["/public/lost"].mode == 0o755
+    paths = ["/shared/.snap/nightly/file", "/public/lost/moved"]
+    assert [path for path in paths if read_as_user(cluster, path, OWNER_UID)] == paths
+    assert [path for path in paths if read_as_other_user(cluster, path)] == []
 
 
 def test_move_after_the_snapshot_costs_only_the_group_and_other_bits(cluster):

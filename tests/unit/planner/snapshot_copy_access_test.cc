@@ -50,12 +50,42 @@ class SnapshotCopyAccessTest : public SnapshotFixture {
     EXPECT_EQ(std::tuple(inode.uid, inode.gid, inode.size), std::tuple(1001U, 2001U, stored.size));
     return inode.mode & ALLPERMS;
   }
+
+  // Likewise for /a/file, if the newer primary dentry /c/moved survives too.
+  uint32_t recover_losing_dentry_permissions() {
+    cephfs::Dentry moved = fs.read_dentry(directory_a, "file");
+    moved.first = 3;
+    moved.store.inode.version += 1000;
+    fs.write_object(
+        {.object = get_dirfrag(directory_c), .set_omap = {{"moved_head", cephfs::encode_dentry(moved)}}});
+    fs.write_backtrace(kDataPool, file, {{directory_c, "moved", moved.store.inode.version}, {kRoot, "c", 1}});
+    recover_and_verify();
+    EXPECT_EQ(get_inode("/c/moved").mode, S_IFREG | 0644);
+    const store::ObjectId dirfrag = get_dirfrag(directory_a);
+    const auto omap = fs.get_store().read_object({.object = dirfrag, .omap_keys = {"file_2"}}).omap;
+    return cephfs::decode_dentry(omap.at(0).second).store.inode.mode & ALLPERMS;
+  }
 };
 
 TEST_F(SnapshotCopyAccessTest, FileThatMovedToAPrivateDirectoryIsOnlyItsOwners) {
   EXPECT_EQ(recover_snapshot_permissions("file"), 0600);
   EXPECT_THAT(outcome.get_record(file, Finding::kSnapshotEntryInferred).detail,
               EndsWith("mode 0644 becomes 0600 in snapshots 2 to 2"));
+}
+TEST_F(SnapshotCopyAccessTest, LosingDentryIsRestrictedAfterAJournalLoss) {
+  fs.write_journal({});
+  EXPECT_EQ(recover_losing_dentry_permissions(), 0600);
+  EXPECT_THAT(outcome.get_record(file, Finding::kSnapshotEntryInferred).detail,
+              EndsWith("mode 0644 becomes 0600 in snapshots 2 to 2"));
+}
+TEST_F(SnapshotCopyAccessTest, LosingDentryIsRestrictedWithACompleteJournal) {
+  write_complete_journal();
+  EXPECT_EQ(recover_losing_dentry_permissions(), 0600);
+}
+TEST_F(SnapshotCopyAccessTest, LosingDentryKeepsItsModeIfTheDestinationIsPublic) {
+  set_permissions(kRoot, "c", 0755);
+  fs.write_journal({});
+  EXPECT_EQ(recover_losing_dentry_permissions(), 0644);
 }
 TEST_F(SnapshotCopyAccessTest, HardLinkedFileGetsARestrictedOldInode) {
   fs.add_link(directory_b, "link", file);
