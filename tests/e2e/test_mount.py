@@ -301,7 +301,8 @@ def test_fence_lifts_per_subtree(cluster):
         assert list_writable() == expected | {"/urgent/lost", "/urgent/lost/below"}
         assert (mount / "urgent/lost/file").read_text() == "urgent/lost"
         status = cluster.run_nsrebuild("status").stdout
-        assert "/other/lost" in status and "/urgent/lost" not in status
+        fenced = status.split("Fenced against writes:\n")[1].split("\n\n")[0]
+        assert "/other/lost" in fenced and "/urgent/lost" not in fenced
         (mount / "urgent/lost/result").write_text("result")
         written = select_subtree(snapshot_directory(mount.directory, "/urgent"), "/urgent")
 
