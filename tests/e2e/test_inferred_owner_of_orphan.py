@@ -2,7 +2,6 @@
 
 import pytest
 
-import harness.cluster
 from harness import damage
 from harness.mount import Mount, is_fuse_accessible
 from test_kept_writes_of_replaced_job import publish_directories, requires_previous_release
@@ -34,7 +33,7 @@ def test_remaining_link_of_a_private_file_is_restricted(cluster, unlinked_path, 
     cluster.fail_flushed_filesystem()
     damage.delete_dirfrags(cluster, directory_inode)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(harness.cluster, "NSREBUILD", build_previous_release())
+        patch.setattr(cluster, "program_path", build_previous_release())
         publish_directories(cluster, False, "--infer-owners")
         with Mount(cluster, "--read-write") as mount:
             (mount / unlinked_path.lstrip("/")).unlink()

@@ -4,7 +4,6 @@ import os
 
 import pytest
 
-import harness.cluster
 from harness import damage
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import get_ceph_major_version
@@ -34,7 +33,7 @@ def publish_directories(cluster, has_mount_write, *plan_options):
 def test_private_file_of_a_format_1_job_is_restricted(cluster, has_mount_write):
     lose_private_file_in_shared_directory(cluster)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(harness.cluster, "NSREBUILD", build_previous_release())
+        patch.setattr(cluster, "program_path", build_previous_release())
         publish_directories(cluster, has_mount_write, "--infer-owners")
     cluster.recover_filesystem("--restart", "--infer-owners")
     entry = cluster.snapshot_tree()["/shared/secret"]
@@ -47,7 +46,7 @@ def test_private_file_of_a_format_1_job_is_restricted(cluster, has_mount_write):
 def test_owner_that_the_mount_has_set_stays(cluster):
     lose_private_file_in_shared_directory(cluster)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(harness.cluster, "NSREBUILD", build_previous_release())
+        patch.setattr(cluster, "program_path", build_previous_release())
         publish_directories(cluster, False, "--infer-owners")
         with Mount(cluster, "--read-write") as mount:
             os.chown(mount / "shared/secret", SECOND_UID, SECOND_UID)

@@ -4,7 +4,6 @@ import os
 
 import pytest
 
-import harness.cluster
 from harness import damage
 from harness.mount import Mount, is_fuse_accessible
 from test_kept_writes_of_replaced_job import publish_directories, requires_previous_release
@@ -29,7 +28,7 @@ def publish_inferred_owner(cluster, mode=None):
     cluster.fail_flushed_filesystem()
     damage.delete_dirfrags(cluster, directory_inode)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(harness.cluster, "NSREBUILD", build_previous_release())
+        patch.setattr(cluster, "program_path", build_previous_release())
         publish_directories(cluster, True, "--infer-owners")
         if mode is not None:
             with Mount(cluster, "--read-write") as mount:

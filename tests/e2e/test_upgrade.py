@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 
-import harness.cluster
 from harness import damage, faults
 from harness.mount import Mount
 from harness.process import BUILD_DIRECTORY, get_ceph_major_version, run_program, wait_until
@@ -127,7 +126,7 @@ def plan_healthy_filesystem(cluster, run_command):
 def start_previous_mount(cluster):
     plan_healthy_filesystem(cluster, lambda *arguments: run_previous_release(cluster, *arguments))
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(harness.cluster, "NSREBUILD", build_previous_release())
+        patch.setattr(cluster, "program_path", build_previous_release())
         return Mount(cluster, "--read-write")
 
 
