@@ -5,6 +5,8 @@ job. A first estimate was 155 µs of CPU per object: 102 in the OSD and 53 in th
 
 ## Design
 
+[store-windows.md](store-windows.md) has replaced the first point with completion callbacks and a window per OSD.
+
 - A batch runs on one of up to 8 librados instances, through a sliding window. Completions have no callback, which
   would cost a thread hop each. The submitting thread waits for the middle of the window, so it sleeps about once
   per 128 operations.

@@ -61,7 +61,7 @@ BalancedReader::BalancedReader(const ConnectionOptions& options)
        {"log_to_stderr", "false"},
        {"log_to_syslog", "false"}});
   try {
-    client_ = std::make_unique<RadosClient>(logging_options);
+    client_ = std::make_shared<RadosClient>(logging_options);
   } catch (const Error& error) {
     throw StoreError(error.what(), ETIMEDOUT);  // The same options have connected this process.
   }
@@ -78,10 +78,11 @@ std::vector<std::optional<int32_t>> BalancedReader::read_objects(
     while (pending.size() < kMaxPendingCount && index + pending.size() < requests.size()) {
       if (rate_limiter_.is_enabled())
         std::this_thread::sleep_until(rate_limiter_.reserve_slot(std::chrono::steady_clock::now()));
-      pending.emplace_back(io_context, requests[index + pending.size()], librados::OPERATION_BALANCE_READS);
+      pending.emplace_back(io_context, requests[index + pending.size()], /*listener=*/nullptr,
+                           librados::OPERATION_BALANCE_READS);
     }
     const ReadRequest& request = requests[index];
-    const int error_number = pending.front().wait_for_result();
+    const int error_number = pending.front().get_completion().wait_for_result();
     if (error_number == ETIMEDOUT) client_->release_backoff(request.object);
     if (const std::optional<ReadResult> result = pending.front().take_result(request, error_number)) {
       consume(index, *result);

@@ -39,7 +39,7 @@ class BalancedReader {
 
   std::mutex mutex_;
   const std::unique_ptr<FILE, int (*)(FILE*)> log_file_;
-  std::unique_ptr<RadosClient> client_;
+  std::shared_ptr<RadosClient> client_;
   RateLimiter rate_limiter_;
   uint64_t marker_count_ = 0;
 };

@@ -42,7 +42,8 @@ class OutdatedMoveTest : public ReplacementTest {
     EXPECT_EQ(std::tuple(inode.number, inode.uid, inode.gid, inode.mode),
               std::tuple(file_, 0, 0, S_IFREG | 0600));
     std::vector<std::optional<evidence::Ownership>> hints;
-    const auto plan = job::RecoveryJob::open({store_, cluster_}, selector_).get_engine_job().open_datasets();
+    const job::RecoveryJob job = job::RecoveryJob::open({store_, cluster_}, selector_);
+    const auto plan = job.get_engine_job().open_datasets();
     report::for_each_audit_record(*plan, {{audit::Finding::kAttributesLost}, file_},
                                   [&](const auto& record) { hints.push_back(record.likely_ownership); });
     EXPECT_THAT(hints, ::testing::ElementsAre(evidence::Ownership{1001, 2002, 0640}));
