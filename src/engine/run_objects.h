@@ -16,12 +16,13 @@ struct RunExtent {
 };
 
 // Returns the extents that hold `bytes` of a run, in order. `bytes.length` is not 0.
-inline std::vector<RunExtent> map_run_bytes(const JobContext& context, RunId id, store::ByteRange bytes) {
+inline std::vector<RunExtent> map_run_bytes(const JobContext& context, uint64_t object_id,
+                                            store::ByteRange bytes) {
   std::vector<RunExtent> extents;
   for (uint64_t offset = bytes.offset, end = offset + bytes.length; offset < end;) {
     const uint64_t index = offset / kRunObjectBytes;
     const uint64_t length = std::min(end, (index + 1) * kRunObjectBytes) - offset;
-    extents.push_back({get_run_object(context, id), {offset % kRunObjectBytes, length}});
+    extents.push_back({get_run_object(context, object_id), {offset % kRunObjectBytes, length}});
     if (index > 0) extents.back().object.name += fmt::format(".{}", index);
     offset += length;
   }
@@ -29,7 +30,7 @@ inline std::vector<RunExtent> map_run_bytes(const JobContext& context, RunId id,
 }
 
 inline std::vector<RunExtent> list_run_objects(const JobContext& context, const RunInfo& run) {
-  return map_run_bytes(context, run.id, {0, get_object_bytes(run)});
+  return map_run_bytes(context, run.object_id, {0, run.get_end_offset()});
 }
 
 }  // namespace nsrebuild::engine

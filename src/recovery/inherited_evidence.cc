@@ -79,7 +79,7 @@ void find_lost_objects(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec stage{.name = kLostObjectsStage,
                           .function = kLostObjectsStage,
                           .progress_label = "scan",
-                          .joined_inputs = {scan::kManifestDataset}};
+                          .side_inputs = {scan::kManifestDataset}};
   std::vector<store::ObjectId> control_objects;
   find_planned_predecessor(job, [&](const job::RecoveryJob& predecessor) {
     add_lost_object_tasks(job, predecessor, control_objects, stage.tasks);

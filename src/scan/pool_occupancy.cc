@@ -67,7 +67,7 @@ engine::StageResult run_gap_stage(engine::StageRunner& runner, store::PoolId poo
                           .function = kGapStageName,
                           .progress_label = "scan",
                           .parameters = serialize(std::pair(pool, gap_length)),
-                          .joined_inputs = {kManifestDataset}};
+                          .side_inputs = {kManifestDataset}};
   const uint64_t task_length = slice_length * kSlicesPerPg;
   for (uint64_t first = 0; first < kPositionCount; first += task_length) {
     stage.tasks.push_back({.range = {first, first + task_length - 1},
