@@ -6,7 +6,7 @@
 
 #include "admin/preconditions.h"
 #include "cli/commands.h"
-#include "engine/job_object.h"
+#include "engine/state/job_object.h"
 #include "job/job_owner.h"
 #include "recovery/lost_job_objects.h"
 #include "recovery/verification.h"

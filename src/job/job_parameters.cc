@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "engine/job_object.h"
+#include "engine/state/job_object.h"
 #include "job/format_1.h"
 #include "job/format_2.h"
 

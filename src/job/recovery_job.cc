@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "engine/job_object.h"
+#include "engine/state/job_object.h"
 #include "job/counter_object.h"
 #include "job/format_1.h"
 #include "job/format_2.h"

@@ -9,7 +9,7 @@
 #include "cephfs/backtrace.h"
 #include "engine/envelope.h"
 #include "engine/groups.h"
-#include "engine/run.h"
+#include "engine/runs/run.h"
 #include "evidence/plausibility.h"
 #include "planner/dirfrag_reader.h"
 #include "store/omap_paging.h"

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "engine/job_salvage.h"
-#include "engine/run.h"
+#include "engine/runs/run.h"
+#include "engine/state/job_salvage.h"
 #include "mount/write_log.h"
 #include "publish/log_reset.h"
 #include "publish/mds_interlock.h"

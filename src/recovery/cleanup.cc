@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/deleted_job_clients.h"
-#include "engine/job_salvage.h"
+#include "engine/state/job_salvage.h"
 #include "job/job_owner.h"
 #include "publish/mount_lease.h"
 #include "recovery/lost_job_objects.h"

@@ -4,7 +4,7 @@
 
 #include "admin/job_scope.h"
 #include "admin/preconditions.h"
-#include "engine/job_object.h"
+#include "engine/state/job_object.h"
 #include "job/format_1.h"
 #include "job/format_2.h"
 #include "job/interlock_keys.h"

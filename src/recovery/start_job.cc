@@ -10,7 +10,7 @@
 #include "admin/pool_conditions.h"
 #include "admin/pool_snapshots.h"
 #include "admin/preconditions.h"
-#include "engine/job_salvage.h"
+#include "engine/state/job_salvage.h"
 #include "job/job_owner.h"
 #include "job/lost_state_pointer.h"
 #include "recovery/abandon.h"

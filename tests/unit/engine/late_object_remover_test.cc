@@ -1,4 +1,4 @@
-#include "engine/late_object_remover.h"
+#include "engine/state/late_object_remover.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "engine/stage_meter.h"
+#include "engine/scheduling/stage_meter.h"
 
 #include <gmock/gmock.h>
 

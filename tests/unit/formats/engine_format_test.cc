@@ -1,6 +1,6 @@
 // The golden bytes of the engine's records. The checksums are from libxxhash, and the frames from RFC 8878.
-#include "engine/catalog.h"
-#include "engine/run_reader.h"
+#include "engine/runs/run_reader.h"
+#include "engine/state/catalog.h"
 #include "golden_bytes.h"
 #include "lab/memory/memory_store.h"
 

@@ -1,0 +1,98 @@
+// The coordinator's end of the protocol: it receives reports, and tracks which workers are live. Each inbox
+// has a thread of its own, so that an OSD that does not answer blocks no other.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "engine/scheduling/assignment_sender.h"
+#include "engine/state/job_object.h"
+
+namespace nsrebuild::engine {
+
+class Worker;
+
+// Thread-safe.
+class WorkerChannel {
+ public:
+  // `on_report` is notified when take_reports has something to return. Messages to and from `own_worker`,
+  // which is in this process, bypass the store.
+  WorkerChannel(JobContext context, const Control& control, Worker& own_worker, Event& on_report);
+  ~WorkerChannel();
+
+  // The latest report of each worker with a new one. A worker that timed out has is_gone set.
+  std::vector<Report> take_reports();
+  std::vector<WorkerInfo> list_live_workers() const;
+  // At least the interval that any worker uses.
+  Duration get_heartbeat_interval() const;
+  // Whether a worker is live, and the others that registered earlier have had time to answer.
+  bool is_discovery_complete() const;
+  bool has_polled() const;
+  // Whether the latest poll of each inbox has failed.
+  bool has_every_poll_failed() const;
+  // Sets the fields that describe the workers.
+  void describe_workers(Progress& progress) const;
+
+  // Sets the assignment's epoch and sequence number, and returns the latter. One that is not urgent may wait
+  // for others.
+  uint64_t queue_assignment(WorkerId worker_id, Assignment assignment, InlineDescriptors descriptors,
+                            bool is_urgent);
+  // Asks the worker for a report. Without one, it times out sooner than by its heartbeats.
+  void probe_worker(WorkerId worker_id);
+  // Sends the messages that are due. Call it several times per second.
+  void send_messages();
+
+ private:
+  struct Peer {
+    Report report;
+    bool is_live = false;
+    Duration last_seen_time{};
+    std::optional<Duration> probe_time;  // Of the first probe since the last report.
+    bool has_failed_probe = false;       // It is not live for that reason.
+  };
+
+  struct Inbox {
+    std::unique_ptr<Event> wakeup;
+    std::optional<Duration> latency;  // Of the latest complete poll.
+    std::string error;
+    std::unique_ptr<Thread> thread;
+  };
+
+  void run_inbox_thread(uint64_t index);
+  void poll_inbox(uint64_t index, std::unique_ptr<store::Watch>& watch);
+  void run_mailbox_thread();
+  void receive_report(std::string_view encoded, bool is_polled);
+
+  // These require mutex_.
+  uint64_t count_workers() const { return std::max<uint64_t>(initial_worker_count_, peers_.size()); }
+  Duration measure_latency() const;
+  void expire_peers(Duration poll_time);
+
+  const JobContext context_;
+  const uint64_t epoch_;
+  const std::string build_id_;
+  const uint64_t initial_worker_count_;
+  Worker& own_worker_;
+  Event& on_report_;
+  const std::unique_ptr<Event> mailbox_wakeup_;
+  std::atomic<bool> is_stopping_ = false;
+
+  mutable std::mutex mutex_;
+  AssignmentSender sender_;
+  std::map<WorkerId, Peer> peers_;
+  std::set<WorkerId> changed_peers_;
+  std::set<std::string> mismatched_hosts_;
+  std::optional<Duration> first_poll_time_;
+  Duration last_poll_time_{};       // When a poll last ended.
+  Duration observation_start_{};    // Since then, the polls have had no long gap.
+  Duration last_discovery_time_{};  // When a worker was last found, or first answered.
+  mutable bool is_discovery_complete_ = false;
+  std::array<Inbox, kInboxCount> inboxes_;
+
+  std::unique_ptr<Thread> mailbox_thread_;
+};
+
+}  // namespace nsrebuild::engine

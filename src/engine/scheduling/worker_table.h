@@ -1,0 +1,84 @@
+// What the schedulers of concurrent stages share about the workers.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "engine/protocol.h"
+#include "engine/scheduling/host_load.h"
+#include "engine/scheduling/host_speeds.h"
+
+namespace nsrebuild::engine {
+
+class StageScheduler;
+
+// A worker on which a task fails gets no other until another host has shown whether the task is the cause.
+class WorkerHealth {
+ public:
+  bool is_usable() const { return open_failure_count_ == 0 && !is_excluded(); }
+  bool is_excluded() const { return own_failure_count_ >= kMaxOwnFailureCount; }
+  // Whether it has committed since its last failure.
+  bool is_proven() const { return is_proven_; }
+  const std::string& get_error() const { return error_; }
+
+  void record_commit() {
+    if (!is_usable()) return;
+    is_proven_ = true;
+    own_failure_count_ = 0;
+  }
+  void open_failure(std::string error) {
+    ++open_failure_count_;
+    is_proven_ = false;
+    error_ = std::move(error);
+  }
+  // `is_own`: another host has completed the task. Concurrent failures count once.
+  void close_failure(bool is_own) {
+    if (--open_failure_count_ == 0 && is_own) ++own_failure_count_;
+  }
+  void lift_exclusion() { own_failure_count_ = 0; }
+
+ private:
+  static constexpr int kMaxOwnFailureCount = 3;
+
+  int open_failure_count_ = 0;
+  int own_failure_count_ = 0;
+  bool is_proven_ = false;
+  std::string error_;
+};
+
+struct WorkerState {
+  WorkerInfo info;
+  bool is_live = false;
+  WorkerHealth health;
+  uint32_t blocked_thread_count = 0;
+  uint64_t acknowledged_sequence = 0;
+  uint64_t first_order_sequence = UINT64_MAX;  // Of the first assignment that had an attempt.
+  Duration report_time{};
+  Duration busy_since{};  // When it last got an attempt while it had none.
+  Duration retry_time{};  // After a transient failure, the worker gets no attempt until then.
+  std::map<AttemptId, StageScheduler*> attempts;
+  // Attempts of an earlier coordinator that await adoption, and those that have been adopted or cancelled.
+  std::map<AttemptId, AttemptReport> inherited_attempts;
+  std::set<AttemptId> settled_attempts;
+
+  bool is_usable() const { return is_live && health.is_usable(); }
+  size_t count_busy_threads() const {
+    return attempts.size() + inherited_attempts.size() + blocked_thread_count;
+  }
+};
+
+struct WorkerTable {
+  DeviceHosts device_hosts;  // Current while a stage with StageSpec::get_task_osd runs.
+  std::map<WorkerId, WorkerState> workers;
+  std::map<WorkerId, bool> changed_workers;  // Those whose assignment must be sent, and whether urgently.
+  HostSpeeds speeds;
+
+  void mark_changed(WorkerId id, bool is_urgent) { changed_workers[id] |= is_urgent; }
+  size_t count_live_threads() const {
+    size_t thread_count = 0;
+    for (const auto& [id, worker] : workers) thread_count += worker.is_live ? worker.info.thread_count : 0;
+    return thread_count;
+  }
+};
+
+}  // namespace nsrebuild::engine

@@ -1,0 +1,15 @@
+// The stored form of the log's entries, and the conversion of those of engine format 1.
+#pragma once
+
+#include "engine/state/catalog.h"
+
+namespace nsrebuild::engine {
+
+// `entries` is the concatenation of `entry_count` serialized LogEntry values.
+std::string encode_log_batch(uint64_t entry_count, std::string_view entries);
+
+// Calls `apply_entry` for each entry, which must add it to `catalog`. Returns false if `stored` is corrupt.
+bool decode_log_batch(std::string_view stored, const Catalog& catalog,
+                      const std::function<void(const LogEntry&)>& apply_entry);
+
+}  // namespace nsrebuild::engine
