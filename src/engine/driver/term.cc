@@ -16,7 +16,6 @@ Term::Term(const JobContext& context, const Program& program, const Control& con
            Worker& own_worker, Event& on_end)
     : host_(host),
       own_worker_id_(control.owner),
-      initial_agent_count_(control.worker_count),
       on_end_(on_end),
       counting_store_(context.store, is_never_interrupted_),
       context_(context.replace_store(counting_store_)),
@@ -81,7 +80,8 @@ Outcome Term::run_driver(const Program& program, const std::string& request) {
     try {
       if (last_failure) run.recover_from_failure(*last_failure);
       // This host may be cut off from the monitors or from some OSDs, although it can renew the lease.
-      if (last_failure && last_failure->kind == FailureKind::kTransient && has_other_workers()) {
+      if (last_failure && last_failure->kind == FailureKind::kTransient &&
+          channel_.may_have_other_workers()) {
         has_resigned_ = true;
         throw Interrupted();
       }
@@ -105,19 +105,12 @@ Outcome Term::run_driver(const Program& program, const std::string& request) {
   }
 }
 
-// A host that cannot read the inboxes knows only the count that the previous coordinator stored.
-bool Term::has_other_workers() const {
-  if (!channel_.has_polled()) return initial_agent_count_ > 0;
-  return std::ranges::any_of(channel_.list_live_workers(),
-                             [&](const WorkerInfo& worker) { return worker.id != own_worker_id_; });
-}
-
 void Term::run_renewal_thread() {
   for (renewal_wakeup_->wait_for(kLeaseRenewalInterval); !is_stopped_;
        renewal_wakeup_->wait_for(kLeaseRenewalInterval)) {
     write_or_stop([&] { lease_.write_values(encode_progress()); });
-    // A stage waits for reports that this host cannot read, and its driver gets no error.
-    if (channel_.has_every_poll_failed() && has_other_workers()) {
+    // A stage may wait for workers that only this host cannot reach, and its driver gets no error.
+    if (channel_.has_timed_out() && channel_.may_have_other_workers()) {
       has_resigned_ = true;
       request_stop();
     }

@@ -29,7 +29,6 @@ class Term {
  private:
   void run_driver_thread(const Program& program, const std::string& request);
   Outcome run_driver(const Program& program, const std::string& request);
-  bool has_other_workers() const;
   void run_renewal_thread();
   // Runs `write`, and ends the term if it fails.
   void write_or_stop(const std::function<void()>& write);
@@ -38,7 +37,6 @@ class Term {
 
   const std::string host_;
   const WorkerId own_worker_id_;
-  const uint64_t initial_agent_count_;
   Event& on_end_;
   const std::atomic<bool> is_never_interrupted_ = false;
   std::atomic<bool> is_stopped_ = false;

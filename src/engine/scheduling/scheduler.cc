@@ -10,9 +10,6 @@ namespace {
 constexpr Duration kBalanceInterval = std::chrono::milliseconds(50);
 // Balancing and starting attempts visit all attempts. With more than these, both are done less often.
 constexpr int64_t kAttemptsPerBalanceInterval = 4096;
-// An agent that reaches the OSDs but no monitor sends heartbeats while its tasks hang. When every thread of
-// every agent has had no progress for this long, the commands run tasks as they do without agents.
-constexpr Duration kHungAttemptTimeout = std::chrono::seconds(30);
 // The branches of a driver that replays its stages reach their running ones within this time of each other.
 constexpr Duration kAdoptionTimeout = std::chrono::milliseconds(500);
 // Once only a few workers are busy, a stage waits for the slowest, so those are probed early.
@@ -20,8 +17,9 @@ constexpr Duration kProbeDelay = std::chrono::milliseconds(1200);
 constexpr size_t kMinProbedWorkerCount = 4;
 constexpr size_t kWorkersPerProbedWorker = 8;
 
-bool is_working_agent(const WorkerState& worker, Duration now) {
-  if (!worker.is_usable() || !worker.info.is_agent) return false;
+// An agent that reaches the OSDs but no monitor sends heartbeats while its tasks hang.
+bool is_working(const WorkerState& worker, Duration now) {
+  if (!worker.is_usable() || worker.health.is_suspect(now) || worker.health.is_stalled()) return false;
   const size_t hung_count = absl::c_count_if(worker.attempts, [&](const auto& attempt) {
     return now - attempt.second->get_progress_time(attempt.first) >= kHungAttemptTimeout;
   });
@@ -77,6 +75,8 @@ void Scheduler::handle_report(Report& report, Duration now) {
   worker.blocked_thread_count = report.blocked_thread_count;
   worker.acknowledged_sequence = report.assignment_sequence;
   worker.report_time = now;
+  // Its stalled attempts have returned, so they were only slow.
+  if (report.attempts.empty() && report.blocked_thread_count == 0) worker.health.clear_stall();
   worker.inherited_attempts.clear();
   for (const AttemptReport& attempt : report.attempts) {
     if (attempt.origin && !worker.settled_attempts.contains(attempt.id))
@@ -140,29 +140,33 @@ std::vector<StageScheduler*> Scheduler::list_stages_by_priority() {
   return stages;
 }
 
-bool Scheduler::has_working_agent(Duration now) const {
-  return absl::c_any_of(table_.workers,
-                        [&](const auto& entry) { return is_working_agent(entry.second, now); });
-}
-
 void Scheduler::update_device_hosts(Duration now) {
   table_.device_hosts.clear();
   for (const auto& [id, worker] : table_.workers) {
-    if (worker.info.device_reader_count > 0 && is_working_agent(worker, now))
+    if (worker.info.device_reader_count > 0 && worker.info.is_agent && is_working(worker, now))
       table_.device_hosts[worker.info.host] += worker.info.device_reader_count;
   }
 }
 
 // Lists each worker's first idle thread, then each one's second, and so on: work spreads over the hosts.
 std::vector<WorkerState*> Scheduler::list_idle_threads(WorkerId preferred_worker, Duration now) {
-  const bool has_agents = has_working_agent(now);
+  const bool has_working_agent = absl::c_any_of(table_.workers, [&](const auto& entry) {
+    return entry.second.info.is_agent && is_working(entry.second, now);
+  });
+  const bool has_working_worker = has_working_agent || absl::c_any_of(table_.workers, [&](const auto& entry) {
+                                    return is_working(entry.second, now);
+                                  });
   std::vector<std::pair<size_t, WorkerState*>> threads;  // The load that each thread would add to.
   for (auto& [id, worker] : table_.workers) {
     const bool is_preferred = id == preferred_worker;
     if (!worker.is_usable() || now < worker.retry_time ||
-        (has_agents && !worker.info.is_agent && !is_preferred))
+        (has_working_worker && worker.health.is_suspect(now)) ||
+        (has_working_agent && !worker.info.is_agent && !is_preferred))
       continue;
-    for (size_t load = worker.count_busy_threads(); load < worker.info.thread_count; ++load)
+    size_t max_load = worker.info.thread_count;
+    if (has_working_worker && worker.health.is_stalled())
+      max_load = std::min<size_t>(max_load, worker.blocked_thread_count + 1);
+    for (size_t load = worker.count_busy_threads(); load < max_load; ++load)
       threads.emplace_back(is_preferred && load == worker.count_busy_threads() ? 0 : load + 1, &worker);
   }
   std::ranges::stable_sort(threads, {}, [](const auto& thread) { return thread.first; });

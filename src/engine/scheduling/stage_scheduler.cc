@@ -163,6 +163,9 @@ void StageScheduler::record_progress(RunningAttempt& attempt, Duration now) {
   mean_progress_interval_ +=
       (attempt.report_time - attempt.progress_time - mean_progress_interval_) / kProgressSmoothingFactor;
   attempt.progress_time = now;
+  WorkerState& worker = table_.workers[attempt.worker_id];
+  worker.progress_time = now;
+  worker.health.clear_stall();
 }
 
 void StageScheduler::handle_attempt_report(AttemptReport& report, Duration now) {
@@ -205,6 +208,7 @@ void StageScheduler::handle_failure(const RunningAttempt& attempt, const Failure
       fmt::format("{} on {}: {}", describe_task(stage_, task_index), worker.info.host, failure.message);
   if (task_errors_.insert_or_assign(task_index, reason).second) spdlog::warn("retrying {}", reason);
   queue_.mark_failed(task_index);
+  if (failure.kind == FailureKind::kTransient) worker.health.record_timeout(now);
   worker.retry_time = now + kRetryDelay;
 }
 
@@ -323,7 +327,8 @@ StageScheduler::RunningAttempt& StageScheduler::add_attempt(AttemptId id, Worker
                           .ordered_task_ranges = task_ranges,
                           .start_time = now,
                           .progress_time = now,
-                          .report_time = now};
+                          .report_time = now,
+                          .next_key = task_ranges.front().range.first};
 }
 
 // When the OSDs are overloaded every attempt is slow, and copies would add to the load. So the timeout
@@ -344,12 +349,18 @@ void StageScheduler::copy_stalled_attempts(size_t idle_thread_count, Duration no
     if (copy_limit == 0) return;
     if (attempt.is_stalled || now - attempt.progress_time < timeout) continue;
     // A worker that sends no reports fails its probes instead.
-    const Duration stall_time = table_.workers[attempt.worker_id].report_time - attempt.progress_time;
-    int& copy_count = copy_counts_[attempt.ordered_task_ranges[attempt.task_range_index].task_index];
+    WorkerState& worker = table_.workers[attempt.worker_id];
+    const Duration stall_time = worker.report_time - attempt.progress_time;
+    const uint32_t task_index = attempt.ordered_task_ranges[attempt.task_range_index].task_index;
+    int& copy_count = copy_counts_[task_index];
     if (stall_time < timeout * (1 << std::min(copy_count, kMaxStallExponent))) continue;
+    // A device reader may take long to start, and a copy would either wait for it too or use librados.
+    if (queue_.is_bound(task_index) && stall_time < kHungAttemptTimeout) continue;
     if (queue_.get_host_count() > 1 && !copied_hosts.insert(get_data_host(attempt)).second) continue;
     ++copy_count;
     --copy_limit;
+    // librados can wait for the monitors without a timeout, so a copy on this worker might stall too.
+    if (now - worker.progress_time >= timeout) worker.health.record_stall(now);
     stall_attempt(id);
   }
 }
@@ -399,13 +410,17 @@ void StageScheduler::add_orders(WorkerId worker_id, Assignment& assignment,
       choose_checkpoint_interval(thread_count_, runtime_.get_monotonic_time() - start_time_);
   for (const AttemptId id : share->second.attempt_ids) {
     const RunningAttempt& attempt = attempts_.at(id);
+    // It should commit before the task's error recurs, or a copy's commit discards its work.
+    const bool commits_early =
+        attempt.is_stalled ||
+        task_errors_.contains(attempt.ordered_task_ranges[attempt.task_range_index].task_index);
     AttemptOrder& order = assignment.attempts.emplace_back();
     order = {id,
              get_descriptor_id(worker_id),
              attempt.yield_request_time.has_value(),
              attempt.accepted_commit_count,
              launch_.stage_digest,
-             static_cast<uint64_t>(checkpoint_interval.count())};
+             commits_early ? 0 : static_cast<uint64_t>(checkpoint_interval.count())};
     if (acknowledged_sequence >= attempt.first_assignment_sequence) continue;
     order.task_ranges = attempt.ordered_task_ranges;
     for (const TaskRange& task_range : order.task_ranges)

@@ -7,7 +7,8 @@
 namespace nsrebuild::engine {
 namespace {
 
-constexpr size_t kMaxFailedHostCount = 3;
+// An agent confirms an error only if it has committed, because any number of agents may be broken.
+constexpr size_t kRequiredConfirmationCount = 2;
 
 }  // namespace
 
@@ -31,9 +32,12 @@ void TaskFailures::add_failure(uint32_t task_index, uint64_t key, WorkerId worke
   FailedTask& task =
       tasks_.try_emplace(task_index, FailedTask{failure_count_++, key, described}).first->second;
   task.key = std::max(task.key, key);
-  if (task.worker_ids.insert(worker_id).second)
-    table_.workers[worker_id].health.open_failure(failure.message);
-  if (task.worker_ids.size() >= kMaxFailedHostCount)
+  if (!task.worker_ids.insert(worker_id).second) return;
+  WorkerState& worker = table_.workers[worker_id];
+  task.confirmation_count +=
+      task.worker_ids.size() > 1 && (worker.health.is_proven() || !worker.info.is_agent);
+  worker.health.open_failure(failure.message);
+  if (task.confirmation_count >= kRequiredConfirmationCount)
     throw Error(task.failure.message, task.failure.exit_code);
 }
 

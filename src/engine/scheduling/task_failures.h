@@ -27,6 +27,7 @@ class TaskFailures {
     uint64_t key = 0;
     Failure failure;
     std::set<WorkerId> worker_ids;
+    size_t confirmation_count = 0;  // The failures after the first that show the task to be the cause.
   };
 
   WorkerTable& table_;

@@ -19,17 +19,36 @@ constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
 constexpr size_t kMinFailedProbeLimit = 4;
 constexpr size_t kWorkersPerFailedProbe = 8;
 
+// The start of a Report in every build. The rest of another build's report may have any layout.
+struct ReportHeader {
+  uint64_t job_id = 0;
+  WorkerId worker_id = 0;
+  std::string host;
+  std::string build_id;
+  uint32_t thread_count = 0;
+  uint64_t thread_memory_bytes = 0;
+  bool is_agent = false;
+  NSREBUILD_FIELDS(job_id, worker_id, host, build_id, thread_count, thread_memory_bytes, is_agent)
+};
+
+ReportHeader decode_report_header(std::string_view contents) {
+  ReportHeader header;
+  consume_serialized(contents, header);
+  return header;
+}
+
 }  // namespace
 
 WorkerChannel::WorkerChannel(JobContext context, const Control& control, Worker& own_worker, Event& on_report)
     : context_(std::move(context)),
       epoch_(control.epoch),
       build_id_(control.build_id),
-      initial_worker_count_(control.worker_count),
+      initial_agent_count_(control.worker_count),
       own_worker_(own_worker),
       on_report_(on_report),
       mailbox_wakeup_(context_.runtime.create_event()),
-      sender_(context_, control, own_worker.get_id()) {
+      sender_(context_, control, own_worker.get_id()),
+      peak_worker_count_(control.worker_count) {
   for (uint64_t index = 0; index < kInboxCount; ++index) {
     inboxes_[index].wakeup = context_.runtime.create_event();
     inboxes_[index].thread = context_.runtime.start_thread([this, index] { run_inbox_thread(index); });
@@ -51,18 +70,17 @@ void WorkerChannel::run_inbox_thread(uint64_t index) {
   // The polls are spread over the interval, because each one also checks the timeouts.
   Duration interval = kMinHeartbeatInterval * static_cast<int64_t>(index + 1) / kInboxCount;
   while (!is_stopping_) {
-    std::string error;
+    std::optional<Failure> failure;
     try {
       poll_inbox(index, watch);
     } catch (const std::exception& exception) {
-      error = fmt::format("the coordinator cannot exchange messages with the workers: {}", exception.what());
+      failure = classify_exception(exception);
     }
     {
       const std::lock_guard lock(mutex_);
-      inboxes_[index].error = error;
+      inboxes_[index].failure = failure;
     }
-    inboxes_[index].wakeup->wait_for(error.empty() ? std::exchange(interval, kMinHeartbeatInterval)
-                                                   : kRetryDelay);
+    inboxes_[index].wakeup->wait_for(failure ? kRetryDelay : std::exchange(interval, kMinHeartbeatInterval));
   }
 }
 
@@ -88,14 +106,23 @@ void WorkerChannel::poll_inbox(uint64_t index, std::unique_ptr<store::Watch>& wa
   on_report_.notify();
 }
 
-bool WorkerChannel::has_polled() const {
-  const std::lock_guard lock(mutex_);
-  return first_poll_time_.has_value();
+bool WorkerChannel::is_any_inbox_unreachable() const {
+  return absl::c_any_of(inboxes_, [](const Inbox& inbox) {
+    return inbox.failure && inbox.failure->kind == FailureKind::kTransient;
+  });
 }
 
-bool WorkerChannel::has_every_poll_failed() const {
+bool WorkerChannel::has_timed_out() const {
   const std::lock_guard lock(mutex_);
-  return absl::c_none_of(inboxes_, [](const Inbox& inbox) { return inbox.error.empty(); });
+  return has_mailbox_timeout_ || is_any_inbox_unreachable();
+}
+
+bool WorkerChannel::may_have_other_workers() const {
+  const std::lock_guard lock(mutex_);
+  const bool has_seen_all = first_poll_time_ && !is_any_inbox_unreachable();
+  if (!has_seen_all && (initial_agent_count_ > 0 || peak_worker_count_ > 1)) return true;
+  return absl::c_any_of(
+      peers_, [&](const auto& entry) { return entry.second.is_live && entry.first != own_worker_.get_id(); });
 }
 
 // The median, because one slow OSD says nothing about the workers.
@@ -111,7 +138,7 @@ Duration WorkerChannel::measure_latency() const {
 // Only a complete poll shows that a worker is unresponsive, and not this process partitioned.
 void WorkerChannel::expire_peers(Duration poll_time) {
   const Duration now = poll_time - kLatencyFactor * measure_latency();
-  const Duration worker_timeout = get_worker_timeout(engine::get_heartbeat_interval(count_workers()));
+  const Duration worker_timeout = get_worker_timeout(engine::get_heartbeat_interval(peak_worker_count_));
   size_t failed_probe_count = absl::c_count_if(peers_, [&](const auto& entry) {
     return entry.second.has_failed_probe && now - entry.second.last_seen_time < worker_timeout;
   });
@@ -119,7 +146,7 @@ void WorkerChannel::expire_peers(Duration poll_time) {
     if (!peer.is_live || id == own_worker_.get_id()) continue;
     peer.has_failed_probe =
         peer.probe_time && now - std::max(*peer.probe_time, observation_start_) >= kProbeTimeout &&
-        failed_probe_count < kMinFailedProbeLimit + peers_.size() / kWorkersPerFailedProbe;
+        failed_probe_count < kMinFailedProbeLimit + peak_worker_count_ / kWorkersPerFailedProbe;
     if (peer.has_failed_probe) {
       ++failed_probe_count;
     } else if (now - std::max(peer.last_seen_time, observation_start_) < worker_timeout) {
@@ -127,6 +154,7 @@ void WorkerChannel::expire_peers(Duration poll_time) {
     }
     spdlog::warn("the worker on {} does not respond; other workers take its tasks", peer.report.worker.host);
     peer.is_live = false;
+    --live_worker_count_;
     changed_peers_.insert(id);
   }
 }
@@ -137,42 +165,52 @@ void WorkerChannel::run_mailbox_thread() {
     std::unique_lock lock(mutex_);
     const std::vector<store::WriteRequest> writes = sender_.take_mailbox_writes();
     lock.unlock();
+    bool has_timeout = false;
     try {
       if (!writes.empty()) context_.store.write_batch(writes);
     } catch (const std::exception& exception) {
       spdlog::debug("cannot store assignments: {}", exception.what());
+      has_timeout = is_transient(exception);
     }
+    lock.lock();
+    has_mailbox_timeout_ = has_timeout;
   }
 }
 
 void WorkerChannel::receive_report(std::string_view encoded, bool is_polled) {
-  auto report = decode_record<Report>(encoded);
-  if (!report || report->job_id != context_.job_id) return;
-  const WorkerId id = report->worker.id;
-  const Duration now = context_.runtime.get_monotonic_time();
-  const std::lock_guard lock(mutex_);
-  if (report->worker.build_id != build_id_) {
-    if (report->worker.is_agent && mismatched_hosts_.insert(report->worker.host).second) {
-      spdlog::warn("the agent on {} gets no tasks: its build {} differs from this build {}",
-                   report->worker.host, report->worker.build_id, build_id_);
+  const std::optional<std::string> contents = unwrap_envelope(encoded);
+  if (!contents) return;
+  const ReportHeader header = decode_report_header(*contents);
+  if (header.job_id != context_.job_id) return;
+  if (header.build_id != build_id_) {
+    const std::lock_guard lock(mutex_);
+    if (header.is_agent && mismatched_hosts_.insert(header.host).second) {
+      spdlog::warn("the agent on {} gets no tasks: its build {} differs from this build {}", header.host,
+                   header.build_id, build_id_);
     }
     return;
   }
+  auto report = deserialize<Report>(*contents);
+  const WorkerId id = report.worker.id;
+  const Duration now = context_.runtime.get_monotonic_time();
+  const std::lock_guard lock(mutex_);
   Peer& peer = peers_[id];
-  if (report->sequence <= peer.report.sequence) return;
+  if (report.sequence <= peer.report.sequence) return;
   // A stored report may be that of a dead worker. One with attempts of another epoch does not describe them.
   const bool is_outdated =
-      (is_polled && peer.report.sequence == 0) || (report->epoch != epoch_ && !report->attempts.empty());
-  if (report->epoch != epoch_) {
-    report->attempts.clear();
-    report->assignment_sequence = 0;
+      (is_polled && peer.report.sequence == 0) || (report.epoch != epoch_ && !report.attempts.empty());
+  if (report.epoch != epoch_) {
+    report.attempts.clear();
+    report.assignment_sequence = 0;
   }
-  peer.report = std::move(*report);
+  peer.report = std::move(report);
   if (!peer.is_live) last_discovery_time_ = now;
   on_report_.notify();
   if (is_outdated) return sender_.greet_worker(peer.report.worker);
   sender_.record_report(peer.report);
-  peer.is_live = !peer.report.is_gone;
+  live_worker_count_ -= std::exchange(peer.is_live, !peer.report.is_gone);
+  live_worker_count_ += peer.is_live;
+  peak_worker_count_ = std::max(peak_worker_count_, live_worker_count_);
   peer.last_seen_time = now;
   peer.probe_time.reset();
   peer.has_failed_probe = false;
@@ -207,7 +245,7 @@ std::vector<WorkerInfo> WorkerChannel::list_live_workers() const {
 
 Duration WorkerChannel::get_heartbeat_interval() const {
   const std::lock_guard lock(mutex_);
-  return engine::get_heartbeat_interval(count_workers());
+  return engine::get_heartbeat_interval(peak_worker_count_);
 }
 
 bool WorkerChannel::is_discovery_complete() const {
@@ -233,8 +271,11 @@ void WorkerChannel::describe_workers(Progress& progress) const {
     ++progress.agent_count;
     progress.thread_count += peer.report.worker.thread_count;
   }
-  if (absl::c_none_of(inboxes_, [](const Inbox& inbox) { return inbox.error.empty(); }))
-    progress.wait_reasons.push_back(inboxes_.front().error);
+  if (const Failure& failure = inboxes_.front().failure.value_or(Failure());
+      absl::c_all_of(inboxes_, [](const Inbox& inbox) { return inbox.failure.has_value(); })) {
+    progress.wait_reasons.push_back("the coordinator cannot exchange messages with the workers: " +
+                                    failure.message);
+  }
 }
 
 uint64_t WorkerChannel::queue_assignment(WorkerId worker_id, Assignment assignment,

@@ -30,9 +30,10 @@ class WorkerChannel {
   Duration get_heartbeat_interval() const;
   // Whether a worker is live, and the others that registered earlier have had time to answer.
   bool is_discovery_complete() const;
-  bool has_polled() const;
-  // Whether the latest poll of each inbox has failed.
-  bool has_every_poll_failed() const;
+  // Whether a worker of another process is live, or may be live and unreachable from this host.
+  bool may_have_other_workers() const;
+  // Whether the latest access to an inbox, or to the mailboxes, has timed out.
+  bool has_timed_out() const;
   // Sets the fields that describe the workers.
   void describe_workers(Progress& progress) const;
 
@@ -57,7 +58,7 @@ class WorkerChannel {
   struct Inbox {
     std::unique_ptr<Event> wakeup;
     std::optional<Duration> latency;  // Of the latest complete poll.
-    std::string error;
+    std::optional<Failure> failure;   // Of the latest poll.
     std::unique_ptr<Thread> thread;
   };
 
@@ -67,14 +68,14 @@ class WorkerChannel {
   void receive_report(std::string_view encoded, bool is_polled);
 
   // These require mutex_.
-  uint64_t count_workers() const { return std::max<uint64_t>(initial_worker_count_, peers_.size()); }
+  bool is_any_inbox_unreachable() const;
   Duration measure_latency() const;
   void expire_peers(Duration poll_time);
 
   const JobContext context_;
   const uint64_t epoch_;
   const std::string build_id_;
-  const uint64_t initial_worker_count_;
+  const uint64_t initial_agent_count_;  // As the previous coordinator stored it.
   Worker& own_worker_;
   Event& on_report_;
   const std::unique_ptr<Event> mailbox_wakeup_;
@@ -83,6 +84,11 @@ class WorkerChannel {
   mutable std::mutex mutex_;
   AssignmentSender sender_;
   std::map<WorkerId, Peer> peers_;
+  uint64_t live_worker_count_ = 0;
+  // Sets the heartbeat interval. The current count would shorten the timeouts just when workers are
+  // overloaded.
+  uint64_t peak_worker_count_;
+  bool has_mailbox_timeout_ = false;
   std::set<WorkerId> changed_peers_;
   std::set<std::string> mismatched_hosts_;
   std::optional<Duration> first_poll_time_;

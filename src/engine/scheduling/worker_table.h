@@ -12,16 +12,28 @@ namespace nsrebuild::engine {
 
 class StageScheduler;
 
+// An attempt without progress for this long probably waits for a monitor or a device that does not answer.
+constexpr Duration kHungAttemptTimeout = std::chrono::seconds(30);
+
 // A worker on which a task fails gets no other until another host has shown whether the task is the cause.
+// One whose attempts time out or stall is suspect: it may be cut off from the monitors, so others are
+// preferred.
 class WorkerHealth {
  public:
   bool is_usable() const { return open_failure_count_ == 0 && !is_excluded(); }
   bool is_excluded() const { return own_failure_count_ >= kMaxOwnFailureCount; }
   // Whether it has committed since its last failure.
   bool is_proven() const { return is_proven_; }
+  bool is_suspect(Duration now) const { return now < std::max(timeout_expiry_time_, stall_expiry_time_); }
+  // It stays so after the suspicion has expired, and then gets one attempt at a time.
+  bool is_stalled() const { return stall_expiry_time_ != Duration(); }
   const std::string& get_error() const { return error_; }
 
+  void record_timeout(Duration now) { timeout_expiry_time_ = now + kSuspectDuration; }
+  void record_stall(Duration now) { stall_expiry_time_ = now + kSuspectDuration; }
+  void clear_stall() { stall_expiry_time_ = {}; }
   void record_commit() {
+    timeout_expiry_time_ = stall_expiry_time_ = {};
     if (!is_usable()) return;
     is_proven_ = true;
     own_failure_count_ = 0;
@@ -39,7 +51,10 @@ class WorkerHealth {
 
  private:
   static constexpr int kMaxOwnFailureCount = 3;
+  static constexpr Duration kSuspectDuration = std::chrono::seconds(60);
 
+  Duration timeout_expiry_time_{};
+  Duration stall_expiry_time_{};
   int open_failure_count_ = 0;
   int own_failure_count_ = 0;
   bool is_proven_ = false;
@@ -54,8 +69,9 @@ struct WorkerState {
   uint64_t acknowledged_sequence = 0;
   uint64_t first_order_sequence = UINT64_MAX;  // Of the first assignment that had an attempt.
   Duration report_time{};
-  Duration busy_since{};  // When it last got an attempt while it had none.
-  Duration retry_time{};  // After a transient failure, the worker gets no attempt until then.
+  Duration progress_time{};  // The latest of any of its attempts.
+  Duration busy_since{};     // When it last got an attempt while it had none.
+  Duration retry_time{};     // After a transient failure, the worker gets no attempt until then.
   std::map<AttemptId, StageScheduler*> attempts;
   // Attempts of an earlier coordinator that await adoption, and those that have been adopted or cancelled.
   std::map<AttemptId, AttemptReport> inherited_attempts;

@@ -252,7 +252,7 @@ class Attempt::Execution : public TaskContext {
     }
   }
 
-  // Called when commit_.task ranges describes all output so far. Returns whether the attempt continues.
+  // Called when commit_.task_ranges describes all output so far. Returns whether the attempt continues.
   bool reach_checkpoint() {
     const CheckpointAction action = attempt_.action_.exchange(CheckpointAction::kContinue);
     const bool is_cancelled = attempt_.is_cancelled_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "engine/state/job_object.h"
+
 namespace nsrebuild::engine {
 namespace {
 
@@ -105,8 +107,15 @@ void CoordinatorChannel::store_heartbeat(bool is_first) {
   written_inboxes_.insert(inbox_index);
   // In a large job, the coordinator polls the inboxes more often than a worker writes to them.
   if (has_attempts_ && heartbeat_interval_.load() == kMinHeartbeatInterval) deliver_report(report);
-  context_.store.write_object(
-      {.object = get_inbox_object(context_, inbox_index), .set_omap = {{get_inbox_key(worker_.id), report}}});
+  // An unconditional write would recreate the inbox of a deleted job.
+  store::WriteRequest write{.object = get_inbox_object(context_, inbox_index),
+                            .require_exists = !is_first,
+                            .set_omap = {{get_inbox_key(worker_.id), report}}};
+  if (!context_.store.write_object(write).applied) {
+    if (read_control(context_).is_deleted) return;
+    write.require_exists = false;
+    context_.store.write_object(write);
+  }
   if (is_first) return deliver_report(report);
   receive_message_(
       context_.store

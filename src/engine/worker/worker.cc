@@ -215,7 +215,7 @@ std::string Worker::encode_state(bool is_heartbeat) {
     for (const auto& [id, stage] : stages_) report.operations.push_back(stage->meter.get_operations());
   }
   lock.unlock();
-  return encode_report(report);
+  return encode_record(report);
 }
 
 }  // namespace nsrebuild::engine
