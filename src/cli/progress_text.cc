@@ -88,6 +88,18 @@ std::string describe_agent_coverage(const engine::Progress& progress) {
                      coverage.agentless_host_count > coverage.agentless_hosts.size() ? ", ..." : "");
 }
 
+std::string describe_excluded_agents(const engine::Progress& progress) {
+  if (progress.excluded_agents.empty()) return "";
+  std::vector<std::string> hosts;
+  hosts.reserve(progress.excluded_agents.size());
+  for (const engine::ExcludedAgent& agent : progress.excluded_agents)
+    hosts.push_back(escape_name(agent.host));
+  return fmt::format("agents: {} excluded after repeated errors ({}{}); on {}: {}",
+                     progress.excluded_agent_count, fmt::join(hosts, ", "),
+                     progress.excluded_agent_count > hosts.size() ? ", ..." : "", hosts.front(),
+                     progress.excluded_agents.front().error);
+}
+
 std::string describe_waiting(const engine::Progress& progress) {
   const std::span<const std::string> reasons = progress.wait_reasons;
   if (reasons.empty()) return "";

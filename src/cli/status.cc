@@ -74,7 +74,7 @@ void print_progress(const engine::Progress& progress, engine::Duration now) {
   fmt::print("Coordinator: host '{}', last report {} s ago\n", escape_name(progress.coordinator_host),
              age / std::chrono::seconds(1));
   for (const std::string& line : {describe_running_stage(progress), describe_slowest_hosts(progress),
-                                  describe_agent_coverage(progress)}) {
+                                  describe_agent_coverage(progress), describe_excluded_agents(progress)}) {
     if (!line.empty()) fmt::print("  {}\n", line);
   }
   for (const std::string& reason : progress.wait_reasons) fmt::print("  waiting: {}\n", reason);
