@@ -1,15 +1,62 @@
 // The golden bytes of the engine's records. The checksums are from libxxhash, and the frames from RFC 8878.
 #include "engine/runs/run_reader.h"
-#include "engine/state/catalog.h"
+#include "engine/state/log_batch.h"
 #include "golden_bytes.h"
 #include "lab/memory/memory_store.h"
 
 namespace nsrebuild::engine {
 namespace {
 
-const RunInfo kRun{
-    .id = 300, .keys = {5, 9}, .record_count = 3, .data_bytes = 28, .index_bytes = 29, .index_checksum = 6};
-const std::string kRunBytes = join_bytes(0xac, 0x02, 5, 9, 3, 28, 29, 6);
+const RunInfo kRun{.id = 300,
+                   .keys = {5, 9},
+                   .record_count = 3,
+                   .data_bytes = 28,
+                   .index_bytes = 29,
+                   .index_checksum = 6,
+                   .object_id = 300};
+const std::string kFormat1RunBytes = join_bytes(0xac, 0x02, 5, 9, 3, 28, 29, 6);
+const RunInfo kSharedRun{
+    .id = 1,
+    .keys = {5, 9},
+    .record_count = 3,
+    .data_bytes = 28,
+    .object_id = 40,
+    .copy_id = 41,
+    .origin = 42,
+    .blocks = {{.keys = {5, 9}, .offset = 43, .stored_bytes = 28, .raw_bytes = 44, .checksum = 45}}};
+const std::string kSharedRunBytes = join_bytes(1, 5, 9, 3, 28, 0, 0, 40, 41, 42, 1, 5, 9, 43, 28, 44, 45);
+
+StageStarted make_start(MergedDataset merged, bool uses_grid) {
+  return {.name = "s",
+          .progress_label = "l",
+          .time_us = 2,
+          .tasks = {{.parameters = "p", .range = {3, 4}, .preferred_host = "h", .description = "d"}},
+          .merged_datasets = {std::move(merged)},
+          .uses_grid = uses_grid};
+}
+
+CommitAccepted make_commit(const RunInfo& run) {
+  return {.stage_index = 8,
+          .time_us = 9,
+          .commit = {.task_ranges = {{.task_index = 10, .range = {11, 12}}},
+                     .runs = {{"r", {run}}},
+                     .counters = {{"c", 13}},
+                     .maxima = {{"x", 14}},
+                     .spilled_bytes = 15}};
+}
+
+// Expects that `start_bytes`, a commit with `run_bytes` and a seal decode to `start` and `run`.
+void expect_log_batch(const std::string& prefix, const std::string& start_bytes, const std::string& run_bytes,
+                      const StageStarted& start, const RunInfo& run) {
+  const std::string commit_bytes =
+      join_bytes(1, 8, 9, 1, 10, 11, 12, 1, 1, "r", 1, run_bytes, 1, 1, "c", 13, 1, 1, "x", 14, 15);
+  const std::string bytes = join_bytes(prefix, 3, start_bytes, commit_bytes, 2, 2, 16, 17, 1, 1, "r");
+  std::vector<LogEntry> entries;
+  ASSERT_TRUE(decode_log_batch(wrap_envelope(bytes), Catalog(),
+                               [&](const LogEntry& entry) { entries.push_back(entry); }));
+  const DatasetsSealed seal{.stage_indexes = {16, 17}, .datasets = {"r"}};
+  EXPECT_EQ(serialize(entries), serialize(std::vector<LogEntry>{start, make_commit(run), seal}));
+}
 
 TEST(EngineFormatTest, Envelope) {
   const std::string plain = join_bytes(0x49, 0x3d, 0x78, 0x73, 0x74, 0x9e, 0x19, 0x21, "p", 3, "abc");
@@ -82,33 +129,35 @@ TEST(EngineFormatTest, Progress) {
                  "c", 1, 1, "w", 27, 28, 29));
 }
 
-TEST(EngineFormatTest, LogBatch) {
-  const StageStarted start{
-      .name = "s",
-      .progress_label = "l",
-      .time_us = 2,
-      .tasks = {{.parameters = "p", .range = {3, 4}, .preferred_host = "h", .description = "d"}},
-      .merged_dataset = "m",
-      .merged_groups = {{5, 6}, {7}}};
-  const std::string start_bytes =
-      join_bytes(0, 1, "s", 1, "l", 2, 1, 1, "p", 3, 4, 1, "h", 1, "d", 1, "m", 2, 2, 5, 6, 1, 7);
-  const CommitAccepted accepted{.stage_index = 8,
-                                .time_us = 9,
-                                .commit = {.task_ranges = {{.task_index = 10, .range = {11, 12}}},
-                                           .runs = {{"r", {kRun}}},
-                                           .counters = {{"c", 13}},
-                                           .maxima = {{"x", 14}},
-                                           .spilled_bytes = 15}};
-  const std::string commit_bytes =
-      join_bytes(1, 8, 9, 1, 10, 11, 12, 1, 1, "r", 1, kRunBytes, 1, 1, "c", 13, 1, 1, "x", 14, 15);
-  const DatasetsSealed seal{.stage_indexes = {16, 17}, .datasets = {"r"}};
-  expect_golden_bytes(std::vector<LogEntry>{start, accepted, seal},
-                      join_bytes(3, start_bytes, commit_bytes, 2, 2, 16, 17, 1, 1, "r"));
+TEST(EngineFormatTest, LogBatchOfFormat1) {
+  const uint64_t run_digest = compute_run_digest({{.id = 5}, {.id = 6}, {.id = 7}});
+  expect_log_batch(
+      "", join_bytes(0, 1, "s", 1, "l", 2, 1, 1, "p", 3, 4, 1, "h", 1, "d", 1, "m", 2, 2, 5, 6, 1, 7),
+      kFormat1RunBytes, make_start({.name = "m", .run_digest = run_digest}, false), kRun);
+}
+
+TEST(EngineFormatTest, LogBatchOfFormat2) {
+  const MergedDataset merged{.name = "m",
+                             .source_indexes = {5, 6},
+                             .run_digest = 7,
+                             .rows = {{.first_origin = 18, .group_count = 19}}};
+  expect_log_batch(
+      join_bytes(0),
+      join_bytes(0, 1, "s", 1, "l", 2, 1, 1, "p", 3, 4, 1, "h", 1, "d", 1, 1, "m", 2, 5, 6, 7, 1, 18, 19, 1),
+      kSharedRunBytes, make_start(merged, true), kSharedRun);
 }
 
 TEST(EngineFormatTest, StageDescriptor) {
-  expect_golden_bytes(StageDescriptor{.function = "f", .parameters = "p", .datasets = {{"r", {kRun}}}},
-                      join_bytes(1, "f", 1, "p", 1, 1, "r", 1, kRunBytes));
+  expect_golden_bytes(StageDescriptor{.function = "f",
+                                      .parameters = "p",
+                                      .datasets = {{"r", {kSharedRun}}},
+                                      .host_count = 2,
+                                      .contacts_peers = true,
+                                      .column_count = 3,
+                                      .inline_index_budget = 4,
+                                      .outputs = {"o"},
+                                      .has_placement = true},
+                      join_bytes(1, "f", 1, "p", 1, 1, "r", 1, kSharedRunBytes, 2, 1, 3, 4, 1, 1, "o", 1));
 }
 
 TEST(EngineFormatTest, Run) {
