@@ -27,7 +27,7 @@ struct SelectionParameters {
 class SystemObjects {
  public:
   SystemObjects(engine::DatasetReader& datasets, const std::vector<uint32_t>& ranks) {
-    engine::GroupReader<evidence::SystemEvidence>(datasets, evidence::kSystemEvidenceDataset, {})
+    engine::GroupReader<evidence::SystemEvidence>(datasets, evidence::kSystemEvidenceDataset, {0, 0})
         .read_group(0, [&](evidence::SystemEvidence&& record) {
           if (const auto* report = std::get_if<evidence::JournalReport>(&record)) add_log(*report);
         });
