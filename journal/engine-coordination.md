@@ -25,8 +25,70 @@ checkpoint. So the attempt commits and ends, and the rest is split. That costs o
 start. It skips complete stages and finds the hole. Merge stages are named by their input run ids, so a merge of a
 revoked run stops applying by itself.
 
-**Takeover** cancels running attempts instead of adopting them. That loses up to 7 s of work on top of the 5 s
-timeout, and needs no second code path.
+**Takeover** at first cancelled the running attempts, which lost up to 7 s of work on top of the 5 s timeout. It now
+adopts them: see [failure at the peak](failure-at-the-peak.md).
+
+## Concurrent stages
+
+The journals were read by 9 tasks while 1,983 threads were idle, because a driver could run only one stage.
+
+| Option | Why not |
+|---|---|
+| A graph of stages, declared beforehand | Most stages take parameters from earlier results, and some run only if a counter says so. |
+| `run_stage` returns a future | A branch of several stages, with a merge before each, would need callbacks. And a stage would see whichever other stages had ended, which differs after a takeover. |
+| Branches as coroutines on the driver's thread | A monitor command or a blocked read in one branch would stop the scheduler for all. |
+| Branches as threads, with fork and join, and one scheduler thread | Chosen. |
+
+A branch sees its parent's stages at the fork and its own; the parent sees them after the join. So each stage's input is a function
+of the driver's code, although the log's order is not. A branch's exception is thrown in its parent only, whose unwinding cancels
+the others. One error for the whole run was the first idea, but the driver catches a stage's error to look for outside writes,
+and then runs more stages.
+
+A scan's attempt holds its thread for the whole stage, so a stage that starts later would get none. An extra thread per agent
+would break the memory limit. Instead a stage with at most half as many tasks as there are threads asks that many attempts to yield.
+Two large stages do not preempt each other: that would double their runs and gain nothing.
+
+## Cheap barriers
+
+A stage on N agents cost the coordinator 2N notifications, each to another OSD: one to assign, and one to confirm the commit. On the
+simulated one-core hosts a message takes 0.25 ms at each end, and 1 ms more and 30 ms of delay to an idle peer.
+
+| Change | Effect |
+|---|---|
+| Agents also watch one of 32 group mailboxes, whose OSD fans a notification out | At most 32 messages per stage, always to the same OSDs. A descriptor of up to 128 KiB travels with them, once per group. |
+| A confirmation waits 750 ms for the next assignment | Usually no message at all |
+| No wait for the log before the seal | One replicated write less per barrier, and a dead OSD under `job` no longer stops those stages |
+| The coordinator's own worker is called directly | A stage without agents waits for no store operation. It took two notifications and a write. |
+
+Together, simulated on 296 hosts before the shuffle was changed: 108.4 s became 100.3 s, and the coordinator's operations 90,945 became 43,881.
+They were not measured apart. A test bounds a stage on 1,000 agents at 50 operations of the coordinator.
+
+Only group mailboxes were considered too. But a yield request for one agent would then cost its group's OSD 32 messages, up to 20 times per
+second. So a message for fewer than 3 members goes to their own mailboxes if the group has had one within 200 ms. A tree that
+aggregates reports was not built: the 8 inboxes' messages already arrive in bursts, which cost a quarter as much.
+
+## State of a long scan
+
+640 hosts of 32 threads that commit every 7 s log 84 million commits in 8 hours, each with 3 runs.
+
+| Option | Commits in 8 hours | Why not, by itself |
+|---|---|---|
+| One commit per process and minute | 307,000 | The threads' outputs must be merged, and their ranges accepted together, although copies cancel them one by one. It is still linear in time. |
+| An interval of half the stage's age | 400,000 | A dead host's work can be spread over only twice its threads, so one crash in the last hour would cost over an hour. |
+| Run lists in manifest objects | 84 million | It bounds the coordinator only until the next stage is planned over 250 million runs. |
+| Each attempt merges its own earlier runs | | About 8 live commits per thread are 500,000 runs, and the log needs a snapshot anyway. |
+| A longer interval on large jobs, and compaction by the coordinator's tasks | 1.7 million logged, under 40,000 kept | Chosen. |
+
+A merged commit is an ordinary commit, with the union of its members' key ranges and the sum of their counters. So the snapshot is a
+shorter log, and replay, the tiling check and the revocation of a damaged run needed no second form. The compaction reads the stored log
+instead of keeping each commit in memory, so short jobs pay nothing. Snapshot keys are never reused: a first design put the snapshot
+into the last keys that it replaced, and a reader's two pages could then have mixed both logs.
+
+Only stages without input datasets are compacted. Merging the commits of a merge stage would join distant key ranges into one run,
+and raise the fan-in that the stage had lowered.
+
+The first run of that size showed another cost: the coordinator visited all 20,480 attempts after every report, and 8 virtual minutes did not end in 100 s.
+Above 4,096 attempts it now does so at most every 100 to 300 ms.
 
 ## Wrong guesses
 
@@ -54,7 +116,14 @@ timeout, and needs no second code path.
   scan's stragglers. More inboxes would slow down the start of small jobs. The interval now grows with the agent
   count instead, at the price of noticing a dead agent after 9 s instead of 5. This was not measured by itself.
 
+The run of 8 hours, with 206 agent faults, logged 2.3 million commits and wrote 77 snapshots. The object `job` never exceeded 8.5 MiB, nor the run objects 31,080.
+The coordinator held 82 MiB when it was killed after 7.2 hours, and its successor ran the stage 4.5 s later.
+
 ## Open
 
-Every thread commits every 7 s, so a scan of an hour on 640 hosts with 4 threads would log over a million commits.
-[bug-long-scan.md](bug-long-scan.md) has the measurements and the fix.
+- That run's result was wrong. Its binary still [adopted another coordinator's compaction](failure-at-the-peak.md#wrong-guesses), and the kill comes
+  right after one. On 16 hosts that binary gives a wrong result too, and the corrected one has not. The run of 640 hosts has not been repeated.
+- Its stage took 8.5 hours, the last 25 minutes for a few tasks. Before those, the simulation slowed down to about real time, because each commit of a stalled
+  attempt visits all attempts. A real coordinator of 20,480 threads may be CPU-bound there.
+- A successor restarts the stage's age, so the checkpoint interval falls back to its first value.
+- The runs of the long scan were tiny. Real ones add a `RunInfo` for each 3.6 MiB of evidence at 32 threads per agent: about 30 MiB per TB, projected.

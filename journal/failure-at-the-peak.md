@@ -1,0 +1,116 @@
+# Failures while all hosts are busy
+
+**Problem.** On 296 real hosts, 3 killed agents, 3 paused ones, a killed coordinator and a destroyed host added 70 s to a recovery of 98 s.
+Only 32 s of that was Ceph's heartbeat grace. The rest followed from the code:
+
+- One thread of the coordinator read the 8 inboxes in turn and then checked the timeouts. One dead OSD suspended failure detection.
+- One thread of an agent wrote its heartbeat, read its mailbox and sent its reports. A dead OSD under its mailbox silenced a healthy agent.
+- Timeouts followed the heartbeat interval, which grows with the agent count. With 1,000 agents a dead one was noticed after 9 s, and
+  copies started after 9, 36 and 144 s.
+- A takeover cancelled every attempt.
+- One agent's `bad_alloc`, `EPERM` or `EIO` failed the job.
+
+## Messages
+
+| Option | Result |
+|---|---|
+| Send every message to two objects on disjoint OSDs | Not built. It doubles the coordinator's messages, which bound a barrier, and needs the PG map before an agent can register. |
+| Resend each message until it is acknowledged | Not built. Each assignment and each commit would need an answer: twice the messages again. |
+| One path at a time, and another on evidence of failure | Chosen. |
+
+An agent has its group's mailbox and its own, and can use any inbox. Two members confirm each broadcast, unless they report anyway within 200 ms.
+An agent whose stored heartbeat is 750 ms late, or that is probed twice, moves to the next inbox. The names are not chosen by placement:
+an agent loses both mailboxes to one dead host with a probability of about (2/N)², and is then treated as dead.
+
+Each object that can block has a thread of its own, and not a deadline, because registering a watch blocks in librados. That also
+registers and removes the 8 watches in parallel, which a short command notices.
+
+## Probes instead of shorter heartbeats
+
+Heartbeats cannot be faster: 333 per second already load the inboxes' hosts. But a stage waits only for its last few workers. So the coordinator
+probes a busy worker after 1.2 s of silence once at most an eighth of them are busy, and otherwise only if its heartbeat is late. A probe without
+an answer ends like a timeout, so no second state was needed. At most an eighth of the agents can be removed that way, because on the real
+network the first packet to an idle peer can take seconds.
+
+The stall timeout was 3 times the mean interval between reports of progress, which is never below the heartbeat interval. It now uses the time for
+which an attempt was seen without progress, which is 0 for one that advances between any two reports.
+
+An attempt has up to 128 tasks, and can yield only at a checkpoint, so one blocked write held up all later PGs of its thread. The first idea was that
+the coordinator shortens the attempt. But its view is up to a second old, and the worker may have started the next task. So the worker gives the tasks up, and
+reports that.
+
+## Adoption
+
+An attempt continues through a change of coordinator within one request, and reports its stage's digest and its ranges. The successor adopts it if
+all of its remaining keys are still queued. The predecessor may have logged a commit without confirming it, or the reverse: the first is skipped, and the second is
+simply uncovered. Neither needs a new rule, because every commit is still checked against the uncovered keys.
+
+The lease timeout stays at 5 s. 3 s would save 2 s per takeover. But any of 1,000 agents that sees one slow renewal takes over, which moves the coordinator from
+the operator's idle host to a busy one for the rest of the job. An agent's poll interval of 5 s could, however, miss the expiry by a few milliseconds and wait 5 s more. It now polls at the expiry.
+
+## A failing agent
+
+The error's type does not tell whose fault it is: `EIO` may be one host's device or an unreadable object, and `EPERM` one key or all. Only another host can tell.
+
+| Option | Why not |
+|---|---|
+| Count errors per agent | One unreadable object would exclude every agent that tries it. |
+| Retry each task N times | A broken agent fails at once, so it is always idle and gets the retries. |
+| Suspend the agent until another host has tried the task | Chosen. The agent is blamed only once the failed key is committed. |
+
+The retry goes to an agent that has committed since its last error, or else to the coordinator's own worker, so a rack with a wrong key cannot supply all three failures.
+If every host fails, all are suspended after one task each, and the request ends with the first error. A retry takes a thread from a running attempt,
+or an unreadable PG would be reported only when an 8-hour scan had ended.
+
+## Processes that work only in part
+
+The mechanisms above treat a worker that reports as healthy. They replaced an engine with later fixes for workers that are not, and five
+tests of those failed. Each fix was ported by itself:
+
+| Fault | Earlier engine | Now |
+|---|---|---|
+| An agent's tasks time out | [Avoided for 60 s](bug-agent-without-monitors.md) | The same. It also covers the coordinator's own worker, which gets every tiny stage |
+| An agent's attempts hang | Avoided for 60 s after a copy, if it had no commit in the stage | Avoided after a copy if none of its attempts advances, and only until one advances or all have returned. With one task per host and stage, the old rule would idle each host that had waited for a dead OSD |
+| A device reader is slow to start | | Its attempts are copied only after 30 s. Avoiding its host would send every PG of that host through librados |
+| The coordinator cannot reach one OSD | [Resigns](bug-partly-cut-off-coordinator.md) when a poll of the inboxes times out | Resigns when any one inbox or a mailbox write times out. Requiring all 8 inboxes was wrong: the agents behind the others looked dead, and the coordinator ran their tasks itself |
+| Many agents are broken | [Only hosts with a commit count](bug-broken-agent.md) against a task | The same. The first three failures had ended the request, which a stage of one task at the start of a job showed |
+| Crashed agents leave heartbeats | [The peak of live workers](bug-crashed-agents-lengthen-timeouts.md) sets the interval | The same. Probes had hidden the fault from the old test, whose agent is busy |
+| An inbox has a report of 0.3.0 | | Only its build id is decoded. The rest has another layout, and failed every poll of that inbox |
+
+`partial_failure_test.cc` has the new cases.
+
+## Results
+
+Each mechanism by itself, in virtual time (`control_plane_test.cc`, which was also run on d4d691b):
+
+| Fault | Before | The test's limit now |
+|---|---|---|
+| One dead inbox, during 40 stages of 0.1 s on 100 agents | 134 s | 10 s |
+| A sixteenth of the agents' mailboxes dead, likewise | 131 s | 10 s |
+| 20 of 1,000 agents killed in a stage of 1 s | 12.2 s | 5 s |
+| An attempt and its first copy block, among 1,000 agents | 52 s | 15 s |
+| The coordinator of 1,000 agents is killed in a stage of 20 s | 34.4 s | 21 s |
+
+On real Ceph with 3 agents, a killed, paused or cut-off agent added 1.9 to 3.9 s, where it had added up to 9.3 s.
+
+Simulated on 296 hosts, once each: 3 agents killed, 3 paused, the coordinator killed twice, and one host destroyed. The target is 45 s more. Every run passed the ground-truth check.
+
+| State of the other stages | The host dies in | Without faults | With faults | Added |
+|---|---|---|---|---|
+| Before the grid and local repairs | `resolve_name_conflicts` | 100.3 | 156.6 | 56.4 |
+| With the grid | `write_objects` | 70.3 | 122.0 | 51.7 |
+| With local repairs too | `write_objects`, near its start | 52.0 | 91.0 | 39.0 |
+| With the planner's branches too | `write_objects`, in its middle | 44.8 | 93.8 | 49.0 |
+| The same | the stage before publication | 44.8 | 96.4 | 51.6 |
+
+**The target is missed by up to 7 s.** In the fourth row the dead host costs 29 s, the first takeover together with two lost agents 8 s, and the
+second takeover and the other agents 12 s. A takeover is nearly free only inside a long stage, and most stages are now shorter than the lease timeout. That timeout is what is left to cut.
+
+## Wrong guesses
+
+- **"A worker that reports is reachable."** Its reports ended each probe before the second mailbox was tried, although they did not acknowledge its assignment.
+  One task then waited 28 s for the dead OSD under its mailbox. The first tests missed it because their stages used only broadcasts.
+- **"Only logged stages can be adopted."** The tasks of every log compaction had the digest 0, so a successor adopted its predecessor's for other groups, and the result was wrong.
+  The check of the long scan's result caught it. A compaction's digest is now random.
+- **"Only a lost lease ends a coordinator's effects."** Seed 4753 paused one just before it advanced the phase, which the lease does not guard. It did so after its successor had read
+  the phase, and the successor refused to go on. The driver now starts again if the phase has changed.
