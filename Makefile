@@ -45,7 +45,7 @@ scale-test: test-programs
 	build/scale-tests
 
 e2e-test: test-programs
-	tests/run-e2e
+	tests/run-e2e --durations=20
 
 package: configure-build
 	$(NINJA) packages

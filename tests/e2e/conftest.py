@@ -10,8 +10,10 @@ import pytest
 pytest.register_assert_rewrite("cases", "harness")
 
 from harness.cluster import Cluster  # noqa: E402
+from harness.failure_reporting import FailureReportingPlugin  # noqa: E402
 from harness.known_issues import mark_expected_failures  # noqa: E402
 from harness.process import BUILD_DIRECTORY, run_program  # noqa: E402
+from harness.scheduling import SchedulingPlugin  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
 
@@ -64,6 +66,12 @@ def pytest_addoption(parser):
         metavar="DIRECTORY",
         help="receives each feature seed's result and each failure's image (default: build/crash-images)",
     )
+
+
+def pytest_configure(config):
+    if not hasattr(config, "workerinput"):
+        config.pluginmanager.register(SchedulingPlugin())
+        config.pluginmanager.register(FailureReportingPlugin(config))
 
 
 def pytest_generate_tests(metafunc):
