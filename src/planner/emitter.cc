@@ -1,14 +1,49 @@
 #include "planner/emitter.h"
 
 #include "planner/assessment.h"
+#include "planner/replay_findings.h"
 #include "planner/stages.h"
 
 namespace nsrebuild::planner {
+namespace {
 
+// A spread request may cost a remote lookup of the directory's row, so this many others share that cost.
+constexpr size_t kMaxUnspreadRequestCount = 32;
+constexpr size_t kMaxRequestsPerInode = 4;
+constexpr size_t kMaxCountedDirectoryCount = 16384;
+
+// Returns the inode that `request` is about, or nullopt if only the directory's own task can serve it.
+std::optional<InodeNumber> find_spread_inode(const PathRequest& request, const StageParameters& parameters) {
+  if (const auto* backtrace = std::get_if<BacktraceRequest>(&request)) return backtrace->inode;
+  const rules::FindingGroup& findings = std::get<AuditRequest>(request).findings;
+  const bool depends_on_fragments = std::ranges::any_of(findings.notes, [&](const rules::FindingNote& note) {
+    return is_replay_finding(note, findings, parameters, true) !=
+           is_replay_finding(note, findings, parameters, false);
+  });
+  return depends_on_fragments ? std::nullopt : std::optional(findings.record.inode);
+}
+
+}  // namespace
+
+void Emitter::emit_path_request(InodeNumber directory, PathRequest request) {
+  if (request_counts_.size() == kMaxCountedDirectoryCount) request_counts_.clear();
+  if (is_spreading_ &&
+      ++request_counts_[directory] >
+          std::max(kMaxRequestsPerInode, context_.scale_batch_size(kMaxUnspreadRequestCount))) {
+    if (const std::optional<InodeNumber> inode = find_spread_inode(request, parameters_))
+      return emit_record(kSpreadRequestsDataset, *inode, SpreadRequest{directory, std::move(request)});
+  }
+  emit_record(kPathRequestsDataset, directory, request);
+}
+
+// Stages that lack StageParameters::edit_hosts edit base inodes too, so those keep the key of their inode.
 void Emitter::emit_object_edit(const EditTarget& target, Edit edit) {
-  context_.get_output(kObjectEditsDataset)
-      .append_record(evidence::get_object_key(target.inode, target.index),
-                     ObjectEdit{target, std::move(edit)});
+  uint64_t key = evidence::get_object_key(target.inode, target.index);
+  if (!target.is_base_inode && !parameters_.edit_hosts.is_empty()) {
+    if (!host_order_) host_order_.emplace(parameters_.edit_hosts);
+    key = host_order_->get_key(target.get_object());
+  }
+  context_.get_output(kObjectEditsDataset).append_record(key, ObjectEdit{target, std::move(edit)});
 }
 
 void Emitter::emit_candidate(rules::Candidate candidate) {

@@ -1,6 +1,8 @@
 // Typed access to the outputs of a planner task.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "engine/task.h"
 #include "planner/ancestry.h"
 #include "planner/records.h"
@@ -11,6 +13,7 @@ class Emitter {
  public:
   explicit Emitter(engine::TaskContext& context)
       : context_(context), parameters_(deserialize<StageParameters>(context.get_stage_parameters())) {}
+  Emitter(const Emitter&) = delete;
 
   const StageParameters& get_parameters() const { return parameters_; }
   const evidence::Settings& get_settings() const { return parameters_.settings; }
@@ -23,9 +26,9 @@ class Emitter {
   void emit_entry_change(InodeNumber directory, const EntryChange& change) {
     emit_record(kEntryChangesDataset, directory, change);
   }
-  void emit_path_request(InodeNumber directory, const PathRequest& request) {
-    emit_record(kPathRequestsDataset, directory, request);
-  }
+  // From now on, a directory's requests after the first few go to kSpreadRequestsDataset.
+  void enable_spreading() { is_spreading_ = true; }
+  void emit_path_request(InodeNumber directory, PathRequest request);
   void emit_object_edit(const EditTarget& target, Edit edit);
 
   // Emits a change to the primary dentry of `inode` in `parent`, or to its object if it is a base inode.
@@ -53,6 +56,9 @@ class Emitter {
  private:
   engine::TaskContext& context_;
   StageParameters parameters_;
+  std::optional<plan::HostOrder> host_order_;
+  bool is_spreading_ = false;
+  absl::flat_hash_map<InodeNumber, size_t> request_counts_;  // Of recent directories.
 };
 
 }  // namespace nsrebuild::planner

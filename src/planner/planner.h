@@ -1,7 +1,7 @@
 // The resolve, connect and plan phases: from the scan's evidence to a plan. They only read the filesystem.
 #pragma once
 
-#include "engine/stage.h"
+#include "engine/job.h"
 #include "evidence/settings.h"
 #include "plan/plan.h"
 
@@ -17,7 +17,7 @@ struct PoolOwner {
 using PoolOwners = std::map<int64_t, PoolOwner>;
 
 // Runs after the scan. The caller commits the plan by sealing kPlanDatasets with the returned summary.
-plan::PlanSummary build_plan(engine::StageRunner& runner, const evidence::Settings& settings,
+plan::PlanSummary build_plan(engine::Coordinator& runner, const evidence::Settings& settings,
                              uint64_t last_failure_id, const PoolOwners& pool_owners = {});
 
 }  // namespace nsrebuild::planner

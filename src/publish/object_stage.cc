@@ -57,12 +57,6 @@ class ObjectTask {
   }
 
  private:
-  // Outside a subtree, a file's backtrace needs no lookup: no listing depends on it.
-  bool needs_lookup(const ObjectChange& change) const {
-    return stage_.scope == ObjectScope::kSubtree ||
-           change.object.pool == job_.get_parameters().settings.metadata_pool;
-  }
-
   void remove_out_of_scope(std::vector<ObjectChange>& batch) {
     if (stage_.scope == ObjectScope::kLogs || stage_.scope == ObjectScope::kTables) {
       std::erase_if(batch, [&](const ObjectChange& change) {
@@ -71,15 +65,14 @@ class ObjectTask {
       return;
     }
     if (!planned_directories_) planned_directories_ = context_.open_table(plan::kPlannedDirectoriesDataset);
-    std::vector<cephfs::InodeNumber> directories;
-    for (const ObjectChange& change : batch) {
-      if (needs_lookup(change)) directories.push_back(change.directory);
+    const std::vector<bool> is_selected = select_directory_changes(
+        *planned_directories_, batch, job_.get_parameters().settings.metadata_pool, stage_.subtree);
+    std::vector<ObjectChange> kept;
+    for (size_t index = 0; index < batch.size(); ++index) {
+      if (is_selected[index] != (stage_.scope == ObjectScope::kStatistics))
+        kept.push_back(std::move(batch[index]));
     }
-    const auto selected = select_planned_directories(*planned_directories_, directories, stage_.subtree);
-    std::erase_if(batch, [&](const ObjectChange& change) {
-      const bool is_selected = !needs_lookup(change) || selected.contains(change.directory);
-      return is_selected == (stage_.scope == ObjectScope::kStatistics);
-    });
+    batch = std::move(kept);
   }
 
   void remove_session_maps(std::vector<ObjectChange>& batch) const {
@@ -120,16 +113,22 @@ void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<
   };
 }
 
+engine::StageSpec make_object_stage_spec(const std::string& name, const std::string& progress_label,
+                                         const ObjectStage& stage) {
+  engine::StageSpec spec{.name = name,
+                         .function = kWriteObjectsFunction,
+                         .progress_label = progress_label,
+                         .parameters = serialize(stage),
+                         .inputs = {stage.dataset},
+                         .record_cost_us = stage.dataset == kSystemChangesDataset ? kSystemObjectWriteCostUs
+                                                                                  : kObjectWriteCostUs};
+  if (stage.dataset == plan::kObjectChangesDataset) spec.side_inputs = {plan::kPlannedDirectoriesDataset};
+  return spec;
+}
+
 void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_label,
                       const ObjectStage& stage) {
-  runner.run_stage({.name = name,
-                    .function = kWriteObjectsFunction,
-                    .progress_label = progress_label,
-                    .parameters = serialize(stage),
-                    .inputs = {stage.dataset},
-                    .side_inputs = {std::string(plan::kPlannedDirectoriesDataset)},
-                    .record_cost_us = stage.dataset == kSystemChangesDataset ? kSystemObjectWriteCostUs
-                                                                             : kObjectWriteCostUs});
+  runner.run_stage(make_object_stage_spec(name, progress_label, stage));
 }
 
 }  // namespace nsrebuild::publish

@@ -37,7 +37,8 @@ struct ObjectStage {
 
 void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::StalenessCheck>& fence);
 
-// `progress_phase` is StageSpec::phase.
+engine::StageSpec make_object_stage_spec(const std::string& name, const std::string& progress_label,
+                                         const ObjectStage& stage);
 void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_label,
                       const ObjectStage& stage);
 

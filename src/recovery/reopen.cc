@@ -7,6 +7,7 @@
 #include "engine/concurrency.h"
 #include "job/staleness.h"
 #include "mount/settlement.h"
+#include "publish/change_routing.h"
 #include "publish/log_reset.h"
 #include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
@@ -79,10 +80,9 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
   publish::revoke_mount_lease(job);
   const job::FilesystemWriter writer = job::make_driver_writer(coordinator, job, Phase::kReopening);
   publish::hold_mds_interlock(writer);
-  publish::run_object_stage(coordinator, "write_statistics", kPhase,
-                            {.dataset = std::string(plan::kObjectChangesDataset),
-                             .required_phase = Phase::kReopening,
-                             .scope = publish::ObjectScope::kStatistics});
+  publish::write_planned_objects(
+      coordinator, job, "write_statistics", kPhase,
+      {.required_phase = Phase::kReopening, .scope = publish::ObjectScope::kStatistics});
   // With a reset journal and the old inode table, an MDS would allocate numbers that are in use.
   publish::run_object_stage(coordinator, "write_tables", kPhase,
                             {.dataset = std::string(publish::kSystemChangesDataset),

@@ -173,6 +173,7 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
 
 void place_inodes(engine::TaskContext& context) {
   Emitter emitter(context);
+  emitter.enable_spreading();
   SnapshotPlacer placer(context, emitter);
   MovedInodeRestrictor restrictor(context, emitter);
   StaleLinkFinder stale_links(context, emitter.get_settings());

@@ -95,24 +95,27 @@ class PathTracer {
         former_ancestry_(context, context.get_memory_budget() / 2),
         changes_(context, kEntryChangesDataset),
         requests_(context, kPathRequestsDataset),
+        spread_requests_(context, kSpreadRequestsDataset),
         resolutions_(context, kResolutionsDataset),
         departures_(context, kDepartedEntriesDataset) {}
 
   void trace_range() {
-    engine::for_each_key_batch(
-        context_, {kEntryChangesDataset, kPathRequestsDataset}, [&](std::span<const uint64_t> keys) {
-          ancestry_.load_ancestors(keys);
-          for (const uint64_t key : keys) trace_directory(key);
-          flush_moved_inodes();
-          losses_.flush_losses(context_);
-          for (const auto& [inode, delta] : std::exchange(deltas_, {})) {
-            emitter_.emit_record(kTotalsDataset, inode, TotalsRecord{SubtreeDelta{delta}});
-          }
-          for (auto& [name, project] : std::exchange(projects_, {})) {
-            project.name = name;
-            append_project_summary(project, context_);
-          }
-        });
+    engine::for_each_key_batch(context_, {kEntryChangesDataset, kPathRequestsDataset, kSpreadRequestsDataset},
+                               [&](std::span<const uint64_t> keys) {
+                                 ancestry_.load_ancestors(keys);
+                                 for (const uint64_t key : keys) trace_directory(key);
+                                 serve_spread_requests(keys);
+                                 flush_moved_inodes();
+                                 losses_.flush_losses(context_);
+                                 for (const auto& [inode, delta] : std::exchange(deltas_, {})) {
+                                   emitter_.emit_record(kTotalsDataset, inode,
+                                                        TotalsRecord{SubtreeDelta{delta}});
+                                 }
+                                 for (auto& [name, project] : std::exchange(projects_, {})) {
+                                   project.name = name;
+                                   append_project_summary(project, context_);
+                                 }
+                               });
   }
 
  private:
@@ -128,6 +131,23 @@ class PathTracer {
     requests_.read_group(key, [&](PathRequest&& request) {
       std::visit([&](auto& alternative) { serve_request(alternative, chain); }, request);
     });
+  }
+
+  void serve_spread_requests(std::span<const uint64_t> keys) {
+    std::vector<SpreadRequest> requests;
+    std::vector<uint64_t> directory_keys;
+    for (const uint64_t key : keys) {
+      spread_requests_.read_group(key, [&](SpreadRequest&& request) {
+        directory_keys.push_back(get_inode_key(request.directory));
+        requests.push_back(std::move(request));
+      });
+    }
+    ancestry_.load_ancestors(directory_keys);
+    is_refragmented_ = false;
+    for (SpreadRequest& spread : requests) {
+      const std::vector<Ancestor> chain = ancestry_.list_chain(spread.directory);
+      std::visit([&](auto& alternative) { serve_request(alternative, chain); }, spread.request);
+    }
   }
 
   void total_entry_changes(uint64_t key, Chain chain) {
@@ -289,6 +309,7 @@ class PathTracer {
   LossCounter losses_;
   engine::GroupReader<EntryChange> changes_;
   engine::GroupReader<PathRequest> requests_;
+  engine::GroupReader<SpreadRequest> spread_requests_;
   engine::GroupReader<rules::Resolution> resolutions_;
   engine::GroupReader<std::string> departures_;
   absl::flat_hash_map<InodeNumber, Usage> deltas_;

@@ -1,0 +1,88 @@
+#include "publish/change_routing.h"
+
+#include "plan/host_order.h"
+
+namespace nsrebuild::publish {
+namespace {
+
+using plan::ObjectChange;
+
+constexpr char kRouteStage[] = "route_object_changes";
+constexpr std::string_view kHostsValue = "write_hosts";
+// ObjectChange, under plan::HostOrder::get_key: those of ObjectScope::kDirectories and of kStatistics.
+constexpr std::string_view kDirectoryChangesDataset = "routed_directory_changes";
+constexpr std::string_view kStatisticsChangesDataset = "routed_statistics_changes";
+constexpr uint64_t kMaxBatchBytes = 1 << 20;
+
+// A dirfrag's key is that of its directory, so nearly all lookups stay in the task's range.
+void route_range(engine::TaskContext& context) {
+  const auto hosts = deserialize<plan::PrimaryHosts>(context.get_stage_parameters());
+  const plan::HostOrder order(hosts);
+  const auto planned_directories = context.open_table(plan::kPlannedDirectoriesDataset);
+  const auto cursor = context.open_cursor(plan::kObjectChangesDataset, context.get_range());
+  while (cursor->is_valid()) {
+    std::vector<ObjectChange> batch;
+    uint64_t last_key = 0;
+    for (uint64_t bytes = 0; cursor->is_valid() && bytes < kMaxBatchBytes; cursor->advance()) {
+      last_key = cursor->get_key();
+      bytes += cursor->get_payload().size();
+      batch.push_back(deserialize<ObjectChange>(cursor->get_payload()));
+    }
+    const std::vector<bool> is_selected =
+        select_directory_changes(*planned_directories, batch, hosts.metadata_pool, std::nullopt);
+    for (size_t index = 0; index < batch.size(); ++index) {
+      context.get_output(is_selected[index] ? kDirectoryChangesDataset : kStatisticsChangesDataset)
+          .append_record(order.get_key(batch[index].object), batch[index]);
+    }
+    if (cursor->is_valid() && cursor->get_key() != last_key && !context.checkpoint(cursor->get_key())) return;
+  }
+}
+
+// Returns nullopt if `stage` is to read the plan itself. Otherwise it runs the routing stage, which also
+// makes its datasets visible to a driver that has not run it before.
+std::optional<engine::StageSpec> make_routed_stage(engine::Coordinator& coordinator,
+                                                   const job::RecoveryJob& job, const std::string& name,
+                                                   const std::string& progress_label, ObjectStage stage) {
+  if (stage.scope != ObjectScope::kDirectories && stage.scope != ObjectScope::kStatistics)
+    return std::nullopt;
+  const plan::PrimaryHosts hosts =
+      plan::choose_primary_hosts(coordinator, kHostsValue, job.get_parameters().settings,
+                                 job.read_plan_summary().value().object_change_count);
+  if (hosts.is_empty()) return std::nullopt;
+  engine::StageResult routed =
+      coordinator.run_stage({.name = kRouteStage,
+                             .progress_label = progress_label,
+                             .parameters = serialize(hosts),
+                             .inputs = {plan::kObjectChangesDataset},
+                             .side_inputs = {plan::kPlannedDirectoriesDataset},
+                             .joined_inputs = {plan::kPlannedDirectoriesDataset},
+                             .outputs = {kDirectoryChangesDataset, kStatisticsChangesDataset},
+                             .record_cost_us = 10});
+  const bool has_directories = std::exchange(stage.scope, ObjectScope::kAll) == ObjectScope::kDirectories;
+  stage.dataset = has_directories ? kDirectoryChangesDataset : kStatisticsChangesDataset;
+  engine::StageSpec spec = make_object_stage_spec(name, progress_label, stage);
+  plan::HostOrder(hosts).assign_tasks(coordinator, routed.record_counts[stage.dataset], spec);
+  return spec;
+}
+
+}  // namespace
+
+void register_routing_task(engine::TaskRegistry& registry) { registry[kRouteStage] = route_range; }
+
+void route_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                           const std::string& progress_label) {
+  // No stage has this name, so the merge is not skipped.
+  if (const auto spec =
+          make_routed_stage(coordinator, job, "", progress_label, {.scope = ObjectScope::kDirectories}))
+    coordinator.merge_inputs(*spec);
+}
+
+void write_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                           const std::string& name, const std::string& progress_label, ObjectStage stage) {
+  stage.dataset = plan::kObjectChangesDataset;
+  const std::optional<engine::StageSpec> spec =
+      make_routed_stage(coordinator, job, name, progress_label, stage);
+  coordinator.run_stage(spec ? *spec : make_object_stage_spec(name, progress_label, stage));
+}
+
+}  // namespace nsrebuild::publish

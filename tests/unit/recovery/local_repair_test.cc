@@ -1,0 +1,109 @@
+// The plan is built and written in tasks per host, with the same result as on one host.
+#include <fmt/format.h>
+
+#include "job_fixture.h"
+
+namespace nsrebuild::testing {
+namespace {
+
+class LocalRepairTest : public JobFixture {
+ protected:
+  static constexpr uint32_t kHostCount = 5;
+
+  LocalRepairTest() {
+    store_ = lab::MemoryStore();
+    lab::write_filesystem(store_, large_parameters_, large_damage_);
+    damaged_contents_ = dump_filesystem();
+  }
+
+  void spread_pools(uint32_t host_count, uint32_t pg_count) {
+    cluster_.update_state([&](lab::MemoryClusterState& state) {
+      state.osd_hosts.clear();
+      for (uint32_t index = 0; index < host_count; ++index)
+        state.osd_hosts.push_back(fmt::format("host{}", index));
+      state.pools[0].pg_count = state.pools[1].pg_count = pg_count;
+    });
+  }
+
+  std::map<std::string, uint64_t> count_tasks() {
+    std::map<std::string, uint64_t> counts;
+    for (const auto& stage : open_job().get_engine_job().get_status().progress.stages)
+      counts[stage.name] = stage.task_count;
+    return counts;
+  }
+
+  void expect_ground_truth() {
+    EXPECT_THAT(lab::check_filesystem(store_, large_parameters_, large_damage_).examples,
+                ::testing::IsEmpty());
+  }
+
+  const lab::NamespaceParameters large_parameters_{
+      .file_count = 6000, .directory_percent = 20, .rank_count = 2};
+  const lab::DamageParameters large_damage_{.lost_dirfrag_count = 20,
+                                            .corrupt_dirfrag_count = 4,
+                                            .rename_count = 300,
+                                            .tied_rename_count = 40,
+                                            .collision_count = 40,
+                                            .directory_rename_count = 10,
+                                            .cycle_count = 2,
+                                            .destroyed_journal_count = 1};
+};
+
+TEST_F(LocalRepairTest, PlanAndTreeDoNotDependOnThePlacement) {
+  const lab::MemoryStore initial_store = store_;
+  const lab::MemoryClusterState initial_state = cluster_.get_state();
+  const auto repair_filesystem = [&] {
+    const job::RecoveryJob job = start_job();
+    run_request(job, RequestKind::kRepair);
+    return std::tuple(serialize(read_dataset<plan::ObjectChange>(job, plan::kObjectChangesDataset)),
+                      serialize(read_dataset<rules::AuditRecord>(job, rules::kAuditDataset)),
+                      dump_filesystem());
+  };
+  const auto single_host_result = repair_filesystem();
+  EXPECT_FALSE(count_tasks().contains("route_object_changes"));
+
+  store_ = initial_store;
+  cluster_.update_state([&](lab::MemoryClusterState& state) { state = initial_state; });
+  spread_pools(kHostCount, 20);
+  EXPECT_TRUE(repair_filesystem() == single_host_result);
+  expect_ground_truth();
+  for (const char* stage : {"build-objects", "write_objects", "write_statistics"})
+    EXPECT_EQ(count_tasks().at(stage), kHostCount) << stage;
+}
+
+// A request that starts in Phase::kReopening runs none of the earlier stages of publication.
+TEST_F(LocalRepairTest, RequestThatResumesAtTheStatisticsWritesThem) {
+  spread_pools(kHostCount, 20);
+  const job::RecoveryJob job = make_plan();
+  hooked_.before_write = [&](const store::WriteRequest& request) {
+    if (is_in_filesystem(request.object) && cephfs::parse_object_name(request.object.name) &&
+        read_phase() == Phase::kReopening)
+      throw Error("injected failure");
+  };
+  expect_error(ExitCode::kFailure, "injected failure", [&] { run_request(job, RequestKind::kRepair); });
+  EXPECT_FALSE(count_tasks().contains("write_tables"));
+  hooked_.before_write = [](const auto&) {};
+  run_request(job, RequestKind::kRepair);
+  expect_ground_truth();
+}
+
+TEST_F(LocalRepairTest, PublicationResumesAfterThePgsHaveMoved) {
+  spread_pools(kHostCount, 20);
+  const job::RecoveryJob job = make_plan();
+  run_partly(job, RequestKind::kRepair, 200);
+  spread_pools(3, 20);
+  run_request(job, RequestKind::kRepair);
+  expect_ground_truth();
+}
+
+TEST_F(LocalRepairTest, UndoRestoresAnInterruptedPublication) {
+  spread_pools(kHostCount, 20);
+  const job::RecoveryJob job = make_plan();
+  run_partly(job, RequestKind::kRecover, 300);
+  ASSERT_FALSE(is_unchanged());
+  run_request(job, RequestKind::kUndo);
+  EXPECT_TRUE(is_unchanged());
+}
+
+}  // namespace
+}  // namespace nsrebuild::testing
