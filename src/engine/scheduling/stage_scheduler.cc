@@ -258,8 +258,10 @@ void StageScheduler::remove_attempt(AttemptId id) {
   stall_attempt(id);
   const WorkerId worker_id = attempts_.at(id).worker_id;
   table_.workers[worker_id].attempts.erase(id);
-  shares_[worker_id].attempt_ids.erase(id);
-  shares_[worker_id].busy_time += runtime_.get_monotonic_time() - attempts_.at(id).start_time;
+  WorkerShare& share = shares_[worker_id];
+  share.attempt_ids.erase(id);
+  share.end_time = runtime_.get_monotonic_time();
+  share.busy_time += share.end_time - attempts_.at(id).start_time;
   table_.mark_changed(worker_id, !attempts_.at(id).is_finished);
   stalled_attempts_.erase(id);
   attempts_.erase(id);
@@ -443,8 +445,10 @@ StageOperations StageScheduler::summarize_stage() const {
     if (!share.operations) continue;
     Duration busy_time = share.busy_time;
     for (const AttemptId id : share.attempt_ids) busy_time += now - attempts_.at(id).start_time;
+    const Duration end_time = share.attempt_ids.empty() ? share.end_time : now;
     activities.push_back({table_.workers.at(worker_id).info.host, static_cast<uint64_t>(busy_time.count()),
-                          &*share.operations});
+                          &*share.operations, static_cast<uint64_t>((end_time - start_time_).count()),
+                          share.committed_task_count});
   }
   return summarize_operations(activities);
 }

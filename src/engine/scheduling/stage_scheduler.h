@@ -102,6 +102,7 @@ class StageScheduler {
     std::set<AttemptId> attempt_ids;
     uint64_t first_assignment_sequence = UINT64_MAX;
     Duration busy_time{};  // Of the attempts that have been removed.
+    Duration end_time{};   // Of the last of those.
     double committed_task_count = 0;
     std::optional<WorkerOperations> operations;
   };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "store/osd_placement.h"
 
@@ -56,6 +57,15 @@ std::vector<OsdHostWait> list_slowest_hosts(const HostWaits& waits) {
     hosts.push_back({std::string(host), wait.operation_count, wait.wait_us});
   keep_slowest_hosts(hosts, &OsdHostWait::wait_us);
   return hosts;
+}
+
+FinishTimes find_finish_times(std::span<const WorkerActivity> workers) {
+  if (workers.empty()) return {};
+  std::vector<uint64_t> times(workers.size());
+  std::ranges::transform(workers, times.begin(), &WorkerActivity::finish_us);
+  std::ranges::sort(times);
+  const auto find_percentile = [&](size_t percent) { return times[(times.size() * percent - 1) / 100]; };
+  return {find_percentile(50), find_percentile(90), times.back()};
 }
 
 void add_counts(OperationCounts& total, const OperationCounts& counts) {
@@ -133,6 +143,9 @@ StageOperations summarize_operations(std::span<const WorkerActivity> workers) {
   StageOperations stage{.worker_count = workers.size()};
   std::map<uint32_t, uint64_t> histogram;
   HostWaits waits;
+  double task_count = 0;
+  for (const WorkerActivity& worker : workers) task_count += worker.committed_task_count;
+  const double percent_per_task = task_count > 0 ? 100 * static_cast<double>(workers.size()) / task_count : 0;
   for (const WorkerActivity& worker : workers) {
     const WorkerOperations& operations = *worker.operations;
     const OperationCounts& counts = operations.counts;
@@ -148,8 +161,11 @@ StageOperations summarize_operations(std::span<const WorkerActivity> workers) {
     for (const auto& [bucket, count] : operations.latency_histogram) histogram[bucket] += count;
     for (const OsdHostWait& wait : operations.slowest_osd_hosts)
       add_host_wait(waits, wait.host, wait.operation_count, wait.wait_us);
-    stage.slowest_workers.push_back(
-        {std::string(worker.host), worker.busy_us, counts.wait_us, counts.count_operations()});
+    stage.busy_us += worker.busy_us;
+    stage.last_workers.push_back(
+        {std::string(worker.host), worker.finish_us, worker.busy_us, counts.wait_us,
+         counts.count_operations(),
+         static_cast<uint64_t>(std::lround(worker.committed_task_count * percent_per_task))});
   }
   const auto find_percentile = [&](uint64_t percent) {
     uint64_t cumulative_count = 0;
@@ -161,7 +177,8 @@ StageOperations summarize_operations(std::span<const WorkerActivity> workers) {
     return uint64_t{0};
   };
   stage.latency = {find_percentile(50), find_percentile(90), find_percentile(99), stage.latency.max_us};
-  keep_slowest_hosts(stage.slowest_workers, &BusyWorker::busy_us);
+  stage.finish_times = find_finish_times(workers);
+  keep_slowest_hosts(stage.last_workers, &LateWorker::finish_us);
   stage.slowest_osd_hosts = list_slowest_hosts(waits);
   return stage;
 }

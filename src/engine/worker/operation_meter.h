@@ -76,6 +76,8 @@ struct WorkerActivity {
   std::string_view host;
   uint64_t busy_us = 0;
   const WorkerOperations* operations = nullptr;
+  uint64_t finish_us = 0;
+  double committed_task_count = 0;
 };
 
 StageOperations summarize_operations(std::span<const WorkerActivity> workers);
