@@ -19,6 +19,7 @@
 #include "cephfs/types.h"
 #include "evidence/claim.h"
 #include "evidence/inode_key.h"
+#include "evidence/name_filter.h"
 #include "evidence/snap_ids.h"
 
 namespace nsrebuild::evidence {
@@ -312,9 +313,10 @@ struct FragmentSummary {
   bool has_alternate_names = false;
   bool has_encrypted_files = false;
   bool has_several_users = false;  // Its primary head dentries have more than one owner other than root.
+  NameFilter names;                // Of all well-formed keys.
   static constexpr size_t kRequiredFieldCount = 10;
   NSREBUILD_FIELDS(frag, fnode, key_count, usage, max_entry_version, newest_snap_id, misplaced_hashes,
-                   common_owner, has_alternate_names, has_encrypted_files, has_several_users)
+                   common_owner, has_alternate_names, has_encrypted_files, has_several_users, names)
 };
 
 FragmentSummary::Fnode summarize_fnode(const cephfs::Fnode& fnode);

@@ -64,8 +64,10 @@ class DirectoryRouter {
 
   void emit_fragment(Frag frag, FragmentEdit::Role role) {
     FragmentEdit edit{.role = role, .min_version = resolution_.directory.journal_fnode_version};
-    if (const evidence::FragmentSummary* stored = rules::find_fragment(resolution_.directory, frag))
+    if (const evidence::FragmentSummary* stored = rules::find_fragment(resolution_.directory, frag)) {
       edit.stored = *stored;
+      edit.stored->names = {};  // The builder does not use it.
+    }
     if (resolution_.summary && resolution_.summary->directory) {
       edit.dirstat_version = resolution_.summary->directory->dirstat.version;
       edit.rstat_version = resolution_.summary->directory->rstat.version;

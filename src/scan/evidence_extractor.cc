@@ -60,6 +60,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
   void visit_entry(std::string_view omap_key, std::string_view value) override {
     ++summary_.key_count;
     const auto key = cephfs::parse_dentry_key(omap_key);
+    if (key && summary_.key_count <= evidence::NameFilter::kMaxNameCount)
+      name_hashes_.push_back(evidence::NameFilter::hash_name(key->name));
     const cephfs::Dentry& dentry = owner_.dentry_;
     if (!key || !evidence::try_decode_dentry(value, key->last, owner_.dentry_)) {
       owner_.writer_.write_record(directory_, evidence::CorruptEntry{summary_.frag, std::string(omap_key)});
@@ -93,6 +95,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     const auto first_user = owner_counts_.lower_bound({.uid = 1});
     summary_.has_several_users =
         first_user != owner_counts_.end() && first_user->first.uid != owner_counts_.rbegin()->first.uid;
+    if (summary_.key_count <= evidence::NameFilter::kMaxNameCount)
+      summary_.names = evidence::make_name_filter(name_hashes_);
     owner_.writer_.write_record(directory_, summary_);
   }
 
@@ -140,6 +144,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
   cephfs::InodeNumber directory_;
   bool has_backtrace_or_header_;
   evidence::FragmentSummary summary_;
+  std::vector<uint32_t> name_hashes_;
   std::map<evidence::Ownership, uint64_t> owner_counts_;
 };
 

@@ -287,7 +287,7 @@ class NameConflictResolver {
       state.leaf_version = std::max(state.leaf_version, journaled->second.version);
     state.directory_version = directory_version_;
     state.is_leaf_incomplete = leaf != nullptr && rules::lacks_counted_entries(*leaf);
-    if (leaf != nullptr && leaf->key_count > 0) {
+    if (leaf != nullptr && leaf->key_count > 0 && leaf->names.may_contain(state.name)) {
       state.stored_leaf = leaf->frag;
       std::vector<std::string> keys;
       if (needs_stored_head(state)) keys.push_back(cephfs::format_dentry_key(state.name));
