@@ -22,11 +22,25 @@
 
 #include "base/error.h"
 
-#define NSREBUILD_FIELDS(...)                         \
-  auto tie_fields() { return std::tie(__VA_ARGS__); } \
-  auto tie_fields() const { return std::tie(__VA_ARGS__); }
+// Templates, so that a source file instantiates the tuples of only the records that it serializes.
+#define NSREBUILD_FIELDS(...)                   \
+  template <class Tie = ::nsrebuild::TieFields> \
+  auto tie_fields() {                           \
+    return Tie{}(__VA_ARGS__);                  \
+  }                                             \
+  template <class Tie = ::nsrebuild::TieFields> \
+  auto tie_fields() const {                     \
+    return Tie{}(__VA_ARGS__);                  \
+  }
 
 namespace nsrebuild {
+
+struct TieFields {
+  template <class... Fields>
+  std::tuple<Fields&...> operator()(Fields&... fields) const {
+    return std::tuple<Fields&...>(fields...);
+  }
+};
 
 class SerializationError : public Error {
  public:
