@@ -6,7 +6,7 @@
 # make install  installs the files of the package nsrebuild below PREFIX, and honours DESTDIR
 # make bench    times the stock procedure and nsrebuild; BENCH_OPTIONS=--help lists the options
 # make lint     runs the formatter check and the linters
-# make fuzz     fuzzes each CephFS decoder for FUZZ_SECONDS
+# make fuzz     fuzzes each decoder for FUZZ_SECONDS
 # Each first installs the Debian packages of packaging/packages.txt that it needs.
 
 # A compiler process takes up to 1 GiB.

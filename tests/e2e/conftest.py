@@ -43,6 +43,12 @@ def pytest_addoption(parser):
         help="the size of the generated namespace in the fault tests (default: %(default)s)",
     )
     parser.addoption(
+        "--device-scans",
+        type=int,
+        default=24,
+        help="the scans of each configuration in test_device_reader.py (default: %(default)s)",
+    )
+    parser.addoption(
         "--seeds",
         default="0:3",
         metavar="FIRST:END",

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <stdexcept>
 
+#include "../unit/bluestore/decoder_checks.h"
 #include "../unit/cephfs/decoder_checks.h"
 #include "cephfs/journal.h"
 
@@ -53,8 +54,14 @@ void fuzz_target(const uint8_t* data, size_t size) {
   static const char* const target_name = std::getenv("NSREBUILD_FUZZ_TARGET");
   const std::string_view name = target_name != nullptr ? target_name : "";
   if (name == "journal_stream") return fuzz_journal_stream({data, size});
+  const std::string_view bytes(reinterpret_cast<const char*>(data), size);
   for (const DecoderCheck& check : get_decoder_checks()) {
-    if (check.name == name) return check_arbitrary_input(check, {reinterpret_cast<const char*>(data), size});
+    if (check.name == name) return check_arbitrary_input(check, bytes);
+  }
+  for (const bluestore::DecoderCheck& check : bluestore::get_decoder_checks()) {
+    if (check.name != name) continue;
+    bluestore::check_arbitrary_input(check, bytes);
+    return;
   }
   throw std::invalid_argument("NSREBUILD_FUZZ_TARGET does not name a target");
 }

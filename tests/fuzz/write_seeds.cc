@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "../unit/bluestore/decoder_checks.h"
 #include "../unit/cephfs/corpus.h"
 #include "cephfs/journal.h"
 
@@ -24,6 +25,8 @@ void write_seeds(const std::filesystem::path& output_directory) {
       for (const std::string& sample : samples) write_seed(output_directory / target, sample);
     }
   }
+  for (const bluestore::DecoderCheck& check : bluestore::get_decoder_checks())
+    write_seed(output_directory / check.name, check.make_sample());
   std::string stream;
   for (const char* payload : {"first", "", "!undecodable", "last"}) {
     stream += encode_journal_entry(stream.size(), payload);
