@@ -13,6 +13,7 @@ struct StartOptions {
   ClusterSpec spec;
   DaemonSelection selection;
   int agent_count = 0;
+  int osds_per_host = 1;
 };
 
 Host start_ceph_daemons(const StartOptions& options, bool has_spec_options) {
@@ -75,7 +76,7 @@ void add_start_host_command(CLI::App& app) {
   command->add_option("DIR", options->directory, "Directory for the configuration, data and logs")
       ->required();
   const CLI::Option* index =
-      command->add_option("--index", "Index of this host: the monitors first, then one host per OSD")
+      command->add_option("--index", "Index of this host: the monitors first, then the hosts of the OSDs")
           ->required()
           ->check(CLI::NonNegativeNumber);
   command
@@ -85,12 +86,15 @@ void add_start_host_command(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false);
   command->add_option("--address", options->spec.bind_address, "IP address of this host")->required();
+  command->add_option("--osds-per-host", options->osds_per_host, "OSDs on each of their hosts")
+      ->check(CLI::Range(1, 64));
   add_spec_options(*command, options->spec);
   command->callback([options, index] {
-    if (options->spec.has_cephx || options->spec.has_manager) {
-      throw Error("start-host supports neither --cephx nor --manager", ExitCode::kUsage);
-    }
-    const Host host = start_cluster_host(options->directory, options->spec, index->as<int>());
+    if (options->spec.has_cephx) throw Error("start-host does not support --cephx", ExitCode::kUsage);
+    if (options->spec.osd_count % options->osds_per_host != 0)
+      throw Error("--osds must be a multiple of --osds-per-host", ExitCode::kUsage);
+    const Host host =
+        start_cluster_host(options->directory, options->spec, index->as<int>(), options->osds_per_host);
     fmt::print("export CEPH_CONF={}\n", host.get_connection_options().conf_path);
   });
 }
