@@ -4,6 +4,7 @@
 #include <tuple>
 #include <vector>
 
+#include "lab/generator/hard_links.h"
 #include "lab/generator/metadata.h"
 
 namespace nsrebuild::lab {
@@ -125,6 +126,11 @@ std::optional<Placement> ExpectedTree::get_placement(const Node& node) const {
   if (node.file && loses_name(node, placement.location)) placement.lost_reason = LostReason::kNameCollision;
   if (!node.file && is_cut_from_cycle(node)) placement.lost_reason = LostReason::kCycle;
   return placement;
+}
+
+std::optional<std::string> ExpectedTree::find_surviving_link(const Node& node) const {
+  std::optional<std::string> name = find_hard_link_name(get_tree(), node);
+  return name && history_.is_dentry_readable(node.get_directory(), *name) ? name : std::nullopt;
 }
 
 }  // namespace nsrebuild::lab

@@ -59,6 +59,7 @@ LostAndFound::LostAndFound(store::ObjectReader& reader, const NamespaceTree& tre
     }
     level = std::move(next_level);
   }
+  stored_tree.require_no_hard_links();
   if (report != nullptr) report->add_report(own_report);
 }
 
