@@ -53,7 +53,7 @@ Outcome drive_verification(engine::Coordinator& coordinator, const job::Backend&
 
 engine::Program make_verification_program(const job::Backend& backend, const engine::Job& job) {
   engine::Program program;
-  verify::register_tasks(program.functions);
+  verify::register_tasks(program.functions, backend.devices);
   scan::register_comparison_tasks(program.functions);
   program.driver = [&backend, parameters = deserialize<std::pair<evidence::Settings, scan::ScanOptions>>(
                                   job.get_parameters())](engine::Coordinator& coordinator,

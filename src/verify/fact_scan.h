@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/task.h"
+#include "scan/scan.h"
 
 namespace nsrebuild::verify {
 
@@ -10,7 +11,7 @@ constexpr char kObjectsCounter[] = "objects";
 constexpr char kDigestHighCounter[] = "digest_high";
 constexpr char kDigestLowCounter[] = "digest_low";
 
-// Runs a task of scan::make_pool_tasks. The stage's parameters are the serialized scan::ScanOptions.
-void scan_facts(engine::TaskContext& context);
+// Runs a task of scan::make_pool_tasks. The stage's parameters are the serialized scan::PathParameters.
+void scan_facts(engine::TaskContext& context, scan::DeviceClient* devices);
 
 }  // namespace nsrebuild::verify

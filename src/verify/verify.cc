@@ -5,7 +5,7 @@
 #include <set>
 
 #include "evidence/inode_key.h"
-#include "scan/pool_walker.h"
+#include "scan/scan_paths.h"
 #include "verify/cycle_check.h"
 #include "verify/fact_scan.h"
 #include "verify/inode_check.h"
@@ -60,19 +60,20 @@ void check_tables(engine::DatasetReader& datasets, const evidence::Settings& set
 
 }  // namespace
 
-void register_tasks(engine::TaskRegistry& registry) {
-  registry[kScanFunction] = scan_facts;
+void register_tasks(engine::TaskRegistry& registry, scan::DeviceClient* devices) {
+  registry[kScanFunction] = [devices](engine::TaskContext& context) { scan_facts(context, devices); };
   registry[kInodeFunction] = check_inodes;
   register_cycle_tasks(registry);
 }
 
 Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const evidence::Settings& settings,
                   const scan::ScanOptions& scan_options) {
-  engine::StageResult scanned = runner.run_stage({.name = kScanFunction,
-                                                  .function = kScanFunction,
-                                                  .progress_label = kPhase,
-                                                  .parameters = serialize(scan_options),
-                                                  .tasks = scan::make_pool_tasks(cluster, settings)});
+  engine::StageResult scanned =
+      runner.run_stage({.name = kScanFunction,
+                        .function = kScanFunction,
+                        .progress_label = kPhase,
+                        .parameters = serialize(scan::make_path_parameters(settings, scan_options)),
+                        .tasks = scan::make_pool_tasks(cluster, settings)});
   engine::StageResult checked = runner.run_stage({.name = kInodeFunction,
                                                   .function = kInodeFunction,
                                                   .progress_label = kPhase,

@@ -37,7 +37,7 @@ struct Report {
   bool is_consistent() const { return violation_counts.empty(); }
 };
 
-void register_tasks(engine::TaskRegistry& registry);
+void register_tasks(engine::TaskRegistry& registry, scan::DeviceClient* devices = nullptr);
 
 // Runs the check as stages of the caller's job, at most once per job. Uses the pools and ranks of `settings`.
 Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const evidence::Settings& settings,
