@@ -88,9 +88,7 @@ struct FactRecorder::Collector {
     state.facts.has_objects = true;
     state.has_first_object_data |= record.index == 0 && record.stat && record.stat->size > 0;
     if (state.has_first_object_data) return;
-    // Which of the other objects have a `stat` depends on the scan path.
-    state.file.objects.push_back(record);
-    if (record.index > 0) state.file.objects.back().stat.reset();
+    state.file.objects.emplace_back(record).scanned_stat.reset();
   }
   void operator()(const evidence::OwnBacktrace& record) const {
     state.file.is_known_to_earlier_job |= record.has_loss_marker;

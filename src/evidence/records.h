@@ -279,17 +279,28 @@ struct ObjectStat {
   NSREBUILD_FIELDS(size, mtime_ns, truncate_sequence)
 };
 
-// Key: the object's inode. Every listed `<inode>.<index>` of a data pool, except known whiteouts. `stat` is
-// optional: the planner reads the few objects that can end a file, so a scanner provides it for index 0 and
-// wherever else it is cheap. The plan does not depend on that choice.
+// What a read of a later data object would have returned at the time of the scan.
+struct ScannedStat {
+  uint64_t size = 0;
+  uint64_t mtime_ns = 0;
+  uint32_t truncate_sequence = 0;
+  uint64_t version = 0;  // Set only if the filesystem may have clones.
+  bool is_whiteout = false;
+  NSREBUILD_FIELDS(size, mtime_ns, truncate_sequence, version, is_whiteout)
+};
+
+// Key: the object's inode. Every listed `<inode>.<index>` of a data pool, except known whiteouts.
 struct DataObject {
   int64_t pool = -1;
   std::string rados_namespace;
   uint64_t index = 0;
+  // The scan sets it for index 0. The planner sets it for the few later objects that a rule requests.
   std::optional<ObjectStat> stat;
   bool has_layout_xattr = false;  // Set only without a backtrace.
+  // Only some scan paths give it. It saves the planner's read, and no rule may use it.
+  std::optional<ScannedStat> scanned_stat;
   static constexpr size_t kRequiredFieldCount = 4;
-  NSREBUILD_FIELDS(pool, rados_namespace, index, stat, has_layout_xattr)
+  NSREBUILD_FIELDS(pool, rados_namespace, index, stat, has_layout_xattr, scanned_stat)
 };
 
 // Key: the directory. Every dirfrag object that has a header, a key or a `parent` xattr.

@@ -150,15 +150,19 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
 
 void EvidenceExtractor::visit_data_object(cephfs::ObjectId id, std::string_view rados_namespace,
                                           const ObjectAttributes* attributes) {
-  append_to_manifest(totals_.manifest, rados_namespace, id,
-                     attributes != nullptr && id.index == 0 ? attributes->version : 0);
+  const bool is_first = attributes != nullptr && id.index == 0;
+  append_to_manifest(totals_.manifest, rados_namespace, id, is_first ? attributes->version : 0);
   data_object_.pool = pool_;
   data_object_.rados_namespace = rados_namespace;
   data_object_.index = id.index;
   data_object_.stat.reset();
-  if (attributes != nullptr)
+  data_object_.scanned_stat.reset();
+  if (is_first) {
     data_object_.stat = {attributes->size, attributes->mtime_ns, attributes->truncate_sequence};
-  const bool is_first = attributes != nullptr && id.index == 0;
+  } else if (attributes != nullptr) {
+    data_object_.scanned_stat = {attributes->size, attributes->mtime_ns, attributes->truncate_sequence,
+                                 attributes->version, attributes->is_whiteout};
+  }
   data_object_.has_layout_xattr = is_first && !attributes->backtrace && attributes->layout;
   if (!is_first || !attributes->backtrace) {
     writer_.write_record(id.inode, data_object_);

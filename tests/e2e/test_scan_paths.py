@@ -7,8 +7,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import damage
+from harness import damage, faults
+from harness.objects import format_object_name
 from harness.process import BUILD_DIRECTORY, get_ceph_major_version, run_program, wait_until
+from test_snapshot_evidence import has_queued_removal
+from test_trimming_after_pg_merge import count_clones
 
 CLASS_CONF = {
     "osd_class_dir": BUILD_DIRECTORY / "rados-classes",
@@ -99,6 +102,43 @@ def test_both_paths_give_the_same_plan_and_tree(start_class_cluster):
     assert results["osd"] == results["agent"]
     (totals, _, audit_log), report = results["osd"]
     assert totals["object_counts"]["snapshot_whiteout"] > 0 and audit_log and report["consistent"]
+
+
+@pytest.mark.parametrize("scan_path", ["osd", "agent"])
+def test_change_of_a_last_object_is_named_despite_snapshot_trimming(start_class_cluster, scan_path):
+    """Only the recorded version of a later data object shows these changes."""
+    cluster = start_class_cluster()
+    cluster.run_monitor_command("osd set", key="nosnaptrim")
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.write_file("/project/cloned", b"one", offset=4 << 20)
+        client.sync_fs()
+        client.mkdir("/project/.snap/daily", 0o755)
+        for path in ("/project/cloned", "/uncloned"):
+            client.write_file(path, b"two", offset=4 << 20)
+        client.sync_fs()
+        client.rmdir("/project/.snap/daily")
+        cloned, uncloned = (
+            format_object_name(client.get_inode(path), 1) for path in ("/project/cloned", "/uncloned")
+        )
+    cluster.flush_journals()
+    wait_until(lambda: has_queued_removal(cluster), "the OSD map lists the removal")
+    cluster.fail_flushed_filesystem()
+    pool = cluster.open_pool(cluster.data_pool)
+
+    def read_refusal():
+        return cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
+
+    run_plan(cluster, scan_path)
+    pool.remove_object(uncloned)
+    assert f"removed object {uncloned}" in read_refusal()
+
+    run_plan(cluster, scan_path)
+    pool.append(cloned, b" and three")
+    assert count_clones(cluster, cloned) == 1
+    cluster.run_monitor_command("osd unset", key="nosnaptrim")
+    wait_until(lambda: count_clones(cluster, cloned) == 0, "the clone is trimmed")
+    assert f"written object {cloned}" in read_refusal()
 
 
 @pytest.mark.parametrize(

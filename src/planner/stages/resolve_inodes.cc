@@ -50,6 +50,10 @@ bool is_whiteout(const evidence::DataObject& object) {
   return object.stat && object.stat->size == kWhiteoutSize;
 }
 
+store::ObjectId get_object_id(InodeNumber inode, const evidence::DataObject& object) {
+  return {object.pool, object.rados_namespace, cephfs::format_object_name(inode, object.index)};
+}
+
 // A deep scrub replaces the last writer, but an MDS raises the mtime only together with a backtrace.
 uint64_t infer_writer_id(const store::ReadResult& object) {
   constexpr uint64_t kUnknownClientId = UINT64_MAX;
@@ -136,8 +140,9 @@ class InodeResolver {
     file.reset(get_key_inode(key));
     while (has_record() && file.try_add_payload(cursor.get_payload())) cursor.advance();
     if (!has_record() && file.is_consistent(settings_) && !lost_objects_.contains(file.get_inode())) {
-      const evidence::DataObject* last_object = file.find_last_object();
-      if (last_object == nullptr || last_object->stat) return resolve_plain_file(file);
+      evidence::DataObject* last_object = file.find_last_object();
+      if (last_object == nullptr || try_use_scanned_stat(file.get_inode(), *last_object))
+        return resolve_plain_file(file);
       waiting_bytes_ += file.get_other_objects().size() * kBytesPerWaitingObject;
       ++waiting_file_count_;
       return;
@@ -256,9 +261,26 @@ class InodeResolver {
     evidence = {};
   }
 
+  // The plan depends on this version of a later data object, so any other one makes the job stale.
+  void record_read_version(InodeNumber inode, const evidence::DataObject& object, uint64_t version) {
+    if (object.index == 0 || !settings_.pool_snapshots.may_have_clones) return;
+    scan::append_read_version(context_.get_output(scan::kReadVersionsDataset), get_object_id(inode, object),
+                              {inode, object.index}, version);
+  }
+
+  // Has the effects of a read, so that no result depends on the scan path.
+  bool try_use_scanned_stat(InodeNumber inode, evidence::DataObject& object) {
+    if (!object.scanned_stat) return false;
+    const auto [size, mtime_ns, truncate_sequence, version, is_absent] = *object.scanned_stat;
+    object.stat = {is_absent ? kWhiteoutSize : size, mtime_ns, truncate_sequence};
+    if (!is_absent) record_read_version(inode, object, version);
+    return true;
+  }
+
   void request_stat(InodeNumber inode, evidence::DataObject& object) {
+    if (try_use_scanned_stat(inode, object)) return;
     store::ReadRequest& request = stat_requests_.emplace_back();
-    request.object = {object.pool, object.rados_namespace, cephfs::format_object_name(inode, object.index)};
+    request.object = get_object_id(inode, object);
     request.truncate_sequence = true;
     request.xattrs = rules::can_hold_backtrace(object);
     requested_objects_.push_back({inode, &object});
@@ -275,11 +297,10 @@ class InodeResolver {
       evidence::DataObject& object = *requested_objects_[index].object;
       object.stat = {result.size, result.mtime_ns, result.truncate_sequence, infer_writer_id(result),
                      failure_id != 0 && result.write_epoch >= failure_id};
-      if (!result.exists) object.stat->size = kWhiteoutSize;
-      if (result.exists && object.index > 0 && settings_.pool_snapshots.may_have_clones) {
-        scan::append_read_version(context_.get_output(scan::kReadVersionsDataset),
-                                  stat_requests_[index].object,
-                                  {requested_objects_[index].inode, object.index}, result.version);
+      if (result.exists) {
+        record_read_version(requested_objects_[index].inode, object, result.version);
+      } else {
+        object.stat->size = kWhiteoutSize;
       }
     }
     object_writers_.restore_writers(requested_objects_);

@@ -313,7 +313,7 @@ std::vector<size_t> list_absent_stats(const InodeEvidence& evidence, const Inode
         absl::c_all_of(objects, [](const evidence::DataObject& object) { return object.stat.has_value(); }))
       return std::move(end.needed_stats);
   }
-  // has_file_data must not depend on which sizes the scan happened to give.
+  // has_file_data needs every size.
   std::vector<size_t> needed_stats;
   for (size_t position = 0; position < objects.size(); ++position) {
     if (!objects[position].stat) needed_stats.push_back(position);

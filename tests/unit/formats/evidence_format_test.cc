@@ -119,6 +119,8 @@ TEST(EvidenceFormatTest, DataObjects) {
                              .stat = ObjectStat{.size = 4, .mtime_ns = 5, .truncate_sequence = 6},
                              .has_layout_xattr = true},
                   join_bytes(7, 2, 1, "n", 3, 1, 4, 5, 6, 1));
+  expect_evidence(DataObject{.pool = 1, .index = 3, .scanned_stat = ScannedStat{4, 5, 6, 7, true}},
+                  join_bytes(7, 2, 0, 3, 0, 0, 1, 4, 5, 6, 7, 1));
   expect_evidence(CloneBacktrace{.parent = 2,
                                  .name = "n",
                                  .range = {3, 4},
