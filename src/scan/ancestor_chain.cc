@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/shortcuts.h"
+
 namespace nsrebuild::scan {
 namespace {
 
@@ -112,7 +114,7 @@ void ChainWriter::write_chain(const AncestorChain& chain) {
   const bool should_grow = sets_.size() < max_set_count_ && inserted_count_ > 2 * sets_.size();
   if (should_grow || name_bytes_ > max_name_bytes_)
     reset_table(sets_.size() * (should_grow ? kGrowthFactor : 1));
-  const size_t link_count = count_new_links(chain);
+  const size_t link_count = are_shortcuts_enabled() ? count_new_links(chain) : chain.links.size();
   if (link_count == 0) return;
   serializer_.clear_output();
   serializer_.append_values(uint8_t{kChainTag}, subtract_inodes(chain.descendant, chain.first_ancestor));

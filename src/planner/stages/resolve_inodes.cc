@@ -1,6 +1,7 @@
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "base/shortcuts.h"
 #include "cephfs/backtrace.h"
 #include "check/facts.h"
 #include "evidence/plain_file.h"
@@ -139,7 +140,8 @@ class InodeResolver {
     evidence::PlainFile& file = files_[waiting_file_count_];
     file.reset(get_key_inode(key));
     while (has_record() && file.try_add_payload(cursor.get_payload())) cursor.advance();
-    if (!has_record() && file.is_consistent(settings_) && !lost_objects_.contains(file.get_inode())) {
+    if (uses_shortcuts_ && !has_record() && file.is_consistent(settings_) &&
+        !lost_objects_.contains(file.get_inode())) {
       evidence::DataObject* last_object = file.find_last_object();
       if (last_object == nullptr || try_use_scanned_stat(file.get_inode(), *last_object))
         return resolve_plain_file(file);
@@ -270,7 +272,7 @@ class InodeResolver {
 
   // Has the effects of a read, so that no result depends on the scan path.
   bool try_use_scanned_stat(InodeNumber inode, evidence::DataObject& object) {
-    if (!object.scanned_stat) return false;
+    if (!object.scanned_stat || !uses_shortcuts_) return false;
     const auto [size, mtime_ns, truncate_sequence, version, is_absent] = *object.scanned_stat;
     object.stat = {is_absent ? kWhiteoutSize : size, mtime_ns, truncate_sequence};
     if (!is_absent) record_read_version(inode, object, version);
@@ -375,12 +377,12 @@ class InodeResolver {
     if (settings_.incomplete_journal_ranks.empty() && rules::may_have_lost_entries(resolution))
       context_.get_output(kIncompleteDirectoriesDataset).append_payload(get_inode_key(resolution.inode), {});
     if (evidence.is_parent || resolution.is_directory()) emit_row(resolution);
-    if (rules::is_intact_file(resolution) && !may_reset_first) {
+    if (uses_shortcuts_ && rules::is_intact_file(resolution) && !may_reset_first) {
       ++intact_file_count_;
       return;
     }
     if (!settings_.incomplete_journal_ranks.empty()) emit_former_dentries(resolution);
-    if (resolution.presence == Presence::kAbsent && resolution.stored_links.empty() &&
+    if (uses_shortcuts_ && resolution.presence == Presence::kAbsent && resolution.stored_links.empty() &&
         resolution.remote_links.empty() && !rules::may_affect_snapshots(evidence)) {
       return;
     }
@@ -511,6 +513,7 @@ class InodeResolver {
   engine::TaskContext& context_;
   Emitter emitter_;
   const evidence::Settings& settings_;
+  const bool uses_shortcuts_ = are_shortcuts_enabled();
   SnapshotResolver snapshots_;
   SequenceReader sequence_reader_{context_};
   ObjectWriters object_writers_{context_};

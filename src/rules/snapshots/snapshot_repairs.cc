@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "base/shortcuts.h"
 #include "rules/snapshots/snapshot_resolution.h"
 
 namespace nsrebuild::rules {
@@ -138,7 +139,13 @@ SnapIds list_needed_extents(const SnapshotContext& context, const Resolution& re
   const auto has_lost_entries = [&](InodeNumber directory) {
     return context.get_realm(directory).has_lost_entries;
   };
-  if (is_recorded && absl::c_none_of(directories, has_lost_entries)) return {};
+  // Such a file has no head dentry to copy, so only lost entries can give it a new snapshot dentry.
+  const bool is_only_in_snapshots =
+      !summary && !placement.exists && resolution.stored_links.empty() && resolution.remote_links.empty();
+  if ((is_recorded || is_only_in_snapshots) && are_shortcuts_enabled() &&
+      absl::c_none_of(directories, has_lost_entries)) {
+    return {};
+  }
   SnapIds ids;
   for (const InodeNumber directory : directories)
     evidence::insert_snap_ids(ids, list_snapshots(context, directory));
