@@ -101,6 +101,20 @@ Wrong guess: that the health checks are useless whenever `mgr stat` has no avail
 
 Tests: `test_unfound_during_scan.py`, `test_unfound_beyond_health_detail.py` and `test_unfound_with_manager_timeout.py`.
 
+## The state at the end of `--keep-offline`
+
+The job used to list every pool again and read each dirfrag and first object: 1.07 operations per file, and 65 s on 296 simulated hosts.
+Unless a mount has written, every object that the job has changed is in the plan.
+
+| Option | Outcome |
+|---|---|
+| The scan's manifests, with only the PG versions of the repair's end | Rejected. A planned object would have no recorded version, so a write that trimming follows, or a revert, would go unnoticed. |
+| The writers record each new version | Rejected: a write that an earlier attempt has already applied returns none. |
+| **The scan's manifests, and one stat of each planned object** | Chosen. These overrides have the keys of the manifests, and are read only for a changed PG. They also cover the ranks' base inodes, tables and log headers, of which the scan has no version. |
+
+In `test_operation_counts.py`, a whole `publish --keep-offline` of 600 files now takes 78 operations on real Ceph. After a mount's writes the pools are still listed.
+A successor reads the overrides to learn of the objects that the repair has created.
+
 ## Another program writes during `verify`
 
 `verify` noticed only an MDS, and the progress of jobs and mounts. Comparing the PG versions alone would refuse every result in a pool that another application uses, or after any peering.

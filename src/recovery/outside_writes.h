@@ -22,7 +22,8 @@ void read_without_outside_writes(engine::Coordinator& coordinator, const job::Re
 
 // Records the state of the pools after the last write of a repair that stays offline.
 void record_repaired_pools(engine::Coordinator& coordinator, const job::RecoveryJob& job);
-// Returns the dataset with the manifests of that state, if it is recorded.
+// Returns a dataset with the manifests of at least those objects of that state that the scan has not seen, if
+// it is recorded. It may have entries with scan::kRemovedVersion.
 std::optional<std::string> find_repaired_manifests(const job::RecoveryJob& job);
 
 // Throws Error(kRefused), naming the object, if one has changed since the state was last recorded; the job is

@@ -15,6 +15,7 @@ namespace {
 using planner::LostObject;
 
 constexpr uint64_t kMaxTasksPerPool = 64;
+constexpr size_t kMinManifestBytes = 16 << 10;
 
 struct LostObjectTask {
   uint64_t job_number = 0;
@@ -37,11 +38,17 @@ class LostObjectScanner {
         plan_(job, task_.job_number) {}
 
   void scan_range() {
+    // Each comparison decodes a whole manifest of this job, so small manifests are concatenated.
+    std::string manifest;
+    uint64_t last_key = 0;
     plan_.read_entries(task_.dataset, task_.range, [&](uint64_t key, std::string_view payload) {
       if (task_.dataset == planner::kLostObjectsDataset)
         return emit_unless_truncated(evidence::get_key_inode(key), deserialize<LostObject>(payload));
-      compare_manifest(key, payload);
+      last_key = key;
+      manifest += payload;
+      if (manifest.size() >= kMinManifestBytes) compare_manifest(key, std::exchange(manifest, {}));
     });
+    if (!manifest.empty() && !failure_) compare_manifest(last_key, manifest);
     if (failure_) std::rethrow_exception(failure_);
   }
 
@@ -50,8 +57,9 @@ class LostObjectScanner {
   void compare_manifest(uint64_t key, std::string_view manifest) {
     const auto pool = static_cast<store::PoolId>(key >> 32);
     std::map<store::ObjectId, uint64_t> versions;
-    for (scan::ManifestEntry& entry : scan::decode_manifest(pool, manifest))
-      versions.emplace(std::move(entry.object), entry.version);
+    for (scan::ManifestEntry& entry : scan::decode_manifest(pool, manifest)) {
+      if (entry.version != scan::kRemovedVersion) versions.emplace(std::move(entry.object), entry.version);
+    }
     try {
       erase_listed_objects(pool, key, versions);
     } catch (const Error&) {
@@ -130,7 +138,8 @@ void add_lost_object_tasks(const job::RecoveryJob& job, const job::RecoveryJob& 
     }
   };
   const job::Control control = predecessor.get_control_object().read_control();
-  // These manifests include the objects that its mounts have created. A rollback outdates them.
+  // These manifests include the objects that its repair and its mounts have created. A rollback outdates
+  // them.
   if (control.phase == job::Phase::kFinished) {
     if (const auto dataset = find_repaired_manifests(predecessor)) add_manifest_tasks(*dataset);
   }

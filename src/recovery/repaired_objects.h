@@ -1,0 +1,19 @@
+// Reads the versions that a repair has given its objects. With the scan's manifests they describe the pools
+// at the end of a repair without a mount's writes. See journal/outside-writers.md.
+#pragma once
+
+#include <string>
+
+#include "engine/stage.h"
+#include "evidence/settings.h"
+#include "scan/pool_state.h"
+
+namespace nsrebuild::recovery {
+
+void register_repaired_object_task(engine::TaskRegistry& registry);
+
+// Returns the value of PoolBaseline::override_dataset for `states`, which were queried after the last write.
+std::string read_repaired_versions(engine::StageRunner& runner, const evidence::Settings& settings,
+                                   const scan::PoolStates& states, const std::string& progress_label);
+
+}  // namespace nsrebuild::recovery
