@@ -82,6 +82,19 @@ Json make_container(const AgentDeployment& deployment) {
             {"capabilities", {{"drop", Json::array({"ALL"})}}}}}};
 }
 
+// Kubernetes gives a host's block devices only to a privileged container. The user stays that of the OSDs.
+void add_device_access(Json& pod) {
+  Json& container = pod["containers"].front();
+  container["securityContext"].erase("allowPrivilegeEscalation");  // It would contradict `privileged`.
+  container["securityContext"]["privileged"] = true;
+  const auto mount_host_path = [&](const char* name, const char* path, bool is_read_only) {
+    pod["volumes"].push_back({{"name", name}, {"hostPath", {{"path", path}}}});
+    container["volumeMounts"].push_back({{"name", name}, {"mountPath", path}, {"readOnly", is_read_only}});
+  };
+  mount_host_path("devices", "/dev", false);  // The container runtime mounts /dev/termination-log below it.
+  mount_host_path("osds", "/var/lib/rook", true);
+}
+
 // The affinity keeps the key off nodes without an OSD. Storage nodes often have a taint.
 Json make_pod_specification(const AgentDeployment& deployment, const std::string& secret_name) {
   const Json osd_term = {{"labelSelector", {{"matchLabels", {{"app", "rook-ceph-osd"}}}}},
@@ -107,22 +120,28 @@ Json make_pod_specification(const AgentDeployment& deployment, const std::string
 
 // The limit on file descriptors and the OOM score are those of packaging/nsrebuild-agent@.service.
 Json make_cephadm_specification(const AgentDeployment& deployment) {
-  return {{"service_type", "container"},
-          {"service_id", kNamePrefix + deployment.filesystem_name},
-          {"placement",
-           deployment.label.empty() ? Json{{"host_pattern", "*"}} : Json{{"label", deployment.label}}},
-          {"extra_entrypoint_args", list_agent_arguments(deployment)},
-          {"spec",
-           {{"image", deployment.image},
-            {"entrypoint", "nsrebuild"},
-            {"uid", kCephUserId},
-            {"gid", kCephUserId},
-            {"args",
-             {"--net=host", fmt::format("--user={0}:{0}", kCephUserId), "--read-only", "--cap-drop=ALL",
-              "--security-opt=no-new-privileges", "--ulimit=nofile=524288:524288", "--oom-score-adj=500"}},
-            {"dirs", Json::array({"etc"})},
-            {"files", {{"etc/ceph.conf", deployment.conf_text}, {"etc/keyring", deployment.keyring_text}}},
-            {"volume_mounts", {{"etc", fmt::format("{}:ro,z", kMountPath)}}}}}};
+  Json service = {
+      {"service_type", "container"},
+      {"service_id", kNamePrefix + deployment.filesystem_name},
+      {"placement",
+       deployment.label.empty() ? Json{{"host_pattern", "*"}} : Json{{"label", deployment.label}}},
+      {"extra_entrypoint_args", list_agent_arguments(deployment)},
+      {"spec",
+       {{"image", deployment.image},
+        {"entrypoint", "nsrebuild"},
+        {"uid", kCephUserId},
+        {"gid", kCephUserId},
+        {"args",
+         {"--net=host", fmt::format("--user={0}:{0}", kCephUserId), "--read-only", "--cap-drop=ALL",
+          "--security-opt=no-new-privileges", "--ulimit=nofile=524288:524288", "--oom-score-adj=500"}},
+        {"dirs", Json::array({"etc"})},
+        {"files", {{"etc/ceph.conf", deployment.conf_text}, {"etc/keyring", deployment.keyring_text}}},
+        {"volume_mounts", {{"etc", fmt::format("{}:ro,z", kMountPath)}}}}}};
+  if (deployment.has_device_access) {
+    service["spec"]["privileged"] = true;
+    service["spec"]["volume_mounts"].update({{"/dev", "/dev"}, {"/var/lib/ceph", "/var/lib/ceph:ro"}});
+  }
+  return service;
 }
 
 Json make_kubernetes_specification(const AgentDeployment& deployment) {
@@ -137,7 +156,8 @@ Json make_kubernetes_specification(const AgentDeployment& deployment) {
       {"stringData", {{"ceph.conf", deployment.conf_text}, {"keyring", deployment.keyring_text}}}};
   // A rolling update of one pod at a time would stop at the first node without an OSD.
   const Json strategy = {{"type", "RollingUpdate"}, {"rollingUpdate", {{"maxUnavailable", "100%"}}}};
-  const Json pod = {{"metadata", {{"labels", labels}}}, {"spec", make_pod_specification(deployment, name)}};
+  Json pod = {{"metadata", {{"labels", labels}}}, {"spec", make_pod_specification(deployment, name)}};
+  if (deployment.has_device_access) add_device_access(pod["spec"]);
   const Json daemon_set = {
       {"apiVersion", "apps/v1"},
       {"kind", "DaemonSet"},

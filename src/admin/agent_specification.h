@@ -13,6 +13,7 @@ struct AgentDeployment {
   std::string label;  // Restricts the hosts unless it is empty. For Kubernetes it is KEY=VALUE.
   std::string kubernetes_namespace = "rook-ceph";
   std::vector<std::string> agent_options;  // Each is one word, such as "--threads=8".
+  bool has_device_access = false;  // Off by default, because it bypasses cephx: see journal/device-scan.md.
   std::string conf_text;
   std::string keyring_text;
 };

@@ -65,7 +65,11 @@ void register_agent_spec_command(CLI::App& app, CommonOptions& options) {
                      "Use only the hosts with this label. For Kubernetes it is KEY=VALUE");
   command.add_option("--namespace", deployment->kubernetes_namespace,
                      "Kubernetes namespace of Rook's OSDs (default: rook-ceph)");
+  command.add_flag(
+      "--device-access", deployment->has_device_access,
+      "Let the agents read the OSDs' devices, which bypasses cephx. The containers are privileged");
   add_worker_options(command, options);
+  command.remove_option(command.get_option("--osd-directory"));
   command.remove_option(command.get_option("--host"));
   command.callback([&command, &options, deployment] { run_agent_spec(command, options, *deployment); });
 }

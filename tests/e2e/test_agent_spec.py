@@ -161,6 +161,25 @@ def test_options_reach_the_specification(cluster, tmp_path):
     items = json.loads(text)["items"]
     assert [item["metadata"]["namespace"] for item in items] == ["ceph", "ceph"]
     assert items[1]["spec"]["template"]["spec"]["nodeSelector"] == {"role": "storage"}
+    assert "privileged" not in text and "hostPath" not in text
+
+    options = ("--image", IMAGE, "--state-pool", "spare", "--device-access")
+    text = cluster.run_nsrebuild("agent-spec", "--format", "cephadm", *options).stdout
+    service = ServiceSpec.from_json(yaml.safe_load(text))
+    service.validate()
+    assert service.privileged and "--user=167:167" in service.args
+    assert {"/dev": "/dev", "/var/lib/ceph": "/var/lib/ceph:ro"}.items() < service.volume_mounts.items()
+
+    text = cluster.run_nsrebuild("agent-spec", "--format", "kubernetes", *options).stdout
+    _, daemon_set = json.loads(text)["items"]
+    check_kubernetes_value(daemon_set, "V1DaemonSet")
+    pod = daemon_set["spec"]["template"]["spec"]
+    (container,) = pod["containers"]
+    rights = container["securityContext"]
+    assert rights["privileged"] and rights.get("allowPrivilegeEscalation", True), "the API refuses false"
+    host_paths = {volume["name"]: volume["hostPath"]["path"] for volume in pod["volumes"][1:]}
+    assert host_paths == {mount["name"]: mount["mountPath"] for mount in container["volumeMounts"][1:]}
+    assert set(host_paths.values()) == {"/dev", "/var/lib/rook"}
 
 
 def test_refusal_prints_no_specification(cluster):
