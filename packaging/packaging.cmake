@@ -26,7 +26,8 @@ install(FILES ${CMAKE_CURRENT_LIST_DIR}/nsrebuild-agent@.service ${CMAKE_CURRENT
 install(FILES ${generated_directory}/nsrebuild.8.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
 install(FILES ${generated_directory}/nsrebuild.bash RENAME nsrebuild
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
-install(FILES ${CMAKE_CURRENT_LIST_DIR}/Containerfile DESTINATION ${CMAKE_INSTALL_DATADIR}/nsrebuild)
+install(FILES ${CMAKE_CURRENT_LIST_DIR}/Containerfile ${CMAKE_CURRENT_LIST_DIR}/device-access.conf
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/nsrebuild)
 # The documents keep the layout of the repository, so that their relative links resolve.
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md LICENSE TYPE DOC)
 install(DIRECTORY docs journal TYPE DOC)

@@ -88,6 +88,16 @@ std::string describe_agent_coverage(const engine::Progress& progress) {
                      coverage.agentless_host_count > coverage.agentless_hosts.size() ? ", ..." : "");
 }
 
+std::string describe_device_access(const engine::Progress& progress) {
+  if (progress.deviceless_host_count == 0) return "";
+  std::vector<std::string> hosts;
+  hosts.reserve(progress.deviceless_hosts.size());
+  for (const std::string& host : progress.deviceless_hosts) hosts.push_back(escape_name(host));
+  return fmt::format("devices: no access for the agents of {} storage servers ({}{})",
+                     progress.deviceless_host_count, fmt::join(hosts, ", "),
+                     progress.deviceless_host_count > hosts.size() ? ", ..." : "");
+}
+
 std::string describe_excluded_agents(const engine::Progress& progress) {
   if (progress.excluded_agents.empty()) return "";
   std::vector<std::string> hosts;

@@ -17,6 +17,8 @@ std::string describe_running_stage(const engine::Progress& progress);
 std::string describe_slowest_hosts(const engine::Progress& progress);
 // For example "agents: none on 2 of 640 storage servers (a, b); ...".
 std::string describe_agent_coverage(const engine::Progress& progress);
+// For example "devices: no access for the agents of 2 storage servers (a, b)".
+std::string describe_device_access(const engine::Progress& progress);
 // For example "agents: 2 excluded after repeated errors (a, b); on a: Permission denied".
 std::string describe_excluded_agents(const engine::Progress& progress);
 // "waiting: ", the first reasons, and the number of the others.

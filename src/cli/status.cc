@@ -15,10 +15,12 @@
 #include "cli/progress_text.h"
 #include "cli/request.h"
 #include "cli/summary.h"
+#include "cli/units.h"
 #include "job/job_owner.h"
 #include "mount/renamed_paths.h"
 #include "publish/unpublished_subtrees.h"
 #include "recovery/outside_writes.h"
+#include "scan/scan_paths.h"
 
 namespace nsrebuild::cli {
 namespace {
@@ -73,11 +75,19 @@ void print_progress(const engine::Progress& progress, engine::Duration now) {
   const engine::Duration age = std::max(now - engine::Duration(progress.update_time_us), engine::Duration(0));
   fmt::print("Coordinator: host '{}', last report {} s ago\n", escape_name(progress.coordinator_host),
              age / std::chrono::seconds(1));
-  for (const std::string& line : {describe_running_stage(progress), describe_slowest_hosts(progress),
-                                  describe_agent_coverage(progress), describe_excluded_agents(progress)}) {
+  for (const std::string& line :
+       {describe_running_stage(progress), describe_slowest_hosts(progress), describe_agent_coverage(progress),
+        describe_device_access(progress), describe_excluded_agents(progress)}) {
     if (!line.empty()) fmt::print("  {}\n", line);
   }
   for (const std::string& reason : progress.wait_reasons) fmt::print("  waiting: {}\n", reason);
+}
+
+void print_device_fallbacks(const engine::Progress& progress) {
+  std::vector<std::string> reasons;
+  for (const auto& [reason, count] : scan::get_device_fallback_counts(progress))
+    reasons.push_back(fmt::format("{} ({})", format_count(count), reason));
+  if (!reasons.empty()) fmt::print("Objects not read from OSD devices: {}\n", fmt::join(reasons, ", "));
 }
 
 void print_unpublished_subtrees(publish::UnpublishedSubtrees fenced) {
@@ -148,6 +158,7 @@ void run_status(const CommonOptions& options, bool is_watching) {
   if (status.state == engine::RequestState::kRunning) {
     print_progress(status.progress, job.get_backend().runtime.get_wall_time());
   }
+  print_device_fallbacks(status.progress);
   if (control.mount) fmt::print("Writing mount: host '{}'\n", control.mount->host);
   fmt::print("{}{}{}", format_pending_clients(job), format_blocklisted_clients(job),
              format_ambiguous_clients(job));

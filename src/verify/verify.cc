@@ -73,7 +73,8 @@ Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const ev
                         .function = kScanFunction,
                         .progress_label = kPhase,
                         .parameters = serialize(scan::make_path_parameters(settings, scan_options)),
-                        .tasks = scan::make_pool_tasks(cluster, settings)});
+                        .tasks = scan::make_pool_tasks(cluster, settings),
+                        .get_task_osd = scan::make_osd_getter(scan_options.path)});
   engine::StageResult checked = runner.run_stage({.name = kInodeFunction,
                                                   .function = kInodeFunction,
                                                   .progress_label = kPhase,

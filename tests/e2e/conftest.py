@@ -32,6 +32,11 @@ def pytest_addoption(parser):
         help="the size of the large directory; an MDS splits it above 15,000 (default: %(default)s)",
     )
     parser.addoption(
+        "--device-access",
+        action="store_true",
+        help="let every test read the OSDs' devices (default: only those that ask for it)",
+    )
+    parser.addoption(
         "--keep-failed",
         action="store_true",
         help="keep the directory of a failed test's cluster, for `nsrebuild-lab start`",
@@ -119,8 +124,11 @@ def start_cluster(request):
         finally:
             cluster.destroy_cluster(keep_directory)
 
-    def create_cluster(**parameters):
+    def create_cluster(device_access=False, **parameters):
         cluster = Cluster(**parameters)
+        # Many tests inject faults into reads through librados, which a scan of the devices would not meet.
+        if not device_access and not request.config.getoption("device_access"):
+            cluster.environment["NSREBUILD_DISABLE_DEVICE_ACCESS"] = "1"
         print(f"cluster directory: {cluster.directory}")
         request.addfinalizer(lambda: destroy_cluster(cluster))
         return cluster

@@ -1,6 +1,8 @@
-"""The object class and the agent read the same evidence, and the agent replaces a class that is unusable."""
+"""All scan paths give the same result, and librados replaces an object class that is unusable."""
 
+import json
 import os
+import random
 import re
 import shutil
 from pathlib import Path
@@ -9,24 +11,28 @@ import pytest
 
 from harness import damage, faults
 from harness.objects import format_object_name
-from harness.process import BUILD_DIRECTORY, get_ceph_major_version, run_program, wait_until
+from harness.process import run_program, wait_until
+from harness.scan_paths import CLASS_CONF, IS_CLASS_SUPPORTED, SCAN_PATHS, PlanResult, run_plan
+from harness.scenario import SHORT_INTERVAL_CONF
+from harness.workload import FRAGMENTING_CONF
+from test_feature_workload import QuiescentScenario
+from test_runbook import configure_keyrings, run_section
 from test_snapshot_evidence import has_queued_removal
 from test_trimming_after_pg_merge import count_clones
 
-CLASS_CONF = {
-    "osd_class_dir": BUILD_DIRECTORY / "rados-classes",
-    "osd_class_load_list": "*",
-    "osd_class_default_list": "*",
+SEPARATE_DEVICES_CONF = {
+    "bluestore_block_db_create": "true",
+    "bluestore_block_db_size": 512 << 20,
+    "bluestore_block_wal_create": "true",
+    "bluestore_block_wal_size": 256 << 20,
 }
 REFUSAL_MESSAGE = "class nsrebuild is disabled"
-# On any other release the class must disable itself, and the tests check the fallback's result.
-IS_CLASS_SUPPORTED = get_ceph_major_version() == 16
 
 
 @pytest.fixture
 def start_class_cluster(start_cluster):
     def start_with_class(conf=None, **parameters):
-        cluster = start_cluster(conf={**CLASS_CONF, **(conf or {})}, **parameters)
+        cluster = start_cluster(conf={**CLASS_CONF, **(conf or {})}, device_access=True, **parameters)
         is_enabled = REFUSAL_MESSAGE not in read_osd_log(cluster, 0)
         assert is_enabled == IS_CLASS_SUPPORTED, "docs/scan-paths.md describes how to add a build of ceph-osd"
         return cluster
@@ -38,26 +44,24 @@ def read_osd_log(cluster, osd_id):
     return (cluster.directory / "log" / f"osd.{osd_id}.log").read_text(errors="replace")
 
 
-def run_plan(cluster, scan_path):
-    """Returns the fraction of the objects that OSDs decoded, and everything that must not depend on it."""
-    job = cluster.query_nsrebuild("plan", "--restart", "--scan-path", scan_path)
-    fraction = job["scan"].pop("osd_decoded_object_count") / job["scan"]["listed_object_count"]
-    assert IS_CLASS_SUPPORTED or fraction == 0
-    return fraction, (job["scan"], job["plan"], cluster.read_audit_log())
+def assert_devices_give_plan(cluster, expected, min_fraction):
+    result = PlanResult(cluster, "--scan-path", "device")
+    result.assert_path_was_used("device", min_fraction)
+    assert result.content == expected
 
 
-def add_erasure_coded_pool(cluster):
+def create_erasure_coded_pool(cluster, name):
     cluster.run_tool(
         "ceph", "osd", "erasure-code-profile", "set", "ec", "k=2", "m=1", "crush-failure-domain=osd"
     )
-    cluster.run_tool("ceph", "osd", "pool", "create", "ec", 4, 4, "erasure", "ec")
-    cluster.run_tool("ceph", "osd", "pool", "set", "ec", "allow_ec_overwrites", "true")
-    cluster.run_tool("ceph", "fs", "add_data_pool", cluster.filesystem_name, "ec")
+    cluster.run_tool("ceph", "osd", "pool", "create", name, 4, 4, "erasure", "ec")
+    cluster.run_tool("ceph", "osd", "pool", "set", name, "allow_ec_overwrites", "true")
 
 
 def build_damaged_tree(cluster):
     """Uses an erasure-coded pool, a RADOS namespace, truncations, fragments, clones and whiteouts."""
-    add_erasure_coded_pool(cluster)
+    create_erasure_coded_pool(cluster, "ec")
+    cluster.run_tool("ceph", "fs", "add_data_pool", cluster.filesystem_name, "ec")
     directories = ["/plain", "/erasure", "/namespaced", "/snapshotted", "/large"]
     with cluster.mount_client() as client:
         for directory in directories:
@@ -88,23 +92,77 @@ def build_damaged_tree(cluster):
     damage.delete_dirfrags(cluster, *lost_directories)
 
 
-def test_both_paths_give_the_same_plan_and_tree(start_class_cluster):
-    cluster = start_class_cluster(osds=3, conf={"mds_bal_split_size": 100})
+def compare_repairs(cluster, min_fraction, *arguments):
+    """Repairs the checkpoint on each path. Returns the common audit log."""
+    results = {}
+    for scan_path in SCAN_PATHS:
+        if results:
+            cluster.restore_checkpoint()
+        plan = PlanResult(cluster, "--scan-path", scan_path, *arguments)
+        plan.assert_path_was_used(scan_path, min_fraction)
+        cluster.run_nsrebuild("publish", "--yes", "--keep-offline", *arguments)
+        report = cluster.query_nsrebuild("verify", "--scan-path", scan_path, *arguments)
+        results[scan_path] = plan.content, report
+    assert results["device"] == results["osd"] == results["agent"]
+    (totals, _, audit_log), report = results["agent"]
+    assert totals["object_counts"]["snapshot_whiteout"] > 0 and report["consistent"]
+    return audit_log
+
+
+def test_all_paths_give_the_same_plan_and_tree(start_class_cluster):
+    cluster = start_class_cluster(osds=3, conf={"mds_bal_split_size": 100, **SEPARATE_DEVICES_CONF})
+    assert all((cluster.directory / "osd.0" / name).exists() for name in ("block.db", "block.wal"))
     build_damaged_tree(cluster)
     cluster.save_checkpoint()
-    results = {}
-    for scan_path in ("osd", "agent"):
-        cluster.restore_checkpoint()
-        fraction, plan = run_plan(cluster, scan_path)
-        assert fraction > 0.8 if scan_path == "osd" and IS_CLASS_SUPPORTED else fraction == 0
-        cluster.run_nsrebuild("publish", "--yes", "--keep-offline")
-        results[scan_path] = plan, cluster.query_nsrebuild("verify", "--scan-path", scan_path)
-    assert results["osd"] == results["agent"]
-    (totals, _, audit_log), report = results["osd"]
-    assert totals["object_counts"]["snapshot_whiteout"] > 0 and audit_log and report["consistent"]
+    assert compare_repairs(cluster, 0.8)
 
 
-@pytest.mark.parametrize("scan_path", ["osd", "agent"])
+def test_all_paths_agree_on_the_feature_workload_under_the_runbooks_key(start_class_cluster):
+    conf = FRAGMENTING_CONF | SHORT_INTERVAL_CONF
+    cluster = start_class_cluster(ranks=3, osds=3, cephx=True, conf=conf)
+    configure_keyrings(cluster)
+    create_erasure_coded_pool(cluster, "third_data")
+    scenario = QuiescentScenario(cluster, random.Random(1), ["snapshots", "layouts", "open files"], 3)
+    scenario.run_until_crash()
+    assert cluster.list_objects("third_data")
+    damage.delete_journal(cluster, 1)
+    dirfrags = [name for name in cluster.list_objects(cluster.metadata_pool) if re.match(r"\w{11}\.", name)]
+    for name in dirfrags[::4]:
+        cluster.open_pool(cluster.metadata_pool).remove_object(name)
+    run_section(cluster, "Create the keys")
+    cluster.save_checkpoint()
+    audit_log = compare_repairs(cluster, 0.3, "--id", "nsrebuild")
+    assert any(record["code"].startswith("snapshot") for record in audit_log)
+
+
+def test_clones_of_moved_files_and_of_untrimmed_snapshots_give_the_same_plan(start_class_cluster):
+    cluster = start_class_cluster()
+    cluster.run_monitor_command("osd set", key="nosnaptrim")
+    with cluster.mount_client() as client:
+        for snapshot in ("removed", "kept"):
+            client.make_directories(f"/top/{snapshot}/nested")
+            paths = [f"/top/{snapshot}/nested/{index}" for index in range(6)]
+            for path in paths:
+                client.write_file(path, b"old")
+            client.sync_fs()
+            cluster.flush_journals()
+            client.mkdir(f"/top/{snapshot}/.snap/{snapshot}", 0o755)
+            for index, path in enumerate(paths):
+                client.write_file(path, b"new")
+                client.rename(path, f"/top/{snapshot}-{index}") if index % 2 else client.unlink(path)
+            client.sync_fs()
+            cluster.flush_journals()
+        client.rmdir("/top/removed/.snap/removed")
+        lost_inodes = [client.get_inode(f"/top/{name}/nested") for name in ("removed", "kept")]
+    cluster.fail_flushed_filesystem()
+    damage.delete_dirfrags(cluster, *lost_inodes)
+    device, osd, agent = (PlanResult(cluster, "--scan-path", scan_path) for scan_path in SCAN_PATHS)
+    device.assert_path_was_used("device", 0.5)
+    assert device.content == osd.content == agent.content
+    assert any(record["code"].startswith("snapshot") for record in agent.content[2])
+
+
+@pytest.mark.parametrize("scan_path", SCAN_PATHS)
 def test_change_of_a_last_object_is_named_despite_snapshot_trimming(start_class_cluster, scan_path):
     """Only the recorded version of a later data object shows these changes."""
     cluster = start_class_cluster()
@@ -129,7 +187,7 @@ def test_change_of_a_last_object_is_named_despite_snapshot_trimming(start_class_
     def read_refusal():
         return cluster.run_nsrebuild("publish", "--yes", expected_code=faults.EXIT_REFUSED).stderr
 
-    run_plan(cluster, scan_path)
+    PlanResult(cluster, "--scan-path", scan_path).assert_path_was_used(scan_path, 0.3)
     pool.remove_object(uncloned)
     assert f"removed object {uncloned}" in read_refusal()
 
@@ -155,9 +213,10 @@ def test_osds_with_the_key_layouts_of_older_releases_give_the_same_plan(
     assert actual == run_plan(cluster, "agent")[1]
     if IS_CLASS_SUPPORTED:
         assert fraction > 0.99 if reads_dirfrags else 0.9 < fraction < 0.96
+    assert_devices_give_plan(cluster, actual, 0.99)
 
 
-def test_both_paths_list_objects_with_unusual_keys(start_class_cluster):
+def test_all_paths_list_objects_with_unusual_keys(start_class_cluster):
     """BlueStore escapes these names, and stores a fragmented object's extent map under further keys."""
     cluster = start_class_cluster()
     cluster.run_lab("generate", "--objects", 1000)
@@ -171,6 +230,7 @@ def test_both_paths_list_objects_with_unusual_keys(start_class_cluster):
     assert actual == run_plan(cluster, "agent")[1]
     if IS_CLASS_SUPPORTED:
         assert fraction > 0.9
+    assert_devices_give_plan(cluster, actual, 0.9)
 
 
 def write_untested_osd(directory):
@@ -205,7 +265,8 @@ def test_agent_reads_the_pgs_of_osds_that_lack_or_refuse_the_class(start_class_c
         assert 0 < lowest_fraction < partial_fraction < 0.99 < full_fraction
 
 
-def test_objects_that_a_primary_has_not_recovered_are_not_missed(start_class_cluster):
+@pytest.mark.parametrize("scan_path", ["osd", "device"])
+def test_objects_that_a_primary_has_not_recovered_are_not_missed(start_class_cluster, scan_path):
     """OSD 0 returns as a primary before it has the objects that were written while it was down."""
     conf = {
         "osd_pool_default_min_size": 1,
@@ -218,7 +279,9 @@ def test_objects_that_a_primary_has_not_recovered_are_not_missed(start_class_clu
     cluster.run_lab("generate", "--objects", 400)
     expected = cluster.query_nsrebuild("verify", "--scan-path", "agent")
     cluster.start_daemons("osd.0")
-    assert cluster.query_nsrebuild("verify", "--scan-path", "osd") == expected
+    result = cluster.run_nsrebuild("verify", "--format", "json", "--scan-path", scan_path)
+    assert json.loads(result.stdout) == expected
+    assert ("takes the next scan path" in result.stderr) == (scan_path == "device")
 
 
 def test_osd_survives_the_overwriting_of_the_class_file(start_class_cluster, tmp_path):

@@ -78,8 +78,11 @@ class Operator:
             return None
         status = json.loads(result.stdout)
         fields = ("job", "phase", "request", "state", "outcome", "coordinator_host", "rados_namespace")
+        # A fault may send a PG to the next scan path.
+        device_object_count = status["scan"].pop("device_decoded_object_count") if status["scan"] else 0
         self._log.add_event(
             "status",
+            device_object_count=device_object_count,
             start=start,
             wall_time=time.time(),
             blob=self._log.store_blob({name: status[name] for name in ("scan", "plan")}),

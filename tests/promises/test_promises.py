@@ -33,6 +33,7 @@ def test_promises_hold_and_each_check_can_fail(cluster):
     Workload(parse_options(list(map(str, arguments)))).run_rounds()
     record = load_record(directory)
     print_totals(record)
+    assert any(event["device_object_count"] > 0 for event in record.select_events("status"))
     for check in CHECKS:
         assert_no_problems(list(check(record)), check.__doc__)
     assert_no_problems(falsifications.list_undetected(record), "checks accept a falsified record")

@@ -27,7 +27,8 @@ def recreate_mds_map(cluster, first_data_pool=None):
 
 def attach_data_pool(cluster, pool_name):
     """Creates the pool if it does not exist."""
-    cluster.run_monitor_command("osd pool create", pool=pool_name, pg_num=4)
+    if pool_name not in cluster.run_monitor_command("osd pool ls"):
+        cluster.run_monitor_command("osd pool create", pool=pool_name, pg_num=4)
     # Ceph 18 refuses a pool that is tagged as a data pool, even of this filesystem.
     if "cephfs" in cluster.run_monitor_command("osd pool application get", pool=pool_name):
         cluster.run_monitor_command("osd pool application rm", pool=pool_name, app="cephfs", key="data")

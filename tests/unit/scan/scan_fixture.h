@@ -21,6 +21,7 @@ constexpr InodeNumber kFile = cephfs::kFirstRegularInode + 0x1000;
 
 struct ScanResult {
   ScanTotals totals;
+  engine::Progress progress;
   std::vector<std::pair<InodeNumber, std::string>> evidence;  // Expanded, in dataset order.
   std::vector<evidence::SystemEvidence> reports;
   std::vector<std::string> system_objects;
@@ -45,19 +46,19 @@ struct ScanResult {
   }
 };
 
-// Scans the pools of lab::make_failed_filesystem_state(2, 1).
-inline ScanResult scan_store(store::ObjectStore& store, const ScanOptions& options = {ScanPath::kAgent},
-                             const engine::WorkerOptions& worker = {.thread_count = 2}) {
-  lab::MemoryCluster cluster(lab::make_failed_filesystem_state(2, 1));
+// `cluster` has the pools of lab::make_failed_filesystem_state(2, 1).
+inline ScanResult scan_store(store::ObjectStore& store, store::Cluster& cluster, const ScanOptions& options,
+                             const engine::WorkerOptions& worker, DeviceClient* devices) {
   ScanResult result;
   engine::Program program;
-  register_tasks(program.functions);
+  register_tasks(program.functions, devices);
   program.driver = [&](engine::Coordinator& coordinator, std::string_view) {
     result.totals = run_scan(coordinator, cluster, {kMetadataPool, {kDataPool}, {0, 1}}, options);
     return "";
   };
   const engine::Job job = engine::Job::create_or_join(store, {99, "scan"}, "");
   job.run_request(program, "scan", worker);
+  result.progress = job.get_status().progress;
   const auto datasets = job.open_datasets();
   for (auto cursor = datasets->open_cursor(evidence::kEvidenceDataset, {}); cursor->is_valid();
        cursor->advance()) {
@@ -76,6 +77,12 @@ inline ScanResult scan_store(store::ObjectStore& store, const ScanOptions& optio
   }
   job.delete_job();
   return result;
+}
+
+inline ScanResult scan_store(store::ObjectStore& store, const ScanOptions& options = {ScanPath::kAgent},
+                             const engine::WorkerOptions& worker = {.thread_count = 2}) {
+  lab::MemoryCluster cluster(lab::make_failed_filesystem_state(2, 1));
+  return scan_store(store, cluster, options, worker, nullptr);
 }
 
 inline cephfs::InodeStore make_inode_store(InodeNumber inode, uint32_t mode = S_IFREG, uint64_t version = 5) {
