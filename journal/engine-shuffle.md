@@ -161,5 +161,14 @@ The simulation charged the CPU time of a run's records to each write of it. It n
 
 ### Deleting scratch data
 
-Each host deletes the objects that it wrote, in a stage of its own. Evidence of more than 256 MiB per host is deleted right after the seal,
-because the state pool may share its OSDs with the metadata pool. Less stays until the MDS daemons start, which hides the time.
+Each host deletes the objects that it wrote, in a stage of its own. Deleting large evidence right after the seal was built and removed again,
+because a successor reads the evidence of the job that it replaces.
+
+### Reads outside a task's range
+
+A task gets only the runs of its range, so reading an input at other keys is an error, but only if the stage has several tasks. In every small
+test it had one. Reading the code found five stages with that fault: `resolve-inodes`, `scan_gaps`, `scan_lost_objects`, `select_replicas` and
+`compare_objects`. `NSREBUILD_SPLIT_STAGES` now gives every stage of the unit tests three tasks.
+
+`resolve-inodes` reads the evidence of other inodes rarely, but its descriptor therefore lists every run of the evidence. Loading that list only on
+demand was not built.

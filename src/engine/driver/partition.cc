@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 
 #include "engine/range_set.h"
 
@@ -26,6 +27,7 @@ constexpr double kCostPerByteUs = 0.005;
 
 // The keys are cut into this many samples per task. A range of the grid may hold half as many again.
 constexpr uint64_t kSamplesPerTask = 4;
+constexpr uint64_t kMinSplitTaskCount = 3;
 
 double estimate_run_work_us(const RunInfo& run, double record_cost_us) {
   return static_cast<double>(run.record_count) * record_cost_us + run.data_bytes * kCostPerByteUs;
@@ -155,6 +157,7 @@ bool is_work_even(const std::vector<RunInfo>& runs, double record_cost_us,
 
 std::vector<TaskSpec> plan_tasks(const std::vector<RunInfo>& runs, double record_cost_us, uint64_t task_count,
                                  const HostGrid& grid) {
+  if (std::getenv(kSplitStagesVariable) != nullptr) task_count = std::max(task_count, kMinSplitTaskCount);
   const bool prefers_hosts = grid.count_hosts() > 1 && task_count > 1;
   std::vector<TaskSpec> tasks;
   if (prefers_hosts) {

@@ -9,6 +9,10 @@
 
 namespace nsrebuild::engine {
 
+// If this environment variable is set, even a tiny stage has several tasks. That costs time, but shows a task
+// that reads an input outside its range. The unit tests set it: see journal/engine-shuffle.md.
+constexpr char kSplitStagesVariable[] = "NSREBUILD_SPLIT_STAGES";
+
 // The workers that a stage is planned for.
 struct Capacity {
   uint64_t thread_count = 1;
