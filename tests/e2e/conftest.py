@@ -80,9 +80,11 @@ def pytest_addoption(parser):
 
 
 def pytest_configure(config):
-    if not hasattr(config, "workerinput"):
+    if hasattr(config, "workerinput"):
+        return
+    config.pluginmanager.register(FailureReportingPlugin(config))
+    if config.pluginmanager.has_plugin("cacheprovider"):
         config.pluginmanager.register(SchedulingPlugin())
-        config.pluginmanager.register(FailureReportingPlugin(config))
 
 
 def pytest_generate_tests(metafunc):
