@@ -45,3 +45,12 @@ def wait_until(predicate, description, timeout=120, interval=0.05):
             raise TimeoutError(f"timed out after {timeout} s waiting until {description}")
         time.sleep(interval)
     return result
+
+
+def wait_while_progressing(predicate, get_progress, description, timeout=120):
+    """As wait_until, for work whose duration depends on the host. Each new progress restarts the timeout."""
+    while True:
+        progress = get_progress()
+        wait_until(lambda: predicate() or get_progress() != progress, description, timeout)
+        if result := predicate():
+            return result
