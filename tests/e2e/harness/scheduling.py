@@ -1,6 +1,5 @@
 """A pytest plugin that chooses the order in which the parallel workers run the tests."""
 
-import collections
 import zlib
 
 import pytest
@@ -53,14 +52,15 @@ class SingleTestScheduling(LoadScheduling):
 
 class SchedulingPlugin:
     def __init__(self):
-        self._durations = collections.Counter()
+        self._durations = {}
 
     @pytest.hookimpl(optionalhook=True)
     def pytest_xdist_make_scheduler(self, config, log):
         return SingleTestScheduling(config, log)
 
     def pytest_runtest_logreport(self, report):
-        self._durations[report.nodeid] += report.duration
+        if report.when == "call":
+            self._durations[report.nodeid] = report.duration
 
     def pytest_sessionfinish(self, session):
         cache = session.config.cache
