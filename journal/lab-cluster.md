@@ -72,3 +72,9 @@ Fifty clean seeds did not show that the planner was right: the next defect appea
 
 The case `depth_of_1000` was suspected of a cost in the product. Of 109 s under load, the two recoveries took 3.5 s.
 Client calls took 92 s, since the harness names every file by its whole path.
+
+## A directory of a million entries
+
+`test_large_directory.py --directory-entries 1000000` passed in its one run, on real Ceph 16.2.15 with one OSD, on a shared 32-core host with a load average
+near 50. The run took 69 minutes, of which the stages of each of the three recoveries took 69 to 72 s, mostly for the
+scan. The rest is the MDS and the checks, so the default size is small.

@@ -10,7 +10,7 @@ loss "repaired", while 100 seeds passed.
 
 The first step was a control: replay the same crash twice, without nsrebuild, and run the same later operations on both
 copies. Directly after replay, 8 of 8 pairs agreed. After later use only 2 of 8 did, and 3 of 8 had scrub errors.
-[testing.md](../docs/testing.md) lists the causes.
+[stock-defects.md](stock-defects.md) lists the causes.
 
 | Option | Result |
 |---|---|
@@ -196,3 +196,37 @@ four, and the stock copies that of the fifth. Their images are gone, so that is 
 
 **Not explained.** One repetition of 7019t failed with damage on aa54a98, which has the guarantee: an inferred snapshot entry had mode 0644 instead of 0600. Its log was
 overwritten. Six more on that commit and seven on 08c0609 passed, which is no verdict. Either that run ended early and an older result was read, or the exposure depends on timing.
+
+## Which defects the in-memory histories detect
+
+`tests/unit/planner/random_history_test.cc` runs 300 seeded histories of creates, renames, links, unlinks, partial
+flushes and damage. The recovered tree must equal that of an independent model, which shows that each inode is at its
+newest claim (P1), once and outside any cycle (P2). A rerun with other threads and memory must give the same digest
+and audit log (P4). Each of these defects, put into the planner by hand, fails the test:
+
+| Defect | Seeds that fail |
+|---|---|
+| A stored dentry beats a newer claim | 238 |
+| Data without a backtrace is dropped | 299 |
+| Cycles are not cut | 161 |
+| A moved inode keeps its old dentry | 300 |
+| A version depends on the memory limit | 300 |
+
+## When a problem of later use counts
+
+Later use is the removal of lost+found, a flush, a failover and one more rank in random order, each followed by 50
+random operations. The MDS itself alters snapshots in later use, so the same calls also run on a stock copy, whose
+journals are flushed and reset so that its ranks start as after `recover`. After a problem, each copy is used up to five
+more times. The problem counts if it recurs three times on the recovered copy, and no stock copy has it with the same
+values, or five times and only one has. Each seed's JSON result lists the other problems, and which runs of either copy had
+one, so that a batch can compare their rates.
+
+## The rules of the finding checks
+
+| Rule | Holds if |
+|---|---|
+| A finding explains a difference | Its code fits the kind of difference, its severity is not `repaired`, it is at the inode, its directory or its snapshot, and no surviving dentry or inode has the expected value. `snapshot-uncertain` explains no difference of an entry. |
+| A `lost` finding is true | It explains a difference, or names a record that the damage destroyed. |
+| A `review` finding is true | A journal, the inode or its directory is damaged, or the inode's complete records leave that doubt. `plan-corrected` always fails. |
+| No guess gives access | Each entry has the owner and mode of a surviving copy, or is root's alone. A snapshot entry without a surviving dentry is root's alone. |
+| A deleted file stays deleted | It is not at its path as zeros if a whiteout or a clone shows the purge, and has no name of a file with data. |
