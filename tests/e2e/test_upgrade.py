@@ -7,11 +7,10 @@ import pytest
 
 from harness import damage, faults
 from harness.mount import Mount
-from harness.process import BUILD_DIRECTORY, get_ceph_major_version, run_program, wait_until
+from harness.process import get_ceph_major_version, run_program, wait_until
 
 FIRST_UID = 1001
 SECOND_UID = 2002
-PREVIOUS_RELEASE_COMMIT = "13edded"
 
 pytestmark = [
     pytest.mark.skipif(get_ceph_major_version() > 16, reason="release 0.1.0 builds only on Debian 12"),
@@ -21,10 +20,8 @@ pytestmark = [
 
 @functools.cache
 def build_previous_release():
-    script = Path(__file__).parents[1] / "build-release"
-    directory = BUILD_DIRECTORY / f"release-{PREVIOUS_RELEASE_COMMIT}"
-    run_program(script, PREVIOUS_RELEASE_COMMIT, directory, timeout=1500)
-    return directory / "build" / "nsrebuild"
+    script = Path(__file__).parents[1] / "build-previous-release"
+    return Path(run_program(script, timeout=1500).stdout.strip())
 
 
 def run_previous_release(cluster, command, *arguments):
