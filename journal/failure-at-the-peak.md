@@ -73,7 +73,7 @@ tests of those failed. Each fix was ported by itself:
 | An agent's attempts hang | Avoided for 60 s after a copy, if it had no commit in the stage | Avoided after a copy if none of its attempts advances, and only until one advances or all have returned. With one task per host and stage, the old rule would idle each host that had waited for a dead OSD |
 | A device reader is slow to start | | Its attempts are copied only after 30 s. Avoiding its host would send every PG of that host through librados |
 | The coordinator cannot reach one OSD | [Resigns](bug-partly-cut-off-coordinator.md) when a poll of the inboxes times out | Resigns when any one inbox or a mailbox write times out. Requiring all 8 inboxes was wrong: the agents behind the others looked dead, and the coordinator ran their tasks itself |
-| Many agents are broken | [Only hosts with a commit count](bug-broken-agent.md) against a task | The same. The first three failures had ended the request, which a stage of one task at the start of a job showed |
+| Many agents are broken | [Only hosts with a commit count](bug-broken-agent.md) against a task | The same. The first three failures had ended the request, and a broken agent is usable again as soon as its last task has been committed elsewhere |
 | Crashed agents leave heartbeats | [The peak of live workers](bug-crashed-agents-lengthen-timeouts.md) sets the interval | The same. Probes had hidden the fault from the old test, whose agent is busy |
 | An inbox has a report of 0.3.0 | | Only its build id is decoded. The rest has another layout, and failed every poll of that inbox |
 

@@ -10,12 +10,14 @@ using testing::StartsWith;
 
 class PartialFailureTest : public SimulatedJobFixture {
  protected:
-  // The job is `stage_count` stages of one task each.
-  void set_stages(uint64_t stage_count) {
+  // The job is `stage_count` stages of `task_count` tasks each.
+  void set_stages(uint64_t stage_count, size_t task_count = 1) {
     program_.functions["work"] = [this](TaskContext&) { simulator_.sleep_for(milliseconds(100)); };
     program_.driver = [=](Coordinator& coordinator, std::string_view) {
       for (uint64_t index = 0; index < stage_count; ++index)
-        coordinator.run_stage({.name = fmt::format("work{}", index), .function = "work", .tasks = {{}}});
+        coordinator.run_stage({.name = fmt::format("work{}", index),
+                               .function = "work",
+                               .tasks = std::vector<TaskSpec>(task_count)});
       return "complete";
     };
   }
@@ -40,6 +42,7 @@ TEST_F(PartialFailureTest, CoordinatorResignsAfterOneInboxTimesOut) {
 
 TEST_F(PartialFailureTest, AgentsRunTheSmallStagesOfACoordinatorWhoseTasksTimeOut) {
   parameters_.item_count = 400;
+  before_agent_task_ = [&](uint64_t, TaskContext&) { simulator_.sleep_for(seconds(1)); };
   run_script([&] {
     start_agents(2);
     int timeout_count = 0;
@@ -68,14 +71,14 @@ TEST_F(PartialFailureTest, AgentGetsTasksAgainOnceItsStalledAttemptHasReturned) 
     }
   };
   run_script([&] {
-    start_agents(1);
+    start_agents(2);
     EXPECT_EQ(wait_for_command(start_command()).outcome, "complete");
   });
   EXPECT_THAT(next_task_time, testing::Optional(testing::Lt(seconds(13))));
 }
 
 TEST_F(PartialFailureTest, AnyNumberOfBrokenAgentsCannotFailATask) {
-  set_stages(3);
+  set_stages(3, 8);
   before_agent_task_ = [](uint64_t, TaskContext&) { throw store::StoreError("no capability", EPERM); };
   run_script([&] {
     start_agents(8);
