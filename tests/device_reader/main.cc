@@ -1,6 +1,7 @@
 // read-devices: runs the device reader on OSDs of a test cluster, and prints the result as JSON.
-//   compare  scans repeatedly and compares each accepted PG with librados. The pools must not change
-//   meanwhile. states   prints the state of each copy of a PG. measure  scans once, and prints the costs.
+//   compare  scans repeatedly, and compares each accepted PG with librados. The pools must not change.
+//   states   prints the state of each copy of a PG.
+//   measure  scans once, and prints the costs.
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -27,7 +28,6 @@ struct Options {
   std::set<store::PoolId> pools;
   std::set<store::PoolId> erasure_coded_pools;
   std::vector<uint64_t> memory_limits_mib{64};
-  uint64_t max_bytes_per_second = 0;
   int thread_count = 1;
   int scan_count = 1;
   int max_pause_ms = 0;
@@ -48,7 +48,6 @@ std::unique_ptr<OsdReader> open_reader(const Options& options, size_t osd_index,
                    .identity = read_osd_identity(find_device("block")),
                    .pools = options.pools,
                    .memory_limit_bytes = memory_limit_mib << 20,
-                   .max_bytes_per_second = options.max_bytes_per_second,
                    .thread_count = static_cast<uint32_t>(options.thread_count),
                    .log_marker_prefix = options.log_marker,
                    .skips_validation_for_test = options.skips_validation});
@@ -206,6 +205,15 @@ class Comparison {
   Report report_;
 };
 
+bool has_log_marker(OsdReader& reader, PgId id, std::string_view marker) {
+  try {
+    return reader.open_marked_pg(id.pool, id.index, marker) != nullptr;
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != ESTALE) throw;
+    return false;
+  }
+}
+
 json read_states(const Options& options) {
   const std::unique_ptr<OsdReader> reader = open_reader(options, 0, options.memory_limits_mib.back());
   json states = json::object();
@@ -217,7 +225,7 @@ json read_states(const Options& options) {
         {"last_epoch_started", state.last_epoch_started},
         {"object_count", state.object_count ? json(*state.object_count) : json()},
         {"incompleteness", find_incompleteness(state).value_or("")},
-        {"has_log_marker", !options.log_marker.empty() && reader->has_log_marker(id, options.log_marker)}};
+        {"has_log_marker", !options.log_marker.empty() && has_log_marker(*reader, id, options.log_marker)}};
   }
   return states;
 }
@@ -276,7 +284,6 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--pools", options.pools, "Pool ids")->required();
   app.add_option("--erasure-coded-pools", options.erasure_coded_pools, "Those of --pools that have no omaps");
   app.add_option("--memory-mib", options.memory_limits_mib, "Memory limits, of which each scan picks one");
-  app.add_option("--max-bytes-per-second", options.max_bytes_per_second);
   app.add_option("--threads", options.thread_count);
   app.add_option("--scans", options.scan_count, "Scans of all PGs of one OSD");
   app.add_option("--max-pause-ms", options.max_pause_ms, "The longest pause inside a PG");
