@@ -49,10 +49,7 @@ timeout on replies cannot tell a stopped reader from the replay of a large WAL u
 
 ## Memory on a server with many OSDs
 
-Beside a reader, the tasks of a scan use at most 45% of the memory limit, and its cursors 5 MiB per thread. So the readers get a quarter, and at least 64 MiB each: four at once by
-default. The scheduler gave PGs to threads in hash order, in which every thread needs every OSD, and each eviction repeats a WAL replay.
-Sorting the tasks by OSD in the driver would leave 20 of 24 disks idle on the librados path. So the scheduler does it, and only for
-hosts whose agent has access: the threads form one group for each reader.
+See [reader-memory.md](reader-memory.md).
 
 ## Work stealing
 

@@ -21,6 +21,7 @@
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
 #include "recovery/recovery.h"
+#include "scan/device_client.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -291,6 +292,16 @@ job::JobParameters make_parameters(const job::Backend& backend, const store::Fil
           options.scan_options, job::kJobFormatVersion, filesystem.epoch,           job::kPlannerRevision};
 }
 
+// On a host that has all OSDs, the readers replay their WALs during the preflight. Elsewhere agents scan.
+void start_device_readers(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                          const JobOptions& options) {
+  if (backend.devices == nullptr || !scan::uses_devices(options.scan_options.path) ||
+      backend.devices->count_reader_slots() == 0)
+    return;
+  backend.devices->start_readers(filesystem.metadata_pool, filesystem.data_pools,
+                                 backend.cluster.count_up_osds());
+}
+
 }  // namespace
 
 store::PoolId create_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
@@ -324,6 +335,7 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   }
 
   if (previous && previous->phase == Phase::kFinished) require_stopped_after_job(previous->job, filesystem);
+  start_device_readers(backend, filesystem, options);
   admin::Preflight preflight;
   try {
     preflight = admin::run_preflight(backend, filesystem, state_pool_name);

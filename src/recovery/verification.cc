@@ -10,6 +10,7 @@
 #include "mount/write_log.h"
 #include "recovery/outside_writes.h"
 #include "recovery/recovery.h"
+#include "scan/device_client.h"
 #include "scan/pool_comparison.h"
 #include "store/pool_tags.h"
 
@@ -208,7 +209,8 @@ verify::Report verify_filesystem(const job::Backend& backend, const job::JobSele
   counter.notify_agents();
   std::string outcome;
   try {
-    outcome = job.run_request(make_verification_program(backend, job), "verify", options, on_progress);
+    outcome = job.run_request(make_verification_program(backend, job), "verify",
+                              scan::add_device_access(options, backend.devices), on_progress);
   } catch (const Error&) {
     job.delete_job();
     throw;
@@ -239,7 +241,8 @@ void serve_verification(const job::Backend& backend, const job::JobCounter& coun
   try {
     if (const auto job = engine::Job::open_existing(counter.get_store(), counter.get_verification_location(),
                                                     backend.runtime)) {
-      job->run_agent(make_verification_program(backend, *job), options);
+      job->run_agent(make_verification_program(backend, *job),
+                     scan::add_device_access(options, backend.devices));
     }
   } catch (const std::exception& error) {
     spdlog::debug("cannot serve a verification: {}", error.what());

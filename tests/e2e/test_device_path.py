@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import faults
-from harness.process import E2E_DIRECTORY, NSREBUILD, wait_until
+from harness.process import E2E_DIRECTORY, NSREBUILD, run_program, wait_until
 from harness.scan_paths import CLASS_CONF, IS_CLASS_SUPPORTED, PlanResult
 
 NOBODY_ID = 65534
@@ -107,3 +107,35 @@ def test_unprivileged_process_needs_the_capability_of_the_systemd_unit(cluster):
     assert job["device_fallback_counts"] == {"no_access": job["scan"]["listed_object_count"]}
     job = run_plan(f"-all,+{capability}")
     assert not job["device_fallback_counts"] and job["scan"]["device_decoded_object_count"] > 0
+
+
+def test_explicit_memory_limit_includes_the_readers(cluster):
+    """With a quarter of 256 MiB, the two OSDs take turns."""
+    result = PlanResult(cluster, "--memory-limit", "256MiB")
+    result.assert_path_was_used("device", 0.95)
+    assert result.content == cluster.expected
+
+    result = PlanResult(cluster, "--memory-limit", "128MiB")
+    assert result.content == cluster.expected and list(result.fallback_counts) == ["memory_limit"]
+    result = PlanResult(cluster, "--memory-limit", "128MiB", "--scan-path", "device")
+    result.assert_path_was_used("device", 0.95)
+    assert result.content == cluster.expected
+
+
+def test_block_device_gives_the_same_plan(cluster, request):
+    cluster.stop_daemons("osd.0")
+    block, image = cluster.directory / "osd.0/block", cluster.directory / "block-image"
+    block.rename(image)
+    arguments = ("losetup", "--find", "--show", image)
+    attached = shutil.which("losetup") and run_program(*arguments, expected_code=None)
+    if not attached or attached.returncode != 0:
+        pytest.skip("this user cannot attach a loop device")
+    # The kernel detaches the device once the OSD has closed it.
+    request.addfinalizer(lambda: run_program("losetup", "--detach", attached.stdout.strip()))
+    block.symlink_to(attached.stdout.strip())
+    cluster.start_daemons("osd.0")
+    # The second plan must not see the first one's pages of the device.
+    for _ in range(2):
+        result = PlanResult(cluster)
+        result.assert_path_was_used("device", 0.95)
+        assert result.content == cluster.expected

@@ -140,20 +140,27 @@ std::vector<StageScheduler*> Scheduler::list_stages_by_priority() {
   return stages;
 }
 
+bool Scheduler::has_working_agent(Duration now) const {
+  return absl::c_any_of(table_.workers, [&](const auto& entry) {
+    return entry.second.info.is_agent && is_working(entry.second, now);
+  });
+}
+
 void Scheduler::update_device_hosts(Duration now) {
   table_.device_hosts.clear();
+  // Without agents, the requesting process runs the tasks.
+  const bool has_agent = has_working_agent(now);
   for (const auto& [id, worker] : table_.workers) {
-    if (worker.info.device_reader_count > 0 && worker.info.is_agent && is_working(worker, now))
+    if (worker.info.device_reader_count > 0 && (worker.info.is_agent || !has_agent) &&
+        is_working(worker, now))
       table_.device_hosts[worker.info.host] += worker.info.device_reader_count;
   }
 }
 
 // Lists each worker's first idle thread, then each one's second, and so on: work spreads over the hosts.
 std::vector<WorkerState*> Scheduler::list_idle_threads(WorkerId preferred_worker, Duration now) {
-  const bool has_working_agent = absl::c_any_of(table_.workers, [&](const auto& entry) {
-    return entry.second.info.is_agent && is_working(entry.second, now);
-  });
-  const bool has_working_worker = has_working_agent || absl::c_any_of(table_.workers, [&](const auto& entry) {
+  const bool has_agent = has_working_agent(now);
+  const bool has_working_worker = has_agent || absl::c_any_of(table_.workers, [&](const auto& entry) {
                                     return is_working(entry.second, now);
                                   });
   std::vector<std::pair<size_t, WorkerState*>> threads;  // The load that each thread would add to.
@@ -161,7 +168,7 @@ std::vector<WorkerState*> Scheduler::list_idle_threads(WorkerId preferred_worker
     const bool is_preferred = id == preferred_worker;
     if (!worker.is_usable() || now < worker.retry_time ||
         (has_working_worker && worker.health.is_suspect(now)) ||
-        (has_working_agent && !worker.info.is_agent && !is_preferred))
+        (has_agent && !worker.info.is_agent && !is_preferred))
       continue;
     size_t max_load = worker.info.thread_count;
     if (has_working_worker && worker.health.is_stalled())

@@ -31,6 +31,7 @@ class Scheduler {
   void require_usable_worker();
   void probe_silent_workers(Duration now);
   std::vector<StageScheduler*> list_stages_by_priority();
+  bool has_working_agent(Duration now) const;
   void update_device_hosts(Duration now);
   std::vector<WorkerState*> list_idle_threads(WorkerId preferred_worker, Duration now);
   void balance_attempts(std::span<StageScheduler* const> stages, Duration now);
