@@ -121,6 +121,9 @@ A successor reads the overrides to learn of the objects that the repair has crea
 So its scan writes manifests too, and the changed PGs are compared as for a job. The progress of jobs is still read, because it also covers the time after an agent has finished the check.
 The version probe needs write access, which was once the reason to reject it; a key without that gets a warning. Test: `test_verify_state.py`.
 
+Unlike a job, `verify` never asked whether clones may exist. So once a PG had peered, it took each later data object that is a whiteout for a removed one, and refused.
+It now asks, and only if it has a PG to compare.
+
 ## A frozen command
 
 `start_job` made the filesystem not joinable, to prove that it would later be permitted to reopen it. A command that

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "admin/job_scope.h"
+#include "admin/pool_snapshots.h"
 #include "admin/preconditions.h"
 #include "mount/write_log.h"
 #include "recovery/outside_writes.h"
@@ -35,6 +36,14 @@ scan::PoolStates query_permitted_pool_states(const job::Backend& backend,
   }
 }
 
+// Only a comparison needs them, to tell a whiteout from a removed object. The OSDs may have trimmed the last
+// clones since the scan, so any removed snapshot counts.
+evidence::Settings add_clone_traces(const job::Backend& backend, evidence::Settings settings) {
+  const evidence::PoolSnapshots snapshots = admin::collect_pool_snapshots(backend, settings);
+  settings.pool_snapshots.may_have_clones = snapshots.may_have_clones || !snapshots.removed.empty();
+  return settings;
+}
+
 Outcome drive_verification(engine::Coordinator& coordinator, const job::Backend& backend,
                            const evidence::Settings& settings, const scan::ScanOptions& scan_options) {
   const auto memoize_states = [&](std::string_view name) {
@@ -46,7 +55,8 @@ Outcome drive_verification(engine::Coordinator& coordinator, const job::Backend&
   if (baseline.states.empty()) return outcome;
   const scan::PoolStates states = memoize_states("final_pool_states");
   if (scan::list_changed_pgs(baseline.states, states).empty()) return outcome;
-  const scan::PoolComparison comparison(coordinator, backend.cluster, settings, "verify", states);
+  const scan::PoolComparison comparison(coordinator, backend.cluster, add_clone_traces(backend, settings),
+                                        "verify", states);
   outcome.change =
       scan::read_first_change(coordinator, comparison.list_changed_objects(baseline, baseline.states));
   return outcome;

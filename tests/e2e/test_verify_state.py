@@ -6,6 +6,8 @@ from harness import damage, faults
 from harness.golden import STATE_POOL
 from harness.mount import Mount, is_fuse_accessible
 from harness.objects import format_object_name
+from harness.process import wait_until
+from test_snapshot_evidence import has_queued_removal
 
 
 def repair_filesystem(cluster, *options):
@@ -83,3 +85,33 @@ def test_verify_has_no_result_if_another_program_changes_an_object_meanwhile(clu
         (lambda: metadata_pool.remove_object("mds_snaptable"), "removed object mds_snaptable"),
     ):
         assert message in verify_during(change, faults.EXIT_REFUSED)
+
+
+def test_whiteouts_and_their_trimming_are_no_change_during_verify(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/project")
+        client.write_file("/project/file", b"data", offset=4 << 20)
+        name = format_object_name(client.get_inode("/project/file"), 1)
+        client.sync_fs()
+        client.mkdir("/project/.snap/daily", 0o755)
+        client.unlink("/project/file")
+    cluster.wait_until_purged()
+    cluster.run_monitor_command("osd set", key="nosnaptrim")
+    with cluster.mount_client() as client:
+        client.rmdir("/project/.snap/daily")
+    cluster.flush_journals()
+    wait_until(lambda: has_queued_removal(cluster), "the OSD map lists the removal")
+    cluster.fail_flushed_filesystem()
+
+    def trim_whiteout():
+        cluster.run_monitor_command("osd unset", key="nosnaptrim")
+        wait_until(lambda: name not in cluster.list_objects(cluster.data_pool), "the whiteout is trimmed")
+
+    for change in (lambda: None, trim_whiteout):
+        assert name in cluster.list_objects(cluster.data_pool)
+        command = faults.start_until_logged(cluster, "stage verify_inodes accepts", "verify")
+        change()
+        # Every PG peers, and is compared.
+        cluster.stop_daemons("osd")
+        cluster.start_daemons("osd")
+        assert "stage compare_objects" in faults.resume_until_exit(command)
