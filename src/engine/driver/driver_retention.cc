@@ -22,23 +22,23 @@ std::vector<const RunInfo*> list_runs(const Stage& stage) {
 }
 
 // The origin and id of each object that has only runs of sealed stages that nothing reads any more. Sorted.
-std::vector<std::pair<uint32_t, uint64_t>> list_unused_objects(
+std::vector<std::pair<uint32_t, RunObjectId>> list_unused_objects(
     const Catalog& catalog, const std::function<bool(const std::string&)>& is_unused) {
-  absl::flat_hash_set<uint64_t> kept_ids{0};  // 0 stands for no copy.
-  std::vector<std::pair<uint32_t, uint64_t>> objects;
+  absl::flat_hash_set<uint64_t> kept_ids;
+  std::vector<std::pair<uint32_t, RunObjectId>> objects;
   for (const Stage& stage : catalog.get_stages()) {
     if (!stage.is_sealed) continue;
     for (const auto& [dataset, runs] : stage.runs) {
       const bool is_kept = catalog.get_sealed_datasets().contains(dataset) || !is_unused(dataset);
       for (const RunInfo& run : runs) {
-        for (const uint64_t id : {run.object_id, run.copy_id}) {
-          if (is_kept) kept_ids.insert(id);
-          objects.emplace_back(run.origin, id);
+        for (const RunObjectId object : list_object_ids(run)) {
+          if (is_kept) kept_ids.insert(object.id);
+          objects.emplace_back(run.origin, object);
         }
       }
     }
   }
-  std::erase_if(objects, [&](const auto& object) { return kept_ids.contains(object.second); });
+  std::erase_if(objects, [&](const auto& object) { return kept_ids.contains(object.second.id); });
   absl::c_sort(objects);
   objects.erase(std::unique(objects.begin(), objects.end()), objects.end());
   return objects;
@@ -124,9 +124,9 @@ void DriverRun::delete_large_datasets(const DatasetNames& datasets, uint64_t min
 }
 
 void DriverRun::delete_datasets(const std::function<bool(const std::string&)>& is_unused) {
-  const std::vector<std::pair<uint32_t, uint64_t>> objects = list_unused_objects(catalog_, is_unused);
+  const std::vector<std::pair<uint32_t, RunObjectId>> objects = list_unused_objects(catalog_, is_unused);
   const auto select_ids = [&](KeyRange indexes) {
-    std::vector<uint64_t> ids;
+    std::vector<RunObjectId> ids;
     for (uint64_t index = indexes.first; index <= indexes.last; ++index) ids.push_back(objects[index].second);
     return ids;
   };

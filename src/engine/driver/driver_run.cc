@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "store/hedging.h"
+#include "engine/runs/data_writes.h"
 
 namespace nsrebuild::engine {
 namespace {
@@ -15,6 +15,7 @@ namespace {
 // assignments share one copy.
 constexpr uint64_t kMaxInlineDescriptorBytes = 4 << 20;
 constexpr uint64_t kWorkersPerDescriptorCopy = 64;
+constexpr size_t kMaxDescriptorBatchBytes = 16 << 20;
 // Index entries in RunInfo save their readers a round, but take 40 bytes each in the log and in the catalog.
 constexpr uint64_t kStageInlineIndexBudget = 128 << 10;
 constexpr uint64_t kMaxInlineIndexBudget = 256;  // Of one attempt.
@@ -175,16 +176,19 @@ void DriverRun::store_descriptor(StageDescriptor descriptor, uint64_t task_count
   }
   // Each copy has a second name, in case the OSD of the first does not answer.
   std::vector<std::array<uint64_t, 2>> ids(1 + worker_count / kWorkersPerDescriptorCopy);
-  std::vector<std::vector<store::WriteRequest>> copies;
   for (auto& alternative_ids : ids) {
-    std::vector<store::WriteRequest>& alternatives = copies.emplace_back();
-    for (uint64_t& id : alternative_ids) {
-      id = context_.runtime.generate_random();
-      alternatives.push_back({.object = get_descriptor_object(context_, id), .replace_data = encoded});
-    }
+    for (uint64_t& id : alternative_ids) id = context_.runtime.generate_random();
   }
-  for (const auto& outcome : store::write_first_of(store_, std::move(copies)))
-    launch.descriptor_ids.push_back(ids[launch.descriptor_ids.size()][outcome.index]);
+  const size_t batch_size = std::max<size_t>(1, kMaxDescriptorBatchBytes / encoded.size());
+  while (launch.descriptor_ids.size() < ids.size()) {
+    const size_t begin = launch.descriptor_ids.size();
+    std::vector<HedgedData> copies;
+    for (const auto& [id, other_id] : std::span(ids).subspan(begin, std::min(batch_size, ids.size() - begin))) {
+      copies.push_back({{get_descriptor_object(context_, id), get_descriptor_object(context_, other_id)}, encoded});
+    }
+    for (const size_t index : write_hedged_data(store_, std::move(copies)))
+      launch.descriptor_ids.push_back(ids[launch.descriptor_ids.size()][index]);
+  }
 }
 
 void DriverRun::execute_stage(const Stage& stage, StageDescriptor descriptor, StageLaunch launch) {

@@ -174,8 +174,11 @@ void StageExecutor::compact_log(const Stage& stage, const StageScheduler& schedu
     if (tasks.get_error()) std::rethrow_exception(tasks.get_error());
   }
   if (!compaction.get_stage().is_complete()) return;
-  run_unlocked(
-      [&] { term_.lease.replace_values(compaction.take_snapshot_values(), compaction.get_replaced_keys()); });
+  run_unlocked([&] {
+    std::vector<OmapValues> writes = compaction.take_snapshot_writes();
+    for (size_t index = 0; index + 1 < writes.size(); ++index) term_.lease.write_values(std::move(writes[index]));
+    term_.lease.replace_values(std::move(writes.back()), compaction.get_replaced_keys());
+  });
   catalog_.replace_commits(compaction.get_replacement());
   run_unlocked([&] { delete_run_objects(term_.context, compaction.get_replaced_object_ids()); });
 }

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "store/object_store.h"
+#include "store/hedging.h"
 
 namespace nsrebuild::engine {
 
@@ -12,15 +12,17 @@ namespace nsrebuild::engine {
 constexpr size_t kMaxWriteBytes = 3 << 20;
 
 // Appends the requests that store `data` at `offset` of a new object. They may apply in any order.
-inline void append_data_writes(std::vector<store::WriteRequest>& requests, const store::ObjectId& object,
-                               uint64_t offset, std::string data) {
-  const auto append_write = [&](uint64_t part_offset, std::string part) {
-    requests.push_back({.object = object});
-    requests.back().write_data.emplace_back(part_offset, std::move(part));
-  };
-  if (data.size() <= kMaxWriteBytes) return append_write(offset, std::move(data));
-  for (size_t begin = 0; begin < data.size(); begin += kMaxWriteBytes)
-    append_write(offset + begin, data.substr(begin, kMaxWriteBytes));
-}
+void append_data_writes(std::vector<store::WriteRequest>& requests, const store::ObjectId& object,
+                        uint64_t offset, std::string data);
+
+struct HedgedData {
+  std::vector<store::ObjectId> alternatives;  // New objects.
+  std::string data;
+};
+
+// Stores the data of each element of `writes` in one of its alternatives, and returns the index of that one.
+// The first write is hedged, and the others follow it to the object that has answered.
+std::vector<size_t> write_hedged_data(store::ObjectStore& store, std::vector<HedgedData> writes,
+                                      store::HedgeOptions options = {});
 
 }  // namespace nsrebuild::engine

@@ -223,8 +223,8 @@ class OutputSet::Buffer : public Output {
 };
 
 OutputSet::OutputSet(const JobContext& context, uint64_t memory_bytes, RunWriterOptions options)
-    : max_run_bytes_(std::min(kMaxRunBytes / context.runtime.get_data_scale(), memory_bytes / 12)),
-      writer_(context, max_run_bytes_, std::move(options)) {
+    : write_buffer_bytes_(std::min(kMaxRunBytes / context.runtime.get_data_scale(), memory_bytes / 12)),
+      writer_(context, write_buffer_bytes_, std::move(options)) {
   limit_memory(memory_bytes);
 }
 
@@ -232,7 +232,7 @@ OutputSet::~OutputSet() = default;
 
 // A run that is being written exists twice, because the store copies it.
 void OutputSet::limit_memory(uint64_t memory_bytes) {
-  buffer_limit_bytes_ = std::min(buffer_limit_bytes_, memory_bytes - 2 * max_run_bytes_);
+  buffer_limit_bytes_ = std::min(buffer_limit_bytes_, memory_bytes - 2 * write_buffer_bytes_);
 }
 
 Output& OutputSet::get_output(std::string_view dataset) {

@@ -39,7 +39,7 @@ class OutputSet {
   uint64_t spill_buffer(const std::string& dataset, Buffer& buffer);
   uint64_t finish_sequence(const std::string& dataset);
 
-  const uint64_t max_run_bytes_;
+  const uint64_t write_buffer_bytes_;
   uint64_t buffer_limit_bytes_ = UINT64_MAX;
   uint64_t buffer_bytes_ = 0;
   uint64_t spilled_bytes_ = 0;

@@ -8,12 +8,15 @@
 #include <utility>
 
 #include "engine/range_set.h"
+#include "engine/runs/run_objects.h"
 
 namespace nsrebuild::engine {
 namespace {
 
 constexpr size_t kBlockBytes = 16 << 10;
 constexpr size_t kSmallRunBytes = 128 << 10;
+constexpr size_t kMaxBuffersPerRun = 8;
+constexpr size_t kMaxBlocksPerRun = 1024;  // A cursor reads the indexes of all its sequences at once.
 constexpr size_t kAlwaysInlineBlockCount = 2;
 // An object is deleted only with its last run, so a larger run would keep too much space in use.
 constexpr size_t kMaxSharedRunBytes = 1 << 20;
@@ -72,9 +75,11 @@ std::string decode_block(const RunInfo& run, const BlockInfo& block, std::string
   return raw;
 }
 
-RunWriter::RunWriter(const JobContext& context, size_t max_run_bytes, RunWriterOptions options)
+RunWriter::RunWriter(const JobContext& context, size_t buffer_bytes, RunWriterOptions options)
     : context_(context),
-      max_run_bytes_(max_run_bytes),
+      buffer_bytes_(buffer_bytes),
+      max_run_bytes_(std::max(buffer_bytes, std::min(kMaxRunBytes / context.runtime.get_data_scale(),
+                                                     kMaxBuffersPerRun * std::min(buffer_bytes, kMaxRunBytes)))),
       options_(std::move(options)),
       max_block_bytes_(kBlockBytes / context.runtime.get_data_scale()) {}
 
@@ -82,7 +87,7 @@ void RunWriter::start_sequence(KeyRange keys, uint64_t raw_bytes) {
   const uint64_t data_scale = context_.runtime.get_data_scale();
   const uint64_t column_bytes = raw_bytes * data_scale / options_.column_count;
   // A reader holds one decoded block of each run, so the blocks shrink with the memory.
-  const uint64_t max_bytes = std::min(kMaxColumnBlockBytes, max_run_bytes_ * data_scale / 32);
+  const uint64_t max_bytes = std::min(kMaxColumnBlockBytes, buffer_bytes_ * data_scale / 32);
   if (options_.column_count == 1 || keys.last - keys.first < UINT64_MAX / 2 ||
       column_bytes < kBlockBytes / 2 || column_bytes > 2 * max_bytes || max_bytes < kBlockBytes) {
     return;
@@ -95,8 +100,14 @@ void RunWriter::append_record(uint64_t key, std::string_view payload) {
   const size_t record_bytes = kMaxRecordHeaderBytes + payload.size();
   if (block_bytes_ + record_bytes > max_block_bytes_ || key > column_last_key_) {
     finish_block();
-    if (run_data_.size() >= max_run_bytes_) finish_run();
-    if (write_bytes_ + run_data_.size() >= max_run_bytes_) flush_writes();
+    const bool is_buffer_full = run_data_.size() >= buffer_bytes_;
+    if (run_offset_ + run_data_.size() >= max_run_bytes_ ||
+        (run_index_.size() >= kMaxBlocksPerRun && (is_buffer_full || run_offset_ > 0))) {
+      finish_run();
+    } else if (is_buffer_full) {
+      write_run_part();
+    }
+    if (write_bytes_ + run_data_.size() >= buffer_bytes_) flush_writes();
   }
   if (block_bytes_ == 0) {
     block_.resize(std::max(max_block_bytes_, record_bytes));
@@ -115,13 +126,28 @@ void RunWriter::finish_block() {
   if (block_bytes_ == 0) return;
   const size_t offset = run_data_.size();
   // Growing by doubling would copy a large run, and fault in twice its pages.
-  if (offset >= kSmallRunBytes && run_data_.capacity() < std::min(max_run_bytes_, kMaxRunBytes))
-    run_data_.reserve(std::min(max_run_bytes_, kMaxRunBytes) / 16 * 17);
+  if (offset >= kSmallRunBytes && run_data_.capacity() < std::min(buffer_bytes_, kMaxRunBytes))
+    run_data_.reserve(std::min(buffer_bytes_, kMaxRunBytes) / 16 * 17);
   const size_t raw_bytes = std::exchange(block_bytes_, 0);
   const size_t stored_bytes = append_compressed({block_.data(), raw_bytes}, run_data_);
-  run_index_.push_back({block_keys_, static_cast<uint32_t>(offset), static_cast<uint32_t>(stored_bytes),
+  run_index_.push_back({block_keys_, static_cast<uint32_t>(run_offset_ + offset), static_cast<uint32_t>(stored_bytes),
                         static_cast<uint32_t>(raw_bytes),
                         compute_checksum(std::string_view(run_data_).substr(offset))});
+}
+
+// The first part is hedged, and so decides the run's object. Such a run has no copy.
+void RunWriter::write_run_part() {
+  const size_t offset = std::exchange(run_offset_, run_offset_ + run_data_.size());
+  if (offset == 0) {
+    run_object_id_ = options_.placement.choose_object_id(context_);
+    std::vector<RunPlacement::Object> objects;
+    objects.push_back({run_object_id_, std::exchange(run_data_, {})});
+    locations_[run_object_id_] = options_.placement.write_objects(context_, std::move(objects)).front();
+    return;
+  }
+  std::vector<store::WriteRequest> requests;
+  append_run_writes(requests, context_, locations_.at(run_object_id_).object_id, offset, std::exchange(run_data_, {}));
+  if (!requests.empty()) context_.store.write_batch(requests);
 }
 
 void RunWriter::finish_run() {
@@ -130,13 +156,13 @@ void RunWriter::finish_run() {
   RunInfo run{.id = sequence_.empty() ? context_.runtime.generate_random() : sequence_.back().id + 1,
               .keys = {run_index_.front().keys.first, run_index_.back().keys.last},
               .record_count = std::exchange(run_record_count_, 0),
-              .data_bytes = static_cast<uint32_t>(run_data_.size()),
+              .data_bytes = static_cast<uint32_t>(run_offset_ + run_data_.size()),
               .origin = options_.placement.get_origin()};
   store_run(run);
   run_index_.clear();
-  write_bytes_ += run.get_stored_bytes();
+  if (std::exchange(run_offset_, 0) == 0) write_bytes_ += run.get_stored_bytes();
   sequence_.push_back(std::move(run));
-  if (write_bytes_ >= max_run_bytes_) flush_writes();
+  if (write_bytes_ >= buffer_bytes_) flush_writes();
 }
 
 void RunWriter::store_run(RunInfo& run) {
@@ -149,6 +175,10 @@ void RunWriter::store_run(RunInfo& run) {
     run.index_bytes = index.size();
     run.index_checksum = compute_checksum(index);
     run_data_ += index;
+  }
+  if (run_offset_ > 0) {
+    run.object_id = run_object_id_;
+    return write_run_part();
   }
   if (run.has_stored_index() || run_data_.size() > kMaxSharedRunBytes / context_.runtime.get_data_scale()) {
     run.object_id = options_.placement.choose_object_id(context_);

@@ -78,11 +78,11 @@ struct RunWriterOptions {
   uint64_t copy_budget_bytes = 0;
 };
 
-// Writes sequences of sorted records as runs of about `max_run_bytes` each. A sequence has consecutive run
-// ids.
+// Writes sequences of sorted records as runs, and buffers about `buffer_bytes` of them. A run may take several
+// writes, because the coordinator's memory grows with the number of runs. A sequence has consecutive run ids.
 class RunWriter {
  public:
-  RunWriter(const JobContext& context, size_t max_run_bytes, RunWriterOptions options = {});
+  RunWriter(const JobContext& context, size_t buffer_bytes, RunWriterOptions options = {});
 
   // Announces the next sequence. If it has the keys of most columns, it gets one block per column: each of
   // its readers then needs one block, and its index is small enough for RunInfo.
@@ -100,10 +100,13 @@ class RunWriter {
 
  private:
   void finish_block();
+  // Writes run_data_, and keeps the run open.
+  void write_run_part();
   // Adds run_data_ to shared_data_ or to objects_, and sets the fields of `run` that locate it.
   void store_run(RunInfo& run);
 
   const JobContext& context_;
+  const size_t buffer_bytes_;
   const size_t max_run_bytes_;
   RunWriterOptions options_;
   size_t max_block_bytes_;
@@ -112,6 +115,8 @@ class RunWriter {
   std::string block_;                      // Only the first block_bytes_ are in use.
   size_t block_bytes_ = 0;
   KeyRange block_keys_;
+  uint64_t run_object_id_ = 0;  // Set if run_offset_ is not 0.
+  size_t run_offset_ = 0;       // Of run_data_. The run's earlier bytes are written.
   std::string run_data_;
   std::vector<BlockInfo> run_index_;
   uint64_t run_record_count_ = 0;

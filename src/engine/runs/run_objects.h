@@ -15,22 +15,23 @@ struct RunExtent {
   store::ByteRange bytes;  // Within `object`.
 };
 
-// Returns the extents that hold `bytes` of a run, in order. `bytes.length` is not 0.
-inline std::vector<RunExtent> map_run_bytes(const JobContext& context, uint64_t object_id,
-                                            store::ByteRange bytes) {
-  std::vector<RunExtent> extents;
-  for (uint64_t offset = bytes.offset, end = offset + bytes.length; offset < end;) {
-    const uint64_t index = offset / kRunObjectBytes;
-    const uint64_t length = std::min(end, (index + 1) * kRunObjectBytes) - offset;
-    extents.push_back({get_run_object(context, object_id), {offset % kRunObjectBytes, length}});
-    if (index > 0) extents.back().object.name += fmt::format(".{}", index);
-    offset += length;
-  }
-  return extents;
-}
+struct RunObjectId {
+  uint64_t id = 0;     // RunInfo::object_id or RunInfo::copy_id.
+  uint64_t index = 0;  // Among the objects of the run.
+  NSREBUILD_FIELDS(id, index)
+  auto operator<=>(const RunObjectId&) const = default;
+};
 
-inline std::vector<RunExtent> list_run_objects(const JobContext& context, const RunInfo& run) {
-  return map_run_bytes(context, run.object_id, {0, run.get_end_offset()});
-}
+// Returns the extents that hold `bytes` of a run, in order. `bytes.length` is not 0.
+std::vector<RunExtent> map_run_bytes(const JobContext& context, uint64_t object_id, store::ByteRange bytes);
+// Without the copy.
+std::vector<RunExtent> list_run_objects(const JobContext& context, const RunInfo& run);
+// Appends the requests that store `data` at `offset` of a run.
+void append_run_writes(std::vector<store::WriteRequest>& requests, const JobContext& context, uint64_t object_id,
+                       uint64_t offset, std::string data);
+
+// With the copy.
+std::vector<RunObjectId> list_object_ids(const RunInfo& run);
+void delete_run_objects(const JobContext& context, std::span<const RunObjectId> object_ids);
 
 }  // namespace nsrebuild::engine

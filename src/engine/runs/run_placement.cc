@@ -7,7 +7,6 @@
 
 #include "engine/runs/data_writes.h"
 #include "engine/runs/run_objects.h"
-#include "store/hedging.h"
 #include "store/placement.h"
 
 namespace nsrebuild::engine {
@@ -20,14 +19,6 @@ constexpr std::chrono::seconds kWriteHedgeDelay{1};
 }  // namespace
 
 uint32_t compute_origin(std::string_view host) { return XXH3_64bits(host.data(), host.size()) >> 32; }
-
-void delete_run_objects(const JobContext& context, const std::vector<uint64_t>& object_ids) {
-  std::vector<store::WriteRequest> removals;
-  removals.reserve(object_ids.size());
-  for (const uint64_t id : object_ids)
-    removals.push_back({.object = get_run_object(context, id), .remove = true});
-  context.store.write_batch(removals);
-}
 
 PrimaryHosts list_primary_hosts(const store::OsdPlacement& placement, store::PoolId pool) {
   std::set<std::string_view> names;
@@ -94,31 +85,20 @@ std::vector<uint64_t> RunPlacement::list_disjoint_ids(const JobContext& context,
 // copy.
 std::vector<ObjectLocation> RunPlacement::write_objects(const JobContext& context,
                                                         std::vector<Object> objects) const {
-  struct Write {
-    uint64_t* written_id = nullptr;
-    std::vector<uint64_t> ids;
-  };
   std::vector<ObjectLocation> locations(objects.size());
   std::vector<store::WriteRequest> unhedged_requests;
-  std::vector<Write> writes;
-  std::vector<std::vector<store::WriteRequest>> requests;
+  std::vector<HedgedData> writes;
+  std::vector<std::pair<uint64_t*, std::vector<uint64_t>>> choices;  // By write: the result, and its candidates.
   const auto add_write = [&](uint64_t& written_id, std::vector<uint64_t> ids, std::string data) {
-    std::vector<store::WriteRequest>& alternatives = requests.emplace_back();
-    for (const uint64_t id : ids) alternatives.push_back({.object = get_run_object(context, id)});
-    for (size_t index = 1; index < ids.size(); ++index) alternatives[index].replace_data = data;
-    alternatives.front().replace_data = std::move(data);
-    writes.push_back({&written_id, std::move(ids)});
+    writes.push_back({.data = std::move(data)});
+    for (const uint64_t id : ids) writes.back().alternatives.push_back(get_run_object(context, id));
+    choices.emplace_back(&written_id, std::move(ids));
   };
   for (size_t index = 0; index < objects.size(); ++index) {
     Object& object = objects[index];
-    // Only a single write can be hedged.
-    if (!placement_ || object.data.size() > kMaxWriteBytes) {
+    if (!placement_ || object.data.size() > kRunObjectBytes) {
       locations[index].object_id = object.id;
-      for (const RunExtent& extent : map_run_bytes(context, object.id, {0, object.data.size()})) {
-        std::string rest = object.data.substr(extent.bytes.length);
-        object.data.resize(extent.bytes.length);
-        append_data_writes(unhedged_requests, extent.object, 0, std::exchange(object.data, std::move(rest)));
-      }
+      append_run_writes(unhedged_requests, context, object.id, 0, std::move(object.data));
       continue;
     }
     std::vector<uint64_t> ids = list_disjoint_ids(context, object.id, object.needs_copy ? 3 : 2);
@@ -129,11 +109,11 @@ std::vector<ObjectLocation> RunPlacement::write_objects(const JobContext& contex
     add_write(locations[index].object_id, std::move(ids), std::move(object.data));
   }
   if (!unhedged_requests.empty()) context.store.write_batch(unhedged_requests);
-  if (requests.empty()) return locations;
-  const auto outcomes =
-      store::write_first_of(context.store, std::move(requests), {.delay = kWriteHedgeDelay});
-  for (size_t index = 0; index < writes.size(); ++index)
-    *writes[index].written_id = writes[index].ids[outcomes[index].index];
+  if (writes.empty()) return locations;
+  const std::vector<size_t> indexes =
+      write_hedged_data(context.store, std::move(writes), {.delay = kWriteHedgeDelay});
+  for (size_t index = 0; index < choices.size(); ++index)
+    *choices[index].first = choices[index].second[indexes[index]];
   return locations;
 }
 

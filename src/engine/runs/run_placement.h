@@ -17,8 +17,6 @@ inline store::ObjectId get_run_object(const JobContext& context, uint64_t object
   return context.get_object_id("run", object_id);
 }
 
-void delete_run_objects(const JobContext& context, const std::vector<uint64_t>& object_ids);
-
 // The hosts that have a primary of the state pool, with their origins, in the order of those.
 using PrimaryHosts = std::vector<std::pair<uint32_t, std::string>>;
 PrimaryHosts list_primary_hosts(const store::OsdPlacement& placement, store::PoolId pool);

@@ -16,6 +16,8 @@ constexpr Duration kAdoptionTimeout = std::chrono::milliseconds(500);
 constexpr Duration kProbeDelay = std::chrono::milliseconds(1200);
 constexpr size_t kMinProbedWorkerCount = 4;
 constexpr size_t kWorkersPerProbedWorker = 8;
+// The inputs of tasks list their runs, and stay in the coordinator's memory until they are acknowledged.
+constexpr uint64_t kMaxUnacknowledgedBytes = 32 << 20;
 
 // An agent that reaches the OSDs but no monitor sends heartbeats while its tasks hang.
 bool is_working(const WorkerState& worker, Duration now) {
@@ -209,8 +211,24 @@ void Scheduler::balance_attempts(std::span<StageScheduler* const> stages, Durati
   if (missing_thread_count > 0) stages.back()->request_yields(missing_thread_count, {}, now);
 }
 
+// A worker that never receives its assignment must not delay those of the others.
+uint64_t Scheduler::count_unacknowledged_bytes(Duration now) const {
+  const Duration timeout = get_worker_timeout(channel_.get_heartbeat_interval());
+  uint64_t bytes = 0;
+  for (const auto& [id, worker] : table_.workers) {
+    if (worker.is_live && worker.acknowledged_sequence < worker.assignment_sequence &&
+        now - worker.assignment_time < timeout)
+      bytes += worker.task_input_bytes;
+  }
+  return bytes;
+}
+
 void Scheduler::send_assignments() {
-  for (const auto& [worker_id, is_urgent] : std::exchange(table_.changed_workers, {})) {
+  const Duration now = runtime_.get_monotonic_time();
+  uint64_t unacknowledged_bytes = table_.changed_workers.empty() ? 0 : count_unacknowledged_bytes(now);
+  while (!table_.changed_workers.empty() && unacknowledged_bytes <= kMaxUnacknowledgedBytes) {
+    const auto [worker_id, is_urgent] = *table_.changed_workers.begin();
+    table_.changed_workers.erase(worker_id);
     WorkerState& worker = table_.workers[worker_id];
     Assignment assignment;
     InlineDescriptors descriptors;
@@ -219,8 +237,15 @@ void Scheduler::send_assignments() {
     const bool has_attempts = !worker.attempts.empty();
     if (placement_ && has_attempts && worker.acknowledged_sequence < worker.first_order_sequence)
       descriptors[kPlacementDescriptorId] = placement_;
+    worker.task_input_bytes = 0;
+    for (const AttemptOrder& order : assignment.attempts) {
+      for (const std::string& input : order.task_parameters) worker.task_input_bytes += input.size();
+    }
+    unacknowledged_bytes += worker.task_input_bytes;
     const uint64_t sequence =
         channel_.queue_assignment(worker_id, std::move(assignment), std::move(descriptors), is_urgent);
+    worker.assignment_sequence = sequence;
+    worker.assignment_time = now;
     if (has_attempts) worker.first_order_sequence = std::min(worker.first_order_sequence, sequence);
     for (StageScheduler& stage : stages_) stage.record_assignment(worker_id, sequence);
   }

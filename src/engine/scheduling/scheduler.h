@@ -35,6 +35,7 @@ class Scheduler {
   void update_device_hosts(Duration now);
   std::vector<WorkerState*> list_idle_threads(WorkerId preferred_worker, Duration now);
   void balance_attempts(std::span<StageScheduler* const> stages, Duration now);
+  uint64_t count_unacknowledged_bytes(Duration now) const;
   void send_assignments();
 
   Runtime& runtime_;

@@ -68,6 +68,10 @@ struct WorkerState {
   uint32_t blocked_thread_count = 0;
   uint64_t acknowledged_sequence = 0;
   uint64_t first_order_sequence = UINT64_MAX;  // Of the first assignment that had an attempt.
+  // Of the latest assignment.
+  uint64_t assignment_sequence = 0;
+  uint64_t task_input_bytes = 0;
+  Duration assignment_time{};
   Duration report_time{};
   Duration progress_time{};  // The latest of any of its attempts.
   Duration busy_since{};     // When it last got an attempt while it had none.

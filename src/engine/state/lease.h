@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "engine/state/catalog.h"
@@ -23,7 +24,7 @@ class Lease {
   void append_entry(const LogEntry& entry);
   void set_worker_count(uint64_t worker_count) { worker_count_ = worker_count; }
 
-  // One atomic write that renews the lease, and stores `values`, the appended entries and `last_entry`.
+  // Renews the lease, and stores the appended entries. `values` and `last_entry` are in one atomic write.
   // Throws Interrupted if the lease is lost. After any exception, the lease is lost.
   void write_values(OmapValues values, const std::optional<LogEntry>& last_entry = std::nullopt);
   // The same, but also removes `removed_keys`.
@@ -32,8 +33,15 @@ class Lease {
   void write_outcome(const Outcome& outcome, OmapValues values);
 
  private:
-  // Requires write_mutex_.
-  void write_control(Control desired, OmapValues values, const std::vector<std::string>& removed_keys = {});
+  struct Batch {
+    uint64_t entry_count = 0;
+    std::string entries;  // Serialized.
+  };
+
+  // These require write_mutex_. The first writes all appended batches but the last, which it returns.
+  Batch write_leading_batches();
+  void write_control(Control desired, OmapValues values, const Batch& batch,
+                     const std::vector<std::string>& removed_keys = {});
 
   const JobContext context_;
   std::atomic<bool>& is_stopped_;
@@ -44,8 +52,7 @@ class Lease {
   bool is_lost_ = false;
 
   std::mutex entries_mutex_;
-  uint64_t entry_count_ = 0;
-  std::string entries_;  // Serialized.
+  std::deque<Batch> batches_;
 };
 
 }  // namespace nsrebuild::engine

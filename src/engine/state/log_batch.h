@@ -5,6 +5,8 @@
 
 namespace nsrebuild::engine {
 
+constexpr size_t kMaxLogBatchBytes = 512 << 10;  // A batch's last entry may exceed this.
+
 // `entries` is the concatenation of `entry_count` serialized LogEntry values.
 std::string encode_log_batch(uint64_t entry_count, std::string_view entries);
 

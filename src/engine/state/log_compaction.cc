@@ -10,7 +10,6 @@ namespace {
 
 // A commit of this size is not merged again, and a group ends once it has reached it.
 constexpr uint64_t kFullCommitBytes = 64 << 20;
-constexpr size_t kMaxBatchBytes = 1 << 20;
 
 void add_commit(const CommitAccepted& source, CommitAccepted& total) {
   total.stage_index = source.stage_index;
@@ -81,15 +80,14 @@ void LogCompaction::add_group(std::span<Candidate> candidates) {
     return append_entry(serialize(LogEntry(deserialize<CommitAccepted>(candidates.front().commit))));
   Group& group = groups_.emplace_back();
   TaskInput input;
-  std::set<uint64_t> object_ids;
+  std::set<RunObjectId> object_ids;
   for (const Candidate& candidate : candidates) {
     auto accepted = deserialize<CommitAccepted>(candidate.commit);
     add_commit(accepted, group.merged);
     for (auto& [dataset, runs] : accepted.commit.runs) {
       for (RunInfo& run : runs) {
         replacement_.removed_run_ids.push_back(run.id);
-        object_ids.insert(run.object_id);
-        if (run.copy_id != 0) object_ids.insert(run.copy_id);
+        absl::c_copy(list_object_ids(run), std::inserter(object_ids, object_ids.end()));
         input.range_runs[dataset].push_back(std::move(run));
       }
     }
@@ -119,7 +117,7 @@ void LogCompaction::accept_commit(Commit commit) {
 void LogCompaction::append_entry(std::string_view serialized) {
   entries_ += serialized;
   ++entry_count_;
-  if (entries_.size() >= kMaxBatchBytes) finish_batch();
+  if (entries_.size() >= kMaxLogBatchBytes) finish_batch();
 }
 
 void LogCompaction::finish_batch() {
@@ -127,13 +125,14 @@ void LogCompaction::finish_batch() {
     batches_.push_back(encode_log_batch(std::exchange(entry_count_, 0), std::exchange(entries_, {})));
 }
 
-OmapValues LogCompaction::take_snapshot_values() {
+std::vector<OmapValues> LogCompaction::take_snapshot_writes() {
   finish_batch();
   const SnapshotInfo snapshot{log_length_, batches_.size()};
-  OmapValues values{{kSnapshotKey, encode_record(snapshot)}};
+  std::vector<OmapValues> writes(batches_.size());
   for (size_t index = 0; index < batches_.size(); ++index)
-    values[get_snapshot_batch_key(snapshot, index)] = std::move(batches_[index]);
-  return values;
+    writes[index][get_snapshot_batch_key(snapshot, index)] = std::move(batches_[index]);
+  writes.back()[kSnapshotKey] = encode_record(snapshot);
+  return writes;
 }
 
 }  // namespace nsrebuild::engine

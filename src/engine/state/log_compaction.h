@@ -2,6 +2,7 @@
 // becomes one commit, with the same keys and counters, in a snapshot that replaces the log.
 #pragma once
 
+#include "engine/runs/run_objects.h"
 #include "engine/state/catalog.h"
 #include "engine/state/stored_log.h"
 
@@ -21,13 +22,14 @@ class LogCompaction {
   }
   void accept_commit(Commit commit);
 
-  // These require a complete stage. The keys of the job object to set, and to remove in the same write:
-  OmapValues take_snapshot_values();
+  // These require a complete stage. The snapshot's keys of the job object, for one write each:
+  std::vector<OmapValues> take_snapshot_writes();
+  // The last of those writes puts the snapshot into effect, and must remove these keys.
   const std::vector<std::string>& get_replaced_keys() const { return replaced_keys_; }
   // What that write changes.
   const CommitReplacement& get_replacement() const { return replacement_; }
   // Only the replaced commits refer to these objects.
-  const std::vector<uint64_t>& get_replaced_object_ids() const { return replaced_object_ids_; }
+  const std::vector<RunObjectId>& get_replaced_object_ids() const { return replaced_object_ids_; }
 
  private:
   struct Candidate {
@@ -50,7 +52,7 @@ class LogCompaction {
   std::vector<Group> groups_;
   Catalog task_catalog_;
   CommitReplacement replacement_;
-  std::vector<uint64_t> replaced_object_ids_;
+  std::vector<RunObjectId> replaced_object_ids_;
 
   // The snapshot so far.
   std::vector<std::string> batches_;

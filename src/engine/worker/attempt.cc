@@ -9,6 +9,7 @@
 #include "engine/envelope.h"
 #include "engine/range_set.h"
 #include "engine/runs/output_set.h"
+#include "engine/runs/run_objects.h"
 #include "engine/state/job_object.h"
 #include "engine/worker/attempt_inputs.h"
 
@@ -32,8 +33,6 @@ constexpr uint64_t kCopyBytesPerOsdHost = 32 << 20;
 constexpr double kFunctionShare = 0.25;
 constexpr double kOutputShare = 0.6;
 constexpr double kOutputShareBesideReaders = 0.45;
-// A compaction has no buffers, so it uses only a sixth of this. It makes the runs three times as large.
-constexpr double kCompactionOutputShare = 3 * kOutputShare;
 constexpr double kInputCacheShare = 0.08;
 
 struct InputShares {
@@ -132,8 +131,7 @@ class Attempt::Execution : public TaskContext {
         inputs_(context_, descriptor_, attempt.order_, get_memory_share(kInputCacheShare) * get_data_scale()),
         outputs_(
             context_,
-            get_memory_share(descriptor_->function == kCompactFunction ? kCompactionOutputShare
-                                                                       : kOutputShare),
+            get_memory_share(kOutputShare),
             attempt.stage_->placement.make_writer_options(context_, attempt.stage_->worker, *descriptor_)) {}
 
   void run_task_ranges(const TaskRegistry& functions) {
@@ -230,7 +228,7 @@ class Attempt::Execution : public TaskContext {
     }
     if (descriptor_->function == kDeleteFunction) {
       return [this](TaskContext&) {
-        delete_run_objects(context_, deserialize<std::vector<uint64_t>>(get_task_parameters()));
+        delete_run_objects(context_, deserialize<std::vector<RunObjectId>>(get_task_parameters()));
       };
     }
     const auto found = functions.find(descriptor_->function);
