@@ -37,7 +37,7 @@ void RangeSet::add_range(KeyRange range) {
 }
 
 void RangeSet::remove_range(KeyRange range) {
-  std::vector<KeyRange> remaining;
+  decltype(ranges_) remaining;
   for (const KeyRange member : ranges_) {
     if (!do_ranges_overlap(member, range)) {
       remaining.push_back(member);

@@ -183,8 +183,10 @@ void DriverRun::store_descriptor(StageDescriptor descriptor, uint64_t task_count
   while (launch.descriptor_ids.size() < ids.size()) {
     const size_t begin = launch.descriptor_ids.size();
     std::vector<HedgedData> copies;
-    for (const auto& [id, other_id] : std::span(ids).subspan(begin, std::min(batch_size, ids.size() - begin))) {
-      copies.push_back({{get_descriptor_object(context_, id), get_descriptor_object(context_, other_id)}, encoded});
+    for (const auto& [id, other_id] :
+         std::span(ids).subspan(begin, std::min(batch_size, ids.size() - begin))) {
+      copies.push_back(
+          {{get_descriptor_object(context_, id), get_descriptor_object(context_, other_id)}, encoded});
     }
     for (const size_t index : write_hedged_data(store_, std::move(copies)))
       launch.descriptor_ids.push_back(ids[launch.descriptor_ids.size()][index]);

@@ -176,7 +176,8 @@ void StageExecutor::compact_log(const Stage& stage, const StageScheduler& schedu
   if (!compaction.get_stage().is_complete()) return;
   run_unlocked([&] {
     std::vector<OmapValues> writes = compaction.take_snapshot_writes();
-    for (size_t index = 0; index + 1 < writes.size(); ++index) term_.lease.write_values(std::move(writes[index]));
+    for (size_t index = 0; index + 1 < writes.size(); ++index)
+      term_.lease.write_values(std::move(writes[index]));
     term_.lease.replace_values(std::move(writes.back()), compaction.get_replaced_keys());
   });
   catalog_.replace_commits(compaction.get_replacement());

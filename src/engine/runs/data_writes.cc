@@ -28,7 +28,8 @@ std::vector<size_t> write_hedged_data(store::ObjectStore& store, std::vector<Hed
   for (const auto& outcome : store::write_first_of(store, std::move(first_parts), options)) {
     auto& [alternatives, data] = writes[indexes.size()];
     indexes.push_back(outcome.index);
-    if (!data.empty()) append_data_writes(later_parts, alternatives[outcome.index], kMaxWriteBytes, std::move(data));
+    if (!data.empty())
+      append_data_writes(later_parts, alternatives[outcome.index], kMaxWriteBytes, std::move(data));
   }
   if (!later_parts.empty()) store.write_batch(later_parts);
   return indexes;

@@ -78,8 +78,9 @@ std::string decode_block(const RunInfo& run, const BlockInfo& block, std::string
 RunWriter::RunWriter(const JobContext& context, size_t buffer_bytes, RunWriterOptions options)
     : context_(context),
       buffer_bytes_(buffer_bytes),
-      max_run_bytes_(std::max(buffer_bytes, std::min(kMaxRunBytes / context.runtime.get_data_scale(),
-                                                     kMaxBuffersPerRun * std::min(buffer_bytes, kMaxRunBytes)))),
+      max_run_bytes_(
+          std::max(buffer_bytes, std::min(kMaxRunBytes / context.runtime.get_data_scale(),
+                                          kMaxBuffersPerRun * std::min(buffer_bytes, kMaxRunBytes)))),
       options_(std::move(options)),
       max_block_bytes_(kBlockBytes / context.runtime.get_data_scale()) {}
 
@@ -130,8 +131,8 @@ void RunWriter::finish_block() {
     run_data_.reserve(std::min(buffer_bytes_, kMaxRunBytes) / 16 * 17);
   const size_t raw_bytes = std::exchange(block_bytes_, 0);
   const size_t stored_bytes = append_compressed({block_.data(), raw_bytes}, run_data_);
-  run_index_.push_back({block_keys_, static_cast<uint32_t>(run_offset_ + offset), static_cast<uint32_t>(stored_bytes),
-                        static_cast<uint32_t>(raw_bytes),
+  run_index_.push_back({block_keys_, static_cast<uint32_t>(run_offset_ + offset),
+                        static_cast<uint32_t>(stored_bytes), static_cast<uint32_t>(raw_bytes),
                         compute_checksum(std::string_view(run_data_).substr(offset))});
 }
 
@@ -146,7 +147,8 @@ void RunWriter::write_run_part() {
     return;
   }
   std::vector<store::WriteRequest> requests;
-  append_run_writes(requests, context_, locations_.at(run_object_id_).object_id, offset, std::exchange(run_data_, {}));
+  append_run_writes(requests, context_, locations_.at(run_object_id_).object_id, offset,
+                    std::exchange(run_data_, {}));
   if (!requests.empty()) context_.store.write_batch(requests);
 }
 

@@ -78,8 +78,9 @@ struct RunWriterOptions {
   uint64_t copy_budget_bytes = 0;
 };
 
-// Writes sequences of sorted records as runs, and buffers about `buffer_bytes` of them. A run may take several
-// writes, because the coordinator's memory grows with the number of runs. A sequence has consecutive run ids.
+// Writes sequences of sorted records as runs, and buffers about `buffer_bytes` of them. A run may take
+// several writes, because the coordinator's memory grows with the number of runs. A sequence has consecutive
+// run ids.
 class RunWriter {
  public:
   RunWriter(const JobContext& context, size_t buffer_bytes, RunWriterOptions options = {});

@@ -30,8 +30,8 @@ std::vector<RunExtent> list_run_objects(const JobContext& context, const RunInfo
   return map_run_bytes(context, run.object_id, {0, run.get_end_offset()});
 }
 
-void append_run_writes(std::vector<store::WriteRequest>& requests, const JobContext& context, uint64_t object_id,
-                       uint64_t offset, std::string data) {
+void append_run_writes(std::vector<store::WriteRequest>& requests, const JobContext& context,
+                       uint64_t object_id, uint64_t offset, std::string data) {
   for (const RunExtent& extent : map_run_bytes(context, object_id, {offset, data.size()})) {
     std::string rest = data.substr(extent.bytes.length);
     data.resize(extent.bytes.length);

@@ -27,8 +27,8 @@ std::vector<RunExtent> map_run_bytes(const JobContext& context, uint64_t object_
 // Without the copy.
 std::vector<RunExtent> list_run_objects(const JobContext& context, const RunInfo& run);
 // Appends the requests that store `data` at `offset` of a run.
-void append_run_writes(std::vector<store::WriteRequest>& requests, const JobContext& context, uint64_t object_id,
-                       uint64_t offset, std::string data);
+void append_run_writes(std::vector<store::WriteRequest>& requests, const JobContext& context,
+                       uint64_t object_id, uint64_t offset, std::string data);
 
 // With the copy.
 std::vector<RunObjectId> list_object_ids(const RunInfo& run);

@@ -88,7 +88,8 @@ std::vector<ObjectLocation> RunPlacement::write_objects(const JobContext& contex
   std::vector<ObjectLocation> locations(objects.size());
   std::vector<store::WriteRequest> unhedged_requests;
   std::vector<HedgedData> writes;
-  std::vector<std::pair<uint64_t*, std::vector<uint64_t>>> choices;  // By write: the result, and its candidates.
+  std::vector<std::pair<uint64_t*, std::vector<uint64_t>>>
+      choices;  // By write: the result, and its candidates.
   const auto add_write = [&](uint64_t& written_id, std::vector<uint64_t> ids, std::string data) {
     writes.push_back({.data = std::move(data)});
     for (const uint64_t id : ids) writes.back().alternatives.push_back(get_run_object(context, id));

@@ -46,7 +46,8 @@ bool salvage_keys(JobContext context, bool checks_log, const std::function<std::
   store::WriteRequest request{.object = context.get_object_id(kJobObjectName),
                               .require_exists = true,
                               .require_omap = {{kControlKey, values[kControlKey]}}};
-  if (!is_known_format(values[kVersionKey])) request.set_omap[kVersionKey] = request.set_omap[kVersionCopyKey] = kEngineFormat;
+  if (!is_known_format(values[kVersionKey]))
+    request.set_omap[kVersionKey] = request.set_omap[kVersionCopyKey] = kEngineFormat;
   if (!decode_record<std::string>(values[kParametersKey]))
     request.set_omap[kParametersKey] = encode_record(rebuild_parameters());
   if (!control) {

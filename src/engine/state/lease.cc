@@ -9,9 +9,11 @@
 namespace nsrebuild::engine {
 
 void Lease::append_entry(const LogEntry& entry) {
+  const std::string serialized = serialize(entry);
   const std::lock_guard lock(entries_mutex_);
-  if (batches_.empty() || batches_.back().entries.size() >= kMaxLogBatchBytes) batches_.emplace_back();
-  append_serialized(batches_.back().entries, entry);
+  if (batches_.empty() || batches_.back().entries.size() + serialized.size() > kMaxLogBatchBytes)
+    batches_.emplace_back();
+  batches_.back().entries += serialized;
   ++batches_.back().entry_count;
 }
 
@@ -46,15 +48,15 @@ void Lease::write_outcome(const Outcome& outcome, OmapValues values) {
   is_lost_ = true;
 }
 
-void Lease::write_control(Control desired, OmapValues values, const Batch& batch, const std::vector<std::string>& removed_keys) {
+void Lease::write_control(Control desired, OmapValues values, const Batch& batch,
+                          const std::vector<std::string>& removed_keys) {
   if (is_lost_) throw Interrupted();
   ++desired.write_count;
   desired.worker_count = worker_count_;
   if (batch.entry_count > 0) {
     // 0.3.0 takes a version that differs from its copy for damage, and would drop the log.
     values[kVersionKey] = values[kVersionCopyKey] = kEngineFormat;
-    values[get_log_key(desired.log_length++)] =
-        encode_log_batch(batch.entry_count, batch.entries);
+    values[get_log_key(desired.log_length++)] = encode_log_batch(batch.entry_count, batch.entries);
   }
   is_lost_ = true;
   while (true) {

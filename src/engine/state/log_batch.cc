@@ -127,4 +127,10 @@ bool decode_log_batch(std::string_view stored, const Catalog& catalog,
   return true;
 }
 
+bool is_single_stage_start(std::string_view stored) {
+  const std::string prefix =
+      kFormat2Prefix + serialize(uint64_t{1}) + serialize(LogEntry(StageStarted()).index());
+  return unwrap_envelope(stored).value_or("").starts_with(prefix);
+}
+
 }  // namespace nsrebuild::engine

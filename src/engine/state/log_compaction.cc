@@ -53,7 +53,13 @@ LogCompaction::LogCompaction(StoredLog&& log, const Catalog& catalog, uint64_t s
   };
   auto batches = std::move(log.batches);  // Each is freed once it is decoded.
   for (auto& [key, value] : batches) {
-    if (!decode_log_batch(std::exchange(value, {}), catalog, sort_entry)) throw_corrupt_job_key(key);
+    // The decoded tasks of a long stage would take more memory than all of its commits.
+    if (is_single_stage_start(value)) {
+      finish_batch();
+      batches_.push_back(std::move(value));
+    } else if (!decode_log_batch(std::exchange(value, {}), catalog, sort_entry)) {
+      throw_corrupt_job_key(key);
+    }
     replaced_keys_.push_back(key);
   }
 
@@ -115,9 +121,9 @@ void LogCompaction::accept_commit(Commit commit) {
 }
 
 void LogCompaction::append_entry(std::string_view serialized) {
+  if (entries_.size() + serialized.size() > kMaxLogBatchBytes) finish_batch();
   entries_ += serialized;
   ++entry_count_;
-  if (entries_.size() >= kMaxLogBatchBytes) finish_batch();
 }
 
 void LogCompaction::finish_batch() {

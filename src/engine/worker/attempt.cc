@@ -130,8 +130,7 @@ class Attempt::Execution : public TaskContext {
         observer_(attempt.stage_->meter, descriptor_->has_placement ? placement_ : nullptr),
         inputs_(context_, descriptor_, attempt.order_, get_memory_share(kInputCacheShare) * get_data_scale()),
         outputs_(
-            context_,
-            get_memory_share(kOutputShare),
+            context_, get_memory_share(kOutputShare),
             attempt.stage_->placement.make_writer_options(context_, attempt.stage_->worker, *descriptor_)) {}
 
   void run_task_ranges(const TaskRegistry& functions) {
@@ -301,7 +300,8 @@ void Attempt::add_commit(std::optional<Commit> commit, bool is_last) {
   if (commit) commits_.push_back(std::move(*commit));
   is_finished_ = is_last;
   has_unreported_change_ = true;
-  on_change_.notify();
+  // Each report has all attempts of the worker, so the commits at checkpoints share that of the next tick.
+  if (is_last) on_change_.notify();
 }
 
 void Attempt::apply_order(const AttemptOrder& order) {

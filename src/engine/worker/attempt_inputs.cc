@@ -8,6 +8,8 @@ namespace {
 
 // A larger part of a run is worth its own round.
 constexpr uint64_t kMaxPrefetchedRunBytes = 1 << 20;
+// The memory of one read's request, result and bookkeeping, which exceeds that of a small run.
+constexpr size_t kReadOverheadBytes = 1024;
 
 double estimate_selected_bytes(const RunInfo& run, KeyRange range) {
   const KeyRange overlap{std::max(run.keys.first, range.first), std::min(run.keys.last, range.last)};
@@ -65,7 +67,8 @@ void AttemptInputs::start_task_range(size_t index) {
       // The task may seek to only a few keys of a large input.
       if (dataset_bytes > max_bytes) continue;
       selections.push_back({runs, {range}});
-      bytes += dataset_bytes;
+      const uint64_t overhead_bytes = runs.size() * kReadOverheadBytes / context_.runtime.get_data_scale();
+      bytes += dataset_bytes + static_cast<double>(overhead_bytes);
     }
   }
   prefetch_blocks(context_, selections, limits, cache_);
