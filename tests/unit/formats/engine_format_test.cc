@@ -1,8 +1,10 @@
 // The golden bytes of the engine's records. The checksums are from libxxhash, and the frames from RFC 8878.
 #include "engine/runs/run_reader.h"
 #include "engine/state/log_batch.h"
+#include "engine/state/stored_log.h"
 #include "golden_bytes.h"
 #include "lab/memory/memory_store.h"
+#include "store/osd_placement.h"
 
 namespace nsrebuild::engine {
 namespace {
@@ -72,6 +74,17 @@ TEST(EngineFormatTest, KeysOfTheJobObject) {
   EXPECT_EQ(get_log_key(26), "log.000000000000001a");
   EXPECT_EQ(get_outcome_key(26), "outcome.26");
   EXPECT_EQ(get_value_key("plan"), "value.plan");
+  EXPECT_EQ(get_snapshot_batch_key({.log_length = 26}, 11), "snapshot.000000000000001a.11");
+}
+
+TEST(EngineFormatTest, SnapshotInfo) {
+  expect_golden_bytes(SnapshotInfo{.log_length = 300, .batch_count = 2}, join_bytes(0xac, 0x02, 2));
+}
+
+TEST(EngineFormatTest, OsdPlacement) {
+  expect_golden_bytes(store::OsdPlacement{.osd_hosts = {"a", ""},
+                                          .pools = {{3, {.replica_count = 2, .acting_osds = {1, -1}}}}},
+                      join_bytes(2, 1, "a", 0, 1, 6, 2, 2, 2, 1));
 }
 
 TEST(EngineFormatTest, Control) {
