@@ -214,15 +214,11 @@ void StageScheduler::handle_failure(const RunningAttempt& attempt, const Failure
 
 void StageScheduler::accept_commit(AttemptId id, Commit commit) {
   RunningAttempt& attempt = attempts_.at(id);
+  cancel_overlapping_attempts(id);
   if (attempt.is_stalled) {
-    std::vector<AttemptId> all_ids;
-    for (const auto& [other_id, other] : attempts_) all_ids.push_back(other_id);
-    cancel_overlapping_attempts(id, all_ids);
     for (const TaskRange& task_range : attempt.task_ranges) queue_.remove_task_range(task_range);
     attempt.is_stalled = false;
     stalled_attempts_.erase(id);
-  } else {
-    cancel_overlapping_attempts(id, {stalled_attempts_.begin(), stalled_attempts_.end()});
   }
   for (const TaskRange& task_range : commit.task_ranges) {
     task_errors_.erase(task_range.task_index);
@@ -238,9 +234,14 @@ void StageScheduler::accept_commit(AttemptId id, Commit commit) {
   accept_commit_(std::move(commit));
 }
 
-void StageScheduler::cancel_overlapping_attempts(AttemptId id, const std::vector<AttemptId>& candidates) {
+void StageScheduler::cancel_overlapping_attempts(AttemptId id) {
+  std::set<AttemptId> candidates;
+  for (const TaskRange& task_range : attempts_.at(id).task_ranges) {
+    if (const auto found = contested_tasks_.find(task_range.task_index); found != contested_tasks_.end())
+      candidates.insert(found->second.begin(), found->second.end());
+  }
   for (const AttemptId other_id : candidates) {
-    if (other_id != id &&
+    if (other_id != id && attempts_.contains(other_id) &&
         do_task_ranges_overlap(attempts_.at(id).task_ranges, attempts_.at(other_id).task_ranges)) {
       remove_attempt(other_id);
     }
@@ -251,7 +252,16 @@ void StageScheduler::stall_attempt(AttemptId id) {
   RunningAttempt& attempt = attempts_.at(id);
   if (std::exchange(attempt.is_stalled, true)) return;
   stalled_attempts_.insert(id);
-  for (const TaskRange& task_range : attempt.task_ranges) queue_.add_task_range(task_range);
+  for (const TaskRange& task_range : attempt.task_ranges) {
+    queue_.add_task_range(task_range);
+    contested_tasks_[task_range.task_index].insert(id);
+  }
+}
+
+void StageScheduler::release_task(uint32_t task_index, AttemptId id) {
+  const auto found = contested_tasks_.find(task_index);
+  if (found != contested_tasks_.end() && found->second.erase(id) > 0 && found->second.empty())
+    contested_tasks_.erase(found);
 }
 
 void StageScheduler::remove_attempt(AttemptId id) {
@@ -264,6 +274,8 @@ void StageScheduler::remove_attempt(AttemptId id) {
   share.busy_time += share.end_time - attempts_.at(id).start_time;
   table_.mark_changed(worker_id, !attempts_.at(id).is_finished);
   stalled_attempts_.erase(id);
+  for (const TaskRange& task_range : attempts_.at(id).ordered_task_ranges)
+    release_task(task_range.task_index, id);
   attempts_.erase(id);
 }
 
@@ -322,6 +334,10 @@ StageScheduler::RunningAttempt& StageScheduler::add_attempt(AttemptId id, Worker
                                                             Duration now) {
   if (worker.attempts.empty()) worker.busy_since = now;
   worker.attempts[id] = this;
+  for (const TaskRange& task_range : task_ranges) {
+    if (const auto found = contested_tasks_.find(task_range.task_index); found != contested_tasks_.end())
+      found->second.insert(id);
+  }
   shares_[worker.info.id].attempt_ids.insert(id);
   table_.mark_changed(worker.info.id, true);
   return attempts_[id] = {.worker_id = worker.info.id,
@@ -408,8 +424,10 @@ void StageScheduler::add_orders(WorkerId worker_id, Assignment& assignment,
   assignment.descriptor_ids.insert(get_descriptor_id(worker_id));
   if (launch_.inline_descriptor && acknowledged_sequence < share->second.first_assignment_sequence)
     descriptors[get_descriptor_id(worker_id)] = launch_.inline_descriptor;
-  const Duration checkpoint_interval =
-      choose_checkpoint_interval(thread_count_, runtime_.get_monotonic_time() - start_time_);
+  // It includes the time under earlier coordinators.
+  const Duration logged_age(static_cast<int64_t>(stage_.last_commit_time_us - stage_.definition.time_us));
+  const Duration checkpoint_interval = choose_checkpoint_interval(
+      thread_count_, std::max(logged_age, runtime_.get_monotonic_time() - start_time_));
   for (const AttemptId id : share->second.attempt_ids) {
     const RunningAttempt& attempt = attempts_.at(id);
     // It should commit before the task's error recurs, or a copy's commit discards its work.

@@ -116,8 +116,9 @@ class StageScheduler {
   void handle_attempt_report(AttemptReport& report, Duration now);
   void handle_failure(const RunningAttempt& attempt, const Failure& failure, Duration now);
   void accept_commit(AttemptId id, Commit commit);
-  void cancel_overlapping_attempts(AttemptId id, const std::vector<AttemptId>& candidates);
+  void cancel_overlapping_attempts(AttemptId id);
   void stall_attempt(AttemptId id);
+  void release_task(uint32_t task_index, AttemptId id);
   void remove_attempt(AttemptId id);
 
   // The preferred host of the task range that `attempt` is working on.
@@ -143,6 +144,8 @@ class StageScheduler {
   // Unlike that of Abseil's maps, its order is the same in every process, which the simulations need.
   std::unordered_map<AttemptId, RunningAttempt> attempts_;
   std::set<AttemptId> stalled_attempts_;
+  // By task: the attempts that have stalled, and those that were added since. Only such attempts overlap.
+  std::map<uint32_t, std::set<AttemptId>> contested_tasks_;
   std::map<uint32_t, int> copy_counts_;          // By task.
   std::map<uint32_t, std::string> task_errors_;  // By task: a transient error with no commit since.
   std::exception_ptr error_;
