@@ -96,6 +96,7 @@ void Catalog::replace_commits(const CommitReplacement& replacement) {
   stage.written_bytes = 0;
   for (auto& [dataset, runs] : stage.runs) {
     std::erase_if(runs, [&](const RunInfo& run) { return removed.contains(run.id); });
+    runs.shrink_to_fit();
     for (const RunInfo& run : runs) stage.written_bytes += run.get_stored_bytes();
   }
 }

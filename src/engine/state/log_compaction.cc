@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <bit>
+
 #include "engine/driver/partition.h"
 #include "engine/state/log_batch.h"
 
@@ -22,12 +24,25 @@ void add_commit(const CommitAccepted& source, CommitAccepted& total) {
 }
 
 void join_adjacent_ranges(std::vector<TaskRange>& task_ranges) {
-  std::map<uint32_t, RangeSet> keys_by_task;
-  for (const auto& [task_index, range] : std::exchange(task_ranges, {}))
-    keys_by_task[task_index].add_range(range);
-  for (const auto& [task_index, keys] : keys_by_task) {
-    for (const KeyRange range : keys.get_ranges()) task_ranges.push_back({task_index, range});
+  std::ranges::sort(task_ranges, {},
+                    [](const TaskRange& part) { return std::pair(part.task_index, part.range.first); });
+  size_t count = 0;
+  for (const TaskRange part : task_ranges) {
+    if (count > 0 && task_ranges[count - 1].task_index == part.task_index &&
+        task_ranges[count - 1].range.last + 1 == part.range.first) {
+      task_ranges[count - 1].range.last = part.range.last;
+    } else {
+      task_ranges[count++] = part;
+    }
   }
+  task_ranges.resize(count);
+  task_ranges.shrink_to_fit();
+}
+
+// Only commits of one tier are merged, or each compaction would rewrite all records of the earlier ones.
+int compute_size_tier(uint64_t bytes) {
+  constexpr uint64_t kSmallestTierBytes = 64 << 10;
+  return (static_cast<int>(std::bit_width(bytes / kSmallestTierBytes)) + 2) / 3;
 }
 
 }  // namespace
@@ -36,8 +51,8 @@ LogCompaction::LogCompaction(StoredLog&& log, const Catalog& catalog, uint64_t s
                              uint64_t max_fan_in, uint64_t data_scale)
     : log_length_(log.log_length), replacement_{.stage_index = stage_index} {
   const uint64_t full_bytes = kFullCommitBytes / data_scale;
-  // By their first task, so that the consecutive commits of an attempt are in one group.
-  std::multimap<uint32_t, Candidate> candidates_by_task;
+  // By tier and first task, so that the consecutive commits of an attempt are in one group.
+  std::multimap<std::pair<int, uint32_t>, Candidate> candidates;
   const auto sort_entry = [&](const LogEntry& entry) {
     if (catalog.is_revoked(entry)) return;
     const auto* accepted = std::get_if<CommitAccepted>(&entry);
@@ -49,7 +64,9 @@ LogCompaction::LogCompaction(StoredLog&& log, const Catalog& catalog, uint64_t s
     }
     if (candidate.bytes >= full_bytes) return append_entry(serialize(entry));
     candidate.commit = serialize(*accepted);
-    candidates_by_task.emplace(accepted->commit.task_ranges.front().task_index, std::move(candidate));
+    const int tier = compute_size_tier(candidate.bytes * data_scale);
+    candidates.emplace(std::pair(tier, accepted->commit.task_ranges.front().task_index),
+                       std::move(candidate));
   };
   auto batches = std::move(log.batches);  // Each is freed once it is decoded.
   for (auto& [key, value] : batches) {
@@ -65,8 +82,9 @@ LogCompaction::LogCompaction(StoredLog&& log, const Catalog& catalog, uint64_t s
 
   std::vector<Candidate> group;
   Candidate total;
-  for (auto& [task_index, candidate] : candidates_by_task) {
-    if (total.bytes >= full_bytes || total.fan_in + candidate.fan_in > max_fan_in) {
+  for (int tier = 0; auto& [key, candidate] : candidates) {
+    if (std::exchange(tier, key.first) != key.first || total.bytes >= full_bytes ||
+        total.fan_in + candidate.fan_in > max_fan_in) {
       add_group(group);
       group.clear();
       total = {};
