@@ -99,6 +99,9 @@ def recover_site(cluster, directory):
     cluster.fail_flushed_filesystem()
     cluster.replay_journals()
     client = cluster.mount_client()
+    # A second after its start, rank 1 returns a subtree with no cached entry to rank 0.
+    client.list_directory("/seq")
+    cluster.wait_until_exported("/seq", 1)
     run_last_jobs(client)
     nameless_inode, address = client.get_inode("/seq/runs/run1/reads"), client.address
     cluster.crash_mds_daemons()
