@@ -14,6 +14,7 @@ struct StartOptions {
   DaemonSelection selection;
   int agent_count = 0;
   int osds_per_host = 1;
+  CommandLine agent_options;
 };
 
 Host start_ceph_daemons(const StartOptions& options, bool has_spec_options) {
@@ -88,13 +89,15 @@ void add_start_host_command(CLI::App& app) {
   command->add_option("--address", options->spec.bind_address, "IP address of this host")->required();
   command->add_option("--osds-per-host", options->osds_per_host, "OSDs on each of their hosts")
       ->check(CLI::Range(1, 64));
+  command->add_option("--agent-option", options->agent_options, "For `nsrebuild agent`; repeatable")
+      ->allow_extra_args(false);
   add_spec_options(*command, options->spec);
   command->callback([options, index] {
     if (options->spec.has_cephx) throw Error("start-host does not support --cephx", ExitCode::kUsage);
     if (options->spec.osd_count % options->osds_per_host != 0)
       throw Error("--osds must be a multiple of --osds-per-host", ExitCode::kUsage);
-    const Host host =
-        start_cluster_host(options->directory, options->spec, index->as<int>(), options->osds_per_host);
+    const Host host = start_cluster_host(options->directory, options->spec, index->as<int>(),
+                                         options->osds_per_host, options->agent_options);
     fmt::print("export CEPH_CONF={}\n", host.get_connection_options().conf_path);
   });
 }

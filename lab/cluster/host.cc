@@ -142,10 +142,11 @@ void Host::register_osd(const Daemon& osd, MonitorClient& monitor) const {
   monitor.run_command({{"prefix", "osd new"}, {"uuid", uuid}, {"id", osd.index}});
 }
 
-void Host::start_daemon(const Daemon& daemon) const {
+void Host::start_daemon(const Daemon& daemon, const CommandLine& options) const {
   if (is_daemon_running(daemon)) return;
-  write_file(get_pid_file(daemon),
-             std::to_string(spawn_process(make_command_line(daemon), get_log_file(daemon))));
+  CommandLine command_line = make_command_line(daemon);
+  command_line.insert(command_line.end(), options.begin(), options.end());
+  write_file(get_pid_file(daemon), std::to_string(spawn_process(command_line, get_log_file(daemon))));
 }
 
 bool Host::is_daemon_running(const Daemon& daemon) const {

@@ -55,8 +55,8 @@ class Host {
   // Adds a formatted OSD to the OSD map.
   void register_osd(const Daemon& osd, MonitorClient& monitor) const;
 
-  // Does nothing if `daemon` is running.
-  void start_daemon(const Daemon& daemon) const;
+  // Does nothing if `daemon` is running. `options` are appended to its command line.
+  void start_daemon(const Daemon& daemon, const CommandLine& options = {}) const;
   bool is_daemon_running(const Daemon& daemon) const;
   // Kills the daemons with SIGKILL, so that they flush nothing.
   void kill_daemons(const DaemonSelection& selection) const;

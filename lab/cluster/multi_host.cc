@@ -69,7 +69,7 @@ void bootstrap_filesystem(const Host& host, int osds_per_host) {
 }  // namespace
 
 Host start_cluster_host(const std::filesystem::path& directory, ClusterSpec spec, int host_index,
-                        int osds_per_host) {
+                        int osds_per_host, const CommandLine& agent_options) {
   const bool is_new = !Host::is_host_directory(directory);
   spec.fsid = derive_fsid(spec);
   spec.host_name = fmt::format("host{}", host_index);
@@ -85,8 +85,9 @@ Host start_cluster_host(const std::filesystem::path& directory, ClusterSpec spec
         return true;
       });
     }
+    if (daemon.type != "agent") host.start_daemon(daemon);
     // An agent needs the filesystem, so the command's second run starts it.
-    if (!is_new || daemon.type != "agent") host.start_daemon(daemon);
+    if (daemon.type == "agent" && !is_new) host.start_daemon(daemon, agent_options);
   }
   if (is_new && host_index == 0) bootstrap_filesystem(host, osds_per_host);
   return host;

@@ -13,6 +13,6 @@ namespace nsrebuild::lab {
 // Creates `directory` if it is absent, and starts this host's daemons that are not running. On its first run
 // host 0 also creates the filesystem, and returns when that is active. Chooses spec.fsid.
 Host start_cluster_host(const std::filesystem::path& directory, ClusterSpec spec, int host_index,
-                        int osds_per_host);
+                        int osds_per_host, const CommandLine& agent_options);
 
 }  // namespace nsrebuild::lab
