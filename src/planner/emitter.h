@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/shortcuts.h"
 #include "engine/task.h"
 #include "planner/ancestry.h"
 #include "planner/records.h"
@@ -27,7 +28,7 @@ class Emitter {
     emit_record(kEntryChangesDataset, directory, change);
   }
   // From now on, a directory's requests after the first few go to kSpreadRequestsDataset.
-  void enable_spreading() { is_spreading_ = true; }
+  void enable_spreading() { is_spreading_ = are_shortcuts_enabled(); }
   void emit_path_request(InodeNumber directory, PathRequest request);
   void emit_object_edit(const EditTarget& target, Edit edit);
 

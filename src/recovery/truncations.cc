@@ -106,12 +106,15 @@ class TruncationEventBuilder {
 
 void register_truncation_task(engine::TaskRegistry& registry) { registry[kListFunction] = filter_audit_log; }
 
+bool has_truncations(const plan::PlanSummary& summary) {
+  return absl::c_any_of(kTruncationFindings,
+                        [&](audit::Finding finding) { return summary.finding_counts.contains(finding); });
+}
+
 std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
                                                  const plan::PlanSummary& summary,
                                                  const std::string& progress_label) {
-  if (absl::c_none_of(kTruncationFindings,
-                      [&](audit::Finding finding) { return summary.finding_counts.contains(finding); }))
-    return {};
+  if (!has_truncations(summary)) return {};
   const std::string name = fmt::format("{}.{}", kListFunction, progress_label);
   runner.run_stage({.name = name,
                     .function = kListFunction,

@@ -34,4 +34,7 @@ std::map<std::string, std::string> make_rank_journal(store::ObjectReader& reader
                                                      const store::FilesystemInfo& filesystem,
                                                      const std::vector<TruncatedFile>& files);
 
+// Whether list_truncated_inodes has a result.
+bool has_truncations(const plan::PlanSummary& summary);
+
 }  // namespace nsrebuild::recovery

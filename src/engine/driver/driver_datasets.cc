@@ -207,7 +207,7 @@ const Stage& DriverRun::complete_stage(const StageSpec& spec, const Stage* stage
                              .outputs = spec.outputs};
   // A stage that reads no dataset on every host is a scan, whose outputs are going to be shuffled.
   descriptor.contacts_peers = capacity.has_many_hosts() && !catalog_.has_seal() && spec.inputs.empty() &&
-                              !spec.outputs.empty() && work.task_count >= capacity.grid->count_hosts();
+                              work.task_count >= capacity.grid->count_hosts();
   std::map<std::string, std::shared_ptr<const Broadcast>> broadcasts;
   for (const std::string& dataset : spec.side_inputs) {
     std::vector<RunInfo> runs = resolve_runs({&dataset, 1});

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/shortcuts.h"
 #include "engine/groups.h"
 #include "evidence/plausibility.h"
 #include "planner/backtrace_times.h"
@@ -287,7 +288,8 @@ class NameConflictResolver {
       state.leaf_version = std::max(state.leaf_version, journaled->second.version);
     state.directory_version = directory_version_;
     state.is_leaf_incomplete = leaf != nullptr && rules::lacks_counted_entries(*leaf);
-    if (leaf != nullptr && leaf->key_count > 0 && leaf->names.may_contain(state.name)) {
+    if (leaf != nullptr && leaf->key_count > 0 &&
+        (leaf->names.may_contain(state.name) || !are_shortcuts_enabled())) {
       state.stored_leaf = leaf->frag;
       std::vector<std::string> keys;
       if (needs_stored_head(state)) keys.push_back(cephfs::format_dentry_key(state.name));
