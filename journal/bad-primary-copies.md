@@ -34,8 +34,8 @@ loss restarts every primary, so this is the ordinary case.
 | Balanced reads, and the messenger's log for the sender of each reply | Chosen |
 
 A second librados client has `debug_ms 1` and a log file in memory. A result counts for an OSD only if the log has exactly one reply for that
-object. Each page of 512 keys or 1 MiB is read until every OSD of the PG has answered, which takes 5.5 reads on average with three
-copies. So chance decides the number of reads and never the result. If a later librados logs in another form, each copy is reported as
+object. Each page of 512 keys or 1 MiB is read until every OSD of the PG has answered. So the selection of the OSDs
+decides the number of reads and never the result. If a later librados logs in another form, each copy is reported as
 unread; none is taken for equal.
 
 **A replica refuses** an object that it lacks, any read while its lease has lapsed, and an object whose log entry is newer than the PG's
@@ -56,6 +56,24 @@ a whole object at once, and reads the data only of headers, tables, base inodes 
 and compare it. So `replica-unreadable` is written only for a state that the job has found: an OSD that was down at its start and still is 30 s later, or
 one that refuses for 30 s. The PGs of an OSD that fails during the job are stored beside the plan, and the summary and `status` name them. There is one finding for each PG, because a dead host would otherwise
 give one for each changed directory. Each later request before the first write compares the unread objects again.
+
+## The cost
+
+On 31 real hosts the comparison took 21.8 s of 62 s. Random OSDs take 5.5 reads to cover three copies, and the last copies took many small rounds. Each
+process had 32 reads in flight at a latency of about 30 ms, and the hosts were 41% idle.
+
+| Option | Outcome |
+|---|---|
+| Localized reads on each replica's host | Not built. They cannot tell the OSDs of one host apart, and need an agent there. From memory of Ceph, librados then searches the CRUSH map's buckets for each OSD of each read, which grows with the cluster |
+| Compare only the keys that a change touches, with the plan's prior values | Not built. It saves the primary's read, but copies that differ elsewhere in a changed dirfrag would no longer be refused |
+| **Select each copy in turn** | Chosen. librados takes the acting OSD `rand() % count` in the submitting thread, so `srand` before each read selects it. The log still proves the sender: if a later librados chooses otherwise, only the number of reads rises |
+| **128 reads in flight** | Chosen; 32 for pages of data. Its gain was not measured by itself |
+
+The selection alone, on real Ceph 16 with 3 OSDs, 300,000 objects and a load of 200, alternated three times: 5,701 objects took 17,181 reads and 2.8 to 3.1 s, against
+31,639 to 31,842 reads and 7.1 to 7.7 s. With an OSD down, a page is now read 6 times before the monitors are asked, and not 24 times. The stage's counters `compared_objects` and `copy_reads`
+show the ratio.
+
+In one run, the replicas of new PGs refused all reads for 3.5 s, also of absent objects. The likely cause is the read lease, which a replica gets only with a renewal.
 
 ## A write between the reads
 

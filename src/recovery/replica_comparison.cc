@@ -10,6 +10,8 @@ namespace {
 
 constexpr char kCompareFunction[] = "compare_replicas";
 constexpr char kReportFunction[] = "report_replicas";
+constexpr char kComparedObjectsCounter[] = "compared_objects";
+constexpr char kCopyReadsCounter[] = "copy_reads";
 constexpr char kUnreadPgsValue[] = "unread_replica_pgs";
 constexpr size_t kMaxUnreadPgCount = 10'000;
 constexpr size_t kBatchSize = 1024;
@@ -53,8 +55,11 @@ void compare_objects(engine::TaskContext& context, store::ReplicaComparator& com
     }
     const std::vector<store::ReplicaResult> results =
         comparator.compare_copies(pool, requests, waits_for_recovery);
+    // The engine does not see the operations of the comparator's client.
+    context.add_counter(kComparedObjectsCounter, results.size());
     for (size_t index = 0; index < results.size(); ++index) {
       const store::ReplicaResult& result = results[index];
+      context.add_counter(kCopyReadsCounter, result.read_count);
       const ComparedObject object{requests[index], result};
       if (!result.difference.empty()) {
         context.get_output(parameters.difference_dataset).append_record(keys[index], object);

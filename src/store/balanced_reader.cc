@@ -5,12 +5,15 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <charconv>
+#include <cstdlib>
 #include <deque>
 #include <thread>
 
+#include "base/shortcuts.h"
 #include "base/text.h"
 #include "store/placement.h"
 #include "store/rados_operation.h"
@@ -18,7 +21,8 @@
 namespace nsrebuild::store {
 namespace {
 
-constexpr size_t kMaxPendingCount = 32;
+constexpr size_t kMaxPendingCount = 128;
+constexpr size_t kMaxPendingDataCount = 32;  // A page of data is four times as large as one of dentries.
 constexpr std::chrono::microseconds kLogPollInterval{200};
 // A count, unlike a deadline, does not expire while the process is stopped.
 constexpr int kMaxLogPollCount = 50'000;
@@ -28,6 +32,21 @@ bool skip_past(std::string_view& text, std::string_view separator) {
   const size_t position = text.find(separator);
   if (position != std::string_view::npos) text.remove_prefix(position + separator.size());
   return position != std::string_view::npos;
+}
+
+// librados sends a balanced read to the acting OSD with the index `rand() % count`, which it computes in the
+// submitting thread. So this seeds rand(), which nothing in nsrebuild uses.
+void select_next_copy(uint32_t copy_index) {
+  constexpr size_t kModulus = 60;  // Each count up to 6 divides it.
+  static const auto kSeeds = [] {
+    std::array<unsigned, kModulus> seeds{};
+    for (unsigned seed = 1; std::ranges::count(seeds, 0U) > 0; ++seed) {
+      std::srand(seed);
+      seeds.at(std::rand() % kModulus) = seed;
+    }
+    return seeds;
+  }();
+  std::srand(kSeeds.at(copy_index % kModulus));
 }
 
 [[noreturn]] void throw_read_error(RadosClient& client, int error_number, const ObjectId& object) {
@@ -68,20 +87,22 @@ BalancedReader::BalancedReader(const ConnectionOptions& options)
 }
 
 std::vector<std::optional<int32_t>> BalancedReader::read_objects(
-    std::span<const ReadRequest> requests, absl::FunctionRef<void(size_t, const ReadResult&)> consume) {
+    std::span<const CopyRequest> requests, absl::FunctionRef<void(size_t, const ReadResult&)> consume) {
   const std::lock_guard lock(mutex_);
   if (ftruncate(fileno(log_file_.get()), 0) != 0) throw StoreError("cannot empty the log of librados", errno);
-  const ObjectId& first_object = requests.front().object;
+  const ObjectId& first_object = requests.front().read.object;
   librados::IoCtx& io_context = client_->get_io_context(first_object.pool, first_object.rados_namespace);
   std::deque<ReadOperation> pending;
   for (size_t index = 0; index < requests.size(); ++index, pending.pop_front()) {
-    while (pending.size() < kMaxPendingCount && index + pending.size() < requests.size()) {
+    while (index + pending.size() < requests.size()) {
+      const auto& [read, copy_index] = requests[index + pending.size()];
+      if (pending.size() >= (read.data ? kMaxPendingDataCount : kMaxPendingCount)) break;
       if (rate_limiter_.is_enabled())
         std::this_thread::sleep_until(rate_limiter_.reserve_slot(std::chrono::steady_clock::now()));
-      pending.emplace_back(io_context, requests[index + pending.size()], /*listener=*/nullptr,
-                           librados::OPERATION_BALANCE_READS);
+      if (are_shortcuts_enabled()) select_next_copy(copy_index);
+      pending.emplace_back(io_context, read, /*listener=*/nullptr, librados::OPERATION_BALANCE_READS);
     }
-    const ReadRequest& request = requests[index];
+    const ReadRequest& request = requests[index].read;
     const int error_number = pending.front().get_completion().wait_for_result();
     if (error_number == ETIMEDOUT) client_->release_backoff(request.object);
     if (const std::optional<ReadResult> result = pending.front().take_result(request, error_number)) {
@@ -97,8 +118,8 @@ std::vector<std::optional<int32_t>> BalancedReader::read_objects(
       senders.emplace(reply->object_name, reply->osd);
   }
   std::vector<std::optional<int32_t>> osds;
-  for (const ReadRequest& request : requests) {
-    const std::string_view name = request.object.name;
+  for (const CopyRequest& request : requests) {
+    const std::string_view name = request.read.object.name;
     osds.push_back(senders.count(name) == 1 ? std::optional(senders.find(name)->second) : std::nullopt);
   }
   return osds;

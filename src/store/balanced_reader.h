@@ -1,8 +1,8 @@
-// Reads from a random OSD of each object's PG, and tells which one has answered.
+// Reads from any OSD of each object's PG, and tells which one has answered.
 //
-// librados neither selects a replica nor names the OSD of a reply, and it silently repeats at the primary a
-// read that a replica has refused. Only its message log has the sender of each reply, so this reader has a
-// librados client of its own, which logs into memory.
+// librados has no call that selects a replica or names the OSD of a reply, and it silently repeats at the
+// primary a read that a replica has refused. Only its message log has the sender of each reply, so this
+// reader has a librados client of its own, which logs into memory.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -22,6 +22,12 @@ struct LoggedReply {
 // Returns nullopt unless `line` is the messenger's record of an OSD's reply to an operation on an object.
 std::optional<LoggedReply> parse_logged_reply(std::string_view line);
 
+struct CopyRequest {
+  ReadRequest read;
+  // A hint: consecutive values select the PG's acting OSDs in turn. Where it fails, the OSD is a random one.
+  uint32_t copy_index = 0;
+};
+
 // Thread-safe.
 class BalancedReader {
  public:
@@ -32,7 +38,7 @@ class BalancedReader {
   // gets a request's index and result, unless the OSD has returned an error. Returns the OSD that each result
   // is from, which is unknown if another OSD has replied too, or if librados has not logged the reply.
   std::vector<std::optional<int32_t>> read_objects(
-      std::span<const ReadRequest> requests, absl::FunctionRef<void(size_t, const ReadResult&)> consume);
+      std::span<const CopyRequest> requests, absl::FunctionRef<void(size_t, const ReadResult&)> consume);
 
  private:
   std::string read_log_until_marker(const ObjectId& object);

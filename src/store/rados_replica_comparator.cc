@@ -1,5 +1,5 @@
-// Each page of an object is read again until every OSD of its PG has answered, so chance decides only how
-// many reads that takes.
+// Each page of an object is read again until every OSD of its PG has answered, so the selection of the OSDs
+// decides only how many reads that takes.
 #include "store/rados_replica_comparator.h"
 
 #include <algorithm>
@@ -15,9 +15,8 @@
 namespace nsrebuild::store {
 namespace {
 
-// After this many reads of one page, the monitors are asked whether its PG lacks an OSD. With three copies,
-// chance alone causes that for one page in 5,000.
-constexpr int kMaxReadsPerPage = 24;
+// After this many reads of one page for each copy, the monitors are asked whether its PG lacks an OSD.
+constexpr int kMaxReadsPerCopy = 2;
 constexpr std::chrono::milliseconds kRetryInterval{250};
 constexpr int kRecoveryRetryCount = 120;
 constexpr int kMinRetryCount = 8;
@@ -26,7 +25,9 @@ struct PendingObject {
   ObjectComparison comparison;
   ReplicaResult* result = nullptr;
   int remaining_retry_count = 0;
-  int remaining_read_count = kMaxReadsPerPage;
+  int max_reads_per_page = 0;
+  uint32_t next_copy_index = 0;
+  int remaining_read_count = max_reads_per_page;
   bool is_refused = false;  // An OSD has refused the last read.
 
   bool is_readable() const { return !comparison.is_complete() && !is_refused && remaining_read_count > 0; }
@@ -62,8 +63,11 @@ class RadosReplicaComparator : public ReplicaComparator {
     std::vector<ReplicaResult> results(requests.size());
     std::vector<PendingObject> objects;
     const int retry_count = waits_for_recovery ? kRecoveryRetryCount : kMinRetryCount;
-    for (size_t index = 0; index < requests.size(); ++index)
-      objects.push_back({ObjectComparison(pool, requests[index], info.size), &results[index], retry_count});
+    // The objects start at different copies, so that each round uses all OSDs of a PG.
+    for (uint32_t index = 0; index < requests.size(); ++index) {
+      objects.push_back({ObjectComparison(pool, requests[index], info.size), &results[index], retry_count,
+                         kMaxReadsPerCopy * static_cast<int>(info.size), index});
+    }
     while (true) {
       while (read_pages(objects)) continue;
       std::erase_if(objects, [&](const PendingObject& object) {
@@ -92,11 +96,12 @@ class RadosReplicaComparator : public ReplicaComparator {
   // Reads the current page of each readable object once. Returns false if there is none.
   bool read_pages(std::vector<PendingObject>& objects) {
     std::vector<PendingObject*> read_objects;
-    std::vector<ReadRequest> requests;
+    std::vector<CopyRequest> requests;
     for (PendingObject& object : objects) {
       if (!object.is_readable()) continue;
       read_objects.push_back(&object);
-      requests.push_back(object.comparison.get_page_request());
+      requests.push_back({object.comparison.get_page_request(), object.next_copy_index++});
+      ++object.result->read_count;
     }
     if (requests.empty()) return false;
     std::vector<std::optional<PageSummary>> pages(requests.size());
@@ -107,7 +112,7 @@ class RadosReplicaComparator : public ReplicaComparator {
       --object.remaining_read_count;
       object.is_refused = !osds[index];
       if (osds[index] && pages[index] && object.comparison.add_page(*osds[index], std::move(*pages[index])))
-        object.remaining_read_count = kMaxReadsPerPage;
+        object.remaining_read_count = object.max_reads_per_page;
     }
     return true;
   }
@@ -133,7 +138,7 @@ class RadosReplicaComparator : public ReplicaComparator {
       std::ranges::copy_if(osds.acting_or_up, std::back_inserter(unread_osds),
                            [&](int32_t osd) { return !object.comparison.has_page_from(osd); });
       const bool was_refused = std::exchange(object.is_refused, false);
-      object.remaining_read_count = kMaxReadsPerPage;
+      object.remaining_read_count = object.max_reads_per_page;
       if (!unread_osds.empty() && object.remaining_retry_count-- > 0) {
         is_waiting = true;
         if (was_refused) refusing_pgs.insert(pg_index);

@@ -24,6 +24,7 @@ struct ReplicaResult {
   std::string difference;  // Describes the copy of each OSD. Empty if the copies that were read are equal.
   bool is_undersized = false;        // The PG has fewer OSDs than the pool's size.
   std::vector<int32_t> unread_osds;  // They belong to the PG and are up, but have not returned their copy.
+  uint32_t read_count = 0;           // Not serialized.
   NSREBUILD_FIELDS(pg_id, difference, is_undersized, unread_osds)
 };
 

@@ -1,9 +1,10 @@
-"""Bounds the RADOS operations on the filesystem's pools, as the OSD logs them."""
+"""Bounds the RADOS operations on the filesystem's pools."""
 
 import random
 import re
 
-from harness import damage
+from harness import damage, faults
+from harness.process import wait_until
 from harness.scan_paths import PlanResult
 
 FILE_COUNT = 600
@@ -13,7 +14,7 @@ CHURN_COUNT = FILE_COUNT // 100
 
 
 def count_operations(cluster, function):
-    """Returns the result of `function` too."""
+    """Counts those that osd.0 logs. Returns the result of `function` too."""
     mds_map = cluster.get_mds_map()
     pattern = rf"<== client\.\d+ .* osd_op\(\S+ ({mds_map['metadata_pool']}|{mds_map['data_pools'][0]})\."
     log_path = cluster.directory / "log/osd.0.log"
@@ -71,3 +72,18 @@ def test_snapshots_with_churn_and_an_offline_repair_cost_few_operations(start_cl
     deleted_file_reads = SNAPSHOT_COUNT * CHURN_COUNT * (OBJECTS_PER_FILE + 2)
     assert FILE_COUNT < librados_count <= (3 + 0.75) * FILE_COUNT + deleted_file_reads
     assert 0 < repair_count <= 0.5 * FILE_COUNT, "the end of the repair must not read every first object"
+
+
+def test_each_copy_of_a_changed_dirfrag_is_read_once(start_cluster):
+    cluster = start_cluster(osds=3, replicas=3, pgs=4)
+    faults.generate_damaged_filesystem(cluster, 10000)
+
+    def measure_reads_per_object():
+        stages = cluster.query_nsrebuild("plan", "--restart")["stages"]
+        (counters,) = (stage["counters"] for stage in stages if stage["name"] == "compare_replicas")
+        assert counters["compared_objects"] > 200
+        return counters["copy_reads"] / counters["compared_objects"]
+
+    # Replicas refuse every read for some seconds after their PG's creation. Headers and tables have further
+    # pages. Random OSDs would take 5.9 reads.
+    wait_until(lambda: 3 <= measure_reads_per_object() < 3.5, "the comparison reads each copy once")
