@@ -40,6 +40,7 @@ test-programs: configure-test
 
 unit-test: test-programs
 	tests/run-unit
+	tests/run-histories-without-shortcuts
 
 scale-test: test-programs
 	build/scale-tests
