@@ -9,9 +9,6 @@ using plan::ObjectChange;
 
 constexpr char kRouteStage[] = "route_object_changes";
 constexpr std::string_view kHostsValue = "write_hosts";
-// ObjectChange, under plan::HostOrder::get_key: those of ObjectScope::kDirectories and of kStatistics.
-constexpr std::string_view kDirectoryChangesDataset = "routed_directory_changes";
-constexpr std::string_view kStatisticsChangesDataset = "routed_statistics_changes";
 constexpr uint64_t kMaxBatchBytes = 1 << 20;
 
 // A dirfrag's key is that of its directory, so nearly all lookups stay in the task's range.
@@ -38,18 +35,20 @@ void route_range(engine::TaskContext& context) {
   }
 }
 
-// Returns nullopt if `stage` is to read the plan itself. Otherwise it runs the routing stage, which also
-// makes its datasets visible to a driver that has not run it before.
-std::optional<engine::StageSpec> make_routed_stage(engine::Coordinator& coordinator,
-                                                   const job::RecoveryJob& job, const std::string& name,
-                                                   const std::string& progress_label, ObjectStage stage) {
-  if (stage.scope != ObjectScope::kDirectories && stage.scope != ObjectScope::kStatistics)
-    return std::nullopt;
+struct RoutedChanges {
+  plan::PrimaryHosts hosts;
+  engine::StageResult result;
+};
+
+// Returns nullopt if the plan is not routed. Otherwise it runs the routing stage, which also makes its
+// datasets visible to a driver that has not run it before.
+std::optional<RoutedChanges> run_routing_stage(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                               const std::string& progress_label) {
   const plan::PrimaryHosts hosts =
       plan::choose_primary_hosts(coordinator, kHostsValue, job.get_parameters().settings,
                                  job.read_plan_summary().value().object_change_count);
   if (hosts.is_empty()) return std::nullopt;
-  engine::StageResult routed =
+  engine::StageResult result =
       coordinator.run_stage({.name = kRouteStage,
                              .progress_label = progress_label,
                              .parameters = serialize(hosts),
@@ -58,10 +57,21 @@ std::optional<engine::StageSpec> make_routed_stage(engine::Coordinator& coordina
                              .joined_inputs = {plan::kPlannedDirectoriesDataset},
                              .outputs = {kDirectoryChangesDataset, kStatisticsChangesDataset},
                              .record_cost_us = 10});
+  return RoutedChanges{hosts, std::move(result)};
+}
+
+// Returns nullopt if `stage` is to read the plan itself.
+std::optional<engine::StageSpec> make_routed_stage(engine::Coordinator& coordinator,
+                                                   const job::RecoveryJob& job, const std::string& name,
+                                                   const std::string& progress_label, ObjectStage stage) {
+  if (stage.scope != ObjectScope::kDirectories && stage.scope != ObjectScope::kStatistics)
+    return std::nullopt;
+  std::optional<RoutedChanges> routed = run_routing_stage(coordinator, job, progress_label);
+  if (!routed) return std::nullopt;
   const bool has_directories = std::exchange(stage.scope, ObjectScope::kAll) == ObjectScope::kDirectories;
   stage.dataset = has_directories ? kDirectoryChangesDataset : kStatisticsChangesDataset;
   engine::StageSpec spec = make_object_stage_spec(name, progress_label, stage);
-  plan::HostOrder(hosts).assign_tasks(coordinator, routed.record_counts[stage.dataset], spec);
+  plan::HostOrder(routed->hosts).assign_tasks(coordinator, routed->result.record_counts[stage.dataset], spec);
   return spec;
 }
 
@@ -75,6 +85,17 @@ void route_planned_objects(engine::Coordinator& coordinator, const job::Recovery
   if (const auto spec =
           make_routed_stage(coordinator, job, "", progress_label, {.scope = ObjectScope::kDirectories}))
     coordinator.merge_inputs(*spec);
+}
+
+bool try_add_routed_inputs(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                           engine::StageSpec& spec) {
+  const std::optional<RoutedChanges> routed = run_routing_stage(coordinator, job, spec.progress_label);
+  if (!routed) return false;
+  spec.inputs.emplace_back(kDirectoryChangesDataset);
+  spec.inputs.emplace_back(kStatisticsChangesDataset);
+  plan::HostOrder(routed->hosts)
+      .assign_tasks(coordinator, job.read_plan_summary().value().object_change_count, spec);
+  return true;
 }
 
 void write_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,

@@ -8,12 +8,21 @@
 
 namespace nsrebuild::publish {
 
+// ObjectChange, under plan::HostOrder::get_key: those of ObjectScope::kDirectories and of kStatistics.
+constexpr std::string_view kDirectoryChangesDataset = "routed_directory_changes";
+constexpr std::string_view kStatisticsChangesDataset = "routed_statistics_changes";
+
 void register_routing_task(engine::TaskRegistry& registry);
 
 // Does the part of write_planned_objects that writes nothing to the filesystem, so that a branch can run it
 // early.
 void route_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                            const std::string& progress_label);
+
+// Adds both routed datasets to the inputs of `spec`, with tasks on the objects' hosts. Returns false, and
+// changes nothing, if the plan is not routed.
+bool try_add_routed_inputs(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                           engine::StageSpec& spec);
 
 // Like run_object_stage, for plan::kObjectChangesDataset.
 void write_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,

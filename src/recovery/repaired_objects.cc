@@ -1,9 +1,11 @@
 #include "recovery/repaired_objects.h"
 
+#include <deque>
+
 #include "engine/groups.h"
 #include "job/interlock_keys.h"
 #include "plan/plan.h"
-#include "publish/object_stage.h"
+#include "publish/change_routing.h"
 #include "scan/manifest.h"
 #include "scan/pool_comparison.h"
 #include "store/read_queue.h"
@@ -16,7 +18,8 @@ constexpr char kFunction[] = "read_repaired_versions";
 struct StageParameters {
   std::string output_dataset;
   std::vector<store::ObjectId> unversioned_objects;
-  NSREBUILD_FIELDS(output_dataset, unversioned_objects)
+  bool is_routed = false;
+  NSREBUILD_FIELDS(output_dataset, unversioned_objects, is_routed)
 };
 
 // The scan records no version of these, and the plan has only those whose contents it changes.
@@ -51,36 +54,45 @@ void read_versions(engine::TaskContext& context) {
     std::ranges::for_each(parameters.unversioned_objects, request_version);
     reads.finish_reads();
   }
-  engine::GroupReader<plan::ObjectChange> object_changes(context, plan::kObjectChangesDataset);
-  engine::GroupReader<plan::ObjectChange> system_changes(context, publish::kSystemChangesDataset);
   const auto visit_change = [&](const plan::ObjectChange& change) {
     if (change.part_index == 0) request_version(change.object);
   };
-  engine::for_each_key_batch(context, {plan::kObjectChangesDataset, publish::kSystemChangesDataset},
-                             [&](std::span<const uint64_t> keys) {
-                               for (const uint64_t key : keys) {
-                                 object_changes.read_group(key, visit_change);
-                                 system_changes.read_group(key, visit_change);
-                               }
-                               reads.finish_reads();
-                             });
+  const auto visit_datasets = [&](std::initializer_list<std::string_view> datasets) {
+    std::deque<engine::GroupReader<plan::ObjectChange>> readers;
+    for (const std::string_view dataset : datasets) readers.emplace_back(context, dataset);
+    engine::for_each_key_batch(context, datasets, [&](std::span<const uint64_t> keys) {
+      for (const uint64_t key : keys) {
+        for (auto& reader : readers) reader.read_group(key, visit_change);
+      }
+      reads.finish_reads();
+    });
+  };
+  if (parameters.is_routed) {
+    visit_datasets({publish::kSystemChangesDataset, publish::kDirectoryChangesDataset,
+                    publish::kStatisticsChangesDataset});
+  } else {
+    visit_datasets({publish::kSystemChangesDataset, plan::kObjectChangesDataset});
+  }
 }
 
 }  // namespace
 
 void register_repaired_object_task(engine::TaskRegistry& registry) { registry[kFunction] = read_versions; }
 
-std::string read_repaired_versions(engine::StageRunner& runner, const evidence::Settings& settings,
+std::string read_repaired_versions(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                    const scan::PoolStates& states, const std::string& progress_label) {
   std::string name = scan::make_stage_name(kFunction, serialize(states));
-  runner.run_stage(
-      {.name = name,
-       .function = kFunction,
-       .progress_label = progress_label,
-       .parameters = serialize(StageParameters{name, list_unversioned_objects(settings)}),
-       .inputs = {std::string(plan::kObjectChangesDataset), std::string(publish::kSystemChangesDataset)},
-       .outputs = {name},
-       .record_cost_us = 20});
+  engine::StageSpec spec{.name = name,
+                         .function = kFunction,
+                         .progress_label = progress_label,
+                         .inputs = {publish::kSystemChangesDataset},
+                         .outputs = {name},
+                         .record_cost_us = 20};
+  const bool is_routed = publish::try_add_routed_inputs(coordinator, job, spec);
+  if (!is_routed) spec.inputs.emplace_back(plan::kObjectChangesDataset);
+  spec.parameters =
+      serialize(StageParameters{name, list_unversioned_objects(job.get_parameters().settings), is_routed});
+  coordinator.run_stage(spec);
   return name;
 }
 

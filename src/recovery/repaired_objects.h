@@ -4,8 +4,7 @@
 
 #include <string>
 
-#include "engine/stage.h"
-#include "evidence/settings.h"
+#include "job/recovery_job.h"
 #include "scan/pool_state.h"
 
 namespace nsrebuild::recovery {
@@ -13,7 +12,7 @@ namespace nsrebuild::recovery {
 void register_repaired_object_task(engine::TaskRegistry& registry);
 
 // Returns the value of PoolBaseline::override_dataset for `states`, which were queried after the last write.
-std::string read_repaired_versions(engine::StageRunner& runner, const evidence::Settings& settings,
+std::string read_repaired_versions(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                    const scan::PoolStates& states, const std::string& progress_label);
 
 }  // namespace nsrebuild::recovery

@@ -96,6 +96,39 @@ TEST_F(LocalRepairTest, PublicationResumesAfterThePgsHaveMoved) {
   expect_ground_truth();
 }
 
+TEST_F(LocalRepairTest, OfflineRepairRecordsTheVersionsOfItsObjectsOnTheirHosts) {
+  spread_pools(kHostCount, 20);
+  const job::RecoveryJob job = start_job();
+  run_request(job, RequestKind::kRepair);
+  const auto task_counts = count_tasks();
+  const auto stage = task_counts.lower_bound("read_repaired_versions");
+  EXPECT_THAT(*stage, ::testing::Pair(::testing::StartsWith("read_repaired_versions"), kHostCount));
+
+  // An object of each pool that the plan creates, changes or removes.
+  std::map<std::tuple<store::PoolId, bool, bool>, plan::ObjectChange> changes;
+  for (const auto& change : read_dataset<plan::ObjectChange>(job, plan::kObjectChangesDataset))
+    changes[{change.object.pool, change.prior_version.has_value(), change.removes_object}] = change;
+  ASSERT_GE(changes.size(), 3);
+  const lab::MemoryStore repaired_store = store_;
+  for (const auto& [kind, change] : changes) {
+    for (const bool is_removal : {false, true}) {
+      if (is_removal && change.removes_object) continue;
+      store_.write_object({.object = change.object, .remove = is_removal});
+      expect_error(ExitCode::kRefused,
+                   (is_removal ? "removed object " : "written object ") + change.object.name,
+                   [&] { run_request(job, RequestKind::kRecover); });
+      store_ = repaired_store;
+    }
+  }
+
+  for (int index = 0; index < 400; ++index) {
+    const store::PoolId pool = index % 2 == 0 ? large_parameters_.metadata_pool : large_parameters_.data_pool;
+    store_.write_object({.object = {pool, "", fmt::format("rbd_data.{}", index)}});
+  }
+  run_request(job, RequestKind::kRecover);
+  EXPECT_EQ(read_phase(), Phase::kFinished);
+}
+
 TEST_F(LocalRepairTest, UndoRestoresAnInterruptedPublication) {
   spread_pools(kHostCount, 20);
   const job::RecoveryJob job = make_plan();
