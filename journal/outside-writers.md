@@ -113,7 +113,7 @@ Unless a mount has written, every object that the job has changed is in the plan
 | **The scan's manifests, and one stat of each planned object** | Chosen. These overrides have the keys of the manifests, and are read only for a changed PG. They also cover the ranks' base inodes, tables and log headers, of which the scan has no version. |
 
 In `test_operation_counts.py`, a whole `publish --keep-offline` of 600 files now takes 78 operations on real Ceph. After a mount's writes the pools are still listed.
-The stats follow the writes' [routing](local-repairs.md), so each is sent from the object's own host.
+The stats follow the writes' routing, so each is sent from the object's own host.
 A successor reads the overrides to learn of the objects that the repair has created.
 
 ## Another program writes during `verify`

@@ -8,8 +8,8 @@ namespace nsrebuild {
 // False if the environment has NSREBUILD_DISABLE_SHORTCUTS. That switch is for tests: it only costs time, up
 // to a shuffled record and several reads for each intact file. See journal/shortcuts.md.
 inline bool are_shortcuts_enabled() {
-  static const bool kIsEnabled = std::getenv("NSREBUILD_DISABLE_SHORTCUTS") == nullptr;
-  return kIsEnabled;
+  static const bool is_enabled = std::getenv("NSREBUILD_DISABLE_SHORTCUTS") == nullptr;
+  return is_enabled;
 }
 
 }  // namespace nsrebuild

@@ -38,7 +38,7 @@ bool skip_past(std::string_view& text, std::string_view separator) {
 // submitting thread. So this seeds rand(), which nothing in nsrebuild uses.
 void select_next_copy(uint32_t copy_index) {
   constexpr size_t kModulus = 60;  // Each count up to 6 divides it.
-  static const auto kSeeds = [] {
+  static const auto seeds_by_index = [] {
     std::array<unsigned, kModulus> seeds{};
     for (unsigned seed = 1; std::ranges::count(seeds, 0U) > 0; ++seed) {
       std::srand(seed);
@@ -46,7 +46,7 @@ void select_next_copy(uint32_t copy_index) {
     }
     return seeds;
   }();
-  std::srand(kSeeds.at(copy_index % kModulus));
+  std::srand(seeds_by_index.at(copy_index % kModulus));
 }
 
 [[noreturn]] void throw_read_error(RadosClient& client, int error_number, const ObjectId& object) {
