@@ -39,26 +39,49 @@ an outside write, so that no test could resume the job. `rados cp` keeps an obje
 `operator-sequence`, the target was restored and the source was not. An MDS started with no override, wrote both, and the file became root's. Such a
 rollback now keeps the interlock: `RollbackKeepsTheInterlockOnlyIfItLeavesAMoveHalfDone`.
 
-## Two names after a removed interlock: open
+## Two names after a removed interlock
 
-**Problem.** If the operator removes the interlock of an unfinished job, an MDS can load a moved file's former primary dentry besides the published one.
-Unlinking the former name purges the data, and the new name reads as zeros. Two histories show it on real Ceph 16, and are the known issue `removed-interlock`:
+**Problem.** If the operator removed the interlock of an unfinished job, an MDS could load a moved file's former primary dentry besides the published one.
+Unlinking the former name purged the data. Two histories showed it on real Ceph 16: a publisher stopped between the target and the source, and an old
+journal that has the former name. **Wrong guess:** that it takes a killed publisher, so that an order of writes alone could end it.
 
-1. A publisher stopped after it had written the target, and before the source.
-2. `publish --subtree` completed, and no dirfrag has the former name. The old journal has it, and the MDS replays that journal.
+### In the dirfrags
 
-| Option | Why it fails |
+| Option | Result |
 |---|---|
-| Write every removal before any insertion, since the move log is durable | Ends only the first history. A dirfrag with both kinds of change also needs two writes, with a state between them that is neither the prior nor the planned one. The guard of a repeated write and `undo` recognize only those two. Every moved inode would have no dentry during that interval |
-| Also reset the journals first | Until the dirfrags are written, the journals have the only copy of their updates in the filesystem. An MDS that starts then would lose all of those, and not just one file |
-| Append a null dentry for each former name to the old journal | A damaged journal has no valid end to append to, and a replacing job would take the event for an MDS's |
-| Raise `nlink` while the inode is in transit | The MDS counts in the copy that it loads, which is the former one: it is in the unwritten dirfrag or in the journal |
-| A second interlock | The operator who removes one to start an MDS removes the next too |
+| Remove every former primary dentry in a first pass | Chosen. Each state has a subset of the prior primary dentries or of the planned ones, and the move log has the rest |
+| Write everything but the arriving dentries first | The planned fnode would outrank the journal's record of a rename whose dentry is not stored yet, so a successor could undo the rename |
+| Order whole dirfrags | Swaps and longer cycles have no order |
+| Raise `nlink` while the inode is in transit | The MDS counts in the copy that it loads, which is the former one |
 
-**Decision.** The interlock stays the only guard, and the README says not to remove it. The evidence decides this case, so it is no row of [the table](../docs/limits.md).
-Only the two histories were run; the options were judged by reading.
+**Cost,** counted from the code. One more stage, which reads the plan's changes again. A dirfrag that only loses primary dentries is written whole in the first pass,
+and one that loses none in the second, each with one operation as before. One that does both takes two reads and two writes instead of one write.
 
-**Wrong guess.** That it takes a killed publisher, so that an order of writes could end it. The second history was written to test that.
+The first of those writes lowers the fnode's entry counts. Otherwise a successor reports `entries-missing`, also for a change of several parts, whose header
+comes last. **What that broke:** the move log took a changed header for a written target, so a successor dropped a hard link that was moving between fragments. Two
+tests of `OutdatedMoveTest` failed. A change of several parts had that fault before. The log now also has the target's mtime, which a publisher keeps.
+A successor still overcounts the missing entries of an emptied directory that it takes for half split, since the count of an absent leaf is in the parent's dentry.
+
+`undo` and the rollback take the same passes in the other direction. A rollback skips a dirfrag that another program has changed, and so restored the source of a
+dentry that stayed at its target. It now reads the dirfrags first, and the job's writes stay in that case.
+
+**Not changed.** The mount stores a rename between two fragments of one directory at the target first. If it is killed in between, only its write log has the rest. The
+other order would lose the inode's attributes with that log, and an MDS shows only one of the two names.
+
+### In the journal
+
+| Option | Result |
+|---|---|
+| Point `back` of the journal pointer at an object that is no journal header | Chosen. The MDS marks its rank damaged before it replays. The stock tools still read the journal, and the one that clears the field discards the journal too. It also covers every write of the mount |
+| An undecodable pointer | `recover_dentries` would find no journal. An operator who goes on with the stock tools would lose all of its updates, to protect a few files |
+| Append a null dentry for each former name | A damaged journal has no end to append to. It would change evidence in every job, the mount would have to append too, and replay drops the journaled updates below an unlinked directory |
+| Reset the journals first | Until the dirfrags are written, they have the only copy of their updates in the filesystem |
+| Keep the MDS read-only through the purge queue's header | Resetting that queue brings the former name back |
+
+Only the chosen option was built. It costs three reads and two writes for each rank. `recover_dentries` can still store a former name, as it can without a job.
+A pointer that is corrupt, or whose `back` is in use, is not changed.
+
+**Tests.** `FormerPrimaryTest`, `test_second_primary_of_subtree.py`. The harness's `remove_interlock` clears the field too, which gives the state of a job of 0.3.0.
 
 ## What cannot be decided
 

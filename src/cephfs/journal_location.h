@@ -19,8 +19,9 @@ inline JournalLocation locate_journal(Rank rank, const JournalPointer& pointer) 
   const InodeNumber backup_inode = get_backup_journal_inode(rank);
   if (pointer.front != default_inode && pointer.front != backup_inode)
     return {default_inode, backup_inode, false};
-  // `back` holds an unfinished copy or an obsolete journal.
-  if (pointer.back != 0) return {pointer.front, std::nullopt, true};
+  // `back` holds an unfinished copy or an obsolete journal, or it is the block of publish/replay_block.h.
+  if (pointer.back != 0 && pointer.back != get_journal_pointer_inode(rank))
+    return {pointer.front, std::nullopt, true};
   // The two inodes differ in one bit. Also, an MDS that finds no pointer writes one that names the default
   // inode, wherever the journal is.
   return {pointer.front, pointer.front == default_inode ? backup_inode : default_inode, true};

@@ -101,9 +101,10 @@ bool try_add_routed_inputs(engine::Coordinator& coordinator, const job::Recovery
 void write_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                            const std::string& name, const std::string& progress_label, ObjectStage stage) {
   stage.dataset = plan::kObjectChangesDataset;
-  const std::optional<engine::StageSpec> spec =
-      make_routed_stage(coordinator, job, name, progress_label, stage);
-  coordinator.run_stage(spec ? *spec : make_object_stage_spec(name, progress_label, stage));
+  std::optional<engine::StageSpec> spec = make_routed_stage(coordinator, job, name, progress_label, stage);
+  if (!spec) spec = make_object_stage_spec(name, progress_label, stage);
+  if (stage.scope != ObjectScope::kStatistics) return run_object_passes(coordinator, std::move(*spec));
+  coordinator.run_stage(*spec);  // It moves no dentry.
 }
 
 }  // namespace nsrebuild::publish

@@ -24,7 +24,7 @@ void route_planned_objects(engine::Coordinator& coordinator, const job::Recovery
 bool try_add_routed_inputs(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                            engine::StageSpec& spec);
 
-// Like run_object_stage, for plan::kObjectChangesDataset.
+// Like run_object_passes, for plan::kObjectChangesDataset.
 void write_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                            const std::string& name, const std::string& progress_label, ObjectStage stage);
 

@@ -6,6 +6,7 @@
 
 #include "engine/envelope.h"
 #include "publish/object_stage.h"
+#include "publish/replay_block.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::publish {
@@ -52,11 +53,11 @@ ResetState read_reset_state(const job::RecoveryJob& job) {
     const cephfs::ObjectId id = cephfs::parse_object_name(name).value();
     const cephfs::Rank rank = cephfs::get_inode_rank(id.inode);
     state.covers_root_journal |= id.inode == cephfs::get_journal_inode(0) && id.index > 0;
-    const store::ReadResult stored =
-        job.get_store().read_object({.object = object, .data = store::ByteRange{}});
+    store::ReadResult stored = job.get_store().read_object({.object = object, .data = store::ByteRange{}});
+    const bool is_blocked_pointer = remove_replay_block(object, stored.data);
     const auto reset = engine::decode_record<LogObjectReset>(value);
     if (reset && stored.data == reset->planned_data) {
-      state.has_begun = true;
+      state.has_begun |= !is_blocked_pointer;  // The block creates an absent pointer.
     } else if (reset && hash_data(stored.data) == reset->prior_hash) {
       store::WriteRequest change{.object = object, .remove = reset->planned_data.empty(), .mtime_ns = 0};
       if (!change.remove) change.replace_data = reset->planned_data;

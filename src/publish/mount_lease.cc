@@ -5,6 +5,7 @@
 #include "job/staleness.h"
 #include "job/writer_registry.h"
 #include "publish/mds_interlock.h"
+#include "publish/replay_block.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -75,6 +76,7 @@ void MountLease::record_client_writes() {
     control.has_client_writes = true;
   });
   hold_mds_interlock(writer_);
+  block_journal_replay(writer_);
 }
 
 void MountLease::release() {

@@ -55,7 +55,9 @@ struct DentryChange {
   uint64_t version = 0;
   std::string encoded_dentry;  // A removal has it only if the plan is damaged, and may lack the insertion.
   std::optional<std::string> prior_header;
-  NSREBUILD_FIELDS(identity, kind, position, version, encoded_dentry, prior_header)
+  std::optional<uint64_t> prior_mtime_ns;
+  static constexpr size_t kRequiredFieldCount = 6;
+  NSREBUILD_FIELDS(identity, kind, position, version, encoded_dentry, prior_header, prior_mtime_ns)
 };
 
 // Returns the removal of the dentry in `value`, or nothing if that is corrupt.
@@ -86,8 +88,10 @@ void emit_dentry_changes(const ObjectChange& change, bool is_plan_damaged, engin
     if (!insertion) continue;
     insertion->kind = DentryChange::kInsertion;
     insertion->encoded_dentry = *value.planned;
-    if (!insertion->identity.second.empty())
+    if (!insertion->identity.second.empty()) {
       insertion->prior_header = change.omap_header ? change.omap_header->prior.value_or("") : "";
+      insertion->prior_mtime_ns = change.prior_mtime_ns;
+    }
     emit_change(*insertion);
   }
 }
@@ -139,6 +143,7 @@ void add_dentry_change(DentryChange change, Move& move) {
   move.target = std::move(change.position);
   move.planned_dentry = std::move(change.encoded_dentry);
   move.prior_target_header = std::move(change.prior_header);
+  move.prior_target_mtime_ns = change.prior_mtime_ns;
 }
 
 bool needs_log_entry(const Move& move, bool is_plan_damaged) {
@@ -210,10 +215,10 @@ bool is_move_unfinished(const Move& move, store::PoolId metadata_pool, const pla
   if (holds_dentry(move.target)) return false;
   if (move.source && holds_dentry(*move.source) && std::ranges::all_of(move.tied_sources, holds_dentry))
     return false;
-  // Such a dentry has no version. If its target was written, a client has removed it since.
-  return !move.prior_target_header ||
-         move.prior_target_header ==
-             reads.get_result(get_position_object(metadata_pool, move.target)).omap_header;
+  // Such a dentry has no version. If an MDS or a mount has written its target, a client may have removed it.
+  const store::ReadResult& target = reads.get_result(get_position_object(metadata_pool, move.target));
+  return !move.prior_target_header || move.prior_target_header == target.omap_header ||
+         move.prior_target_mtime_ns == target.mtime_ns;
 }
 
 }  // namespace

@@ -28,9 +28,11 @@ struct Move {
   std::optional<std::string> prior_target_header;
   // Further primary head dentries with source_version. Without `source`, one of them would win.
   std::vector<DentryPosition> tied_sources;
+  // Set with prior_target_header, which only the last part of a change has. A publisher keeps this mtime.
+  std::optional<uint64_t> prior_target_mtime_ns;
   static constexpr size_t kRequiredFieldCount = 6;
   NSREBUILD_FIELDS(source, source_version, target, planned_dentry, lacks_backtrace, prior_target_header,
-                   tied_sources)
+                   tied_sources, prior_target_mtime_ns)
 };
 
 // Whether `move` puts an inode with a former name, but with no backtrace, into lost+found. Its journal record

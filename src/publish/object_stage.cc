@@ -13,6 +13,9 @@ namespace {
 using plan::ObjectChange;
 
 constexpr char kWriteObjectsFunction[] = "publish.write_objects";
+constexpr char kRemovalsFunction[] = "publish.remove_former_primaries";
+constexpr char kRemainderFunction[] = "publish.write_remainder";
+constexpr char kIrreversibleCounter[] = "irreversible_insertions";
 constexpr size_t kMaxBatchSize = 512;
 constexpr uint64_t kMaxBatchBytes = uint64_t{16} << 20;
 // A batch is in memory as changes, as requests, as results and in librados.
@@ -23,8 +26,9 @@ constexpr std::chrono::seconds kMaxFenceAge{1};
 
 class ObjectTask {
  public:
-  ObjectTask(engine::TaskContext& context, job::StalenessCheck& fence)
+  ObjectTask(engine::TaskContext& context, job::StalenessCheck& fence, WritePass pass)
       : context_(context),
+        pass_(pass),
         fence_(fence),
         job_(fence.get_job()),
         stage_(deserialize<ObjectStage>(context.get_stage_parameters())),
@@ -38,7 +42,8 @@ class ObjectTask {
       uint64_t last_key = 0;
       for (uint64_t bytes = 0; cursor->is_valid(); cursor->advance()) {
         const bool is_full = !batch.empty() && (batch.size() >= kMaxBatchSize || bytes >= max_batch_bytes);
-        if (is_full && !(cursor->get_key() == last_key && needs_all_parts(batch.back(), stage_.mode))) break;
+        if (is_full && !(cursor->get_key() == last_key && needs_all_parts(batch.back(), stage_.mode, pass_)))
+          break;
         last_key = cursor->get_key();
         bytes += cursor->get_payload().size();
         batch.push_back(deserialize<ObjectChange>(cursor->get_payload()));
@@ -46,17 +51,25 @@ class ObjectTask {
       if (stage_.scope != ObjectScope::kAll) remove_out_of_scope(batch);
       if (stage_.dataset == kSystemChangesDataset && stage_.mode != WriteMode::kInvalidate)
         remove_session_maps(batch);
-      write_changes(writer_, batch, stage_.mode,
-                    [this](std::span<const ObjectChange* const> changes) { return read_claims(changes); });
-      context_.add_counter("objects", std::count_if(batch.begin(), batch.end(), [](const auto& change) {
-                             return change.part_index == 0;
-                           }));
+      write_batch(batch);
       if (cursor->is_valid() && cursor->get_key() != last_key && !context_.checkpoint(cursor->get_key()))
         return;
     }
   }
 
  private:
+  void write_batch(std::span<const ObjectChange> batch) {
+    if (stage_.mode == WriteMode::kCheckRollBack) {
+      context_.add_counter(kIrreversibleCounter, count_irreversible_insertions(context_.get_store(), batch));
+      return;
+    }
+    write_changes(
+        writer_, batch, stage_.mode,
+        [this](std::span<const ObjectChange* const> changes) { return read_claims(changes); }, pass_);
+    if (pass_ != WritePass::kRemovals)
+      context_.add_counter("objects", std::ranges::count(batch, 0U, &ObjectChange::part_index));
+  }
+
   void remove_out_of_scope(std::vector<ObjectChange>& batch) {
     if (stage_.scope == ObjectScope::kLogs || stage_.scope == ObjectScope::kTables) {
       std::erase_if(batch, [&](const ObjectChange& change) {
@@ -94,6 +107,7 @@ class ObjectTask {
   }
 
   engine::TaskContext& context_;
+  WritePass pass_;
   job::StalenessCheck& fence_;
   const job::RecoveryJob& job_;
   ObjectStage stage_;
@@ -108,9 +122,13 @@ bool is_log_object(const store::ObjectId& object) {
 }
 
 void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<job::StalenessCheck>& fence) {
-  registry[kWriteObjectsFunction] = [fence](engine::TaskContext& context) {
-    ObjectTask(context, *fence).write_range();
-  };
+  for (const auto& [function, pass] : {std::pair(kWriteObjectsFunction, WritePass::kOnly),
+                                       std::pair(kRemovalsFunction, WritePass::kRemovals),
+                                       std::pair(kRemainderFunction, WritePass::kRemainder)}) {
+    registry[function] = [fence, pass = pass](engine::TaskContext& context) {
+      ObjectTask(context, *fence, pass).write_range();
+    };
+  }
 }
 
 engine::StageSpec make_object_stage_spec(const std::string& name, const std::string& progress_label,
@@ -126,9 +144,18 @@ engine::StageSpec make_object_stage_spec(const std::string& name, const std::str
   return spec;
 }
 
-void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_label,
-                      const ObjectStage& stage) {
-  runner.run_stage(make_object_stage_spec(name, progress_label, stage));
+uint64_t run_object_stage(engine::StageRunner& runner, const std::string& name,
+                          const std::string& progress_label, const ObjectStage& stage) {
+  return runner.run_stage(make_object_stage_spec(name, progress_label, stage)).counters[kIrreversibleCounter];
+}
+
+void run_object_passes(engine::StageRunner& runner, engine::StageSpec spec) {
+  engine::StageSpec removals = spec;
+  removals.name = "remove_former_primaries." + spec.name;
+  removals.function = kRemovalsFunction;
+  runner.run_stage(removals);
+  spec.function = kRemainderFunction;
+  runner.run_stage(spec);
 }
 
 }  // namespace nsrebuild::publish

@@ -39,7 +39,11 @@ void register_object_task(engine::TaskRegistry& registry, const std::shared_ptr<
 
 engine::StageSpec make_object_stage_spec(const std::string& name, const std::string& progress_label,
                                          const ObjectStage& stage);
-void run_object_stage(engine::StageRunner& runner, const std::string& name, const std::string& progress_label,
-                      const ObjectStage& stage);
+// Returns the result of count_irreversible_insertions for WriteMode::kCheckRollBack, and otherwise 0.
+uint64_t run_object_stage(engine::StageRunner& runner, const std::string& name,
+                          const std::string& progress_label, const ObjectStage& stage);
+
+// Runs `spec`, from make_object_stage_spec, in the two passes of publish/former_primaries.h.
+void run_object_passes(engine::StageRunner& runner, engine::StageSpec spec);
 
 }  // namespace nsrebuild::publish

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "publish/former_primaries.h"
+#include "publish/replay_block.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::publish {
@@ -12,7 +14,6 @@ namespace {
 
 using plan::ObjectChange;
 using plan::ValueChange;
-using Side = std::optional<std::string> ValueChange::*;
 
 // The state of an object, compared with the values that one change lists.
 struct Observation {
@@ -21,6 +22,8 @@ struct Observation {
   bool matches_prior = false;
   bool matches_planned = false;
   bool has_unplanned_contents = false;  // The job created it, and another program has added to it.
+  bool is_between_passes = false;       // It has one side, except for what WritePass::kRemovals changes.
+  bool may_have_own_version = false;    // The job may have written it without changing the listed values.
 };
 
 enum class Action : uint8_t { kNone, kCreate, kWrite, kRemove, kTouch, kConflict };
@@ -50,24 +53,36 @@ store::ReadRequest make_read_request(const ObjectChange& change) {
   return request;
 }
 
+Side get_replaced_side(WriteMode mode) {
+  return mode == WriteMode::kApply ? &ValueChange::prior : &ValueChange::planned;
+}
+
 // `stored` is sorted by key.
 template <class Entries>
-bool match_entries(const std::map<std::string, ValueChange>& changes, const Entries& stored, Side side) {
+bool match_entries(const std::map<std::string, ValueChange>& changes, const Entries& stored, Side side,
+                   bool allows_removals = false) {
   auto entry = stored.begin();
   for (const auto& [key, value] : changes) {
     while (entry != stored.end() && entry->first < key) ++entry;
     const bool is_present = entry != stored.end() && entry->first == key;
-    if (is_present ? value.*side != entry->second : (value.*side).has_value()) return false;
+    if (is_present && value.*side != entry->second) return false;
+    if (!is_present && value.*side && !(allows_removals && is_former_primary(key, value, side))) return false;
   }
   return true;
 }
 
-bool match_contents(const ObjectChange& change, const store::ReadResult& stored, Side side) {
+bool match_contents(const ObjectChange& change, const store::ReadResult& stored, Side side,
+                    bool allows_removals = false) {
   const auto match_bytes = [side](const std::optional<ValueChange>& value, const std::string& bytes) {
     return !value || ((*value).*side).value_or("") == bytes;
   };
-  return match_bytes(change.data, stored.data) && match_bytes(change.omap_header, stored.omap_header) &&
-         match_entries(change.omap, stored.omap, side) && match_entries(change.xattrs, stored.xattrs, side);
+  const bool matches_header =
+      match_bytes(change.omap_header, stored.omap_header) ||
+      (allows_removals &&
+       are_equal_except_counts(((*change.omap_header).*side).value_or(""), stored.omap_header));
+  return matches_header && match_bytes(change.data, stored.data) &&
+         match_entries(change.omap, stored.omap, side, allows_removals) &&
+         match_entries(change.xattrs, stored.xattrs, side);
 }
 
 bool has_unplanned_contents(const ObjectChange& change, const store::ReadResult& stored) {
@@ -87,11 +102,20 @@ bool has_unplanned_contents(const ObjectChange& change, const store::ReadResult&
          has_unplanned_entry(stored.omap, change.omap) || has_unplanned_entry(stored.xattrs, change.xattrs);
 }
 
-Observation observe_object(const ObjectChange& change, const store::ReadResult& stored) {
+Observation observe_object(const ObjectChange& change, store::ReadResult stored) {
+  const bool is_blocked_pointer = remove_replay_block(change.object, stored.data);
   // An object that was absent matches only if it is a placeholder. The header arrives with the last part.
   const bool is_foreign = !change.prior_version && (stored.size != 0 || !stored.omap_header.empty());
-  return {stored.exists, stored.version, !is_foreign && match_contents(change, stored, &ValueChange::prior),
-          match_contents(change, stored, &ValueChange::planned), has_unplanned_contents(change, stored)};
+  Observation object{
+      stored.exists, stored.version, !is_foreign && match_contents(change, stored, &ValueChange::prior),
+      match_contents(change, stored, &ValueChange::planned), has_unplanned_contents(change, stored)};
+  if (!change.prior_version || stored.mtime_ns != change.prior_mtime_ns) return object;
+  object.is_between_passes = !object.matches_prior && !object.matches_planned &&
+                             (match_contents(change, stored, &ValueChange::prior, true) ||
+                              match_contents(change, stored, &ValueChange::planned, true));
+  // A part without the header is followed by others, whose keys WritePass::kRemovals may have removed.
+  object.may_have_own_version = is_blocked_pointer || (!change.omap.empty() && !change.omap_header);
+  return object;
 }
 
 Action choose_apply_action(const ObjectChange& change, const Observation& object) {
@@ -104,8 +128,10 @@ Action choose_apply_action(const ObjectChange& change, const Observation& object
     return !change.prior_version && change.part_index == 0 ? Action::kCreate : Action::kConflict;
   }
   if (object.matches_planned) return Action::kNone;
+  if (object.is_between_passes) return Action::kWrite;
   // A later part, or a placeholder, has a version that a publisher produced.
-  const bool has_expected_version = has_prior_version || !change.prior_version || change.part_index > 0;
+  const bool has_expected_version =
+      has_prior_version || !change.prior_version || change.part_index > 0 || object.may_have_own_version;
   return object.matches_prior && has_expected_version ? Action::kWrite : Action::kConflict;
 }
 
@@ -115,7 +141,7 @@ Action choose_revert_action(const ObjectChange& change, const Observation& objec
     return change.removes_object ? Action::kCreate : Action::kConflict;
   }
   if (!change.prior_version) return object.has_unplanned_contents ? Action::kConflict : Action::kRemove;
-  if (!object.matches_prior && !object.matches_planned) return Action::kConflict;
+  if (!object.matches_prior && !object.matches_planned && !object.is_between_passes) return Action::kConflict;
   if (!object.matches_prior) return Action::kWrite;
   return object.version == change.prior_version ? Action::kTouch : Action::kNone;
 }
@@ -157,16 +183,25 @@ store::WriteRequest make_write_request(const PendingChange& pending, WriteMode m
   return request;
 }
 
+[[noreturn]] void throw_conflict(const job::FilesystemWriter& writer, const store::ObjectId& object) {
+  // Once the precondition has ended, others may change the object.
+  writer.check_precondition();
+  throw Error(
+      fmt::format("object '{}' in pool {} was modified by another program after the plan was "
+                  "made; `nsrebuild recover --restart{}` makes a new plan",
+                  escape_name(object.name), object.pool, writer.get_job().format_options()));
+}
+
 // Writes changes to distinct objects, in rounds of reading and writing.
 class BatchWriter {
  public:
   BatchWriter(const job::FilesystemWriter& writer, WriteMode mode, const ChangeFilter& filter)
       : writer_(writer), mode_(mode), filter_(filter) {}
 
-  void add_change(const ObjectChange& change) {
+  void add_change(const ObjectChange& change, bool may_be_between_passes) {
     PendingChange& pending = pending_.emplace_back(PendingChange{.change = &change});
     // The first write needs no read: its guard checks that the object is as the plan saw it.
-    if (mode_ == WriteMode::kApply && change.part_index == 0) {
+    if (mode_ == WriteMode::kApply && change.part_index == 0 && !may_be_between_passes) {
       pending.observation = {change.prior_version.has_value(), change.prior_version.value_or(0), true, false};
     }
   }
@@ -190,11 +225,10 @@ class BatchWriter {
       if (!pending.observation) requests.push_back(make_read_request(*pending.change));
     }
     if (requests.empty()) return;
-    const std::vector<store::ReadResult> results =
-        store::read_all_pages(writer_.get_job().get_store(), requests);
+    std::vector<store::ReadResult> results = store::read_all_pages(writer_.get_job().get_store(), requests);
     auto result = results.begin();
     for (PendingChange& pending : pending_) {
-      if (!pending.observation) pending.observation = observe_object(*pending.change, *result++);
+      if (!pending.observation) pending.observation = observe_object(*pending.change, std::move(*result++));
     }
     if (filter_) remove_skipped_changes();
   }
@@ -217,21 +251,12 @@ class BatchWriter {
   void write_objects() {
     std::vector<job::GuardedWrite> writes;
     for (PendingChange& pending : pending_) {
-      if (pending.action == Action::kConflict) throw_conflict(pending.change->object);
+      if (pending.action == Action::kConflict) throw_conflict(writer_, pending.change->object);
       const Observation object = *std::exchange(pending.observation, std::nullopt);
       writes.emplace_back(object.exists ? std::optional(object.version) : std::nullopt,
                           make_write_request(pending, mode_));
     }
     remove_changes(writer_.write_objects(std::move(writes)));
-  }
-
-  [[noreturn]] void throw_conflict(const store::ObjectId& object) const {
-    // Once the precondition has ended, others may change the object.
-    writer_.check_precondition();
-    throw Error(
-        fmt::format("object '{}' in pool {} was modified by another program after the plan was "
-                    "made; `nsrebuild recover --restart{}` makes a new plan",
-                    escape_name(object.name), object.pool, writer_.get_job().format_options()));
   }
 
   const job::FilesystemWriter& writer_;
@@ -247,29 +272,111 @@ ObjectChange merge_parts(std::span<const ObjectChange> parts) {
   return merged;
 }
 
+// Calls `consume` with all parts of each object for which needs_all_parts holds, and with each other part.
+void for_each_part_group(std::span<const ObjectChange> changes, WriteMode mode, WritePass pass,
+                         const std::function<void(std::span<const ObjectChange>)>& consume) {
+  for (size_t index = 0, end_index = 1; index < changes.size(); index = end_index++) {
+    while (needs_all_parts(changes[index], mode, pass) && end_index < changes.size() &&
+           changes[end_index].part_index > 0)
+      ++end_index;
+    consume(changes.subspan(index, end_index - index));
+  }
+}
+
+// Returns the keys of `parts` that have a former primary dentry, and their header.
+ObjectChange select_former_primaries(std::span<const ObjectChange> parts, Side side) {
+  const ObjectChange& last = parts.back();
+  ObjectChange removal{
+      .object = last.object, .prior_version = last.prior_version, .omap_header = last.omap_header};
+  for (const ObjectChange& part : parts) {
+    std::ranges::copy_if(part.omap, std::inserter(removal.omap, removal.omap.end()), [&](const auto& entry) {
+      return is_former_primary(entry.first, entry.second, side);
+    });
+  }
+  return removal;
+}
+
+// `removals` are from select_former_primaries. WritePass::kRemainder checks the other values.
+void remove_former_primaries(const job::FilesystemWriter& writer, std::span<const ObjectChange> removals,
+                             WriteMode mode, const ChangeFilter& filter) {
+  std::vector<store::ReadRequest> reads;
+  std::ranges::transform(removals, std::back_inserter(reads), make_read_request);
+  writer.update_objects(
+      reads, [&](size_t index, const store::ReadResult& stored) -> std::optional<store::WriteRequest> {
+        const ObjectChange& removal = removals[index];
+        store::WriteRequest request{.mtime_ns = 0, .ignores_full_flag = true};
+        std::string header = stored.omap_header;
+        bool is_modified = false;
+        for (const auto& [key, value] : stored.omap) {
+          const ValueChange& expected = removal.omap.at(key);
+          is_modified |= value != expected.prior && value != expected.planned;
+          if (value != expected.*get_replaced_side(mode)) continue;
+          is_modified |= mode == WriteMode::kApply && stored.version != removal.prior_version;
+          request.remove_omap_keys.push_back(key);
+          subtract_entry(header, value);
+        }
+        if (is_modified && mode != WriteMode::kRollBack && !(filter && filter(std::array{&removal}).front()))
+          throw_conflict(writer, removal.object);
+        if (is_modified || request.remove_omap_keys.empty()) return std::nullopt;
+        if (removal.omap_header) request.omap_header = std::move(header);
+        return request;
+      });
+}
+
 }  // namespace
 
-bool needs_all_parts(const ObjectChange& change, WriteMode mode) {
-  return !change.prior_version && mode != WriteMode::kApply && mode != WriteMode::kInvalidate;
+bool needs_all_parts(const ObjectChange& change, WriteMode mode, WritePass pass) {
+  if (!change.prior_version) return mode != WriteMode::kApply && mode != WriteMode::kInvalidate;
+  return pass == WritePass::kRemovals && !change.removes_object;
 }
 
 void write_changes(const job::FilesystemWriter& writer, std::span<const ObjectChange> changes, WriteMode mode,
-                   const ChangeFilter& filter) {
+                   const ChangeFilter& filter, WritePass pass) {
+  const Side side = get_replaced_side(mode);
   BatchWriter batch(writer, mode, filter);
-  for (size_t index = 0, end_index = 1; index < changes.size(); index = end_index++) {
-    const ObjectChange& change = changes[index];
-    while (needs_all_parts(change, mode) && end_index < changes.size() && changes[end_index].part_index > 0)
-      ++end_index;
-    if (change.part_index > 0) batch.flush_changes();
-    if (end_index == index + 1) {
-      batch.add_change(change);
-      continue;
+  std::vector<ObjectChange> removals;
+  for_each_part_group(changes, mode, pass, [&](std::span<const ObjectChange> parts) {
+    const RemovalKind kind =
+        pass == WritePass::kOnly ? RemovalKind::kNone : classify_removal(parts.front(), side);
+    if (pass == WritePass::kRemovals && kind != RemovalKind::kWhole) {
+      if (kind == RemovalKind::kNone && parts.size() == 1) return;
+      if (ObjectChange removal = select_former_primaries(parts, side); !removal.omap.empty())
+        removals.push_back(std::move(removal));
+      return;
     }
-    const ObjectChange merged = merge_parts(changes.subspan(index, end_index - index));
-    batch.add_change(merged);
+    if (pass == WritePass::kRemainder && kind == RemovalKind::kWhole) return;
+    if (parts.front().part_index > 0) batch.flush_changes();
+    if (parts.size() == 1) return batch.add_change(parts.front(), kind == RemovalKind::kSeparate);
+    const ObjectChange merged = merge_parts(parts);
+    batch.add_change(merged, false);
     batch.flush_changes();
-  }
+  });
   batch.flush_changes();
+  remove_former_primaries(writer, removals, mode, filter);
+}
+
+uint64_t count_irreversible_insertions(store::ObjectReader& reader, std::span<const ObjectChange> changes) {
+  std::vector<ObjectChange> insertions;
+  std::vector<store::ReadRequest> requests;
+  for_each_part_group(changes, WriteMode::kRollBack, WritePass::kOnly, [&](auto parts) {
+    if (parts.front().omap.empty()) return;
+    requests.push_back(make_read_request(insertions.emplace_back(merge_parts(parts))));
+  });
+  const std::vector<store::ReadResult> results = store::read_all_pages(reader, requests);
+  uint64_t count = 0;
+  for (size_t index = 0; index < results.size(); ++index) {
+    const ObjectChange& change = insertions[index];
+    if (choose_revert_action(change, observe_object(change, results[index])) != Action::kConflict) continue;
+    count += std::ranges::any_of(results[index].omap, [&](const auto& entry) {
+      const auto found = change.omap.find(entry.first);
+      if (found == change.omap.end()) return false;
+      const auto& [prior, planned] = found->second;
+      // The other program may have changed the inserted dentry itself.
+      return is_former_primary(entry.first, {prior, planned}, &ValueChange::planned) &&
+             !is_former_primary(entry.first, {entry.second, planned}, &ValueChange::planned);
+    });
+  }
+  return count;
 }
 
 }  // namespace nsrebuild::publish

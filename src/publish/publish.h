@@ -1,6 +1,7 @@
 // The publish phase:
 //   1. Read the whole plan and audit log, so that a missing or corrupt record stops publication.
-//   2. Write the objects of the planned directories in place, in any order. The mount hides them.
+//   2. Write the objects of the planned directories in place, former primary dentries first. The mount
+//      hides them.
 //   3. Commit the directories, deepest first. The mount then shows them.
 #pragma once
 

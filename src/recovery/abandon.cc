@@ -47,6 +47,13 @@ bool are_undo_images_readable(engine::Coordinator& coordinator, uint64_t attempt
   }
 }
 
+// A rollback around such an insertion could give its inode a second primary dentry.
+bool has_irreversible_insertions(engine::StageRunner& runner, uint64_t attempt) {
+  return publish::run_object_stage(runner, fmt::format("check_roll_back.{}", attempt), kPhase,
+                                   {.dataset = std::string(plan::kObjectChangesDataset),
+                                    .mode = publish::WriteMode::kCheckRollBack}) > 0;
+}
+
 void count_shard_moves(engine::TaskContext& context) {
   publish::for_each_unfinished_move(
       context.get_store(), deserialize<store::PoolId>(context.get_stage_parameters()),
@@ -142,6 +149,8 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
   if (!is_readable) keep_reason = "its undo images are damaged";
   if (!keep_reason && publish::has_modified_logs(job))
     keep_reason = "another program has written to a journal or purge queue";
+  if (!keep_reason && has_irreversible_insertions(coordinator, attempt))
+    keep_reason = "another program has written to a dirfrag in which the job has linked an inode";
   // Format 1 created a successor without retiring the job. The filesystem then belongs to the successor.
   const bool may_write = job.is_newest();
   const bool rolls_back = may_write && !keep_reason;
@@ -163,8 +172,8 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
       (!is_outlived(job, filesystem) && count_unfinished_moves(coordinator, job, attempt) > 0);
   // An MDS would not see an inode that the rollback has left in transit.
   if (rolls_back)
-    publish::restore_session_maps(job::make_driver_writer(coordinator, job, Phase::kAbandoned), coordinator,
-                                  /*keeps_interlock=*/holds_evidence);
+    restore_interlock(coordinator, job::make_driver_writer(coordinator, job, Phase::kAbandoned),
+                      /*keeps_interlock=*/holds_evidence);
   control_object.update_control([&](job::Control& current) {
     if (current.phase == Phase::kAbandoned) {
       current.holds_evidence = holds_evidence;

@@ -8,6 +8,7 @@
 #include "mount/change_marks.h"
 #include "mount/write_log.h"
 #include "publish/object_stage.h"
+#include "publish/replay_block.h"
 #include "scan/object_visitor.h"
 
 namespace nsrebuild::recovery {
@@ -23,12 +24,12 @@ struct AttributionParameters {
   std::string output_dataset;
   store::PoolId metadata_pool = -1;
   bool has_client_writes = false;
-  std::vector<store::ObjectId> session_maps;
+  std::vector<store::ObjectId> interlock_objects;
   std::optional<store::ObjectId>
       settled_control_object;  // Set once the mount's writes may have been settled.
   store::ObjectId control_object;
   static constexpr size_t kRequiredFieldCount = 6;
-  NSREBUILD_FIELDS(input_dataset, output_dataset, metadata_pool, has_client_writes, session_maps,
+  NSREBUILD_FIELDS(input_dataset, output_dataset, metadata_pool, has_client_writes, interlock_objects,
                    settled_control_object, control_object)
 };
 
@@ -45,8 +46,8 @@ bool may_be_split_fragment(store::ObjectReader& store, const AttributionParamete
 bool is_own_change(store::ObjectReader& store, const AttributionParameters& parameters,
                    const ChangedObject& changed, std::span<const ObjectChange> planned) {
   const store::ObjectId& object = changed.object;
-  // They hold the MDS interlock, and the repair discards their other contents.
-  if (std::ranges::count(parameters.session_maps, object) > 0) return true;
+  // They hold the MDS interlock or the replay block, and the repair discards their other contents.
+  if (std::ranges::count(parameters.interlock_objects, object) > 0) return true;
   const bool is_removed = changed.kind == scan::ChangeKind::kRemoved;
   const auto is_published = [&](const ObjectChange& change) {
     if (change.object != object) return false;
@@ -94,6 +95,8 @@ std::optional<ChangedObject> find_outside_change(engine::StageRunner& runner, co
   AttributionParameters parameters{dataset, kFunction + dataset.substr(dataset.find('.')),
                                    job.get_parameters().settings.metadata_pool, control.has_client_writes,
                                    job::list_session_maps(job.get_parameters().settings)};
+  std::ranges::copy(publish::list_journal_pointers(job.get_parameters().settings),
+                    std::back_inserter(parameters.interlock_objects));
   parameters.control_object = job.get_control_object().get_object_id();
   if (control.has_client_writes && control.phase >= job::Phase::kReopening)
     parameters.settled_control_object = parameters.control_object;

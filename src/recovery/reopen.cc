@@ -12,6 +12,7 @@
 #include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
 #include "publish/object_stage.h"
+#include "publish/replay_block.h"
 #include "recovery/job_preconditions.h"
 #include "recovery/lost_job_objects.h"
 #include "recovery/outside_writes.h"
@@ -93,6 +94,7 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
   publish::run_object_stage(
       coordinator, "write_system_objects", kPhase,
       {.dataset = std::string(publish::kSystemChangesDataset), .required_phase = Phase::kReopening});
+  publish::unblock_journal_replay(writer);
   mount::finalize_mount_writes(writer, job::require_not_stale(job));
   update_root_journal(coordinator, writer);
   publish::reset_session_maps(writer);

@@ -13,6 +13,7 @@
 #include "planner/plan_overlay.h"
 #include "planner/snapshots/snapshot_history.h"
 #include "publish/object_stage.h"
+#include "publish/replay_block.h"
 #include "recovery/truncations.h"
 #include "scan/scan.h"
 
@@ -94,8 +95,9 @@ void plan_replacements(engine::TaskContext& context) {
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
   for (const auto& [name, contents] : deserialize<Replacements>(context.get_task_parameters())) {
     const store::ObjectId object{pool, "", name};
-    for (const plan::ObjectChange& part :
-         plan::make_replacement(object, plan::read_whole_object(context.get_store(), object), contents)) {
+    store::ReadResult stored = plan::read_whole_object(context.get_store(), object);
+    publish::remove_replay_block(object, stored.data);
+    for (const plan::ObjectChange& part : plan::make_replacement(object, std::move(stored), contents)) {
       context.get_output(publish::kSystemChangesDataset)
           .append_record(evidence::get_system_object_key(name), part);
     }

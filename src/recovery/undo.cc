@@ -7,6 +7,8 @@
 #include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
 #include "publish/move_log.h"
+#include "publish/replay_block.h"
+#include "recovery/inherited_evidence.h"
 #include "recovery/job_preconditions.h"
 
 namespace nsrebuild::recovery {
@@ -80,7 +82,7 @@ void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob
   });
   publish::revoke_mount_lease(job);
   restore_planned_objects(coordinator, job, "undo", WriteMode::kRevert, Phase::kUndoing);
-  publish::restore_session_maps(job::make_driver_writer(coordinator, job, Phase::kUndoing), coordinator);
+  restore_interlock(coordinator, job::make_driver_writer(coordinator, job, Phase::kUndoing));
   job::disable_joinable(coordinator, job);
   control_object.advance_phase(Phase::kUndoing, Phase::kUndone);
 }
@@ -133,18 +135,31 @@ void restore_planned_objects(engine::Coordinator& coordinator, const job::Recove
     job::blocklist_registered_writers(job, job.get_number());
     return "1";
   });
-  publish::hold_mds_interlock(job::make_driver_writer(coordinator, job, required_phase));
-  const publish::ObjectStage stage{.mode = mode, .required_phase = required_phase};
+  const job::FilesystemWriter writer = job::make_driver_writer(coordinator, job, required_phase);
+  publish::hold_mds_interlock(writer);
+  publish::block_journal_replay(writer, /*creates_pointers=*/false);
   visit_dataset(coordinator, name + ".logs", publish::kSystemChangesDataset,
                 {.mode = mode, .required_phase = required_phase, .scope = publish::ObjectScope::kLogs});
-  visit_dataset(coordinator, name, publish::kSystemChangesDataset, stage);
+  visit_dataset(coordinator, name, publish::kSystemChangesDataset,
+                {.mode = mode, .required_phase = required_phase});
   job::ControlObject(coordinator.get_store(), job.get_location()).update_control([&](job::Control& control) {
     job::require_phase(control, required_phase, required_phase);
     control.has_complete_tree = false;
     // It discards the commits, since the job may be retired with a committed directory half restored.
     control.commit_bands.clear();
   });
-  visit_dataset(coordinator, name, plan::kObjectChangesDataset, stage);
+  publish::run_object_passes(coordinator, publish::make_object_stage_spec(
+                                              fmt::format("{}.{}", name, plan::kObjectChangesDataset), kPhase,
+                                              {.dataset = std::string(plan::kObjectChangesDataset),
+                                               .mode = mode,
+                                               .required_phase = required_phase}));
+}
+
+void restore_interlock(engine::DatasetReader& datasets, const job::FilesystemWriter& writer,
+                       bool keeps_interlock) {
+  if (!keeps_interlock && list_required_predecessors(writer.get_job()).empty())
+    publish::unblock_journal_replay(writer);
+  publish::restore_session_maps(writer, datasets, keeps_interlock);
 }
 
 }  // namespace nsrebuild::recovery

@@ -21,4 +21,9 @@ void visit_planned_objects(engine::StageRunner& runner, const std::string& name,
 void restore_planned_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                              const std::string& name, publish::WriteMode mode, job::Phase required_phase);
 
+// Ends restore_planned_objects. An MDS can start afterwards, unless an earlier job has left its writes or
+// `keeps_interlock` is set.
+void restore_interlock(engine::DatasetReader& datasets, const job::FilesystemWriter& writer,
+                       bool keeps_interlock = false);
+
 }  // namespace nsrebuild::recovery

@@ -12,6 +12,7 @@
 #include "job_fixture.h"
 #include "lab/simulation/simulator.h"
 #include "mount/filesystem.h"
+#include "plan/whole_object.h"
 #include "recovery/cleanup.h"
 
 namespace nsrebuild::testing {
@@ -187,11 +188,15 @@ class ReplacementTest : public ::testing::Test {
                 .omap.empty();
   }
 
-  // Leaves the job crashed with /source written and /target not.
+  // Leaves the job crashed with /source written and /target not. That gets back what the first pass removed.
   void interrupt_moves() {
     make_plan();
+    const store::ReadResult prior = plan::read_whole_object(store_, get_dirfrag(target_));
     hooked_.before_write = [&](const store::WriteRequest& request) {
-      if (request.object == get_dirfrag(target_)) store_.write_object({.object = request.object});
+      if (request.object != get_dirfrag(target_) || request.set_omap.empty()) return;
+      store_.write_object({.object = request.object,
+                           .omap_header = prior.omap_header,
+                           .set_omap = {prior.omap.begin(), prior.omap.end()}});
     };
     expect_error(ExitCode::kFailure, "modified by another program",
                  [&] { run_request(RequestKind::kRecover); });

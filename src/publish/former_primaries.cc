@@ -1,0 +1,73 @@
+#include "publish/former_primaries.h"
+
+#include <set>
+
+#include "evidence/plausibility.h"
+
+namespace nsrebuild::publish {
+namespace {
+
+using plan::ValueChange;
+
+Side get_other_side(Side side) {
+  return side == &ValueChange::prior ? &ValueChange::planned : &ValueChange::prior;
+}
+
+// Returns 0 unless `value` is a primary head dentry.
+cephfs::InodeNumber decode_primary_inode(std::string_view omap_key, const std::optional<std::string>& value) {
+  if (!value) return 0;
+  const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
+  cephfs::Dentry dentry;
+  if (!key || !key->is_head() || !evidence::try_decode_dentry(*value, key->last, dentry)) return 0;
+  return dentry.is_primary() ? dentry.get_inode_number() : 0;
+}
+
+std::set<cephfs::InodeNumber> list_primary_inodes(const plan::ObjectChange& part, Side side) {
+  std::set<cephfs::InodeNumber> inodes;
+  for (const auto& [key, value] : part.omap) inodes.insert(decode_primary_inode(key, value.*side));
+  inodes.erase(0);
+  return inodes;
+}
+
+}  // namespace
+
+bool is_former_primary(std::string_view omap_key, const ValueChange& value, Side side) {
+  const cephfs::InodeNumber inode = decode_primary_inode(omap_key, value.*side);
+  return inode != 0 && inode != decode_primary_inode(omap_key, value.*get_other_side(side));
+}
+
+RemovalKind classify_removal(const plan::ObjectChange& part, Side side) {
+  if (part.omap.empty()) return RemovalKind::kNone;
+  if (side == &ValueChange::prior ? part.removes_object : !part.prior_version) return RemovalKind::kWhole;
+  if (std::ranges::none_of(
+          part.omap, [&](const auto& entry) { return is_former_primary(entry.first, entry.second, side); })) {
+    return RemovalKind::kNone;
+  }
+  // Only the last part has the header. A rename within one write is atomic.
+  const bool is_only_part = part.part_index == 0 && part.omap_header;
+  return is_only_part && std::ranges::includes(list_primary_inodes(part, side),
+                                               list_primary_inodes(part, get_other_side(side)))
+             ? RemovalKind::kWhole
+             : RemovalKind::kSeparate;
+}
+
+void subtract_entry(std::string& header, std::string_view value) {
+  std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(header);
+  if (!fnode) return;
+  int64_t& count = cephfs::decode_dentry(value).store.inode.is_directory()
+                       ? fnode->fragstat.subdirectory_count
+                       : fnode->fragstat.file_count;
+  if (count > 0) --count;
+  header = cephfs::encode_fnode(*fnode);
+}
+
+bool are_equal_except_counts(std::string_view header, std::string_view other_header) {
+  std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(header);
+  const std::optional<cephfs::Fnode> other = evidence::try_decode_fnode(other_header);
+  if (!fnode || !other) return false;
+  fnode->fragstat.file_count = other->fragstat.file_count;
+  fnode->fragstat.subdirectory_count = other->fragstat.subdirectory_count;
+  return cephfs::encode_fnode(*fnode) == cephfs::encode_fnode(*other);
+}
+
+}  // namespace nsrebuild::publish

@@ -1,0 +1,33 @@
+// An MDS purges a file's data when any of its primary dentries is unlinked. So publication and undo remove
+// the former primary dentries in one pass, and store the new ones in the next. See
+// journal/half-written-moves.md.
+#pragma once
+
+#include <string>
+
+#include "plan/plan.h"
+
+namespace nsrebuild::publish {
+
+// The side of a change that a write replaces: `prior` for publication, and `planned` for undo.
+using Side = std::optional<std::string> plan::ValueChange::*;
+
+// Whether `value` has a primary head dentry on `side`, and none of the same inode on the other side.
+bool is_former_primary(std::string_view omap_key, const plan::ValueChange& value, Side side);
+
+enum class RemovalKind : uint8_t {
+  kNone,      // The change removes no primary dentry that another write could insert.
+  kWhole,     // It inserts none, so the first pass writes all of it.
+  kSeparate,  // The first pass only removes the former primary dentries, with an additional write.
+};
+
+// `part` may be any part of a change.
+RemovalKind classify_removal(const plan::ObjectChange& part, Side side);
+
+// Lowers the entry count in the fnode `header` for the primary dentry `value`, so that a later job does not
+// report a missing entry. A corrupt header stays unchanged.
+void subtract_entry(std::string& header, std::string_view value);
+// Whether `header` and `other_header` are fnodes that differ at most in their entry counts.
+bool are_equal_except_counts(std::string_view header, std::string_view other_header);
+
+}  // namespace nsrebuild::publish
