@@ -58,7 +58,7 @@ The copy still showed what was overwritten after the move, and a directory's cop
 | Make the copy root's | Whoever moves a file into a private directory loses it in the earlier snapshots. |
 | Keep the owner, and clear the group and other bits (chosen) | The entry stays, and the finding has its mode. Other users lose it in the snapshots that did precede the move. |
 
-It applies if a journal is lost, only a backtrace has the new directory, and the former one admits further users. That is the comparison for moved files
+It applies if a backtrace has the new directory, and the former one admits further users. That is the comparison for moved files
 in `MovedInodeRestrictor`, with the two directories exchanged. A remote copy gets the mode through its planned `old_inode`, so the inode's other names have it too in
 those snapshots. An `old_inode` of the surviving dentry stays: it shows that the dentry outlasted its snapshot.
 
@@ -68,8 +68,12 @@ Its primary copies now get the same comparison, also with complete journals, sin
 The same review refuted the guess that a target directory with lost attributes stays root's: `restore-attributes` opens it, and another user read a doubtfully
 moved file there. Such a target now counts as public, as its ancestors did. The cost is a `chmod` for files that were moved between two such directories.
 
-**Not covered.** The comparison reads the directories' head modes. The inode's owner keeps access. A dentry that a backtrace moves although every journal is complete
-keeps its mode. So does a remote copy of a losing dentry, which reads the winning dentry's attributes. None of these was reproduced.
+Three exceptions were then left as never reproduced: a backtrace's move with complete journals, a remote copy of a losing dentry, and an `old_inode` of the newer dentry.
+One history on Ceph 16 showed all three to another user, so they are deleted. The `old_inode` of the newer dentry shows only that the inode was in the snapshot, and not
+where. It is split at the copy's range and restricted, as it is for a copy of an outdated journaled dentry. Only the former dentry's own `old_inode` still keeps the mode:
+the MDS wrote it at that location after the snapshot, so an intact filesystem gives the same access.
+
+**Not covered.** The comparison reads the directories' head modes. The inode's owner keeps access. The copy of a removed hard link keeps the access that its stored dentry gave.
 
 **Tests.** `SnapshotCopyAccessTest`, whose three restricting cases failed first, and `test_snapshot_access.py` for both histories on Ceph 16.
 

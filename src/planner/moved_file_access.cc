@@ -7,11 +7,12 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "evidence/snapshot_validation.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/shared_numbers.h"
-#include "rules/snapshots/snapshot_entries.h"
+#include "rules/dentry_builder.h"
 #include "rules/snapshots/snapshot_resolution.h"
 
 namespace nsrebuild::planner {
@@ -61,49 +62,79 @@ std::string describe_restriction(std::string_view reason, uint32_t mode) {
                      clear_group_and_other_bits(mode) & ALLPERMS);
 }
 
-// Adds the former `mode` of the snapshot copies in `ranges` to their finding at `location`.
-void report_restriction(const rules::EntryLocation& location, uint32_t mode,
-                        const std::vector<evidence::SnapRange>& ranges, rules::SnapshotViews& views) {
-  if (ranges.empty()) return;
+// The snapshots in `range` lose the group and other bits of `mode`.
+struct Restriction {
+  evidence::SnapRange range;
+  uint32_t mode = 0;
+};
+
+// Clears those bits of `inode`, which serves `range`. Ranges must be added in ascending order.
+void restrict_inode(evidence::SnapRange range, cephfs::Inode& inode, std::vector<Restriction>& restrictions) {
+  const uint32_t mode = std::exchange(inode.mode, clear_group_and_other_bits(inode.mode));
+  if (mode == inode.mode) return;
+  if (!restrictions.empty() && restrictions.back().mode == mode) {
+    restrictions.back().range.last = range.last;
+  } else {
+    restrictions.push_back({range, mode});
+  }
+}
+
+// Adds the former modes of the snapshot copies at `location` to their finding.
+void report_restrictions(const rules::EntryLocation& location, std::span<const Restriction> restrictions,
+                         rules::SnapshotViews& views) {
   for (rules::FindingGroup& group : views.findings) {
     if (group.parent != location.parent || group.name != location.name) continue;
     for (rules::FindingNote& note : group.notes) {
       if (note.finding != Finding::kSnapshotEntryInferred) continue;
-      note.detail += fmt::format("{} in snapshots {} to {}",
-                                 describe_restriction("fewer users can reach its new directory", mode),
-                                 ranges.front().first, ranges.back().last);
+      for (const auto& [range, mode] : restrictions) {
+        note.detail += fmt::format("{} in snapshots {} to {}",
+                                   describe_restriction("fewer users can reach its new directory", mode),
+                                   range.first, range.last);
+      }
     }
   }
 }
 
-// Gives the snapshot `copies` of `source` the mode without group and other bits, and returns the ranges that
-// change. A remote copy reads an old_inode of `head`. One that `source` has already stays: it shows that the
-// dentry outlasted its snapshots.
-std::vector<evidence::SnapRange> restrict_copies(std::span<rules::SnapshotCopy* const> copies,
-                                                 cephfs::Dentry source,
-                                                 std::optional<rules::PutPrimary>& head) {
-  cephfs::Dentry restricted = source;
-  restricted.store.inode.mode = clear_group_and_other_bits(source.store.inode.mode);
-  std::vector<evidence::SnapRange> ranges;
-  for (rules::SnapshotCopy* copy : copies) {
-    const evidence::SnapRange copy_range = copy->version.range;
-    if (!copy->is_remote) {
-      copy->source = {.encoded_dentry = cephfs::encode_dentry(restricted)};
-      ranges.push_back(copy_range);
-      continue;
+// A remote copy reads the old_inodes of the head inode. This restricts those for `range` in the head's
+// `source`, from which the old_inodes of `edit` start.
+void restrict_old_inodes(evidence::SnapRange range, cephfs::Dentry& source, rules::SnapshotEdit& edit,
+                         std::vector<Restriction>& restrictions) {
+  for (evidence::SnapRange part = range; part.first <= range.last; part = {part.last + 1, range.last}) {
+    const auto recorded = source.store.old_inodes.lower_bound(part.first);
+    if (recorded != source.store.old_inodes.end()) {
+      const cephfs::SnapId first = recorded->second.first;
+      part.last = std::min(part.last, first <= part.first ? recorded->first : first - 1);
     }
-    if (!head || !head->snapshots) continue;
-    for (const rules::OldInodeEdit& version : head->snapshots->old_inodes) {
-      const evidence::SnapRange range = version.range;
-      if (version.resets_ownership || range.last < copy_range.first || range.first > copy_range.last)
-        continue;
-      // The edit starts from the old_inode of its range, if the source has one.
-      source.store.old_inodes[range.last] = {range.first, restricted.store.inode, source.store.xattrs};
-      head->source = {.encoded_dentry = cephfs::encode_dentry(source)};
-      ranges.push_back(range);
+    bool is_root_only = false;
+    for (const rules::OldInodeEdit& version : edit.old_inodes) {
+      if (version.range.first > part.first) part.last = std::min(part.last, version.range.first - 1);
     }
+    for (const rules::OldInodeEdit& version : edit.old_inodes) {
+      if (!version.range.contains(part.first)) continue;
+      is_root_only |= version.resets_ownership;
+      part = version.range;  // It is stored as one old_inode.
+    }
+    if (!is_root_only) restrict_inode(part, rules::separate_old_inode(part, source), restrictions);
+    edit.oldest_snap_id = std::min(edit.oldest_snap_id, part.first);
   }
-  return ranges;
+}
+
+// Returns the dentry that the inode had at `location`, if `copy` may give access that the inode had lost by
+// then. It is empty for an outdated journaled dentry, whose attributes the plan does not have.
+std::optional<rules::DentrySource> find_former_dentry(const rules::EntryLocation& location,
+                                                      const rules::SnapshotCopy& copy,
+                                                      const rules::Resolution& resolution,
+                                                      const rules::Placement& placement) {
+  if (copy.is_inferred || location.parent == resolution.location->parent) return std::nullopt;
+  if (serialize(copy.source) == serialize(resolution.source)) {
+    if (location != rules::get_source_location(resolution)) return rules::DentrySource{};
+    return resolution.location->source > evidence::Source::kDentry ? std::optional(copy.source)
+                                                                   : std::nullopt;
+  }
+  const bool is_losing_primary = absl::c_any_of(placement.removed_links, [&](const rules::StoredLink& link) {
+    return link.is_primary && link.address == copy.source.address;
+  });
+  return is_losing_primary ? std::optional(copy.source) : std::nullopt;
 }
 
 }  // namespace
@@ -183,44 +214,49 @@ void MovedInodeRestrictor::restrict_mode(const rules::Resolution& resolution,
   }
 }
 
-void MovedInodeRestrictor::restrict_snapshot_copies(const rules::Resolution& resolution,
+bool MovedInodeRestrictor::restrict_snapshot_copies(const rules::Resolution& resolution,
                                                     rules::Placement& placement,
                                                     rules::SnapshotViews& views) {
-  if (views.dentries.empty() || resolution.file_type == DT_LNK || !resolution.summary ||
-      !resolution.location || cephfs::is_stray_directory(resolution.location->parent)) {
-    return;
+  if (resolution.file_type == DT_LNK || !resolution.summary || !resolution.location ||
+      cephfs::is_stray_directory(resolution.location->parent)) {
+    return true;
   }
-  const evidence::Settings& settings = emitter_.get_settings();
-  const auto restrict_source = [&](const rules::DentrySource& dentry_source,
-                                   const rules::EntryLocation& location, bool includes_remote_copies) {
-    if (location.parent == resolution.location->parent) return;
-    std::vector<rules::SnapshotCopy*> copies;
-    for (auto& [parent, dentry] : views.dentries) {
-      rules::SnapshotCopy& copy = *dentry.copy;
-      if (!copy.is_inferred && (includes_remote_copies || !copy.is_remote) &&
-          serialize(copy.source) == serialize(dentry_source)) {
-        copies.push_back(&copy);
-      }
-    }
-    if (copies.empty() ||
-        !exposes_inode(resolution.location->parent, location.parent, resolution.summary->uid, false)) {
-      return;
-    }
-    cephfs::Dentry source =
-        read_dentry_source(context_.get_store(), settings.metadata_pool, resolution.inode, dentry_source);
-    const uint32_t mode = source.store.inode.mode;
-    if (mode == clear_group_and_other_bits(mode)) return;
-    evidence::repair_snapshot_fields(source.store);
-    report_restriction(location, mode, restrict_copies(copies, std::move(source), placement.link.dentry),
-                       views);
+  const auto read_source = [&](const rules::DentrySource& source) {
+    cephfs::Dentry dentry = read_dentry_source(context_.get_store(), emitter_.get_settings().metadata_pool,
+                                               resolution.inode, source);
+    evidence::repair_snapshot_fields(dentry.store);
+    return dentry;
   };
-  if (!settings.incomplete_journal_ranks.empty() && resolution.location->source > evidence::Source::kDentry)
-    restrict_source(resolution.source, rules::get_source_location(resolution), true);
-  // A remote copy of a losing dentry reads the attributes of the winning one.
-  for (const rules::StoredLink& link : placement.removed_links) {
-    if (link.is_primary && link.address != resolution.source.address)
-      restrict_source({.address = link.address}, rules::get_entry_location(link.address), false);
+  std::map<rules::EntryLocation, std::vector<Restriction>> restrictions;
+  for (auto& [parent, dentry] : views.dentries) {
+    rules::SnapshotCopy& copy = *dentry.copy;
+    const rules::EntryLocation location{parent, dentry.name};
+    const std::optional<rules::DentrySource> source =
+        find_former_dentry(location, copy, resolution, placement);
+    if (!source || !exposes_inode(resolution.location->parent, parent, resolution.summary->uid, false))
+      continue;
+    cephfs::Dentry former =
+        source->address || !source->encoded_dentry.empty() ? read_source(*source) : cephfs::Dentry{};
+    evidence::SnapRange range = copy.version.range;
+    if (!copy.is_remote) {
+      restrict_inode(range, former.store.inode, restrictions[location]);
+      copy.source = {.encoded_dentry = cephfs::encode_dentry(former)};
+      continue;
+    }
+    // An old_inode of the former dentry shows that it outlasted those snapshots.
+    if (!former.store.old_inodes.empty())
+      range.first = std::max(range.first, former.store.old_inodes.rbegin()->first + 1);
+    if (range.first > range.last) continue;
+    std::optional<rules::PutPrimary>& head = placement.link.dentry;
+    if (!head) return false;
+    if (!head->snapshots) head->snapshots.emplace();
+    cephfs::Dentry head_source = read_source(head->source);
+    restrict_old_inodes(range, head_source, *head->snapshots, restrictions[location]);
+    head->source = {.encoded_dentry = cephfs::encode_dentry(head_source)};
   }
+  for (const auto& [location, location_restrictions] : restrictions)
+    report_restrictions(location, location_restrictions, views);
+  return true;
 }
 
 }  // namespace nsrebuild::planner

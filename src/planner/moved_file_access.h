@@ -32,10 +32,10 @@ class MovedInodeRestrictor {
   void restrict_mode(const rules::Resolution& resolution, std::span<const rules::LinkDecision> decisions,
                      rules::Placement& placement);
 
-  // Likewise for the copies of resolution.source in `views`, if a journal is lost, only a backtrace has the
-  // inode's new directory, and further users can reach the former one. Adds the mode to their finding.
-  // The primary copies of a losing primary dentry need only the last condition.
-  void restrict_snapshot_copies(const rules::Resolution& resolution, rules::Placement& placement,
+  // Likewise for the copies of a former primary dentry in `views`, if further users can reach its directory
+  // than the inode's present one. Adds the mode to their finding. Returns false if that needs an old_inode
+  // and `placement` does not write the primary dentry. `views` is then invalid.
+  bool restrict_snapshot_copies(const rules::Resolution& resolution, rules::Placement& placement,
                                 rules::SnapshotViews& views);
 
  private:

@@ -167,6 +167,11 @@ void update_snap_realm(const SnapshotEdit& edit, cephfs::InodeStore& store) {
 
 }  // namespace
 
+cephfs::Inode& separate_old_inode(SnapRange range, cephfs::Dentry& dentry) {
+  copy_old_inodes({.old_inodes = {{range}}}, dentry);
+  return dentry.store.old_inodes.at(range.last).inode;
+}
+
 cephfs::Dentry build_primary_dentry(const PutPrimary& change, std::optional<cephfs::Dentry> source,
                                     const Settings& settings) {
   cephfs::Dentry dentry =

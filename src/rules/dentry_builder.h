@@ -28,4 +28,8 @@ void apply_statistics(const UpdateStatistics& change, cephfs::Dentry& dentry);
 // Sets the counts from `usage`, and raises the recursive time to its ctime_ceiling.
 void set_statistics(const evidence::Usage& usage, cephfs::FragStat& fragstat, cephfs::NestStat& rstat);
 
+// Gives the snapshots in `range` an old_inode of their own, with the attributes of the first one, and returns
+// it.
+cephfs::Inode& separate_old_inode(SnapRange range, cephfs::Dentry& dentry);
+
 }  // namespace nsrebuild::rules

@@ -171,6 +171,58 @@ def test_losing_dentry_and_lost_target_attributes_give_no_access(cluster):
     assert [path for path in paths if read_as_other_user(cluster, path)] == []
 
 
+def test_copies_of_stale_dentries_give_no_access_with_a_complete_journal(cluster):
+    """Each entry of /shared moves to /private before the snapshot. /shared then gets its old dirfrag back."""
+    names = ("directory", "linked", "moved")
+    with cluster.mount_client() as client:
+        client.make_directories("/shared/directory")
+        client.mkdir("/private", 0o700)
+        for name in ("directory/file", "linked", "moved"):
+            client.write_file(f"/shared/{name}", b"public")
+        for name in names:
+            client.chown(f"/shared/{name}", OWNER_UID, OWNER_UID)
+        shared_object = format_object_name(client.get_inode("/shared"))
+        private_inode = client.get_inode("/private")
+    cluster.flush_journals()
+    stored_dentries = read_omap(cluster.open_pool(cluster.metadata_pool), shared_object)
+    with cluster.mount_client() as client:
+        for name in names:
+            client.rename(f"/shared/{name}", f"/private/{name}")
+        client.link("/private/linked", "/private/link")
+        for name in ("directory/file", "linked", "moved"):
+            client.write_file(f"/private/{name}", b"secret")
+        client.sync_fs()
+        client.mkdir("/.snap/nightly", 0o755)
+        for name in ("directory", "linked"):  # Their attributes in the snapshot move to an old_inode.
+            client.rename(f"/private/{name}", f"/private/{name}.renamed")
+    expected_views = read_views(cluster)
+    snap_id = expected_views["nightly"].snap_id
+    cluster.fail_flushed_filesystem()
+    original = Evidence(cluster, [0], [snap_id])
+    for key, value in stored_dentries.items():
+        damage.set_omap_value(cluster, shared_object, key, value)
+    for key in (f"directory_{snap_id:x}", f"moved_{snap_id:x}", "moved_head"):
+        damage.set_omap_value(cluster, format_object_name(private_inode), key, None)
+    surviving = Evidence(cluster, [0], [snap_id])
+
+    cluster.recover_filesystem()
+
+    paths = [f"/.snap/nightly/shared/{name}" for name in ("directory/file", "linked", "moved")]
+    assert [read_as_user(cluster, path, OWNER_UID) for path in paths] == [b"secret"] * 3
+    assert [path for path in paths if read_as_other_user(cluster, path)] == []
+
+    views = read_views(cluster)
+    checker = LossChecker(views, expected_views, original, surviving, set(), time.time_ns())
+    entry = views["nightly"].tree["/.snap/nightly/shared/linked"]
+    assert checker.is_moved_to_private_directory(entry, "/shared/linked", snap_id)
+    for other_path in ("/shared/moved", "/linked", "/private/linked.renamed"):
+        assert not checker.is_moved_to_private_directory(entry, other_path, snap_id)
+    assert not checker.is_moved_to_private_directory(entry, "/shared/linked", 1), "it precedes the dentry"
+    claims = surviving.versions[entry.inode]
+    claims.update({location: 0 for location in claims if location[0] == private_inode})
+    assert not checker.is_moved_to_private_directory(entry, "/shared/linked", snap_id), "no newer dentry"
+
+
 def test_move_after_the_snapshot_costs_only_the_group_and_other_bits(cluster):
     """The evidence is that of a move before the snapshot. The checkers accept exactly this restriction."""
     modes = {"directory": 0o700, "file": 0o600, "linked": 0o600}

@@ -214,13 +214,14 @@ void SnapshotPlacer::place_inodes(std::span<PlacedInode> inodes, MovedInodeRestr
       const rules::SnapshotContext context = make_context(inode);
       rules::SnapshotViews views =
           rules::plan_snapshot_views(context, inode.resolution, extents, inode.placement);
-      if (views.needs_primary_dentry) {
+      if (views.needs_primary_dentry ||
+          !restrictor.restrict_snapshot_copies(inode.resolution, inode.placement, views)) {
         inode.resolution.findings.push_back(
             {Finding::kSnapRealmStale, "no old_inode for its inferred entries"});
         place_inode(inode);
         views = rules::plan_snapshot_views(context, inode.resolution, extents, inode.placement);
+        restrictor.restrict_snapshot_copies(inode.resolution, inode.placement, views);
       }
-      restrictor.restrict_snapshot_copies(inode.resolution, inode.placement, views);
       emit_views(std::move(views));
       inodes = inodes.subspan(1);
     }

@@ -24,8 +24,9 @@ def has_owner_only_permissions(entry):
 def is_mode_withheld(finding, entry, former_mode, snap_id):
     """Returns whether `entry` lacks exactly its group and other bits, and `finding` has `former_mode`."""
     codes = ("descendant-override",) if entry.is_directory else ("inode-reused", "location-uncertain")
-    snap_range = re.search(r"in snapshots (\d+) to (\d+)$", finding.get("detail", ""))
-    if snap_range and int(snap_range[1]) <= snap_id <= int(snap_range[2]):
+    pattern = rf"mode {former_mode:04o} becomes \d+ in snapshots (\d+) to (\d+)"
+    snap_ranges = re.findall(pattern, finding.get("detail", ""))
+    if any(int(first) <= snap_id <= int(last) for first, last in snap_ranges):
         codes = ("snapshot-entry-inferred",)
     return (
         finding["code"] in codes
