@@ -8,6 +8,7 @@ import pytest
 import cases
 from harness import damage, objects
 from harness.checks import assert_scrub_clean, assert_usable
+from harness.losses import read_findings
 from harness.process import wait_until
 from harness.tree import (
     ALL_FIELDS,
@@ -63,14 +64,25 @@ def summarize_files(tree):
     return sorted((entry.inode, entry.content) for entry in tree.values() if not entry.is_directory)
 
 
+def get_expected_verdict(name, expectation, findings):
+    """A verdict without a loss needs the complete tree, and no finding that the operator must act on."""
+    if name in UNDAMAGED_CASES:
+        return "No damage: "
+    has_loss = expectation.reset_attributes or any(
+        finding["severity"] != "repaired" and not finding.get("is_replay") for finding in findings
+    )
+    return "Damaged: " if has_loss else "Damaged, and repairable without a known loss: "
+
+
 @pytest.mark.parametrize("name", cases.CASES)
 def test_case_is_recovered(start_cluster, name):
     cluster, expectation = build_case(start_cluster, name)
 
     summary = cluster.recover_filesystem().stdout
 
-    assert summary.startswith("No damage" if name in UNDAMAGED_CASES else "Damaged"), summary
-    assert expectation.codes <= {record["code"] for record in cluster.read_audit_log()}
+    findings = read_findings(cluster)
+    assert expectation.codes <= {finding["code"] for finding in findings}
+    assert summary.startswith(get_expected_verdict(name, expectation, findings)), summary
     tree, lost = split_lost_and_found(cluster.snapshot_tree())
     assert_trees_equal(tree, expectation.tree, DATA_FIELDS)
     assert_trees_equal(

@@ -4,12 +4,19 @@ import posixpath
 import re
 
 from harness.differences import list_unmatched_paths
-from harness.tree import find_paths
+from harness.tree import find_paths, is_within
 from harness.views import HEAD, HEAD_SNAP_ID, get_location
 
 
 def has_data_in_first_object(contents):
     return any(data for (_, _, index), data in contents.items() if index == 0)
+
+
+def is_in_subtree(ancestors, subtrees):
+    """Returns whether `subtrees` has all dirfrags of the first of `ancestors`, which end with the root."""
+    bound_inodes = {inode for bounds in subtrees.values() for inode, _ in bounds}
+    nearest = next((inode for inode in ancestors if inode in bound_inodes or (inode, 0) in subtrees), None)
+    return (nearest, 0) in subtrees
 
 
 class FalseDoubtChecker:
@@ -37,13 +44,32 @@ class FalseDoubtChecker:
         if code == "journal-torn":
             return int(re.match(r"rank (\d+):", finding["detail"])[1]) in self.evidence.torn_journal_ranks
         if code == "subtree-uncertain":
-            original, surviving = self.checker.original.journal_objects, self.evidence.journal_objects
-            return all(original.get(rank) != surviving.get(rank) for rank in finding["lost_changes"]["ranks"])
+            return self.is_subtree_uncertain(inode, finding["path"], set(finding["lost_changes"]["ranks"]))
         if code == "attributes-uncertain":
             return self.is_journal_damaged and len(self.evidence.copies[inode]) > 1
         if code == "owner-inferred":
             return self.checker.infers_owners
         return self.is_journal_damaged or self.is_near_damage(inode) or self.is_ambiguous(code, inode)
+
+    def is_subtree_uncertain(self, directory, path, ranks):
+        """The journal of each of `ranks` is damaged, and no intact journal has `directory` in a subtree."""
+        original, surviving = self.checker.original.journal_objects, self.evidence.journal_objects
+        intact_ranks = {rank for rank in original if original[rank] == surviving.get(rank)}
+        tree = self.checker.actual_views[HEAD].tree
+        if not ranks or not ranks <= original.keys() - intact_ranks:
+            return False
+        if path not in find_paths(tree, directory) or not tree[path].is_directory:
+            return False
+        # A directory that the recovery has moved may have left its subtree.
+        expected_tree = self.checker.expected_views[HEAD].tree
+        ancestors = [
+            entry.inode
+            for ancestor, entry in sorted(tree.items(), reverse=True)
+            if is_within(path, ancestor)
+        ]
+        if path not in find_paths(expected_tree, directory):
+            ancestors = [directory]
+        return not any(is_in_subtree(ancestors, self.evidence.subtrees[rank] or {}) for rank in intact_ranks)
 
     def has_missing_name(self, directory):
         actual, expected = self.checker.actual_views[HEAD], self.checker.expected_views[HEAD]
