@@ -116,6 +116,23 @@ In `test_operation_counts.py`, a whole `publish --keep-offline` of 600 files now
 The stats follow the writes' routing, so each is sent from the object's own host.
 A successor reads the overrides to learn of the objects that the repair has created.
 
+## A takeover during publication
+
+On 31 real hosts with 6.7 million objects, a host died at the start of publication. It had the job object, so the lease changed hands, and the
+successor began with a comparison. The job's own writes had changed nearly every PG, so that took 63.5 s of the 121 s that all faults added.
+
+| Option | Outcome |
+|---|---|
+| Keep the lease through the outage | Rejected: while the object's PG is inactive, a live coordinator and a dead one look the same. |
+| Compare only before the first write | Rejected: an operator may run another tool after every process has died, which is what the check is for. |
+| **Compare once per request, and again after a gap** | Chosen. An uninterrupted request makes no comparison during publication either. |
+
+The engine changes a value with each request, and with each takeover by a process that has not seen the lease renewed within 3 minutes. A comparison
+copies it. One minute, the first choice, is less than some sites' heartbeat grace. The cost is that an outside write during such a takeover is noticed only by
+the guards of the planned objects, as in an uninterrupted request.
+
+Tests: `OutsideWriteTest.DriverThatRestartsDuringPublicationListsNoPool` and `PartialFailureTest.OnlyAPromptTakeoverKeepsTheContinuityValue`.
+
 ## Another program writes during `verify`
 
 `verify` noticed only an MDS, and the progress of jobs and mounts. Comparing the PG versions alone would refuse every result in a pool that another application uses, or after any peering.

@@ -32,6 +32,9 @@ std::optional<std::string> find_repaired_manifests(const job::RecoveryJob& job);
 void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                               bool omits_data_pools = false);
 
+// Whether require_no_outside_write has passed in the running request, which has had no long gap since.
+bool has_request_compared_pools(engine::Coordinator& coordinator);
+
 // Returns why require_no_outside_write has refused the job, if it has.
 std::optional<std::string> read_outside_write(const job::RecoveryJob& job);
 

@@ -122,6 +122,47 @@ TEST_F(PartialFailureTest, StoredReportsOfAnEarlierReleaseAreIgnored) {
   });
 }
 
+TEST_F(PartialFailureTest, OnlyAPromptTakeoverKeepsTheContinuityValue) {
+  std::vector<std::string> values;
+  program_.driver = [&](Coordinator& coordinator, std::string_view) {
+    values.push_back(coordinator.get_value(kContinuityValue).value());
+    coordinator.wait_with_reason("test", std::chrono::hours(1));
+    return "";
+  };
+  const auto is_next_driver_continuous = [&] {
+    const size_t count = values.size();
+    wait_until([&] { return values.size() > count; });
+    const bool is_continuous = values.at(count) == values.at(count - 1);
+    simulator_.sleep_for(seconds(3));
+    return is_continuous;
+  };
+  run_script([&] {
+    lab::SimulatedNode* node = start_command().node;
+    const auto replace_coordinator = [&](Duration pause) {
+      lab::SimulatedNode* successor = start_agents(1).front();
+      simulator_.sleep_for(seconds(3));
+      successor->get_process().pause_process();
+      std::exchange(node, successor)->crash_node();
+      simulator_.sleep_for(pause);
+      successor->thaw_node();
+    };
+    replace_coordinator(seconds(0));
+    EXPECT_TRUE(is_next_driver_continuous());
+    replace_coordinator(seconds(100));
+    EXPECT_TRUE(is_next_driver_continuous());
+    replace_coordinator(seconds(300));
+    EXPECT_FALSE(is_next_driver_continuous());
+
+    network_.crash_all_nodes();
+    Command& command = start_command();
+    EXPECT_FALSE(is_next_driver_continuous());
+    command.node->signal_node();
+    wait_for_command(command);
+    start_command();
+    EXPECT_FALSE(is_next_driver_continuous());
+  });
+}
+
 // A process that is killed after a late write cannot remove the object again.
 TEST_F(PartialFailureTest, LateHeartbeatDoesNotRecreateAnInbox) {
   run_script([&] {

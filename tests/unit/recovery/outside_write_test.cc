@@ -37,6 +37,7 @@ class OutsideWriteTest : public JobFixture {
   }
 
   std::atomic<bool> has_written_ = false;
+  std::atomic<int> timeout_count_ = 0;
   std::atomic<int> foreign_write_count_ = 0;
 };
 
@@ -100,6 +101,22 @@ TEST_F(OutsideWriteTest, ChangeAfterTheJobsOwnWritesIsNamed) {
 TEST_F(OutsideWriteTest, UnchangedPgsAreNotReadAgain) {
   const job::RecoveryJob job = make_plan();
   run_request(start_job(), RequestKind::kRecover);
+  EXPECT_EQ(count_comparison_stages(job), 0);
+}
+
+TEST_F(OutsideWriteTest, DriverThatRestartsDuringPublicationListsNoPool) {
+  const job::RecoveryJob job = start_job();
+  hooked_.before_read = [&](const store::ReadRequest& request) {
+    // Only the driver reads a value of the job object, and then the pools have the job's own writes.
+    const bool is_value = !request.omap_keys.empty() && request.omap_keys.front().starts_with("value.");
+    if (is_value && has_written_ && timeout_count_++ == 0) throw store::StoreError("injected", ETIMEDOUT);
+  };
+  hooked_.after_write = [&](const store::WriteRequest& request) {
+    if (request.object.pool == parameters_.data_pool) has_written_ = true;
+  };
+  run_request(job, RequestKind::kRecover);
+  expect_recovered();
+  EXPECT_GT(timeout_count_, 0);
   EXPECT_EQ(count_comparison_stages(job), 0);
 }
 
