@@ -106,6 +106,20 @@ Simulated on 296 hosts, once each: 3 agents killed, 3 paused, the coordinator ki
 **The target is missed by up to 7 s.** In the fourth row the dead host costs 29 s, the first takeover together with two lost agents 8 s, and the
 second takeover and the other agents 12 s. A takeover is nearly free only inside a long stage, and most stages are now shorter than the lease timeout. That timeout is what is left to cut.
 
+## A dead OSD during publication
+
+Each batch of writes registers in a random one of 64 objects, so a dead OSD can block hosts whose own PGs are healthy. Giving each process one fixed
+object was built, and gained nothing. Simulated on 31 hosts with 6.2 million objects and a grace of 30 s, where a host dies 0.4 s into `write_objects`:
+
+| Seconds of that stage | No fault | Host 3 | Host 7 | Host 20 | Host 25 |
+|---|---|---|---|---|---|
+| A random object, which stays | 8.9 | 36.4 | 37.3 | 36.5 | 37.1 |
+| One object per process | 8.8 | 36.6 | 37.6 | 36.6 | 37.8 |
+
+The stage cannot end before the OSD is marked down, so any order of the work can save at most 7 s here. The likely cause of that rest is that a task
+writes its PGs in turn, and waits at the first one with a replica on the dead OSD. Hedging the registration was rejected on paper: the entry that loses
+may still be stored, and would get a healthy agent blocklisted.
+
 ## Wrong guesses
 
 - **"A worker that reports is reachable."** Its reports ended each probe before the second mailbox was tried, although they did not acknowledge its assignment.
