@@ -23,6 +23,45 @@ size_t compute_share(size_t task_range_count, size_t thread_count) {
   return std::min(kMaxTaskRangesPerAttempt, (task_range_count + thread_count - 1) / thread_count);
 }
 
+using RangesByOsd = std::map<int32_t, std::vector<TaskRange>>;
+
+void append_task_range(std::vector<TaskRange>& attempt, const TaskRange& task_range) {
+  if (attempt.size() < kMaxTaskRangesPerAttempt) attempt.push_back(task_range);
+}
+
+// A reader is expensive to start, so each group of threads works through its OSDs one after the other.
+void assign_osds_in_turn(const RangesByOsd& ranges_by_osd, std::span<std::vector<TaskRange>* const> attempts,
+                         size_t group_count) {
+  std::vector<RoundRobin> groups(group_count);
+  for (size_t index = 0; index < attempts.size(); ++index)
+    groups[index % group_count].thread_indexes.push_back(index);
+  for (size_t osd_number = 0; const auto& [osd, task_ranges] : ranges_by_osd) {
+    RoundRobin& group = groups[osd_number++ % group_count];
+    for (const TaskRange& task_range : task_ranges)
+      append_task_range(*attempts[group.select_thread()], task_range);
+  }
+}
+
+// Each thread gets an equal share, of as few OSDs as possible. Threads that changed OSDs would queue at some
+// disks while others are idle. The threads of an OSD take its ranges in turn, which keeps its reads
+// sequential.
+void assign_osds_at_once(const RangesByOsd& ranges_by_osd,
+                         std::span<std::vector<TaskRange>* const> attempts) {
+  size_t range_count = 0;
+  for (const auto& [osd, task_ranges] : ranges_by_osd) range_count += task_ranges.size();
+  for (size_t rank = 0; const auto& [osd, task_ranges] : ranges_by_osd) {
+    std::map<size_t, size_t> counts_by_thread;
+    std::vector<std::pair<size_t, size_t>> turns;  // A round and a thread.
+    while (turns.size() < task_ranges.size()) {
+      const size_t thread_index = rank++ * attempts.size() / range_count;
+      turns.emplace_back(counts_by_thread[thread_index]++, thread_index);
+    }
+    std::ranges::sort(turns);
+    for (size_t index = 0; index < turns.size(); ++index)
+      append_task_range(*attempts[turns[index].second], task_ranges[index]);
+  }
+}
+
 }  // namespace
 
 TaskQueue::TaskQueue(const Stage& stage, const std::vector<int32_t>& task_osds,
@@ -81,30 +120,21 @@ std::vector<TaskRange> TaskQueue::list_task_ranges(size_t thread_count) const {
   return task_ranges;
 }
 
-// A reader is expensive to start. With more OSDs than readers, the threads form one group for each reader,
-// and a group works through its OSDs one after the other.
 void TaskQueue::assign_host_tasks(const std::vector<uint32_t>& task_indexes,
                                   std::span<std::vector<TaskRange>* const> attempts,
                                   size_t reader_count) const {
-  std::map<int32_t, std::vector<uint32_t>> indexes_by_osd;
-  for (const uint32_t index : task_indexes) indexes_by_osd[task_osds_[index]].push_back(index);
-  const size_t group_count =
-      indexes_by_osd.size() > reader_count ? std::min(reader_count, attempts.size()) : 1;
-  if (indexes_by_osd.size() <= reader_count) indexes_by_osd = {{0, task_indexes}};
   const size_t split_count = std::clamp<size_t>(attempts.size() / task_indexes.size(), 1, kMaxSplitCount);
-  std::vector<RoundRobin> groups(group_count);
-  for (size_t index = 0; index < attempts.size(); ++index)
-    groups[index % group_count].thread_indexes.push_back(index);
-  for (size_t osd_number = 0; const auto& [osd, indexes] : indexes_by_osd) {
-    RoundRobin& group = groups[osd_number++ % group_count];
-    for (const uint32_t index : indexes) {
-      for (const KeyRange range : tasks_[index].queued.get_ranges()) {
-        for (const KeyRange part : split_range(range, tasks_[index].is_splittable ? split_count : 1)) {
-          std::vector<TaskRange>& attempt = *attempts[group.select_thread()];
-          if (attempt.size() < kMaxTaskRangesPerAttempt) attempt.push_back({index, part});
-        }
-      }
+  RangesByOsd ranges_by_osd;
+  for (const uint32_t index : task_indexes) {
+    for (const KeyRange range : tasks_[index].queued.get_ranges()) {
+      for (const KeyRange part : split_range(range, tasks_[index].is_splittable ? split_count : 1))
+        ranges_by_osd[task_osds_[index]].push_back({index, part});
     }
+  }
+  if (ranges_by_osd.size() > reader_count) {
+    assign_osds_in_turn(ranges_by_osd, attempts, std::min(reader_count, attempts.size()));
+  } else {
+    assign_osds_at_once(ranges_by_osd, attempts);
   }
 }
 
