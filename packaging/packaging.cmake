@@ -28,6 +28,8 @@ install(FILES ${generated_directory}/nsrebuild.bash RENAME nsrebuild
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(FILES ${CMAKE_CURRENT_LIST_DIR}/Containerfile ${CMAKE_CURRENT_LIST_DIR}/device-access.conf
         DESTINATION ${CMAKE_INSTALL_DATADIR}/nsrebuild)
+install(FILES ${debian_directory}/lintian-overrides RENAME nsrebuild
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/lintian/overrides)
 # The documents keep the layout of the repository, so that their relative links resolve.
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md LICENSE TYPE DOC)
 install(DIRECTORY docs journal TYPE DOC)
@@ -87,7 +89,8 @@ set(CPACK_RPM_SPEC_INSTALL_POST /bin/true)
 set(CPACK_RPM_SPEC_MORE_DEFINE "%define _build_id_links none")
 # Other packages own these directories.
 set(CPACK_RPM_EXCLUDE_FROM_AUTO_FILELIST_ADDITION /usr/lib/systemd /usr/lib/systemd/system /usr/share/man
-    /usr/share/man/man8 /usr/share/bash-completion /usr/share/bash-completion/completions)
+    /usr/share/man/man8 /usr/share/bash-completion /usr/share/bash-completion/completions
+    /usr/share/lintian /usr/share/lintian/overrides)
 include(CPack)
 
 file(GLOB_RECURSE packaged_sources CONFIGURE_DEPENDS docs/* journal/* packaging/*)
