@@ -54,6 +54,24 @@ threads both need 5 passes.
 
 A pass still compresses groups that it later drops. Predicting them from the previous pass might save a third; not tried.
 
+**Parallel replay.** Measured on one of 8 OSDs with 2 million objects: 328,629 objects, 273,995 dentries and 580 MB of WAL, at a load average of 100.
+
+Each thread replays 4 MiB of a file by itself. It skips the fragments that continue an earlier batch, reads past its end to finish its last one, and
+compresses one chunk for each partition. The main thread only appends the chunks, and checks that the offsets and the sequence numbers are contiguous.
+
+| Limit of 308 MiB, 4 threads | CPU s | Of which the replay | Index, MB |
+|---|---|---|---|
+| One thread replays; zstd | 3.3 to 3.4 | 1.8 | 76 |
+| Ranges in 4 threads; LZ4 | 2.4 | 1.6 | 121 |
+
+With a second OSD and one thread, the ranges alone gained no CPU time (1.9 to 2.3 s against 1.9 to 2.0), and LZ4 gained a quarter (1.4 to 1.6 s).
+The replay's wall time was 0.9 to 1.7 s on the loaded host; it has not been measured on an idle one.
+
+- Wrong guess: that LZ4 is several times faster here. It compresses these entries at about 600 MB/s, and higher accelerations only cost memory.
+- LZ4 would not fit a WAL of 1 GiB into 154 MiB. So it is used only while the remainder would fit with zstd.
+- Four threads with ranges of 1 MiB, for a limit of 52 MiB, failed: the smaller chunks needed 4 passes instead of 3, and 16 CPU seconds instead of 11.
+- Windows that overflow decompress their partition again. After the replay, 1, 4, 8, 16 and 32 cursors took 0.6, 0.7, 0.8, 1.2 and 1.6 CPU seconds.
+
 ## CPU
 
 | Change | Compacted OSD |
@@ -91,8 +109,31 @@ Useful MiB/s on a loop device capped at 150 IOPS and 150 MiB/s, one run each:
 | 384 MiB, 4 | 67 | 79 | 74 |
 | 64 MiB, 8 | | | 78 |
 
-Up to 22% of the bytes are read past the end of a PG, whose 13 MB per column family are small here. A real hard drive
-was not available.
+**Small PGs.** The OSD of the parallel replay, compacted, has 410 MiB in about 40 PGs, or 2 MiB per stream. With 308 MiB and 4 threads it missed half the bandwidth:
+
+| Change, each on top of the previous | Reads | MiB read | Seconds |
+|---|---|---|---|
+| None | 749 | 588 | 8.2 |
+| A turn starts alone, and ends with its PG | 436 | 425 | 5.1 |
+| First reads of up to 4 MiB; segments stay after their stream has left | 376 | 418 | 5.1 |
+| Segments of up to 16 MiB, and first reads sized for one turn | 280 | 419 | 4.2 |
+
+The whole scan also reads each probe's log entry, and its threads reach the reader in a slightly different order. `plan --threads 4` on one OSD of 336,340 objects, of which
+one thread reads 431 MiB. The throttle counts a request for each 1,280 KiB:
+
+| Change | Requests | MiB read | Seconds of the scan |
+|---|---|---|---|
+| The rows above; segments that a stream has left are evicted first | 988 to 1,018 | 541 to 570 | 6.4 to 6.8 |
+| Plain LRU instead | 872 to 964 | 456 to 477 | 5.8 to 6.3 |
+| A first read includes a small gap before it | 749 to 842 | 449 to 460 | 4.7 to 5.6 |
+| Latency counts only if the thread slept | 819 to 1,028 | 473 to 543 | 5.3 to 6.1 |
+| Hysteresis for "slow" (today) | 782 to 829 | 458 to 466 | 5.0 to 5.3 |
+
+That is 81 to 85 MiB/s of useful bytes, at a load average of 160. The full WAL of 553 MiB takes 464 reads and 6.4 s, or 86 MiB/s. A reader of 64 MiB reaches only 71 MiB/s.
+Two of three reads are still validations. Eight capped OSDs at once took 9 to 12 s for up to 550 MiB each, but that scan was short of CPU and precedes the last four rows.
+A real hard drive was not available.
+
+Wrong guess: that a segment which its stream has left is the best to evict. The tails of earlier PGs then filled the cache, and displaced the starts that the next PG needed.
 
 ## What Ceph stores
 
@@ -127,3 +168,5 @@ of these fixes. Earlier runs ended as follows:
 
 Without validation, the paused scan of a real OSD ended in a checksum error in each run whose output was read. Only the unit
 test has shown a wrong value. Each of nine fuzz targets ran for 90 s, and four for 120 s more, with no failure.
+
+With the parallel replay and `--skip-validation`, the test under faults failed in all three layouts, with 1 to 20 reads of damaged tables. Each of eleven fuzz targets ran for 20 to 45 s.

@@ -15,3 +15,34 @@ of WAL, and then 8 OSDs replayed theirs about 100 times: a scan of 2 million obj
 
 Sorting the tasks by OSD in the driver would leave 20 of 24 disks idle on the librados path. So the scheduler does it, and only for
 hosts that have access: the threads form one group for each reader.
+
+## Result
+
+`plan` of 2 million objects on 8 OSDs with 3.7 GB of WAL, on real Ceph 16.2.15 at a load average of 95. Wall times were not usable.
+
+| | Readers' CPU s |
+|---|---|
+| Four slots of 64 MiB | 181 |
+| One reader for each OSD | 33 |
+| Also LZ4 and the parallel replay | 21, of which 7 precede the scan |
+
+An agent starts its readers when it joins a job, and `recover` before its preflight if its host has all OSDs. Only memory in addition to the limit is used for that,
+because the tasks of earlier stages may use all of theirs.
+
+Of the 14 s during the scan, about 5 went into windows that overflowed, since threads that took PGs in hash order queued at the slowest OSD. On hard drives the same order leaves
+disks idle. So each thread now stays on one OSD.
+
+## A small explicit limit
+
+CPU seconds for one OSD with 580 MB of WAL and 8 cursors:
+
+| Reader's memory, MiB | Passes | CPU s |
+|---|---|---|
+| 320 | 1 | 2.4 |
+| 128 | 2 | 6.8 |
+| 64 | 3 | 11.4 |
+
+librados takes about 50 CPU seconds for the same objects, but on all cores, whereas a small reader replays in one thread. So at this size the paths should be about equal
+when 8 OSDs take two to four turns (estimated). The replay does not grow with the OSD, and librados does: on a full hard drive the devices win even with a dozen turns.
+The wrong choice thus costs seconds in one direction, and hours in the other. `auto` gives the devices up only beyond four turns, or below 64 MiB, where a PG's
+entries may not fit at all. A rule that knows the object count and the WAL's size would be exact, and is not built.
