@@ -39,3 +39,8 @@ a file that was truncated, or written after its rename.
 
 The same tester's random histories then lost the dirfrag of a directory whose dentry was only in a journal. That directory
 had counted as intact: see `AnyPoolAddsAnEntryToALostDirfragWhoseDentryOnlyAJournalHas`.
+
+**A rename in the second of the creation.** One run in about 30 of a snapshot test sent a file to lost+found as `unlinked`. The file was created on one
+rank and renamed to another, whose dirfrag was then lost. The source's rank journals only the removal, so the backtrace was the only record of the new
+name. If the MDS wrote it in the second of the file's last journaled change, it counted as that of an earlier file with the same number. The peer update names
+the destination, so a backtrace with that name is now trusted. `test_peer_rename_of_new_file.py` sets the object's mtime, and so does not depend on timing.

@@ -81,6 +81,13 @@ bool precedes_file(const evidence::OwnBacktrace& backtrace, const InodeEvidence&
   });
 }
 
+// The source's rank journals such a rename without the new dentry.
+bool is_rename_destination(const evidence::OwnBacktrace& backtrace, const InodeEvidence& evidence) {
+  return absl::c_any_of(evidence.peer_renames, [&](const evidence::PeerRename& rename) {
+    return !rename.is_rolled_back && rename.parent == backtrace.parent && rename.name == backtrace.name;
+  });
+}
+
 // Whether the file had the name of `backtrace` in a snapshot that precedes its head dentry. The MDS can write
 // the backtrace of that snapshot's inode, whose version is from the former dirfrag and may exceed the head's.
 bool is_name_of_earlier_snapshot(const evidence::OwnBacktrace& backtrace, const InodeEvidence& evidence,
@@ -111,8 +118,9 @@ void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings
     if (backtrace.version <= summary->version || has_dentry(summary->version)) return false;
     const bool has_snapshot_name = is_name_of_earlier_snapshot(backtrace, evidence, *summary);
     const bool has_complete_journals = settings.incomplete_journal_ranks.empty();
+    const bool has_known_name = has_dentry(0) || is_rename_destination(backtrace, evidence);
     if (has_complete_journals &&
-        (has_snapshot_name || (!has_dentry(0) && precedes_file(backtrace, evidence, *summary))))
+        (has_snapshot_name || (!has_known_name && precedes_file(backtrace, evidence, *summary))))
       return true;
     // A lost journal entry that has moved the file back has a version of its own.
     if (has_snapshot_name) {
