@@ -24,6 +24,7 @@ CEPH_SETTINGS = [
     "mon_osd_max_creating_pgs=65536",
     "mon_osd_down_out_interval=86400",
     "mon_config_key_max_entry_size=1M",
+    "bluestore_rocksdb_options_annex=avoid_flush_during_recovery=true",  # A restart keeps the WAL.
     "debug_rocksdb=1/1",
     *(f"debug_{name}=0/0" for name in ("ms", "osd", "bluestore", "bluefs", "optracker", "auth", "objecter")),
 ]
@@ -55,10 +56,9 @@ def start_daemons(trial: Trial) -> None:
     subprocess.run(command + [f"--set={text}" for text in settings], stdout=subprocess.DEVNULL, check=True)
 
 
-def stop_agent(trial: Trial) -> None:
-    """Stops the agent of an earlier trial, which may have other options or another program."""
-    if read_daemon_pids(trial.lab_directory, "agent"):
-        subprocess.run(["nsrebuild-lab", "stop", trial.lab_directory, "--daemon=agent"], check=True)
+def stop_daemons(trial: Trial, daemon_type: str) -> None:
+    if read_daemon_pids(trial.lab_directory, daemon_type):
+        subprocess.run(["nsrebuild-lab", "stop", trial.lab_directory, f"--daemon={daemon_type}"], check=True)
 
 
 def read_daemon_pids(lab_directory: Path, daemon_type: str) -> dict[str, int]:

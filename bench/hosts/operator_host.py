@@ -228,8 +228,13 @@ class Operator:
         return self._wait_for_shards()
 
     def _run_drop_caches(self) -> Result:
-        while len(self._markers.read_markers(f"dropped/{self._step_id}/")) < len(self._list_live_hosts()):
+        """A host that has failed meanwhile is not waited for beyond BACKFILL_TIMEOUT_SECONDS."""
+        deadline = time.monotonic() + BACKFILL_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            if len(self._markers.read_markers(f"dropped/{self._step_id}/")) >= self._trial.storage_host_count:
+                break
             time.sleep(self._markers.poll_seconds)
+        time.sleep(2 * HEARTBEAT_SECONDS)  # The manager learns that the PGs are peering.
         return {}
 
     def _get_recover_arguments(self) -> list[str]:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from daemons import read_daemon_pids, start_daemons, wait_for_status
+from daemons import read_daemon_pids, start_daemons, stop_daemons, wait_for_status
 from markers import Markers
 from sampler import read_stat_fields
 from trial import Trial
@@ -94,10 +94,13 @@ class StorageStep:
             set_policy(os.SCHED_OTHER, 0)
 
     def _drop_caches(self) -> None:
-        """A restart would also empty the OSDs' WALs."""
-        for name in read_daemon_pids(self._trial.lab_directory, "osd"):
-            socket_path = self._trial.lab_directory / "run" / f"{name}.asok"
-            subprocess.run(["ceph", "--admin-daemon", socket_path, "cache", "drop"], check=True)
+        """Only a restart empties RocksDB's block cache."""
+        stop_daemons(self._trial, "osd")
+        start_daemons(self._trial)
+        for path in self._trial.lab_directory.glob("run/osd.*.pid"):
+            command = ["ceph", "--admin-daemon", str(path.with_suffix(".asok")), "status"]
+            while b'"active"' not in subprocess.run(command, capture_output=True).stdout:
+                time.sleep(1)
         os.sync()
         Path("/proc/sys/vm/drop_caches").write_text("3")
         self._markers.set_marker(f"dropped/{self._step_id}/{self._trial.storage_index}", True)
