@@ -22,7 +22,6 @@ CEPH_SETTINGS = [
     "osd_recovery_max_active=64",
     "osd_recovery_max_single_start=16",
     "mon_osd_max_creating_pgs=65536",
-    "mon_osd_down_out_interval=86400",
     "mon_config_key_max_entry_size=1M",
     "bluestore_rocksdb_options_annex=avoid_flush_during_recovery=true",  # A restart keeps the WAL.
     "debug_rocksdb=1/1",

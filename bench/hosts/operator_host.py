@@ -220,6 +220,7 @@ class Operator:
         if "--second-pool" in trial.generate_options:
             monitors.run_command("osd pool create", pool=DATA_POOL_NAMES[1], pg_num=trial.pgs // 2)
             monitors.run_command("fs add_data_pool", fs_name=FILESYSTEM_NAME, pool=DATA_POOL_NAMES[1])
+        monitors.run_command("osd set", key="noout")
         monitors.run_command("fs fail", fs_name=FILESYSTEM_NAME)
         place_pgs(trial, monitors)
         return {"live_host_count": len(self._list_live_hosts())}
