@@ -7,6 +7,7 @@ import dataclasses
 import itertools
 import json
 import lzma
+import math
 import statistics
 from collections import Counter
 from collections.abc import Iterable
@@ -75,7 +76,7 @@ class Recovery:
     result: Any  # Its line in steps.jsonl.
     status: Any
     hosts: dict[str, Host]
-    disk_limits: list[float] | None  # IOPS and MiB/s of a host with data disks.
+    disk_bandwidth: float  # MiB/s of a host with data disks.
 
     def count_cores(self) -> int:
         return sum(host.core_count for host in self.hosts.values())
@@ -98,15 +99,10 @@ class Recovery:
         return {phase: seconds / self.count_cores() for phase, seconds in cpu_seconds.items()}
 
     def compute_disk_limit(self, intervals: list[Interval]) -> float:
-        """Returns the time that the data disks need for the measured requests, if these are spread evenly."""
-        if self.disk_limits is None:
-            return 0
-        counters = [host.sum_counters(intervals) for host in self.hosts.values() if host.has_data_disks]
-        total = sum(counters, Counter[str]())
-        mebibytes = max(total["disk_read_kib"], total["disk_written_kib"]) / 1024
-        return max(total["disk_operations"] / self.disk_limits[0], mebibytes / self.disk_limits[1]) / len(
-            counters
-        )
+        """Returns the time that the data disks need at their bandwidth for the bytes that they have read."""
+        hosts = [host for host in self.hosts.values() if host.has_data_disks]
+        kibibytes = sum(host.sum_counters(intervals)["disk_read_kib"] for host in hosts)
+        return kibibytes / 1024 / len(hosts) / self.disk_bandwidth
 
 
 def get_intervals(stages: list[Any], percentile: str | None = None) -> list[Interval]:
@@ -197,6 +193,8 @@ def explain_last_worker(recovery: Recovery, stage: Any) -> str:
         median_ms = statistics.median(
             other.sum_counters(intervals)["osd_ms"] for other in recovery.hosts.values()
         )
+        if counters["iowait_ms"] * 2 >= 1000 * sum_seconds(intervals) * host.core_count:
+            reasons.append(f"its disks served {counters['disk_operations']:.0f} requests")
         if counters["osd_ms"] >= max(
             OUTLIER_FACTOR * median_ms, 100 * sum_seconds(intervals) * host.core_count
         ):
@@ -217,7 +215,9 @@ def format_tables(recovery: Recovery) -> str:
     long_stages = [stage for stage in stages if stage["seconds"] >= MIN_LISTED_STAGE_SHARE * total_seconds]
     for phase in dict.fromkeys(stage["phase"] for stage in stages):
         members = [stage for stage in stages if stage["phase"] == phase]
-        limit = max(cpu_limits.get(phase, 0), recovery.compute_disk_limit(get_intervals(members)))
+        limit = cpu_limits.get(phase, 0)
+        if phase == "scan":
+            limit = max(limit, recovery.compute_disk_limit(get_intervals(members)))
         groups.append((f"**{phase}**", members, limit))
         groups += [(f"`{stage['name']}`", [stage], None) for stage in members if stage in long_stages]
     total_limit = sum(limit or 0 for _, _, limit in groups)
@@ -256,9 +256,7 @@ def format_tables(recovery: Recovery) -> str:
     return "\n\n".join([summary, *itertools.starmap(format_table, tables)])
 
 
-def load_recovery(
-    directories: list[Path], name: str, step_id: str, disk_limits: list[float] | None
-) -> Recovery:
+def load_recovery(directories: list[Path], name: str, step_id: str, disk_bandwidth: float) -> Recovery:
     def find_paths(suffix: str) -> list[Path]:
         paths = [path for directory in directories for path in directory.rglob(f"{name}-{suffix}")]
         if not paths:
@@ -271,7 +269,7 @@ def load_recovery(
     lines = [line for path in find_paths("steps.jsonl") for line in path.read_text().splitlines()]
     results = {result["step"]: result for result in map(json.loads, lines)}
     hosts = {host.name: host for host in map(Host, load_documents("host.json.xz"))}
-    return Recovery(results[step_id], load_documents("status.json.xz")[-1], hosts, disk_limits)
+    return Recovery(results[step_id], load_documents("status.json.xz")[-1], hosts, disk_bandwidth)
 
 
 def main() -> None:
@@ -280,11 +278,11 @@ def main() -> None:
     add("directories", nargs="+", type=Path, help="contain the result directories of all hosts")
     add("--name", default="trial", help="of the trial")
     add("--step", default="02-recover", help="as in steps.jsonl (default: %(default)s)")
-    add("--disk-limits", nargs=2, type=float, metavar=("IOPS", "MIB_S"), help="of each host with data disks")
+    add("--disk-bandwidth", type=float, default=math.inf, help="MiB/s of each host with data disks")
     arguments = parser.parse_args()
     print(
         format_tables(
-            load_recovery(arguments.directories, arguments.name, arguments.step, arguments.disk_limits)
+            load_recovery(arguments.directories, arguments.name, arguments.step, arguments.disk_bandwidth)
         )
     )
 
