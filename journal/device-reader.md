@@ -130,7 +130,7 @@ one thread reads 431 MiB. The throttle counts a request for each 1,280 KiB:
 | Hysteresis for "slow" (today) | 782 to 829 | 458 to 466 | 5.0 to 5.3 |
 
 That is 81 to 85 MiB/s of useful bytes, at a load average of 160. The full WAL of 553 MiB takes 464 reads and 6.4 s, or 86 MiB/s. A reader of 64 MiB reaches only 71 MiB/s.
-Two of three reads are still validations. Eight capped OSDs at once took 9 to 12 s for up to 550 MiB each, but that scan was short of CPU and precedes the last four rows.
+Two of three reads are still validations. Eight capped OSDs at once took 6.0 s instead of 9.3, in one run each on a loaded host. The busiest read 466 MiB in 967 requests, which is only just half its bandwidth.
 A real hard drive was not available.
 
 Wrong guess: that a segment which its stream has left is the best to evict. The tails of earlier PGs then filled the cache, and displaced the starts that the next PG needed.

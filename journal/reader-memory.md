@@ -29,8 +29,15 @@ hosts that have access: the threads form one group for each reader.
 An agent starts its readers when it joins a job, and `recover` before its preflight if its host has all OSDs. Only memory in addition to the limit is used for that,
 because the tasks of earlier stages may use all of theirs.
 
-Of the 14 s during the scan, about 5 went into windows that overflowed, since threads that took PGs in hash order queued at the slowest OSD. On hard drives the same order leaves
-disks idle. So each thread now stays on one OSD.
+Threads that took PGs in hash order queued at the slowest OSD, which overflows its windows and leaves other disks idle. So each thread now stays on one OSD.
+That gained less CPU time than expected: decompressing, copying and comparing keys went from 5.9 to 5.2 s. They remain the largest cost of a full WAL.
+
+| CPU seconds by `perf`, one run each | Readers before the scan | Readers | Agent | Scan / 32 cores | Floor from the earlier unit costs |
+|---|---|---|---|---|---|
+| Compacted | 0.3 | 8.2 | 4.8 | 0.41 | 0.5 |
+| Full WALs | 8.8 | 11.2 | 5.1 | 0.51, and 0.28 before it | 2.2 |
+
+At a load average of 100 these scans took 3.7 and 2.9 s.
 
 ## A small explicit limit
 
