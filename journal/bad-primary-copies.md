@@ -66,6 +66,7 @@ process had 32 reads in flight at a latency of about 30 ms, and the hosts were 4
 |---|---|
 | Localized reads on each replica's host | Not built. They cannot tell the OSDs of one host apart, and need an agent there. From memory of Ceph, librados then searches the CRUSH map's buckets for each OSD of each read, which grows with the cluster |
 | Compare only the keys that a change touches, with the plan's prior values | Not built. It saves the primary's read, but copies that differ elsewhere in a changed dirfrag would no longer be refused |
+| Run each task on the host of its PG's primary | Not built. It makes one read in three local, and needs the requests under other keys |
 | **Select each copy in turn** | Chosen. librados takes the acting OSD `rand() % count` in the submitting thread, so `srand` before each read selects it. The log still proves the sender: if a later librados chooses otherwise, only the number of reads rises |
 | **128 reads in flight** | Chosen; 32 for pages of data. Its gain was not measured by itself |
 
