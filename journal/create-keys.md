@@ -26,6 +26,9 @@ Its name has the cluster's, or `--cluster backup` would replace the default clus
 **Interface.** `store::KeyDatabase` has its own connection. Four more methods on `Cluster` would have needed fakes in the memory store
 that no job uses.
 
+**The backup timer's key** was first a documented `ceph auth` command, and needed a first backup with the admin key, which created the pools. It is now a fifth role
+that may create those two pools by name. The runbook's cleanup keeps it, since the timer outlives an incident.
+
 **Cost.** `--read-pool` applies to all four keys, although only the first two read an earlier job's state pool.
 
 **Tests.** `test_create_keys.py`. `test_runbook.py` runs every step under these keys, and tries what they must not permit.

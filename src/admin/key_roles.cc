@@ -14,6 +14,9 @@ namespace {
 using Grants = std::vector<std::string>;
 
 constexpr char kOperatorEntityName[] = "client.nsrebuild";
+constexpr char kBackupEntityName[] = "client.nsrebuild-backup";
+
+enum class PoolSelection { kAll, kMetadata };
 
 Grants operator+(Grants left, const Grants& right) {
   left.insert(left.end(), right.begin(), right.end());
@@ -40,16 +43,20 @@ bool has_filesystem_tag(const store::PoolInfo& pool, const std::string& filesyst
 }
 
 // A tag also covers a data pool that is added later, as after a lost monitor store.
-Grants grant_filesystem(const RoleScope& scope, std::string_view permission) {
+Grants grant_filesystem(const RoleScope& scope, std::string_view permission,
+                        PoolSelection selection = PoolSelection::kAll) {
   const std::string& name = scope.filesystem.name;
   const bool is_wildcard = name == "all" || name == "*";  // As a tag's value, it matches every filesystem.
   Grants grants;
-  for (const char* key : {"metadata", "data"}) {
-    if (!is_wildcard)
+  const bool has_data_pools = selection == PoolSelection::kAll;
+  for (const std::string_view key : {"metadata", "data"}) {
+    if (!is_wildcard && (has_data_pools || key == "metadata"))
       grants.push_back(fmt::format("allow {} tag cephfs {}={}", permission, key, quote_name(name)));
   }
   for (const store::PoolInfo& pool : scope.pools) {
-    if (scope.filesystem.uses_pool(pool.id) && (is_wildcard || !has_filesystem_tag(pool, name)))
+    const bool is_selected =
+        has_data_pools ? scope.filesystem.uses_pool(pool.id) : pool.id == scope.filesystem.metadata_pool;
+    if (is_selected && (is_wildcard || !has_filesystem_tag(pool, name)))
       grants.push_back(fmt::format("allow {} pool={}", permission, quote_name(pool.name)));
   }
   return grants;
@@ -77,10 +84,13 @@ Grants grant_coordination(const std::string& filesystem_name) {
           "allow command 'mgr fail'"};
 }
 
-Grants grant_pool_creation(const std::string& pool_name) {
-  Grants grants = {fmt::format("allow command 'auth get' with entity={}", kOperatorEntityName)};
-  for (const char* verb : {"create", "set", "application enable"})
-    grants.push_back(fmt::format("allow command 'osd pool {}' with pool={}", verb, quote_name(pool_name)));
+// For the state pool and the backup pool.
+Grants grant_pool_creation(const RoleScope& scope, std::string_view entity_name) {
+  Grants grants = {fmt::format("allow command 'auth get' with entity={}", entity_name)};
+  for (const std::string& name : {scope.state_pool_name, job::get_backup_pool_name(scope.filesystem.name)}) {
+    for (const char* verb : {"create", "set", "application enable"})
+      grants.push_back(fmt::format("allow command 'osd pool {}' with pool={}", verb, quote_name(name)));
+  }
   return grants;
 }
 
@@ -90,17 +100,22 @@ std::vector<KeyRole> list_key_roles(const RoleScope& scope) {
   const Grants read = {"allow r"};
   const Grants blocklist = read + Grants{"allow command 'osd blocklist' with blocklistop=add"};
   const Grants coordinate = blocklist + grant_coordination(scope.filesystem.name);
-  const Grants operate = coordinate + grant_pool_creation(scope.state_pool_name);
+  const Grants operate = coordinate + grant_pool_creation(scope, kOperatorEntityName);
   const Grants write = grant_pools(scope, "rw");
   const std::string backup_pool = quote_name(job::get_backup_pool_name(scope.filesystem.name));
   const Grants scan =
       write + Grants{"allow rw pool=" + backup_pool} + grant_filesystem(scope, "class nsrebuild scan_batch");
   const Grants inspect = grant_pools(scope, "r") + Grants{"allow r pool=" + backup_pool};
   const Grants restore = {"allow rw fsname=" + quote_name(scope.filesystem.name)};
-  return {{kOperatorEntityName, {{"mon", operate}, {"osd", scan}, {"mgr", read}, {"mds", restore}}},
-          {kAgentEntityName, {{"mon", coordinate}, {"osd", scan}, {"mgr", read}}},
-          {"client.nsrebuild-mount", {{"mon", blocklist}, {"osd", write}}},
-          {"client.nsrebuild-reader", {{"mon", read}, {"osd", inspect}}}};
+  const Grants back_up =
+      grant_filesystem(scope, "r", PoolSelection::kMetadata) +
+      Grants{"allow rw pool=" + quote_name(scope.state_pool_name), "allow rw pool=" + backup_pool};
+  return {
+      {kOperatorEntityName, {{"mon", operate}, {"osd", scan}, {"mgr", read}, {"mds", restore}}},
+      {kAgentEntityName, {{"mon", coordinate}, {"osd", scan}, {"mgr", read}}},
+      {"client.nsrebuild-mount", {{"mon", blocklist}, {"osd", write}}},
+      {"client.nsrebuild-reader", {{"mon", read}, {"osd", inspect}}},
+      {kBackupEntityName, {{"mon", read + grant_pool_creation(scope, kBackupEntityName)}, {"osd", back_up}}}};
 }
 
 store::CapabilityMap add_grants(store::CapabilityMap capabilities, const KeyRole& role) {

@@ -24,8 +24,8 @@ struct RoleScope {
   std::vector<std::string> readable_pool_names;  // Further pools that every role may read.
 };
 
-// The roles of the operator, the agents, a writing mount and a reader. Throws Error(kRefused) if a name in
-// `scope` cannot be written in a capability.
+// The roles of the operator, the agents, a writing mount, a reader and the backup timer. Throws
+// Error(kRefused) if a name in `scope` cannot be written in a capability.
 std::vector<KeyRole> list_key_roles(const RoleScope& scope);
 
 // Returns `capabilities` with each grant of `role` that they lack appended.

@@ -88,8 +88,9 @@ void run_create_keys(const CommonOptions& options, const KeyOptions& key_options
 
 void register_create_keys_command(CLI::App& app, CommonOptions& options) {
   const auto key_options = std::make_shared<KeyOptions>();
-  CLI::App& command = add_command(app, options, "create-keys",
-                                  "Create the cephx keys of the operator, agents, mount and readers");
+  CLI::App& command =
+      add_command(app, options, "create-keys",
+                  "Create the cephx keys of the operator, agents, mount, readers and backup timer");
   command
       .add_option("--output-directory", key_options->output_directory,
                   "Directory for the keyring files (default: /etc/ceph)")

@@ -1,13 +1,15 @@
 """`create-keys`. test_runbook.py shows that its keys suffice for every step, and permit nothing else."""
 
+import re
 import stat
 
 import pytest
 
 from harness.faults import EXIT_REFUSED
 from harness.mds_map import attach_data_pool
+from harness.process import E2E_DIRECTORY
 
-KEY_NAMES = [f"client.nsrebuild{suffix}" for suffix in ("", "-agent", "-mount", "-reader")]
+KEY_NAMES = [f"client.nsrebuild{suffix}" for suffix in ("", "-agent", "-mount", "-reader", "-backup")]
 
 
 @pytest.fixture
@@ -49,7 +51,7 @@ def test_repetition_changes_no_key_and_restores_private_files(cluster, tmp_path)
     paths[0].chmod(0o644)
     paths[1].write_text("")
     paths[2].unlink()
-    assert create_keys(cluster, tmp_path) == ["unchanged"] * 4
+    assert create_keys(cluster, tmp_path) == ["unchanged"] * 5
     assert read_keys(cluster) == keys
     assert_private_keyrings()
 
@@ -58,7 +60,7 @@ def test_existing_key_keeps_its_secret_and_capabilities(cluster, tmp_path):
     name, existing_grant = "client.nsrebuild-reader", "allow r pool=nsrebuild.cephfs2"
     cluster.run_tool("ceph", "auth", "get-or-create", name, "mds", "allow r", "osd", existing_grant)
     secret = read_keys(cluster)[name]["key"]
-    assert create_keys(cluster, tmp_path) == ["created"] * 3 + ["extended"]
+    assert create_keys(cluster, tmp_path) == ["created"] * 3 + ["extended", "created"]
     key = read_keys(cluster)[name]
     assert key["key"] == secret
     assert key["caps"] == {
@@ -81,6 +83,20 @@ def test_keys_reach_untagged_and_named_pools(cluster, tmp_path):
         arguments = (cluster, tmp_path, "client.nsrebuild-agent", pool_name)
         assert is_permitted(*arguments, "ls") == ("r" in rights), pool_name
         assert is_permitted(*arguments, "create", "object") == ("w" in rights), pool_name
+
+
+def test_backup_timer_needs_no_other_key_and_reads_no_file(cluster, tmp_path):
+    create_keys(cluster, tmp_path)
+    unit = (E2E_DIRECTORY.parents[1] / "packaging/nsrebuild-backup@.service").read_text()
+    keyring_name = re.search(r"^LoadCredential=keyring:/etc/ceph/(.*)", unit, re.MULTILINE)[1]
+    arguments = re.search(r"^ExecStart=nsrebuild backup --fs %i (.*)", unit, re.MULTILINE)[1]
+    arguments = arguments.replace("${CREDENTIALS_DIRECTORY}/keyring", str(tmp_path / keyring_name))
+    default_options = re.search('"NSREBUILD_BACKUP_OPTIONS=(.*)"', unit)[1]
+    arguments = arguments.replace("$NSREBUILD_BACKUP_OPTIONS", default_options)
+    assert cluster.query_nsrebuild("backup", *arguments.split())["state"] == "complete"
+    key = (cluster, tmp_path, "client.nsrebuild-backup")
+    assert not is_permitted(*key, cluster.metadata_pool, "create", "object")
+    assert not is_permitted(*key, cluster.data_pool, "ls")
 
 
 def test_keys_of_a_filesystem_named_all_reach_no_other(cluster, tmp_path):

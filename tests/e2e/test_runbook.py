@@ -144,7 +144,8 @@ def test_every_step(prepared_cluster):
     assert agent.poll() is None and "warn" not in agent.log_path.read_text()
     run_section(cluster, "Clean up")
 
-    assert "nsrebuild" not in cluster.run_tool("ceph", "auth", "ls").stdout
+    entity_names = [key["entity"] for key in cluster.run_monitor_command("auth ls")["auth_dump"]]
+    assert [name for name in entity_names if "nsrebuild" in name] == ["client.nsrebuild-backup"]
     (export_path,) = cluster.directory.glob("audit-*.jsonl")
     assert [json.loads(line) for line in export_path.read_text().splitlines()]
     tree = assert_usable(cluster)
