@@ -12,4 +12,9 @@ namespace nsrebuild::engine {
 // threw.
 void run_concurrently(engine::Runtime& runtime, const std::vector<std::function<void()>>& actions);
 
+// Calls `action` for each index below `count`, in up to `thread_count` threads. After an exception it starts
+// no other call, and rethrows that.
+void for_each_index(engine::Runtime& runtime, size_t thread_count, size_t count,
+                    const std::function<void(size_t)>& action);
+
 }  // namespace nsrebuild::engine

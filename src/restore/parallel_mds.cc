@@ -1,7 +1,5 @@
 #include "restore/parallel_mds.h"
 
-#include <atomic>
-
 #include "engine/concurrency.h"
 
 namespace nsrebuild::restore {
@@ -11,20 +9,10 @@ void ParallelMds::check_interruption() const {
 }
 
 void ParallelMds::for_each_index(size_t count, const std::function<void(size_t)>& action) const {
-  std::atomic<size_t> next_index = 0;
-  const std::function<void()> run_actions = [&] {
-    try {
-      for (size_t index = next_index++; index < count; index = next_index++) {
-        check_interruption();
-        action(index);
-      }
-    } catch (...) {
-      next_index = count;
-      throw;
-    }
-  };
-  engine::run_concurrently(engine::get_system_runtime(),
-                           std::vector(std::min<size_t>(thread_count, count), run_actions));
+  engine::for_each_index(engine::get_system_runtime(), thread_count, count, [&](size_t index) {
+    check_interruption();
+    action(index);
+  });
 }
 
 }  // namespace nsrebuild::restore
