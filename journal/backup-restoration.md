@@ -47,3 +47,22 @@ backup shows it, as `update-lost`. No name returns below such a directory, since
 
 - A directory without an fnode gets the subtree's newest time, rounded up to a second. Taken for a change since the backup, it kept unchanged directories from their mtime.
 - The children of a recreated empty directory were at first neither restored nor listed.
+
+## The mtime of a file whose backtrace came after the backup
+
+On the site of 184,000 entries, 447 unchanged names kept a later mtime. The backup had seen their creation in a journal, and the MDS then wrote their backtraces,
+which sets the mtime of object 0.
+
+| Option | Result |
+|---|---|
+| Restore it if the size is equal | An overwrite in place would be hidden from incremental backups |
+| And the last writer is an MDS | The overwrite may precede the backtrace |
+| And the backtrace has the version that the backup recorded | Chosen: a client's write raises it, when it gets its range or reports the mtime. 0 names differ |
+
+A first comparison showed 4,580 more differences. There the reference was wrong: replay gives a file with a writable range the time of its backtrace.
+
+## Time
+
+A backup from when the whole site was in the journals took 77 s to apply, 71 s of it in asking the MDS about every journaled inode. Only those whose
+entries are lost can have lost a name or an update, and the command now takes 4.8 s. Of that, 2.4 s inspect the 7,737 lost inodes, 1.3 s read the backup and plan the names, and 1 s makes the 766 changes.
+These are single runs at a load average of 100 on 32 cores.

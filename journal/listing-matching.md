@@ -37,6 +37,10 @@ marked every locked inode as restored, and hidden it from the closing list and f
 | Drop the group bits wherever an ACL is nearby | A root-owned project with an ACL becomes 2700, closed to every member |
 | Reduce it by the default ACL of the nearest intact ancestor or of a subdirectory | Chosen. On the test site it changes no mode, since `group::` equals the mask there |
 
+That missed a lost directory with only files in it, the files below a lost directory that had the default ACL, and an ACL that a backup in the same command had.
+Each gave the group the mask in `test_find_listing_gives_no_group_the_mask_of_an_acl_that_left_a_trace`. A file's ACL counts only if all its intact siblings have one too,
+or one `setfacl` on one file would close its directory to the group.
+
 Named entries can also deny, so they limit the bits for others as well.
 
 ## Parsing

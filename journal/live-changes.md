@@ -45,7 +45,7 @@ With different keys two commands can run at once, so each record is written on t
 ## What failed
 
 - `client_fs` cannot be set once librados has connected, so the client's options are set before.
-- With a key that has no MDS capability, the mount fails on Ceph 16 and never returns on Ceph 18. The command exits after 60 s, before any change.
+- With a key that has no MDS capability, the mount fails on Ceph 16 and never returns on Ceph 18. The command exits after `--mount-timeout`, before any change.
 - The calls by inode check permissions unless `fuse_default_permissions` is set, whatever `client_permissions` is. Creating a symlink as its owner got EACCES.
 
 ## Checks of the tests

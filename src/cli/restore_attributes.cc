@@ -30,6 +30,7 @@ struct RestoreOptions {
   bool is_confirmed = false;
   bool shows_log = false;
   uint32_t thread_count = 32;
+  uint32_t mount_timeout_seconds = 60;
 };
 
 // An earlier source takes precedence, and is evidence for a later one.
@@ -38,7 +39,7 @@ std::vector<std::unique_ptr<restore::AttributeSource>> make_sources(RestoreOptio
                                                                     restore::RepairedState repaired) {
   std::vector<std::unique_ptr<restore::AttributeSource>> sources;
   if (!options.listing_time.empty()) options.listing.time_ns = restore::parse_time(options.listing_time);
-  if (!options.listing.path.empty()) sources.push_back(restore::make_listing_source(options.listing));
+  if (!options.listing.path.empty()) sources.push_back(restore::make_listing_source(options.listing, backup));
   if (backup != nullptr) sources.push_back(restore::make_backup_source(*backup));
   if (options.infers) sources.push_back(restore::make_inference_source(std::move(repaired)));
   return sources;
@@ -87,18 +88,18 @@ restore::JobLosses read_losses(const CommittedPlan& plan) {
 
 // If no MDS accepts the key, the libcephfs of Ceph 18 retries forever, and no call cancels that.
 std::unique_ptr<store::MdsClient> mount_filesystem(const CommonOptions& options,
-                                                   const std::string& session_name) {
-  static constexpr std::chrono::seconds kMountTimeout(60);
+                                                   const std::string& session_name,
+                                                   std::chrono::seconds timeout) {
   engine::Runtime& runtime = engine::get_system_runtime();
   const auto completion = runtime.create_event();
   std::atomic<bool> has_returned = false;
   const auto watchdog = runtime.start_thread([&] {
-    completion->wait_for(kMountTimeout);
+    completion->wait_for(timeout);
     if (has_returned) return;
     fmt::print(
         stderr,
         "nsrebuild: no MDS has opened a session within {} s; the key needs the MDS capability 'allow rw'\n",
-        kMountTimeout.count());
+        timeout.count());
     std::_Exit(static_cast<int>(ExitCode::kRefused));
   });
   const absl::Cleanup stop_watchdog = [&] {
@@ -106,7 +107,7 @@ std::unique_ptr<store::MdsClient> mount_filesystem(const CommonOptions& options,
     completion->notify();
   };
   return std::make_unique<store::MdsClient>(options.connection, options.selector.filesystem_name,
-                                            session_name);
+                                            session_name, timeout);
 }
 
 void show_change_log(const restore::ChangeLog& log) {
@@ -136,7 +137,8 @@ void run_restore_attributes(const CommonOptions& options, const RestoreOptions& 
                  plan.job.get_number());
   const restore::ChangeLog log = open_change_log(plan.job);
   const auto client =
-      mount_filesystem(options, restore_options.is_dry_run ? "" : "nsrebuild-restore-attributes");
+      mount_filesystem(options, restore_options.is_dry_run ? "" : "nsrebuild-restore-attributes",
+                       std::chrono::seconds(restore_options.mount_timeout_seconds));
   const restore::ParallelMds mds{*client, restore_options.thread_count,
                                  make_interruptible_worker(options).should_stop};
   restore::inspect_inodes(inodes, log, mds);
@@ -202,6 +204,11 @@ void register_restore_attributes_command(CLI::App& app, CommonOptions& options) 
       ->excludes(backup, listing, infer);
   command.add_option("--threads", restore_options->thread_count, "Concurrent MDS requests (default: 32)")
       ->check(CLI::Range(1, 1024));
+  command
+      .add_option("--mount-timeout", restore_options->mount_timeout_seconds,
+                  "How long to wait for an MDS session (default: 60)")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(1, 86400));
   command.callback([&options, restore_options] { run_restore_attributes(options, *restore_options); });
 }
 

@@ -40,8 +40,8 @@ struct ListingOptions {
   std::optional<int64_t> time_ns;  // When the listing was begun. Default: the file's mtime.
 };
 
-// Throws Error(kUsage) if the listing has no time.
-std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options);
+// Throws Error(kUsage) if the listing has no time. `backup`, which may be null, shows the ACLs that it lacks.
+std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options, BackupEvidence* backup);
 std::unique_ptr<AttributeSource> make_backup_source(BackupEvidence& backup);
 std::unique_ptr<AttributeSource> make_inference_source(RepairedState repaired);
 

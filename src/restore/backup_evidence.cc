@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 
 #include "backup/selection.h"
+#include "cephfs/backtrace.h"
+#include "evidence/plausibility.h"
 #include "restore/acl.h"
 
 namespace nsrebuild::restore {
@@ -62,7 +64,9 @@ Attributes get_attributes(const backup::InodeRecord& record) {
 }
 
 BackupEvidence::BackupEvidence(const job::RecoveryJob& job, const std::string& id)
-    : reader_(open_backup(job, id)),
+    : store_(job.get_backend().store),
+      data_pools_(job.get_parameters().settings.data_pools),
+      reader_(open_backup(job, id)),
       journals_(job.read_plan_summary().value().journals),
       has_earlier_repair_(has_repair_between(reader_.get_manifest(), job)) {
   std::erase_if(journals_, [](const evidence::JournalReport& report) {
@@ -137,6 +141,30 @@ bool BackupEvidence::is_lost(const std::optional<backup::JournalPosition>& posit
 // The repair has set the btime to the newest mtime of the inode's objects.
 bool BackupEvidence::is_unwritten(const LostInode& lost) const {
   return lost.status.btime_ns <= reader_.get_manifest().start_time_ns;
+}
+
+// A client's write before the backtrace's would have raised the inode's version, unless it was still
+// unflushed.
+bool BackupEvidence::has_only_new_backtrace(const LostInode& lost, const backup::InodeRecord& record) const {
+  if (!record.journal) return false;
+  for (const store::PoolId pool : data_pools_) {
+    store::ReadResult object;
+    try {
+      object = store_.read_object({.object = {pool, "", cephfs::format_object_name(lost.inode, 0)},
+                                   .xattrs = true,
+                                   .truncate_sequence = true});
+    } catch (const store::StoreError& error) {
+      if (error.get_error_number() != EPERM && error.get_error_number() != ENOENT) throw;
+    }
+    if (object.size == 0) continue;
+    cephfs::Backtrace backtrace;
+    evidence::try_decode(
+        [&] { backtrace = cephfs::decode_backtrace(object.xattrs[cephfs::kBacktraceXattr]); });
+    return std::cmp_equal(object.mtime_ns, lost.status.btime_ns) && object.writer_id == 0 &&
+           !object.is_writer_unknown && !backtrace.ancestors.empty() &&
+           backtrace.ancestors.front().version == record.journal->version;
+  }
+  return false;
 }
 
 bool BackupEvidence::is_same_inode(const LostInode& lost, const backup::InodeRecord& record,

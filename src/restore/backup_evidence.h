@@ -33,11 +33,16 @@ class BackupEvidence {
   bool is_lost(const std::optional<backup::JournalPosition>& position) const;
   // Whether no object of `lost` has been written since the backup.
   bool is_unwritten(const LostInode& lost) const;
+  // Whether the newest write to the objects of `lost` is an MDS's, of the backtrace that `record` had
+  // pending. False if the key may not read the data pools.
+  bool has_only_new_backtrace(const LostInode& lost, const backup::InodeRecord& record) const;
   // Whether `record` is of `lost`, and not of another inode that had its number.
   bool is_same_inode(const LostInode& lost, const backup::InodeRecord& record,
                      const store::MdsClient& client) const;
 
  private:
+  store::ObjectReader& store_;
+  std::vector<store::PoolId> data_pools_;
   backup::BackupReader reader_;
   std::vector<evidence::JournalReport> journals_;
   bool has_earlier_repair_;  // Since the backup. A repair can free the number of an inode that has left no

@@ -51,6 +51,10 @@ class BackupSource : public AttributeSource {
     }
     if (S_ISREG(lost.file_type) && lost.status.size != record->size) {
       proposal.detail = fmt::format("its size was {}, so it keeps its mtime", record->size);
+    } else if (has_data && lost.status.mtime_ns == lost.status.btime_ns && !backup_.is_unwritten(lost) &&
+               backup_.has_only_new_backtrace(lost, *record)) {
+      proposal.detail = "only its backtrace seems to have been written since the backup";
+      return proposal;
     } else if ((has_data || lost.is_directory()) && !backup_.is_unwritten(lost)) {
       proposal.detail = "it may have been written since the backup, so it keeps its mtime";
     } else if (lost.status.mtime_ns == lost.status.btime_ns) {

@@ -84,6 +84,21 @@ class EntryPlanner {
     });
   }
 
+  // Returns the inodes whose creation or newest change the backup has found in a part of a journal that is
+  // lost.
+  std::vector<uint64_t> list_inodes_with_lost_entries() {
+    std::vector<uint64_t> inodes;
+    backup_.get_reader().for_each_record(backup::kJournaledTable,
+                                         [&](uint64_t inode, std::string_view) { inodes.push_back(inode); });
+    backup_.load_records(inodes);
+    std::erase_if(inodes, [&](uint64_t inode) {
+      const InodeRecord* record = backup_.find_record(inode);
+      return record == nullptr || !record->journal ||
+             !(backup_.is_lost(record->journal->creation) || backup_.is_lost(record->journal->update));
+    });
+    return inodes;
+  }
+
   // Returns the inodes that may have lost a name, and reads their statuses.
   std::vector<uint64_t> load_candidates() {
     std::vector<uint64_t> pending;
@@ -93,9 +108,7 @@ class EntryPlanner {
           backup::kChildTable, std::move(directories),
           [&](uint64_t, std::string_view payload) { pending.push_back(deserialize<uint64_t>(payload)); });
     };
-    if (backup_.has_lost_journal())
-      reader.for_each_record(backup::kJournaledTable,
-                             [&](uint64_t inode, std::string_view) { pending.push_back(inode); });
+    if (backup_.has_lost_journal()) pending = list_inodes_with_lost_entries();
     add_children({losses_.short_directories.begin(), losses_.short_directories.end()});
     for (const auto& [inode, counts] : losses_.link_counts) pending.push_back(inode);
     for (const auto& [inode, path] : losses_.nameless_files) pending.push_back(inode);

@@ -10,6 +10,7 @@
 #include "base/path.h"
 #include "base/text.h"
 #include "restore/acl.h"
+#include "restore/acl_traces.h"
 #include "restore/attribute_source.h"
 #include "restore/listing_reader.h"
 
@@ -19,7 +20,7 @@ namespace {
 using store::InodeStatus;
 using store::StatusFields;
 
-// How many entries of a directory are read for its age or its ACL.
+// How many entries of a directory are read for its age.
 constexpr size_t kMaxSampledEntryCount = 1000;
 
 struct Match {
@@ -132,8 +133,12 @@ class LineMatcher {
 
 class MatchChecker {
  public:
-  MatchChecker(const LostInodes& inodes, const store::MdsClient& client, int64_t listing_time_ns)
-      : inodes_(inodes), client_(client), listing_time_ns_(listing_time_ns) {}
+  MatchChecker(const LostInodes& inodes, const BackupEvidence* backup, const store::MdsClient& client,
+               int64_t listing_time_ns)
+      : inodes_(inodes),
+        client_(client),
+        acl_traces_(inodes, backup, client),
+        listing_time_ns_(listing_time_ns) {}
 
   Decisions::mapped_type check_match(const Match& match) const {
     const LostInode& lost = *match.lost;
@@ -158,49 +163,18 @@ class MatchChecker {
   }
 
  private:
-  bool is_intact(uint64_t inode) const { return !inodes_.contains(inode); }
-
-  // Stops when `consume` returns false.
-  void sample_intact_entries(const LostInode& lost, StatusFields fields,
-                             const store::MdsInode::EntryConsumer& consume) const {
+  // A rename or a link sets the ctime, so an intact entry with an older one was already in the directory.
+  bool has_older_entry(const LostInode& lost) const {
     const std::optional<store::MdsInode> directory =
         lost.is_directory() ? client_.open_inode(lost.inode) : std::nullopt;
-    if (!directory) return;
-    size_t entry_count = 0;
-    directory->for_each_entry(fields, [&](const InodeStatus& entry) {
-      return (!is_intact(entry.inode) || consume(entry)) && ++entry_count < kMaxSampledEntryCount;
-    });
-  }
-
-  // A rename or a link sets the ctime, so such an entry was already in the directory.
-  bool has_older_entry(const LostInode& lost) const {
+    if (!directory) return false;
     bool is_found = false;
-    sample_intact_entries(lost, StatusFields::kAll, [&](const InodeStatus& entry) {
-      is_found = entry.ctime_ns != 0 && entry.ctime_ns <= listing_time_ns_;
-      return !is_found;
+    size_t entry_count = 0;
+    directory->for_each_entry(StatusFields::kAll, [&](const InodeStatus& entry) {
+      is_found = !inodes_.contains(entry.inode) && entry.ctime_ns != 0 && entry.ctime_ns <= listing_time_ns_;
+      return !is_found && ++entry_count < kMaxSampledEntryCount;
     });
     return is_found;
-  }
-
-  std::string read_default_acl(uint64_t inode) const {
-    const std::optional<store::MdsInode> directory = client_.open_inode(inode);
-    return directory ? directory->read_xattr(kDefaultAclXattr) : "";
-  }
-
-  // Returns the default ACL that the inode has probably inherited, or has passed on to a subdirectory.
-  std::string find_nearby_acl(const LostInode& lost) const {
-    std::string acl;
-    if (lost.ancestors) {
-      const auto nearest =
-          std::ranges::find_if(*lost.ancestors, [&](uint64_t inode) { return is_intact(inode); });
-      if (nearest != lost.ancestors->end()) acl = read_default_acl(*nearest);
-    }
-    if (!acl.empty()) return acl;
-    sample_intact_entries(lost, StatusFields::kOwnership, [&](const InodeStatus& entry) {
-      if (S_ISDIR(entry.mode)) acl = read_default_acl(entry.inode);
-      return acl.empty();
-    });
-    return acl;
   }
 
   // With an ACL, a mode's group bits are the mask, which may exceed what the owning group had.
@@ -211,7 +185,7 @@ class MatchChecker {
     if (match.mode.has_acl) {
       permissions &= ~(S_IRWXG | S_IRWXO);
     } else if (!match.shows_acl) {
-      permissions = restrict_permissions(permissions, find_nearby_acl(*match.lost));
+      permissions = restrict_permissions(permissions, acl_traces_.find_acl(*match.lost));
     }
     if (permissions != listed_permissions)
       proposal.detail +=
@@ -220,6 +194,7 @@ class MatchChecker {
 
   const LostInodes& inodes_;
   const store::MdsClient& client_;
+  AclTraces acl_traces_;
   int64_t listing_time_ns_;
 };
 
@@ -237,8 +212,9 @@ int64_t read_file_mtime(const std::string& path) {
 
 class ListingSource : public AttributeSource {
  public:
-  explicit ListingSource(ListingOptions options)
+  ListingSource(ListingOptions options, BackupEvidence* backup)
       : options_(std::move(options)),
+        backup_(backup),
         time_ns_(options_.time_ns ? *options_.time_ns : read_file_mtime(options_.path)) {}
 
   std::string describe_origin() const override {
@@ -261,8 +237,10 @@ class ListingSource : public AttributeSource {
     std::vector<Match> matches = matcher.take_matches();
     std::erase_if(matches,
                   [](const Match& match) { return !match.lost->accepts_proposal(/*is_guess=*/false); });
-    for (const Match& match : matches) decisions[match.lost->inode];
-    const MatchChecker checker(inodes, mds.client, time_ns_);
+    std::vector<uint64_t> numbers;
+    for (const Match& match : matches) decisions[numbers.emplace_back(match.lost->inode)];
+    if (backup_ != nullptr) backup_->load_records(std::move(numbers));
+    const MatchChecker checker(inodes, backup_, mds.client, time_ns_);
     mds.for_each_index(matches.size(), [&](size_t index) {
       decisions.at(matches[index].lost->inode) = checker.check_match(matches[index]);
     });
@@ -271,13 +249,14 @@ class ListingSource : public AttributeSource {
 
  private:
   ListingOptions options_;
+  BackupEvidence* backup_;
   int64_t time_ns_;
 };
 
 }  // namespace
 
-std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options) {
-  return std::make_unique<ListingSource>(std::move(options));
+std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options, BackupEvidence* backup) {
+  return std::make_unique<ListingSource>(std::move(options), backup);
 }
 
 }  // namespace nsrebuild::restore

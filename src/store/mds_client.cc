@@ -196,7 +196,7 @@ std::optional<MdsInode> MdsInode::create_symlink(const std::string& name, const 
 }
 
 MdsClient::MdsClient(const ConnectionOptions& options, const std::string& filesystem_name,
-                     const std::string& session_name)
+                     const std::string& session_name, std::chrono::seconds mount_timeout)
     : rados_(std::make_unique<RadosClient>(add_client_options(options, filesystem_name))) {
   ceph_mount_info* mount = nullptr;
   const auto check_step = [](int result, std::string_view action) {
@@ -205,7 +205,8 @@ MdsClient::MdsClient(const ConnectionOptions& options, const std::string& filesy
   check_step(ceph_create_with_context(&mount, static_cast<CephContext*>(rados_->get_rados().cct())),
              "create a CephFS client");
   mount_.reset(mount, shut_down_mount);
-  check_step(ceph_conf_set(mount, "client_mount_timeout", "60"), "set client_mount_timeout");
+  check_step(ceph_conf_set(mount, "client_mount_timeout", std::to_string(mount_timeout.count()).c_str()),
+             "set client_mount_timeout");
   check_step(ceph_init(mount), "start a CephFS client");
   if (!session_name.empty()) {
     const std::string uuid = session_name + "-" + rados_->get_name();

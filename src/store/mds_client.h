@@ -81,7 +81,7 @@ class MdsClient {
   // whose caps would block other clients until the session timeout. Throws Error(kRefused) if the MDS rejects
   // the key.
   MdsClient(const ConnectionOptions& options, const std::string& filesystem_name,
-            const std::string& session_name);
+            const std::string& session_name, std::chrono::seconds mount_timeout);
   ~MdsClient();
 
   // Returns nullopt if the inode is purged, or `number` is 0. One that is only unlinked has a link_count of

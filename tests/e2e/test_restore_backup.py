@@ -65,6 +65,25 @@ def omit_paths(tree, paths):
     return {path: entry for path, entry in exclude_subtree(tree).items() if path not in {"/", *paths}}
 
 
+def test_backtrace_write_after_the_backup_leaves_the_mtime(cluster):
+    names = ("unchanged", "overwritten_before", "overwritten_after")
+    with cluster.mount_client() as client:
+        entries = [(f"/d/{name}", ALICE, GROUP, 0o644) for name in names]
+        client.call_function(create_entries, [("/d/", ALICE, GROUP, 0o755), *entries])
+    backed_up = cluster.snapshot_tree()
+    cluster.run_nsrebuild("backup")
+    for name in names[1:]:
+        with cluster.mount_client() as client:
+            client.write_file(f"/d/{name}", b"W")
+        cluster.flush_journals()
+    lose_dirfrags(cluster, ["/d"])
+    restore_backup(cluster)
+    tree = cluster.snapshot_tree()
+    assert tree["/d/unchanged"].mtime == backed_up["/d/unchanged"].mtime
+    for path in (f"/d/{name}" for name in names[1:]):
+        assert tree[path].size == backed_up[path].size and tree[path].mtime > backed_up[path].mtime
+
+
 def test_lost_dirfrags(cluster):
     with cluster.mount_client() as client:
         client.mkdir("/top", 0o755)

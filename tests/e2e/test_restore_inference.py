@@ -142,7 +142,8 @@ def test_refusals_and_least_capabilities(start_cluster):
     cluster.recover_filesystem()
     osd_capability = "allow rw pool=nsrebuild.cephfs, allow r tag cephfs metadata=cephfs"
     key = cluster.create_key("restore", "allow r", osd_capability)
-    result = cluster.run_nsrebuild(COMMAND, "--infer", "--yes", *key, expected_code=EXIT_REFUSED)
+    arguments = ("--infer", "--yes", "--mount-timeout", 3)
+    result = cluster.run_nsrebuild(COMMAND, *arguments, *key, expected_code=EXIT_REFUSED)
     assert "MDS capability" in result.stderr
     capabilities = ("mon", "allow r", "osd", osd_capability, "mds", "allow rw")
     cluster.run_tool("ceph", "auth", "caps", "client.restore", *capabilities)

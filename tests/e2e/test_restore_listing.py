@@ -164,6 +164,39 @@ def test_masks_symlinks_times_and_bad_lines(cluster):
     assert (link.file_type, link.content, link.uid) == (stat.S_IFLNK, b"=target", ALICE)
 
 
+def test_find_listing_gives_no_group_the_mask_of_an_acl_that_left_a_trace(cluster):
+    # The owning group may only read, so the mask is the core group's right to write.
+    acl = encode_acl(7, 5, 0, (NAMED_GROUP, 7, CORE_GROUP))
+    with cluster.mount_client() as client:
+        names = ("top", "top/flat", "top/nested", "top/plain", "top/single")
+        client.call_function(create_entries, [(f"/{name}/", ALICE, GROUP, 0o770) for name in names])
+        for path in ("/top/flat", "/top/nested"):
+            client.setxattr(path, ACCESS_ACL, acl, 0)
+            client.setxattr(path, DEFAULT_ACL, acl, 0)
+        client.mkdir("/top/nested/sub", 0o770)
+        paths = ["flat/file", "nested/file", "nested/sub/file", "plain/file", "plain/other", "single/file"]
+        for path in paths:
+            client.write_file(f"/top/{path}", b"data", mode=0o660)
+        for path in ("/top/plain/file", "/top/single/file"):
+            client.setxattr(path, ACCESS_ACL, encode_acl(6, 4, 0, (NAMED_GROUP, 6, CORE_GROUP)), 0)
+        client.write_file("/top/single/other", b"data", mode=0o660)
+        client.chmod("/top/single/other", 0o660)
+    cluster.flush_journals()
+    cluster.run_nsrebuild("backup")
+    tree = lose_dirfrags(cluster, ["/top", "/top/nested", "/top/single"])
+    arguments = ("--listing", write_listing(cluster.directory / "listing.csv", tree))
+
+    def read_modes(*options):
+        rows = read_dry_run(cluster, *arguments, *options)
+        return {row["path"].removeprefix("/top/"): int(row["mode"], 8) & 0o777 for row in rows}
+
+    inherited_modes = {"flat": 0o750, "nested": 0o750, "nested/sub": 0o750, "nested/file": 0o640}
+    other_modes = {"plain": 0o770, "single": 0o770, "single/other": 0o660}
+    assert read_modes().items() >= (inherited_modes | other_modes).items()
+    # Only the backup has the ACL that was set on a single file.
+    assert read_modes("--backup", "latest") == inherited_modes | other_modes | {"single/file": 0o640}
+
+
 def test_listing_from_after_the_repair_settles_nothing(cluster):
     with cluster.mount_client() as client:
         client.call_function(create_entries, [("/d/", ALICE, GROUP, 0o700), ("/d/f", ALICE, GROUP, 0o600)])
