@@ -28,10 +28,25 @@ rules, and was wrong for most crashes:
 | The site | No | 12 files that clients had written after the MDS's early reply, and before the journal's flush; the stale backtrace of a promoted link |
 | 30 random crashes | 12 | An object that has a backtrace and no fnode yet, which was also a false `fnode-corrupt`; holes of open files; an interrupted merge; emptied strays; a false `link-removed` |
 | 30 new ones, after those changes | 16 | 8 had only absent objects that may be holes. 3 had a duplicate primary dentry or a stale backtrace that no journaled dentry explains, 2 an object that the MDS had leaked, and 1 a stale link in a deleted directory |
+| 34 more, unchanged | 20 | 8 new files that start with a hole, 3 duplicate primaries, 2 links in deleted directories and 1 deleted file of a snapshot without any object |
+| 30 new ones, with the first three rules below | 22 | 4 leaked backtraces, 2 stale ones, 2 such files of a snapshot. Pairs of runs shared a seed |
+| 30 new ones, with the next two | 27 | 2 duplicate primaries in deleted directories, 1 such file |
+| 30 new ones, with all five | 29 | A deleted file that was larger than its record, which now counts as replay too |
 
-A nameless file counts as replay only if no journal or dirfrag has lost anything. Absent objects of a closed file or of a snapshot are holes or lost data, and nothing tells which.
-Calling them replay would hide a lost PG that had only clones, so they get a verdict of their own, "No damage to the metadata". The aim was 30 of 30, and is missed. A leaked object
-also stays damage: after a journal reset it can be a live file's only copy, and "no damage" advises to abandon the job. In all 30, each `lost` finding was one that replay loses too.
+A nameless file counts as replay only if no journal or dirfrag has lost anything. These need that too, and keep their findings:
+
+| Finding | Counts as no damage if | Why |
+|---|---|---|
+| `data-uncertain`, and the `snapshot-uncertain` that repeats it | Only object 0 is absent, a journal has its backtrace write pending, and no PG has lost an object | The journal explains the absence, and nothing tells it from any other hole |
+| `link-removed` | Its directory is deleted | The MDS does not store the dirfrag of a removed directory again |
+| `duplicate-primary` | A journal has removed the older name, or its directory is deleted | The rename's two ranks trim their journals separately |
+| `leaked` | The file has no data | With data it can be a live file's only copy, after a journal reset |
+| `backtrace-stale` | Always; the summary counts them | The MDS omits some backtrace writes, so a large filesystem would never get the verdict |
+
+A deleted file that a snapshot has, with a size and no object, stays a doubt, with the verdict "No damage to the metadata". It was never written, or its clones are lost, and
+no record explains it. A missing backtrace stays damage, since it looks like a lost object. About 1 crash in 20 has one of the two.
+
+A first version looked for the removed name in `trace-paths`, which would have made all evidence a side input of that stage. `resolve-inodes` has it already.
 
 ## The subtrees of a lost journal
 

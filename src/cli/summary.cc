@@ -56,6 +56,17 @@ std::string format_findings(const plan::PlanSummary& summary) {
         "lost+found.\n",
         summary.finding_counts.at(Finding::kNoBacktrace));
   }
+  if (counts.contains(Finding::kBacktraceStale) && get_verdict(summary) == Verdict::kNoDamage) {
+    text += fmt::format(
+        "Stale backtraces, which an MDS can leave and replay keeps: {}. The repair rewrites them.\n",
+        counts.at(Finding::kBacktraceStale));
+  }
+  if (!counts.contains(Finding::kDataUncertain) && summary.finding_counts.contains(Finding::kDataUncertain)) {
+    text += fmt::format(
+        "Files with zeros where no write seems to have arrived: {}. `nsrebuild audit --code data-uncertain`\n"
+        "  lists them.\n",
+        summary.finding_counts.at(Finding::kDataUncertain));
+  }
   return text.empty() ? "" : "\n" + text;
 }
 

@@ -21,9 +21,10 @@ constexpr auto kCauses = std::to_array<Cause>({
     {Finding::kPurgeQueueDamaged, "purge queue is unreadable", "purge queues are unreadable"},
 });
 
-// These name a limit of what can be known, and no damage.
+// These name a limit of what can be known, or what an MDS also leaves in a filesystem that works.
 bool is_doubt(Finding finding) {
-  return finding == Finding::kJournalTorn || finding == Finding::kReplicaUnreadable;
+  return finding == Finding::kJournalTorn || finding == Finding::kReplicaUnreadable ||
+         finding == Finding::kBacktraceStale;
 }
 
 size_t count_journals(const plan::PlanSummary& summary) {

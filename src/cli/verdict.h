@@ -11,7 +11,7 @@ using FindingCounts = std::map<audit::Finding, uint64_t>;
 
 enum class Verdict : uint8_t {
   kUnknown,        // An earlier release has made the plan.
-  kNoDamage,       // Replay explains every finding, except those of torn entries and unread replicas.
+  kNoDamage,       // Replay explains every finding, except torn entries, unread replicas, stale backtraces.
   kDataUncertain,  // The same, except for kDataUncertain and kSnapshotUncertain.
   kRepairable,     // Every other finding has the severity `repaired`.
   kDamaged,

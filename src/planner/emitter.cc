@@ -17,8 +17,8 @@ std::optional<InodeNumber> find_spread_inode(const PathRequest& request, const S
   if (const auto* backtrace = std::get_if<BacktraceRequest>(&request)) return backtrace->inode;
   const rules::FindingGroup& findings = std::get<AuditRequest>(request).findings;
   const bool depends_on_fragments = std::ranges::any_of(findings.notes, [&](const rules::FindingNote& note) {
-    return is_replay_finding(note, findings, parameters, true) !=
-           is_replay_finding(note, findings, parameters, false);
+    return is_replay_finding(note, findings, parameters, {.is_refragmented = true}) !=
+           is_replay_finding(note, findings, parameters, {});
   });
   return depends_on_fragments ? std::nullopt : std::optional(findings.record.inode);
 }

@@ -1,9 +1,14 @@
 #include "planner/replay_findings.h"
 
 #include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "rules/files/absent_objects.h"
 
 namespace nsrebuild::planner {
 namespace {
+
+constexpr std::string_view kRecordedRemovalDetail = "; the MDS had removed the older names";
 
 bool is_journal_claim(const evidence::Claim& claim) {
   return claim.source == evidence::Source::kJournal && claim.source_object != evidence::kEarlierJobRank;
@@ -18,8 +23,25 @@ bool is_being_refragmented(const rules::Resolution& directory) {
          });
 }
 
+void note_removed_duplicates(const rules::Resolution& resolution, SupersededLinkFinder& link_finder,
+                             Emitter& emitter) {
+  const auto stored_count =
+      absl::c_count_if(resolution.stored_links, std::mem_fn(&rules::StoredLink::is_primary));
+  if (stored_count < 2 || absl::c_any_of(resolution.claims, is_journal_claim)) return;
+  const auto removed_count = absl::c_count_if(resolution.claims, [&](const evidence::Claim& claim) {
+    return claim.source == evidence::Source::kDentry && claim != resolution.location &&
+           (link_finder.is_removed_by_journal(claim) || link_finder.is_deleted_directory(claim.parent));
+  });
+  if (removed_count != stored_count - 1) return;
+  emitter.emit_record(
+      kLinkDecisionsDataset, resolution.inode,
+      rules::LinkDecision{.kind = rules::LinkDecision::kNoted,
+                          .note = {Finding::kDuplicatePrimary,
+                                   fmt::format("count {}{}", stored_count, kRecordedRemovalDetail)}});
+}
+
 bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup& findings,
-                       const StageParameters& parameters, bool is_parent_refragmented) {
+                       const StageParameters& parameters, ParentState parent) {
   const rules::AuditRecord& record = findings.record;
   const auto has_finding = [&](Finding finding) {
     return absl::c_any_of(findings.notes, [&](const auto& other) { return other.finding == finding; });
@@ -28,7 +50,11 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
   const bool is_journaled = has_journal_winner || absl::c_any_of(record.claims, is_journal_claim);
   const bool has_no_lost_record = is_journaled || parameters.settings.incomplete_journal_ranks.empty();
   // Replay purges a deleted inode. It drops a file whose creation the MDS had answered but not yet journaled.
-  const bool is_discarded = (has_finding(Finding::kDeleted) && has_no_lost_record) ||
+  // Its purge can leave a backtrace behind, which is of no use without data.
+  const bool is_leaked_backtrace = has_finding(Finding::kLeaked) && record.file_type == DT_REG &&
+                                   record.size == 0 && !parameters.may_have_lost_renames &&
+                                   !parameters.has_damaged_pgs();
+  const bool is_discarded = is_leaked_backtrace || (has_finding(Finding::kDeleted) && has_no_lost_record) ||
                             (has_finding(Finding::kNoBacktrace) && !parameters.may_have_lost_renames);
   switch (note.finding) {
     case Finding::kJournalUpdate:
@@ -45,9 +71,10 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
     case Finding::kBacktraceStale:
       return is_journaled || is_discarded || (has_finding(Finding::kLinkPromoted) && has_no_lost_record);
     case Finding::kDentryMisplaced:
-      return is_parent_refragmented;
+      return parent.is_refragmented;
     case Finding::kDuplicatePrimary:
-      return is_journaled || is_discarded || is_parent_refragmented;
+      return is_journaled || is_discarded || parent.is_refragmented ||
+             (!parameters.may_have_lost_renames && note.detail.ends_with(kRecordedRemovalDetail));
     case Finding::kVersionBehind:
     case Finding::kBacktraceMissing:
     case Finding::kStatistics:
@@ -60,19 +87,21 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
       return has_no_lost_record;
     case Finding::kMtimeUncertain:
       return has_no_lost_record || has_finding(Finding::kOpenForWriting);
-    case Finding::kLinkRemoved:
-      return is_journaled && !parameters.may_have_lost_renames;
+    case Finding::kLinkRemoved:  // The MDS does not store the last removals from a directory that it purges.
+      return (is_journaled || parent.is_deleted) && !parameters.may_have_lost_renames;
     case Finding::kSizeGrown:
       // The MDS records that a stray which only snapshots use is empty, and removes its data meanwhile.
-      if (cephfs::is_stray_directory(findings.parent) && has_no_lost_record) return true;
+      if (is_discarded || (cephfs::is_stray_directory(findings.parent) && has_no_lost_record)) return true;
       [[fallthrough]];
     case Finding::kTruncateScheduled:
       return has_finding(Finding::kOpenForWriting) || has_finding(Finding::kTruncateInterrupted);
     case Finding::kDataUncertain:  // The writer's cache had the absent data, if there was any.
-      return is_discarded || (is_journaled && has_finding(Finding::kOpenForWriting) &&
-                              !parameters.may_have_lost_renames && !parameters.has_damaged_pgs());
+      return is_discarded ||
+             (is_journaled && (has_finding(Finding::kOpenForWriting) || rules::is_leading_hole(note)) &&
+              !parameters.may_have_lost_renames && !parameters.has_damaged_pgs());
     case Finding::kFnodeCorrupt:
     case Finding::kDeleted:
+    case Finding::kLeaked:
     case Finding::kNoBacktrace:
     case Finding::kAttributesLost:
     case Finding::kOwnerInferred:

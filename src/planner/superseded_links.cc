@@ -22,14 +22,23 @@ void read_evidence(engine::DatasetReader& reader, cephfs::InodeNumber inode,
   }
 }
 
+bool is_deleted(const rules::Resolution& directory) {
+  return directory.is_unlinked_everywhere || directory.lost_reason == audit::Finding::kDeleted;
+}
+
 }  // namespace
+
+bool SupersededLinkFinder::is_deleted_directory(cephfs::InodeNumber inode) {
+  const rules::Resolution& directory = resolve_directory(inode);
+  return directory.is_directory() && is_deleted(directory);
+}
 
 bool SupersededLinkFinder::is_superseded(const evidence::OwnBacktrace& backtrace) {
   evidence::Claim link{backtrace.parent, backtrace.name, backtrace.version};
   for (absl::flat_hash_set<cephfs::InodeNumber> visited; visited.insert(link.parent).second;) {
     const rules::Resolution& parent = resolve_directory(link.parent);
     if (!parent.is_directory()) return false;
-    if (parent.is_unlinked_everywhere || parent.lost_reason == audit::Finding::kDeleted) return true;
+    if (is_deleted(parent)) return true;
     if (parent.summary || parent.has_objects || !parent.location) {
       const evidence::FragmentSummary* fragment =
           rules::find_fragment(parent.directory, rules::find_name_leaf(parent.directory, link.name));

@@ -27,12 +27,13 @@ void check_snapshot(cephfs::SnapId id, const DirectorySnapshot& snapshot,
                     const std::map<SnapshotMark, uint64_t>& marks, bool has_clones, Emitter& emitter) {
   // The OSDs trim the clones of a removed snapshot before the OSD map forgets its id.
   const bool may_be_removed = snapshot.may_be_removed && !has_clones;
-  const auto format_count = [&](SnapshotMark mark) {
-    return fmt::format(": affected inodes: {}", marks.at(mark));
-  };
+  const auto count_inodes = [&](SnapshotMark mark) { return marks.contains(mark) ? marks.at(mark) : 0; };
+  const auto format_count = [](uint64_t count) { return fmt::format(": affected inodes: {}", count); };
+  const uint64_t uncertain_count =
+      count_inodes(SnapshotMark::kUncertain) + count_inodes(SnapshotMark::kSparse);
   if (marks.contains(SnapshotMark::kIncomplete))
     emit_snapshot_finding(emitter, Finding::kSnapshotIncomplete, id, snapshot,
-                          format_count(SnapshotMark::kIncomplete));
+                          format_count(count_inodes(SnapshotMark::kIncomplete)));
   if (emitter.get_parameters().snapshot_history.is_removed(id)) {
     emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot,
                           ": an OSD map lists its id as removed, so the OSDs may trim its clones");
@@ -42,9 +43,9 @@ void check_snapshot(cephfs::SnapId id, const DirectorySnapshot& snapshot,
   } else if (marks.contains(SnapshotMark::kRenamed)) {
     emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot,
                           ": a newer snapshot has its name, so it was renamed or removed");
-  } else if (marks.contains(SnapshotMark::kUncertain) && !marks.contains(SnapshotMark::kIncomplete)) {
-    emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot,
-                          format_count(SnapshotMark::kUncertain));
+  } else if (uncertain_count > 0 && !marks.contains(SnapshotMark::kIncomplete)) {
+    emit_snapshot_finding(emitter, Finding::kSnapshotUncertain, id, snapshot, format_count(uncertain_count),
+                          /*is_replay=*/!marks.contains(SnapshotMark::kUncertain));
   }
 }
 

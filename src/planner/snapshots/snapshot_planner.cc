@@ -17,11 +17,11 @@ namespace nsrebuild::planner {
 using cephfs::SnapId;
 
 void emit_snapshot_finding(Emitter& emitter, Finding finding, SnapId id, const DirectorySnapshot& snapshot,
-                           std::string_view detail_suffix) {
+                           std::string_view detail_suffix, bool is_replay) {
   const std::string detail = fmt::format("snapshot {} ({}){}", id, escape_name(snapshot.name), detail_suffix);
   emitter.emit_findings({{snapshot.directory,
                           ".snap/" + snapshot.name,
-                          {.inode = snapshot.directory, .file_type = DT_DIR},
+                          {.inode = snapshot.directory, .file_type = DT_DIR, .is_replay = is_replay},
                           {{finding, detail}}}});
 }
 
@@ -242,6 +242,7 @@ void SnapshotPlacer::emit_views(rules::SnapshotViews views) {
   for (rules::FindingGroup& findings : views.findings) emitter_.emit_findings({std::move(findings)});
   for (const SnapId id : views.incomplete_snap_ids) marks_.add_mark(id, SnapshotMark::kIncomplete);
   for (const SnapId id : views.uncertain_snap_ids) marks_.add_mark(id, SnapshotMark::kUncertain);
+  for (const SnapId id : views.sparse_snap_ids) marks_.add_mark(id, SnapshotMark::kSparse);
 }
 
 }  // namespace nsrebuild::planner

@@ -13,7 +13,8 @@ namespace nsrebuild::planner {
 
 // Emits `finding` at the snapshot's path, <directory>/.snap/<name>.
 void emit_snapshot_finding(Emitter& emitter, Finding finding, cephfs::SnapId id,
-                           const DirectorySnapshot& snapshot, std::string_view detail_suffix = {});
+                           const DirectorySnapshot& snapshot, std::string_view detail_suffix = {},
+                           bool is_replay = false);
 
 class MarkEmitter {
  public:

@@ -29,6 +29,7 @@ enum class SnapshotMark : uint8_t {
   kUnlisted,  // A dentry or a realm shows that the id was used, and the snap table does not.
   kRenamed,   // A newer snapshot of its directory has its name.
   kRemoved,   // See rules::list_unfinished_removals.
+  kSparse,    // See rules::SnapshotViews::sparse_snap_ids.
 };
 struct SnapshotMarkCount {
   SnapshotMark mark = SnapshotMark::kIncomplete;

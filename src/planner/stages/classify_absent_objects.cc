@@ -96,6 +96,10 @@ void check_file(InodeNumber inode, rules::IncompleteFile file, bool has_clone,
     return emit_purged_file(inode, file, *note, emitter);
   if (file.size > 0 && is_backtrace_unwritten(parameters, inode, file))
     file.backtrace_object = BacktraceObject::kUnwritten;
+  // An earlier job has listed object 0, so it is no leading hole.
+  if (file.backtrace_object == BacktraceObject::kUnwritten &&
+      absl::c_binary_search(lost_indexes, uint64_t{0}))
+    file.backtrace_object = BacktraceObject::kAbsent;
   const auto may_be_lost = [&](uint64_t index) {
     return absl::c_binary_search(lost_indexes, index) || is_pg_damaged(index);
   };

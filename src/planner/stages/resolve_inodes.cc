@@ -13,6 +13,7 @@
 #include "planner/lost_objects.h"
 #include "planner/object_writers.h"
 #include "planner/renumbering.h"
+#include "planner/replay_findings.h"
 #include "planner/sequence_reader.h"
 #include "planner/shared_numbers.h"
 #include "planner/snapshots/snapshot_planner.h"
@@ -374,6 +375,7 @@ class InodeResolver {
       context_.raise_maximum(kCustomLayoutMaximum, 1);
     }
     emit_incomplete_file(evidence, resolution, link_finder_, context_, emitter_);
+    note_removed_duplicates(resolution, link_finder_, emitter_);
     if (settings_.incomplete_journal_ranks.empty() && rules::may_have_lost_entries(resolution))
       context_.get_output(kIncompleteDirectoriesDataset).append_payload(get_inode_key(resolution.inode), {});
     if (evidence.is_parent || resolution.is_directory()) emit_row(resolution);

@@ -250,6 +250,9 @@ class PathTracer {
                                            : find_path_readers(ancestry_, directory, owner);
     if (former_location != nullptr) moved_inodes_.push_back({*former_location, owner});
     record.readers = {};
+    const bool is_marked_as_replay = record.is_replay;
+    const ParentState parent{is_refragmented_,
+                             directory != 0 && chain.front().row != nullptr && chain.front().row->is_deleted};
     for (const rules::FindingNote& note : request.findings.notes) {
       // No user knows a path in a stray directory.
       if (is_lost || note.finding == Finding::kDentryRemoved || former_path != path) {
@@ -261,7 +264,7 @@ class PathTracer {
         if (former_path == path) record.readers = readers;
       }
       record.is_replay =
-          is_replay_finding(note, request.findings, emitter_.get_parameters(), is_refragmented_);
+          is_marked_as_replay || is_replay_finding(note, request.findings, emitter_.get_parameters(), parent);
       record.finding = note.finding;
       record.detail = note.detail;
       record.lost_bytes = note.lost_bytes;

@@ -209,6 +209,10 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
   return FindingNote{Finding::kDataUncertain, std::move(detail), 0, std::move(new_marker)};
 }
 
+bool is_leading_hole(const FindingNote& note) {
+  return note.finding == Finding::kDataUncertain && note.loss_marker == format_loss_marker({.indexes = {0}});
+}
+
 std::string format_total_loss_marker(Finding finding) {
   return format_loss_marker({.is_first_object_lost = finding == Finding::kDataMissing,
                              .indexes = {0},

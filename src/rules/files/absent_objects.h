@@ -81,6 +81,10 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
                                                    absl::FunctionRef<bool(uint64_t)> is_in_damaged_pg,
                                                    std::string_view stored_marker = {});
 
+// Whether `note` reports only an object 0 that the MDS had yet to create, if the journals are complete.
+// Nothing then tells it from the holes of any other sparse file.
+bool is_leading_hole(const FindingNote& note);
+
 // Returns the value of kLossMarkerXattr for a file that lacks all of its objects. `finding` is what later
 // recoveries report: kDataMissing or kDataUncertain.
 std::string format_total_loss_marker(Finding finding);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "rules/files/absent_objects.h"
 #include "rules/snapshots/absent_clones.h"
 #include "rules/snapshots/snapshot_resolution.h"
 
@@ -27,6 +28,8 @@ class LossReporter {
     add_findings();
     discard_invisible_snapshots();
     evidence::insert_snap_ids(result_.uncertain_snap_ids, entries_.dropped_ids);
+    std::erase_if(result_.sparse_snap_ids,
+                  [&](SnapId id) { return absl::c_binary_search(result_.uncertain_snap_ids, id); });
   }
 
  private:
@@ -83,6 +86,8 @@ class LossReporter {
         // With complete journals, the snapshots of an open file keep its recorded mtime, as in file recovery.
         if (context_.history.has_damaged_journal)
           add_snapshots_with_head_attributes(result_.uncertain_snap_ids);
+      } else if (is_leading_hole(note) && !context_.may_have_lost_paths && !context_.is_in_damaged_pg) {
+        add_affected_snapshots(result_.sparse_snap_ids);
       } else if (severity == audit::Severity::kLost) {
         add_affected_snapshots(result_.incomplete_snap_ids);
       } else if (severity == audit::Severity::kReview) {
@@ -114,7 +119,9 @@ class LossReporter {
   // A loss does not affect a snapshot in which no path leads to the inode. If a lost journal entry may have
   // had such a path, the snapshot is uncertain.
   void discard_invisible_snapshots() {
-    if (result_.incomplete_snap_ids.empty() && result_.uncertain_snap_ids.empty()) return;
+    if (result_.incomplete_snap_ids.empty() && result_.uncertain_snap_ids.empty() &&
+        result_.sparse_snap_ids.empty())
+      return;
     const SnapIds visible_ids = list_visible_snapshots();
     const auto is_invisible = [&](SnapId id) { return !absl::c_binary_search(visible_ids, id); };
     if (context_.history.has_damaged_journal) {
@@ -123,6 +130,7 @@ class LossReporter {
       std::erase_if(result_.uncertain_snap_ids, is_invisible);
     }
     std::erase_if(result_.incomplete_snap_ids, is_invisible);
+    std::erase_if(result_.sparse_snap_ids, is_invisible);
   }
 
   // Adds the snapshots that a finding about the head inode applies to as well.

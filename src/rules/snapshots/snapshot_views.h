@@ -74,6 +74,7 @@ struct SnapshotViews {
   std::vector<FindingGroup> findings;
   SnapIds incomplete_snap_ids;
   SnapIds uncertain_snap_ids;
+  SnapIds sparse_snap_ids;  // Uncertain only because of is_leading_hole, while no evidence is lost.
   // The inode needs an old_inode, and the placement does not write its primary dentry. The views are invalid.
   bool needs_primary_dentry = false;
 };

@@ -58,6 +58,83 @@ TEST_F(ReplayFindingTest, CorruptFnodeOfAJournaledDirectoryIsDamage) {
   EXPECT_TRUE(recover_damage_codes().contains("fnode-corrupt"));
 }
 
+class LeadingHoleTest : public ReplayFindingTest {
+ protected:
+  // A new file of 20 bytes in /c, whose backtrace the MDS has yet to write.
+  void SetUp() override {
+    ReplayFindingTest::SetUp();
+    inode_ = journal_creation(directory_c, "sparse", 500);
+    auto& metablob = std::get<cephfs::UpdateEvent>(journals[0].back().body).metablob;
+    cephfs::FullBit& bit = metablob.add_lump({directory_c}).full_bits.front();
+    bit.store.inode.size = 20;
+  }
+
+  InodeNumber inode_ = 0;
+};
+
+TEST_F(LeadingHoleTest, IsReplayIfNothingIsLost) {
+  EXPECT_EQ(recover_damage_codes(), Codes{});
+  EXPECT_TRUE(outcome.list_codes(inode_).contains("data-uncertain"));
+}
+
+TEST_F(LeadingHoleTest, IsDamageIfAnotherFileHasLostAnObject) {
+  fs.write_object({.object = get_data_object(file), .remove = true});
+  recover_ranks();
+  EXPECT_FALSE(outcome.get_record(inode_, Finding::kDataUncertain).is_replay);
+}
+
+class DuplicatePrimaryTest : public ReplayFindingTest {
+ protected:
+  // /a/file was renamed to /c/moved, whose rank has stored that and trimmed its journal.
+  void SetUp() override {
+    ReplayFindingTest::SetUp();
+    cephfs::Dentry dentry = fs.read_dentry(directory_a, "file");
+    dentry.store.inode.version = 400;
+    fs.write_dentry(directory_c, "moved", dentry);
+    set_fnode_version(directory_c, 401);
+    fs.write_backtrace(kDataPool, file, {{directory_c, "moved", 400}, {cephfs::kRootInode, "c", 1}});
+  }
+};
+
+TEST_F(DuplicatePrimaryTest, IsReplayIfAJournalRemovesTheOldName) {
+  journal_change(directory_a, 500).null_bits = {{.name = "file", .version = 500}};
+  EXPECT_FALSE(recover_damage_codes().contains("duplicate-primary"));
+  EXPECT_TRUE(outcome.list_codes(file).contains("duplicate-primary"));
+}
+
+TEST_F(DuplicatePrimaryTest, IsReplayIfTheOldDirectoryIsDeleted) {
+  cephfs::FullBit stray = make_full_bit(kRoot, "a", cephfs::format_stray_dentry_name(directory_a), 500);
+  stray.store.inode.nlink = 0;
+  journal_change(kStray, 500).full_bits = {stray};
+  recover_ranks();
+  EXPECT_TRUE(outcome.get_record(file, Finding::kDuplicatePrimary).is_replay);
+}
+
+TEST_F(DuplicatePrimaryTest, IsDamageIfNoJournalRemovesTheOldName) {
+  journal_creation(directory_a, "other", 500);
+  EXPECT_TRUE(recover_damage_codes().contains("duplicate-primary"));
+}
+
+TEST_F(ReplayFindingTest, HardLinkInADeletedDirectoryIsReplay) {
+  fs.add_link(directory_c, "link", file);
+  fs.recover();
+  cephfs::FullBit stray = make_full_bit(kRoot, "c", cephfs::format_stray_dentry_name(directory_c), 500);
+  stray.store.inode.nlink = 0;
+  journal_change(kStray, 500).full_bits = {stray};
+  EXPECT_FALSE(recover_damage_codes().contains("link-removed"));
+  EXPECT_TRUE(outcome.list_codes(file).contains("link-removed"));
+}
+
+TEST_F(ReplayFindingTest, LeakedFileIsDamageOnlyIfItHasData) {
+  const InodeNumber inode = fs.allocate_inode();
+  fs.write_backtrace(kDataPool, inode, {{directory_c, "leaked", 1}, {kRoot, "c", 1}});
+  const InodeNumber with_data = write_nameless_object();
+  fs.write_backtrace(kDataPool, with_data, {{directory_c, "with_data", 1}, {kRoot, "c", 1}});
+  recover_ranks();
+  EXPECT_TRUE(outcome.get_record(inode, Finding::kLeaked).is_replay);
+  EXPECT_FALSE(outcome.get_record(with_data, Finding::kLeaked).is_replay);
+}
+
 TEST_F(ReplayFindingTest, UnreadableInodeTableIsDamage) {
   fs.write_object({.object = {kMetadataPool, "", cephfs::format_inode_table_object_name(0)}, .remove = true});
   EXPECT_EQ(recover_damage_codes(), Codes{"inode-table"});
