@@ -21,6 +21,7 @@ page = pytest.fixture(start_browser, name="page")
 ALICE, BOB, SEQUENCER = 1003, 1004, 900
 CANCER, POPGEN = 2001, 2002
 LINK_COUNT, SAMPLE_COUNT = 32, 520
+MARKER_PATH = "/seq/runs/run0/marker"  # An empty file, whose deletion is in the lost journal.
 # Each directory has the owner and the group of its parent, unless it is listed with others.
 DIRECTORIES = {
     "/": (0, 0, 0o755),
@@ -65,6 +66,7 @@ def create_site(client):
     for path in FILES:
         client.make_directories(os.path.dirname(path), 0o775)
         client.write_file(path, b"data")
+    client.write_file(MARKER_PATH)
     for index in range(LINK_COUNT):
         client.link(FILES[index], f"/projects/cancer/alice/environment/link{index}.py")
     for path, _ in list(client.walk_tree()):
@@ -102,6 +104,10 @@ def recover_site(cluster, directory):
     # A second after its start, rank 1 returns a subtree with no cached entry to rank 0.
     client.list_directory("/seq")
     cluster.wait_until_exported("/seq", 1)
+    marker_object = objects.format_object_name(client.get_inode(MARKER_PATH))
+    client.unlink(MARKER_PATH)
+    client.sync_fs()
+    wait_until(lambda: marker_object not in cluster.list_objects(cluster.data_pool), "the marker is purged")
     run_last_jobs(client)
     nameless_inode, address = client.get_inode("/seq/runs/run1/reads"), client.address
     cluster.crash_mds_daemons()
@@ -192,6 +198,9 @@ def test_one_search_finds_every_finding_and_answers_for_an_untouched_path(whole_
     assert "1 file has lost another name" in whole_page.search_text(
         "/projects/cancer/alice/packages/module7.py"
     )
+    assert "no damage" not in whole_page.search_text(MARKER_PATH)
+    assert "It may have been deleted or replaced" in whole_page.read_results()[MARKER_PATH]
+    assert "possibly-deleted" in whole_page.read_text("#results .codes")
     assert "1 snapshot is incomplete" in whole_page.search_text("/projects/.snap/daily")
     assert "snapshot /projects/.snap/daily is incomplete" in whole_page.search_text(
         "/projects/.snap/daily/popgen"
