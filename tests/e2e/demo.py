@@ -1,4 +1,4 @@
-"""`make demo`: damages a throwaway Ceph cluster, recovers it, and checks the result through a real client."""
+"""`make demo`: damages a throwaway Ceph cluster, recovers it, restores its users' access, and checks that."""
 
 import argparse
 import json
@@ -39,6 +39,25 @@ def inspect_tree(client):
     return len(files), sum(is_within(path, LOST_AND_FOUND) for path in files.values())
 
 
+def read_ownerships(cluster):
+    """Returns the owner, group and mode of each inode, as a client sees them."""
+    with cluster.mount_client() as client:
+        client.timeout = 3600
+        return {
+            status.st_ino: (status.st_uid, status.st_gid, status.st_mode) for _, status in client.walk_tree()
+        }
+
+
+def count_changed_ownerships(cluster, expected):
+    actual = read_ownerships(cluster)
+    return sum(actual[inode] != expected[inode] for inode in actual.keys() & expected.keys())
+
+
+def run_visibly(cluster, command, *options):
+    print_step(f"nsrebuild {command} --fs cephfs {' '.join(options)}")
+    subprocess.run([NSREBUILD, command, "--fs", "cephfs", *options], env=cluster.environment, check=True)
+
+
 def describe_state(cluster):
     """Returns one column of the summary."""
     violations = query_lab(cluster, "check", expected_code=None)["violations"]
@@ -77,19 +96,22 @@ def run_demo(cluster, object_count):
     print_step(f"Generating a namespace of about {object_count:,} objects")
     namespace = query_lab(cluster, "generate", "--objects", object_count)["namespace"]
     print(f"{namespace['files']:,} files in {namespace['directories']:,} directories")
+    cluster.replay_journals()
+    ownerships = read_ownerships(cluster)
+    run_visibly(cluster, "backup")
 
     print_step("Damaging it, and letting the MDS daemons try to start")
+    cluster.fail_flushed_filesystem()
     damage_filesystem(cluster)
     before = describe_state(cluster)
 
-    # A destroyed journal may have held sessions, but this filesystem has never had a client.
-    arguments = ["recover", "--fs", "cephfs", "--yes", "--ambiguous-clients", "ignore"]
-    print_step(f"ceph fs fail cephfs && nsrebuild {' '.join(arguments)}, with {AGENT_COUNT} agents")
+    print_step(f"ceph fs fail cephfs, and starting {AGENT_COUNT} agents")
     cluster.fail_filesystem()
     cluster.start_agents(AGENT_COUNT)
     cluster.skip_mds_logs()
     start_time = time.monotonic()
-    subprocess.run([NSREBUILD, *arguments], env=cluster.environment, check=True)
+    # A destroyed journal may have held sessions, but the only client has unmounted.
+    run_visibly(cluster, "recover", "--yes", "--ambiguous-clients", "ignore")
     recovery_seconds = time.monotonic() - start_time
     after = describe_state(cluster)
     assert after["All differences from the expected tree"] == 0, after
@@ -107,6 +129,11 @@ def run_demo(cluster, object_count):
     print_step("Scrubbing every rank, without repair")
     checks.assert_scrub_clean(cluster)
 
+    locked_count = count_changed_ownerships(cluster, ownerships)
+    run_visibly(cluster, "restore-attributes", "--backup", "latest", "--yes")
+    remaining_count = count_changed_ownerships(cluster, ownerships)
+    assert locked_count > 0 and remaining_count == 0, (locked_count, remaining_count)
+
     print_step("Summary")
     print(f"{'':40}{'before':>10}{'after':>10}")
     for name in before:
@@ -114,6 +141,7 @@ def run_demo(cluster, object_count):
     print(f"{'Files that a client can read':40}{'no mount':>10}{file_count:>10,}")
     print(f"{'  in lost+found (cycles, collisions)':40}{'':>10}{lost_file_count:>10,}")
     print(f"\nRecovered in {recovery_seconds:.1f} s. The scrub found no damage.")
+    print(f"All {locked_count:,} inodes that had lost their owner, group and mode have them again.")
     print(f"The report for the filesystem's users is {REPORT_PATH}")
 
 
