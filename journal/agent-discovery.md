@@ -35,3 +35,16 @@ From the command's "Job N" line to each agent's "serving job N", in three jobs, 
 medians 0.13, 0.11 and 0.13 s, maxima 0.27, 0.27 and 0.24 s.
 
 A wrong guess: a lookup was expected to cost the monitor about 50 µs. It cost 285 µs on that host.
+
+## How `preflight` finds the agents
+
+It must change nothing, and before the first job or backup no pool exists in which an agent could register.
+
+| Option | Outcome |
+|---|---|
+| Create the state pool, and run a job of one task per host | Rejected: it changes the cluster. It is the only option that would time a real device scan |
+| librados' service map | Rejected, not built: it needs ceph-mgr, which would get a report from each agent every few seconds for as long as they idle |
+| The host name in the monitors' `sessions` | Chosen. It already marked nsrebuild's sessions, and ends with the process |
+
+Ceph cuts that name at its first dot, so the record is in base64. It is fixed when the client connects, and the survey of the OSDs needs the cluster's id, so an agent
+connects twice at its start. Access that is granted later shows only after a restart, although the next job would use it.

@@ -22,6 +22,22 @@ load average near 55:
 The costliest step is `osdmaptool`, which maps the PGs: 4.4 s for 64,000 PGs on a flat map of 1,000 OSDs on that host.
 The capability check had already run it once per pool. The pools are now surveyed concurrently.
 
+## The command `preflight`
+
+It uses the job's formula, with measured speeds in place of the constants: a second of reads for each pool, and half a second of sorting on all threads. No constant was
+fitted to the runs in [the docs](../docs/preflight.md#the-estimate). A device scan is not sampled, because its probe writes to the PG's log and its reader replays the WAL.
+
+## Slow hosts
+
+| Option | Result |
+|---|---|
+| One sample per host, against the median | Not built: a host that is sampled after the job has started looks slow |
+| Slow in each of three rounds, against controls of the same round | It missed a slow host at the start of a job on a loaded machine, probably because one round had slow controls |
+| Each host's fastest of five rounds | Chosen: other load only adds time |
+
+With more than 37 hosts, a round of 16 objects each selects the 32 slowest and 5 typical ones. The test first delayed an OSD's dispatch, which also made the job's own reads
+time out. It now sets `osd_max_pgls` to 1. The check has not run on many hosts.
+
 ## ETA
 
 The first version divided the remaining share of the tasks by the mean pace. Every PG is one task, and the small PGs

@@ -26,6 +26,8 @@ struct OsdSpeed {
 };
 constexpr OsdSpeed kRotationalSpeed{32, 560};
 constexpr OsdSpeed kSolidStateSpeed{4000, 20'000};
+constexpr OsdSpeed kRotationalDeviceSpeed{7000, 150'000};
+constexpr OsdSpeed kSolidStateDeviceSpeed{25'000, 300'000};
 constexpr double kCpuSecondsPerObject = 12e-6;
 constexpr double kFixedSeconds = 2;
 
@@ -87,6 +89,19 @@ std::optional<uint64_t> query_available_bytes(store::Cluster& cluster,
   return usage && usage->available_bytes > 0 ? std::optional(usage->available_bytes) : std::nullopt;
 }
 
+double estimate_objects_per_second(const PoolReport& survey, const store::PgPlacement& pg,
+                                   const ScanSetup& setup) {
+  const auto select_speed = [&](OsdSpeed speed) {
+    return survey.is_metadata_pool ? speed.metadata_objects : speed.data_objects;
+  };
+  if (setup.device_osds.contains(pg.primary_osd)) {
+    const double decoding_speed = setup.cpu_speed * select_speed(kSolidStateDeviceSpeed);
+    return pg.is_rotational ? std::min(decoding_speed, select_speed(kRotationalDeviceSpeed)) : decoding_speed;
+  }
+  return survey.measured_objects_per_second.value_or(
+      select_speed(pg.is_rotational ? kRotationalSpeed : kSolidStateSpeed));
+}
+
 }  // namespace
 
 uint64_t Preflight::count_objects() const {
@@ -106,28 +121,32 @@ uint64_t Preflight::count_hosts() const {
 }
 
 // The scan waits for the busiest OSD, or for the threads, each of which reads one OSD at a time.
-double Preflight::estimate_seconds(uint64_t thread_count) const {
+double Preflight::estimate_seconds(uint64_t thread_count, const ScanSetup& setup) const {
   std::map<int32_t, double> osd_seconds;
   double total_seconds = 0;
   double max_seconds = 0;
   for (const PoolReport& survey : pools) {
     for (const store::PgPlacement& pg : survey.placements) {
-      const OsdSpeed speed = pg.is_rotational ? kRotationalSpeed : kSolidStateSpeed;
       const double share = (static_cast<double>(pg.range.last - pg.range.first) + 1) / kPositionCount;
-      const double seconds = share * static_cast<double>(survey.object_count) /
-                             (survey.is_metadata_pool ? speed.metadata_objects : speed.data_objects);
+      const double seconds =
+          share * static_cast<double>(survey.object_count) / estimate_objects_per_second(survey, pg, setup);
       total_seconds += seconds;
       if (pg.primary_osd >= 0) max_seconds = std::max(max_seconds, osd_seconds[pg.primary_osd] += seconds);
     }
   }
   const auto threads = static_cast<double>(thread_count);
   return kFixedSeconds + std::max(max_seconds, total_seconds / threads) +
-         kCpuSecondsPerObject * static_cast<double>(count_objects()) / threads;
+         kCpuSecondsPerObject * static_cast<double>(count_objects()) / threads / setup.cpu_speed;
 }
 
 Preflight run_preflight(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                         const std::string& state_pool_name) {
   require_stopped(filesystem);
+  return inspect_cluster(backend, filesystem, state_pool_name);
+}
+
+Preflight inspect_cluster(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                          const std::string& state_pool_name) {
   require_assignable_ranks(filesystem);
   Preflight preflight{.refuses_client_sessions = filesystem.refuses_client_sessions};
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,8 +17,14 @@ struct PoolReport {
   std::vector<store::PgPlacement> placements;
   // Both are extrapolated from a few listing pages.
   uint64_t object_count = 0;
-  uint64_t inode_count = 0;                    // Objects with index 0.
-  std::optional<std::string> timeout_message;  // It names a PG that did not answer.
+  uint64_t inode_count = 0;                           // Objects with index 0.
+  std::optional<std::string> timeout_message;         // It names a PG that did not answer.
+  std::optional<double> measured_objects_per_second;  // Of one task that reads through librados.
+};
+
+struct ScanSetup {
+  std::set<int32_t> device_osds;  // The OSDs whose devices some worker reads.
+  double cpu_speed = 1;           // Of a thread, as a factor: see measure_cpu_speed.
 };
 
 struct Preflight {
@@ -32,10 +39,15 @@ struct Preflight {
   uint64_t count_objects() const;
   uint64_t count_hosts() const;  // Those with a primary OSD of a pool. At least 1.
   // For the whole job on `thread_count` threads, without the object class.
-  double estimate_seconds(uint64_t thread_count) const;
+  double estimate_seconds(uint64_t thread_count, const ScanSetup& setup = {}) const;
+  bool lacks_space() const { return available_bytes && state_bytes > *available_bytes; }
 };
 
-// Throws Error(kRefused) as the functions of admin/preconditions.h do. Changes nothing.
+// Throws Error(kRefused) as the functions of admin/preconditions.h do. Changes nothing, and accepts a
+// filesystem in service.
+Preflight inspect_cluster(const job::Backend& backend, const store::FilesystemInfo& filesystem,
+                          const std::string& state_pool_name);
+// Likewise, but refuses a filesystem in service.
 Preflight run_preflight(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                         const std::string& state_pool_name);
 

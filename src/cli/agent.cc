@@ -5,15 +5,25 @@
 #include <cerrno>
 
 #include "cli/commands.h"
+#include "cli/own_process.h"
+#include "store/session_labels.h"
 
 namespace nsrebuild::cli {
 namespace {
 
 constexpr std::chrono::seconds kReconnectInterval{1};
 
+// A label applies only to later connections, and the survey of the OSDs needs the cluster's id.
+void advertise_agent(CommonOptions options) {
+  options.connection.client_count = 1;
+  const admin::AgentAdvertisement advertisement = describe_own_process(Connection(options), options);
+  store::set_session_label(admin::format_agent_label(advertisement));
+}
+
 // A later job and `cleanup` blocklist each client instance that has an unconfirmed write. After an OSD outage
 // that can be every agent. A new connection is a new instance, with no write in flight.
 void run_agent(const CommonOptions& options) {
+  advertise_agent(options);
   while (true) {
     const Connection connection(options);
     const engine::WorkerOptions worker = make_interruptible_worker(options);

@@ -5,6 +5,7 @@
 
 namespace nsrebuild::cli {
 
+void register_preflight_command(CLI::App& app, CommonOptions& options);
 void register_recover_command(CLI::App& app, CommonOptions& options);
 void register_plan_command(CLI::App& app, CommonOptions& options);
 void register_publish_command(CLI::App& app, CommonOptions& options);

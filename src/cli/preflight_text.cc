@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/text.h"
 #include "cli/units.h"
 
 namespace nsrebuild::cli {
@@ -12,9 +13,8 @@ std::string format_row(std::string_view label, std::string_view text) {
 }
 
 std::string describe_pgs(const admin::Preflight& preflight) {
-  constexpr size_t kMaxNamedPgCount = 5;
   size_t pg_count = 0;
-  std::vector<std::string_view> inactive_pgs;
+  std::vector<std::string> inactive_pgs;
   for (const admin::PoolReport& survey : preflight.pools) {
     pg_count += survey.placements.size();
     for (const store::PgPlacement& pg : survey.placements) {
@@ -22,13 +22,13 @@ std::string describe_pgs(const admin::Preflight& preflight) {
     }
   }
   if (inactive_pgs.empty()) return fmt::format("all {} have enough OSDs up", pg_count);
-  return fmt::format(
-      "WARNING: {} of {} are inactive, and the scan will wait for them: {}{}", inactive_pgs.size(), pg_count,
-      fmt::join(std::span(inactive_pgs).first(std::min(inactive_pgs.size(), kMaxNamedPgCount)), ", "),
-      inactive_pgs.size() > kMaxNamedPgCount ? ", ..." : "");
+  return fmt::format("WARNING: {} of {} are inactive, and the scan will wait for them: {}",
+                     inactive_pgs.size(), pg_count, format_first_names(inactive_pgs));
 }
 
 std::string describe_space(const admin::Preflight& preflight) {
+  if (preflight.lacks_space())
+    return "WARNING: only " + format_bytes(*preflight.available_bytes) + " available";
   if (preflight.available_bytes) return format_bytes(*preflight.available_bytes) + " available";
   if (preflight.has_full_osd) return "WARNING: an OSD is full";
   return preflight.has_manager ? "ceph-mgr has not reported the free space"
@@ -37,19 +37,50 @@ std::string describe_space(const admin::Preflight& preflight) {
 
 std::string format_time_rows(const admin::Preflight& preflight, uint32_t thread_count) {
   const uint64_t host_count = preflight.count_hosts();
-  const std::string own_duration = format_duration(preflight.estimate_seconds(thread_count));
-  if (host_count == 1)
-    return format_row("time", fmt::format("roughly {}; less with the object class", own_duration));
-  return format_row("time",
-                    fmt::format("roughly {} with agents on all {} storage servers,",
-                                format_duration(preflight.estimate_seconds(host_count * thread_count)),
-                                host_count)) +
-         format_row("", fmt::format("{} with none; less with the object class", own_duration));
+  admin::ScanSetup with_devices;
+  for (const admin::PoolReport& survey : preflight.pools) {
+    for (const store::PgPlacement& pg : survey.placements) with_devices.device_osds.insert(pg.primary_osd);
+  }
+  const auto format_estimate = [&](uint64_t process_count, const admin::ScanSetup& setup) {
+    return format_duration(preflight.estimate_seconds(process_count * thread_count, setup));
+  };
+  const std::string durations =
+      fmt::format("roughly {} with device access and {} without", format_estimate(host_count, with_devices),
+                  format_estimate(host_count, {}));
+  if (host_count == 1) return format_row("time", durations);
+  return format_rows(
+      "time", {durations + ",", fmt::format("with agents on all {} storage servers; {} with none", host_count,
+                                            format_estimate(1, {}))});
 }
 
 }  // namespace
 
-std::string format_preflight(const admin::Preflight& preflight, uint32_t thread_count) {
+std::string format_rows(std::string_view label, const std::vector<std::string>& lines) {
+  std::string text;
+  for (const std::string& line : lines) text += format_row(text.empty() ? label : "", line);
+  return text;
+}
+
+std::string format_first_names(std::span<const std::string> names) {
+  constexpr size_t kMaxNameCount = 5;
+  if (names.size() <= kMaxNameCount) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names.first(kMaxNameCount), ", "),
+                     names.size() - kMaxNameCount);
+}
+
+std::vector<std::string> describe_slow_hosts(std::span<const admin::SlowHost> hosts) {
+  std::vector<std::string> descriptions;
+  std::set<int32_t> osds;
+  for (const admin::SlowHost& host : hosts) {
+    descriptions.push_back(fmt::format("{} ({:.1f} times)", escape_name(host.name), host.slowdown));
+    osds.insert(host.primary_osds.begin(), host.primary_osds.end());
+  }
+  return {fmt::format("reads take longer than on a typical server on {}", fmt::join(descriptions, ", ")),
+          "this takes their primaries away and moves no data; set 1 again after the recovery:",
+          fmt::format("for osd in {}; do ceph osd primary-affinity $osd 0; done", fmt::join(osds, " "))};
+}
+
+std::string format_check_rows(const admin::Preflight& preflight) {
   std::string text = "Preflight:\n" + format_row("capabilities", "sufficient");
   text += format_row("PGs", describe_pgs(preflight));
   for (const admin::PoolReport& survey : preflight.pools) {
@@ -66,7 +97,11 @@ std::string format_preflight(const admin::Preflight& preflight, uint32_t thread_
   text += format_row("objects", fmt::format("about {}", fmt::join(sizes, ", ")));
   text += format_row("state pool", fmt::format("needs about {}; {}", format_bytes(preflight.state_bytes),
                                                describe_space(preflight)));
-  return text + format_time_rows(preflight, thread_count);
+  return text;
+}
+
+std::string format_preflight(const admin::Preflight& preflight, uint32_t thread_count) {
+  return format_check_rows(preflight) + format_time_rows(preflight, thread_count);
 }
 
 }  // namespace nsrebuild::cli

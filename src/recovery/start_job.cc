@@ -170,7 +170,7 @@ void require_stopped_after_job(const job::RecoveryJob& job, const store::Filesys
 }
 
 void require_space(const admin::Preflight& preflight, const std::string& state_pool_name) {
-  if (!preflight.available_bytes || preflight.state_bytes <= *preflight.available_bytes) return;
+  if (!preflight.lacks_space()) return;
   throw Error(
       fmt::format("state pool '{}' may fill its OSDs, which would block their other pools; name a pool with "
                   "more space in --state-pool, or add --ignore-space-estimate",

@@ -2,19 +2,17 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/ip/host_name.hpp>
 #include <cerrno>
 #include <cstdlib>
 
 #include "store/capabilities.h"
 #include "store/ceph_json.h"
+#include "store/session_labels.h"
 
 namespace nsrebuild::store {
 namespace {
 
 using Json = nlohmann::json;
-
-constexpr char kOwnHostPrefix[] = "nsrebuild@";
 
 // Returns std::nullopt if this client may not read them.
 std::optional<KeyCapabilities> query_capabilities(RadosClient& client, const std::string& entity_name) {
@@ -91,14 +89,6 @@ std::vector<MonitorSession> list_possible_clients(RadosClient& client, const Fil
     }
   }
   return possible_clients;
-}
-
-void label_own_sessions() {
-  // Ceph's clients report this variable to the monitors as their host name, up to its first dot.
-  constexpr char kHostVariable[] = "NODE_NAME";
-  const char* const host = std::getenv(kHostVariable);
-  const std::string label = kOwnHostPrefix + (host != nullptr ? host : boost::asio::ip::host_name());
-  setenv(kHostVariable, label.c_str(), /*replace=*/1);
 }
 
 }  // namespace nsrebuild::store
