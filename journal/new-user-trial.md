@@ -41,3 +41,8 @@ processes with the unit's key. `systemd-analyze verify` found nothing in the uni
 | `make install` brings no `fusermount3`, and nothing said how to see that the object class is used | The runbook says `umount`, and names the counter |
 
 Unchanged: the mount logs its state twice at the start, and `df` shows it with size 0.
+
+## The short path
+
+The whole runbook took about 35 commands, so it now starts with nine. `test_short_path.py` types them on three hosts that are mount namespaces, with the tarball, cephx and a
+ceph-fuse mount. `clush` and `systemctl` are stand-ins there, so the drop-in file for device access is installed but has no effect. No new user has tried it.
