@@ -88,7 +88,8 @@ struct FactRecorder::Collector {
     state.facts.has_objects = true;
     state.has_first_object_data |= record.index == 0 && record.stat && record.stat->size > 0;
     if (state.has_first_object_data) return;
-    state.file.objects.emplace_back(record).scanned_stat.reset();
+    if (record.index == 0) return state.file.first_objects.emplace_back(record).scanned_stat.reset();
+    state.later_objects[{record.pool, record.rados_namespace}].add_index(record.index);
   }
   void operator()(const evidence::OwnBacktrace& record) const {
     state.file.is_known_to_earlier_job |= record.has_loss_marker;
@@ -131,8 +132,11 @@ void FactRecorder::finish_inode(InodeNumber inode) {
                                 absl::c_count_if(facts.links, std::mem_fn(&LinkFact::is_stored)) <= 1;
   if (!is_ordinary_file) context_.get_output(kInodeFactsDataset).append_record(get_inode_key(inode), facts);
 
-  if (state_.has_recorded_data && !state_.has_first_object_data)
+  if (state_.has_recorded_data && !state_.has_first_object_data) {
+    for (const auto& [location, bitmap] : state_.later_objects)
+      state_.file.later_objects[location] = bitmap.list_ranges();
     context_.get_output(kDatalessFilesDataset).append_record(get_inode_key(inode), state_.file);
+  }
   state_ = {};
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/task.h"
+#include "evidence/index_ranges.h"
 #include "evidence/records.h"
 
 namespace nsrebuild::check {
@@ -69,13 +70,16 @@ struct InodeFacts {
 
 // Key: the inode. A regular file with a recorded size above 0, and no data in object 0.
 constexpr std::string_view kDatalessFilesDataset = "check_dataless_files";
+using ObjectLocation = std::pair<int64_t, std::string>;  // A pool and a RADOS namespace.
 struct DatalessFile {
-  std::vector<evidence::DataObject> objects;  // Those above index 0 may be whiteouts, and have no `stat`.
+  std::vector<evidence::DataObject> first_objects;
+  std::map<ObjectLocation, evidence::IndexRanges> later_objects;  // They may be whiteouts.
   std::vector<evidence::Whiteout> whiteouts;
   std::optional<evidence::StoredPrimary> dentry;
   bool has_pending_backtrace = false;    // A journal shows that the MDS had yet to write object 0.
   bool is_known_to_earlier_job = false;  // It has a loss marker or an InheritedDentry.
-  NSREBUILD_FIELDS(objects, whiteouts, dentry, has_pending_backtrace, is_known_to_earlier_job)
+  NSREBUILD_FIELDS(first_objects, later_objects, whiteouts, dentry, has_pending_backtrace,
+                   is_known_to_earlier_job)
 };
 
 // Writes the three datasets, from the records of one inode after another.
@@ -93,6 +97,7 @@ class FactRecorder {
   struct InodeState {
     InodeFacts facts;
     DatalessFile file;
+    std::map<ObjectLocation, evidence::IndexBitmap> later_objects;
     // The newest of each location, since a scanner may omit the others.
     std::map<Location, LinkFact> journaled_primaries;
     bool is_directory = false;

@@ -176,6 +176,19 @@ struct RecordCollector {
 
 }  // namespace
 
+const ObjectSpan* InodeEvidence::find_span(const DataObject& object) const {
+  const auto found = absl::c_find_if(object_spans, [&](const ObjectSpan& span) {
+    return span.get_last_index() == object.index && span.pool == object.pool &&
+           span.rados_namespace == object.rados_namespace;
+  });
+  return found == object_spans.end() ? nullptr : &*found;
+}
+
+IndexRanges InodeEvidence::list_indexes(const DataObject& object) const {
+  const ObjectSpan* span = find_span(object);
+  return span != nullptr ? span->indexes : IndexRanges{{object.index, 1}};
+}
+
 void InodeEvidence::reset(InodeNumber next_inode) {
   inode = next_inode;
   stored_primaries.clear();
@@ -193,6 +206,7 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   backtraces.clear();
   claims.clear();
   data_objects.clear();
+  object_spans.clear();
   fragments.clear();
   table_snapshots.clear();
   recorded_snap_ids.clear();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "evidence/index_ranges.h"
 #include "evidence/records.h"
 
 namespace nsrebuild::evidence {
@@ -39,6 +40,24 @@ struct JournaledName {
   uint64_t version = 0;
 };
 
+// A file with more objects gets an ObjectSpan.
+constexpr size_t kMaxSingleObjectCount = 2048;
+
+// Many objects or whiteouts in the middle of a large file. One DataObject represents them: it has their last
+// index, and its `stat` has their maxima. The members from `byte_count` on are set with that `stat`.
+struct ObjectSpan {
+  int64_t pool = -1;
+  std::string rados_namespace;
+  IndexRanges indexes;
+  uint64_t byte_count = 0;
+  uint64_t full_pair_count = 0;  // The objects of the largest size whose next index is in the span too.
+  uint64_t last_size = 0;
+  std::pair<uint64_t, uint64_t> last_written_object;  // The index and size of the last nonempty one.
+  uint64_t written_mtime_ns = 0;                      // The newest of the nonempty ones.
+
+  uint64_t get_last_index() const { return indexes.back().first + indexes.back().second - 1; }
+};
+
 struct InodeEvidence {
   InodeNumber inode = 0;
   std::vector<StoredPrimary> stored_primaries;
@@ -57,6 +76,7 @@ struct InodeEvidence {
   std::vector<OwnBacktrace> backtraces;
   std::vector<Claim> claims;  // The strongest for each parent, name and source.
   std::vector<DataObject> data_objects;
+  std::vector<ObjectSpan> object_spans;  // Of data_objects and whiteouts.
   std::vector<FragmentSummary> fragments;
   std::vector<cephfs::SnapInfo> table_snapshots;
   SnapIds recorded_snap_ids;  // The directory's snapshots in the snap table and in any copy of its realm.
@@ -91,6 +111,10 @@ struct InodeEvidence {
   bool is_erasure_coded = false;  // Some of data_objects are in such a pool.
 
   bool is_renumbered() const { return reuse && reuse->shared_number != inode; }
+  // Returns the span that `object` represents, or null.
+  const ObjectSpan* find_span(const DataObject& object) const;
+  // Returns the indexes that `object` represents.
+  IndexRanges list_indexes(const DataObject& object) const;
   // Starts collecting for `next_inode`, and keeps the allocated memory.
   void reset(InodeNumber next_inode);
   // Records must be added in the dataset's order, which makes equal claims adjacent.

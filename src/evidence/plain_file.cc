@@ -5,6 +5,8 @@
 
 #include <cstring>
 
+#include "evidence/inode_evidence.h"
+
 namespace nsrebuild::evidence {
 namespace {
 
@@ -164,7 +166,7 @@ void PlainFile::reset(InodeNumber inode) {
     decode_record(inode_, payload, dentry_);
   } else if (tag == kPlainFirstObjectTag && !std::exchange(has_first_object_, true)) {
     decode_record(inode_, payload, first_object_);
-  } else if (tag == get_evidence_tag<DataObject>()) {
+  } else if (tag == get_evidence_tag<DataObject>() && other_objects_.size() < kMaxSingleObjectCount) {
     deserialize_into(payload.substr(1), other_objects_.emplace_back());
   } else {
     return false;

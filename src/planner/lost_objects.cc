@@ -47,7 +47,8 @@ void report_lost_file_end(std::span<const LostObject> lost_objects, const eviden
       last_index = std::max(last_index.value_or(0), object.index);
   }
   const auto is_last_object = [&](const evidence::DataObject& object) {
-    return object.index == last_index && rules::is_in_layout(object, layout);
+    return evidence::contains_index(evidence.list_indexes(object), *last_index) &&
+           rules::is_in_layout(object, layout);
   };
   if (!last_index || absl::c_any_of(evidence.data_objects, is_last_object)) return;
   resolution.findings.push_back(

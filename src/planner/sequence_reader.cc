@@ -3,28 +3,31 @@
 #include <absl/algorithm/container.h>
 
 #include "rules/files/file_data.h"
+#include "store/read_queue.h"
 
 namespace nsrebuild::planner {
 namespace {
 
-constexpr size_t kWhiteoutsPerRead = 2048;
-
 // Returns nullopt if an OSD does not return one of the sequences.
 std::optional<uint32_t> read_whiteout_sequence(const evidence::InodeEvidence& evidence,
                                                store::ObjectReader& reader) {
-  uint32_t highest = 0;
-  std::vector<store::ReadRequest> requests;
+  std::optional<uint32_t> highest = 0;
+  const auto add_result = [&](const store::ReadResult& result) {
+    highest =
+        highest && result.exists ? std::optional(std::max(*highest, result.truncate_sequence)) : std::nullopt;
+  };
+  store::ReadQueue queue(reader);
   for (const evidence::DataObject& whiteout : evidence.whiteouts) {
-    requests.push_back({.object = {whiteout.pool, whiteout.rados_namespace,
-                                   cephfs::format_object_name(evidence.inode, whiteout.index)},
-                        .whiteout_sequence = true});
-    if (requests.size() < kWhiteoutsPerRead && &whiteout != &evidence.whiteouts.back()) continue;
-    for (const store::ReadResult& result : reader.read_batch(requests)) {
-      if (!result.exists) return std::nullopt;
-      highest = std::max(highest, result.truncate_sequence);
+    for (const auto& [first, count] : evidence.list_indexes(whiteout)) {
+      for (uint64_t index = first; index - first < count && highest; ++index) {
+        queue.add_read({.object = {whiteout.pool, whiteout.rados_namespace,
+                                   cephfs::format_object_name(evidence.inode, index)},
+                        .whiteout_sequence = true},
+                       add_result);
+      }
     }
-    requests.clear();
   }
+  queue.finish_reads();
   return highest;
 }
 

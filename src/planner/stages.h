@@ -21,6 +21,8 @@ void require_parents(engine::TaskContext& context);
 void verify_claims(engine::TaskContext& context);
 // By parent: resolves null dentries and name collisions, and finds misplaced dentries.
 void resolve_name_conflicts(engine::TaskContext& context);
+// By parent: does the same for kListedNamesDataset. Skipped if that is empty.
+void resolve_listed_names(engine::TaskContext& context);
 // By parent: resolves the names of kDeferredNamesDataset. Skipped if there are none.
 void resolve_deferred_names(engine::TaskContext& context);
 // By parent: finds every cycle and cuts its weakest edge.

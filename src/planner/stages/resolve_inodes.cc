@@ -11,6 +11,7 @@
 #include "planner/emitter.h"
 #include "planner/journal_traces.h"
 #include "planner/lost_objects.h"
+#include "planner/object_spans.h"
 #include "planner/object_writers.h"
 #include "planner/renumbering.h"
 #include "planner/replay_findings.h"
@@ -46,11 +47,6 @@ constexpr size_t kMaxWaitingInodes = 1024;
 constexpr size_t kMaxStatsPerRead = 2048;  // Each takes about 3 KiB until its batch ends.
 constexpr size_t kBytesPerWaitingObject = 256;
 constexpr size_t kBytesPerWaitingInode = 2048;
-constexpr uint64_t kWhiteoutSize = UINT64_MAX;
-
-bool is_whiteout(const evidence::DataObject& object) {
-  return object.stat && object.stat->size == kWhiteoutSize;
-}
 
 store::ObjectId get_object_id(InodeNumber inode, const evidence::DataObject& object) {
   return {object.pool, object.rados_namespace, cephfs::format_object_name(inode, object.index)};
@@ -157,7 +153,7 @@ class InodeResolver {
         add_record(std::move(record));
       });
     }
-    facts_.finish_inode(evidence_.inode);
+    finish_records();
     for (evidence::StoredPrimary& stored : evidence_.stored_primaries) {
       for (const rules::DentrySource& copy : rules::list_overruled_copies(stored, evidence_)) {
         rules::correct_damaged_version(read_source(evidence_, {stored.address}).store.inode,
@@ -203,6 +199,12 @@ class InodeResolver {
   void add_record(evidence::Evidence&& record) {
     facts_.add_record(evidence_.inode, record);
     evidence_.add_record(std::move(record));
+    span_builder_.collect_objects(evidence_);
+  }
+
+  void finish_records() {
+    facts_.finish_inode(evidence_.inode);
+    span_builder_.finish_inode(evidence_);
   }
 
   void expand_plain_file(const evidence::PlainFile& file) {
@@ -219,7 +221,7 @@ class InodeResolver {
     if (absl::c_any_of(file.get_other_objects(), is_whiteout) ||
         may_be_invalid(file.get_dentry().newest_snap_id + 1) || !file.is_intact()) {
       expand_plain_file(file);
-      facts_.finish_inode(evidence_.inode);
+      finish_records();
       return resolve_or_wait(evidence_);
     }
     record_inode_in_use(file.get_inode(), true);
@@ -254,6 +256,11 @@ class InodeResolver {
       evidence.write_ceiling = rules::get_write_ceiling(read_newest_inode(evidence));
       needed_stats = rules::list_needed_stats(evidence, settings_);
     }
+    const auto read_stats = [&](std::span<evidence::DataObject> objects) {
+      for (evidence::DataObject& object : objects) request_stat(evidence.inode, object);
+      read_requested_stats();
+    };
+    if (span_builder_.try_refine_span(evidence, needed_stats, read_stats)) return resolve_or_wait(evidence);
     if (needed_stats.empty()) {
       object_writers_.store_writers(evidence, settings_);
       sequence_reader_.complete_evidence(evidence);
@@ -523,6 +530,7 @@ class InodeResolver {
   DiscardedUpdateRestrictor discarded_updates_{context_, settings_};
   JournalTraceRecorder journal_traces_{context_, settings_};
   check::FactRecorder facts_{context_};
+  ObjectSpanBuilder span_builder_{uses_shortcuts_ ? evidence::kMaxSingleObjectCount : SIZE_MAX};
   InodeEvidence evidence_;
   // These, and the first waiting_file_count_ of files_, wait for the sizes of their last objects.
   std::map<InodeNumber, std::vector<LostObject>> lost_objects_;  // Of the inodes that are not yet resolved.

@@ -25,6 +25,8 @@ using rules::Candidate;
 using rules::LinkDecision;
 
 constexpr size_t kNamesPerRead = 8192;
+// The stored entries of one directory that are sorted in memory. The shuffle sorts more.
+constexpr uint64_t kMaxListedEntryCount = 2048;
 
 struct StoredHead {
   cephfs::Frag frag;
@@ -69,8 +71,17 @@ struct NameState {
     if (!is_new && dentry.version > entry->second.version) entry->second = std::move(dentry);
   }
 
+  void add_listed_entry(ListedEntry entry) {
+    if (!entry.value) return;
+    if (entry.last != cephfs::kHeadSnapId)
+      return add_snapshot_dentry({name, entry.last, 0, std::move(*entry.value)});
+    misplaced.push_back({entry.frag, entry.fnode_version, std::move(*entry.value)});
+  }
+
   void add_record(NameRecord&& record) {
-    if (const auto* stored = std::get_if<ObsoleteDentry>(&record.value)) {
+    if (auto* listed = std::get_if<ListedEntry>(&record.value)) {
+      add_listed_entry(std::move(*listed));
+    } else if (const auto* stored = std::get_if<ObsoleteDentry>(&record.value)) {
       obsolete.push_back(*stored);
     } else if (const auto* source = std::get_if<JournaledSource>(&record.value)) {
       journaled_sources.push_back(*source);
@@ -162,15 +173,16 @@ void emit_name_decisions(const std::vector<std::pair<InodeNumber, LinkDecision>>
 
 class NameConflictResolver {
  public:
-  explicit NameConflictResolver(engine::TaskContext& context)
+  NameConflictResolver(engine::TaskContext& context, std::string_view dataset)
       : context_(context),
+        dataset_(dataset),
         emitter_(context),
-        names_(context, kNamesDataset),
+        names_(context.open_cursor(dataset, context.get_range())),
         resolutions_(context, kResolutionsDataset),
         rows_(context, plan::kDirectoryRowsDataset) {}
 
   void resolve_range() {
-    engine::for_each_key_batch(context_, {kNamesDataset}, [&](std::span<const uint64_t> keys) {
+    engine::for_each_key_batch(context_, {dataset_}, [&](std::span<const uint64_t> keys) {
       for (const uint64_t key : keys) collect_directory(key);
       resolve_waiting_names();
     });
@@ -193,36 +205,59 @@ class NameConflictResolver {
     return new_parent != 0 ? new_parent : state.parent;
   }
 
-  // Collects the entries that are outside their leaf, and all head entries of a parent that can have none.
-  // With `lists_all_names`, every other name gets a state too.
-  NameStates read_misplaced_entries(InodeNumber parent, const rules::DirectoryState& directory,
-                                    const DirectoryRow& row, bool lists_all_names) {
-    NameStates states;
+  bool has_record(uint64_t key) const { return names_->is_valid() && names_->get_key() == key; }
+
+  bool lists_all_names(const DirectoryRow& row) const { return row.is_deleted || renumberings_; }
+
+  bool needs_listing(const rules::DirectoryState& directory, const DirectoryRow& row,
+                     const FragmentSummary& fragment) const {
+    return dataset_ == kNamesDataset &&
+           (!row.accepts_entries() || lists_all_names(row) || rules::has_misplaced_keys(directory, fragment));
+  }
+
+  // Lists the entries that are outside their leaf, and all head entries of a parent that can have none. With
+  // lists_all_names, every other entry gets a record without its value.
+  void list_entries(InodeNumber parent, const rules::DirectoryState& directory, const DirectoryRow& row,
+                    const std::function<void(NameRecord&&)>& consume) {
     for (const FragmentSummary& fragment : directory.fragments) {
-      if (row.accepts_entries() && !lists_all_names && !rules::has_misplaced_keys(directory, fragment))
-        continue;
-      const auto collect_entry = [&](std::string& omap_key, std::string& value) {
+      if (!needs_listing(directory, row, fragment)) continue;
+      const auto list_entry = [&](std::string& omap_key, std::string& value) {
         const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
         if (!key) return;
         const bool is_in_leaf = rules::find_name_leaf(directory, key->name) == fragment.frag;
         const bool is_well_placed = is_in_leaf && (row.accepts_entries() || !key->is_head());
-        if (is_well_placed && !lists_all_names) return;
-        const std::string name(key->name);
-        NameState& state = states.try_emplace(name, NameState{parent, name}).first->second;
-        state.renumberings = renumberings_;
-        if (is_well_placed && (key->is_head() || find_snapshot_parent(state, key->last, value) == parent))
-          return;
+        if (is_well_placed && !lists_all_names(row)) return;
+        NameState state{.parent = parent, .name = std::string(key->name), .renumberings = renumberings_};
+        ListedEntry entry{fragment.frag, rules::get_committed_version(directory, fragment), key->last};
         if (key->is_head()) {
-          state.misplaced.push_back(
-              {fragment.frag, rules::get_committed_version(directory, fragment), std::move(value)});
-        } else if (cephfs::Dentry dentry; evidence::try_decode_dentry(value, key->last, dentry)) {
+          if (!is_well_placed) entry.value = std::move(value);
+        } else if (cephfs::Dentry dentry;
+                   (!is_well_placed || find_snapshot_parent(state, key->last, value) != parent) &&
+                   evidence::try_decode_dentry(value, key->last, dentry)) {
           emitter_.emit_entry_change(parent, rules::RemoveEntry{fragment.frag, omap_key});
-          state.add_snapshot_dentry({name, key->last, 0, std::move(value)});
+          entry.value = std::move(value);
         }
+        consume({std::move(state.name), std::move(entry)});
       };
-      store::for_each_omap_entry(context_.get_store(), get_object(parent, fragment.frag), "", collect_entry);
+      store::for_each_omap_entry(context_.get_store(), get_object(parent, fragment.frag), "", list_entry);
     }
-    return states;
+  }
+
+  // Returns the directory's records with an empty name, which sort first, and sets renumberings_.
+  std::vector<NameRecord> read_unnamed_records(uint64_t key) {
+    std::vector<NameRecord> records;
+    std::vector<Renumbering> renumberings;
+    for (; has_record(key); names_->advance()) {
+      auto record = deserialize<NameRecord>(names_->get_payload());
+      if (!record.name.empty()) break;
+      if (const auto* renumbering = std::get_if<Renumbering>(&record.value))
+        renumberings.push_back(*renumbering);
+      records.push_back(std::move(record));
+    }
+    std::ranges::sort(renumberings, {}, &Renumbering::index);
+    renumberings_ =
+        renumberings.empty() ? nullptr : std::make_shared<std::vector<Renumbering>>(std::move(renumberings));
+    return records;
   }
 
   void collect_directory(uint64_t key) {
@@ -230,35 +265,45 @@ class NameConflictResolver {
     const DirectoryRow row = rows_.read_last(key).value_or(DirectoryRow{});
     const rules::Resolution resolution = resolutions_.read_last(key).value_or(rules::Resolution{});
     const rules::DirectoryState& directory = resolution.directory;
-    renumberings_.reset();
     directory_version_ = find_current_version(resolution);
-    NameStates misplaced = read_misplaced_entries(parent, directory, row, row.is_deleted);
+    std::vector<NameRecord> unnamed_records = read_unnamed_records(key);
+    const auto read_records = [&](const auto& consume) {
+      for (NameRecord& record : unnamed_records) consume(std::move(record));
+      for (; has_record(key); names_->advance()) consume(deserialize<NameRecord>(names_->get_payload()));
+    };
+    uint64_t listed_count = 0;
+    for (const FragmentSummary& fragment : directory.fragments)
+      listed_count += needs_listing(directory, row, fragment) ? fragment.key_count : 0;
+    if (listed_count > (are_shortcuts_enabled() ? kMaxListedEntryCount : 0)) {
+      const auto emit_record = [&](NameRecord&& record) {
+        emitter_.emit_record(kListedNamesDataset, parent, record);
+      };
+      list_entries(parent, directory, row, emit_record);
+      return read_records(emit_record);
+    }
+
+    NameStates listed;
+    list_entries(parent, directory, row, [&](NameRecord&& record) {
+      listed.try_emplace(record.name, NameState{parent, record.name})
+          .first->second.add_record(std::move(record));
+    });
     std::optional<NameState> current;
     SharedNumberCheck shared_numbers(parent, resolution, emitter_);
     const auto finish_name = [&](NameState state) {
       if (!row.is_deleted) shared_numbers.add_name(state.name, state.conflict, state.unconfirmed_files);
       enqueue_name(std::move(state), directory, row);
     };
-    names_.read_group(key, [&](NameRecord&& record) {
-      // Its empty name sorts before those of the entries.
-      if (auto* renumbering = std::get_if<Renumbering>(&record.value)) {
-        if (!renumberings_) renumberings_ = std::make_shared<std::vector<Renumbering>>();
-        renumberings_->push_back(std::move(*renumbering));
-        absl::c_sort(*renumberings_, [](const Renumbering& left, const Renumbering& right) {
-          return left.index < right.index;
-        });
-        misplaced = read_misplaced_entries(parent, directory, row, true);
-      }
+    read_records([&](NameRecord&& record) {
       if (current && current->name != record.name) finish_name(*std::exchange(current, {}));
       if (!current) {
-        auto node = misplaced.extract(record.name);
+        auto node = listed.extract(record.name);
         current = node ? std::move(node.mapped()) : NameState{parent, record.name};
       }
       current->add_record(std::move(record));
     });
     if (current) finish_name(std::move(*current));
     shared_numbers.emit_decisions();
-    for (auto& [name, state] : misplaced) enqueue_name(std::move(state), directory, row);
+    for (auto& [name, state] : listed) enqueue_name(std::move(state), directory, row);
   }
 
   void enqueue_name(NameState state, const rules::DirectoryState& directory, const DirectoryRow& row) {
@@ -456,8 +501,9 @@ class NameConflictResolver {
   }
 
   engine::TaskContext& context_;
+  std::string_view dataset_;
   Emitter emitter_;
-  engine::GroupReader<NameRecord> names_;
+  std::unique_ptr<engine::Cursor> names_;
   engine::GroupReader<rules::Resolution> resolutions_;
   engine::GroupReader<DirectoryRow> rows_;
   std::shared_ptr<std::vector<Renumbering>> renumberings_;  // Of the directory that is being collected.
@@ -468,7 +514,13 @@ class NameConflictResolver {
 
 }  // namespace
 
-void resolve_name_conflicts(engine::TaskContext& context) { NameConflictResolver(context).resolve_range(); }
+void resolve_name_conflicts(engine::TaskContext& context) {
+  NameConflictResolver(context, kNamesDataset).resolve_range();
+}
+
+void resolve_listed_names(engine::TaskContext& context) {
+  NameConflictResolver(context, kListedNamesDataset).resolve_range();
+}
 
 void resolve_deferred_names(engine::TaskContext& context) {
   Emitter emitter(context);

@@ -135,15 +135,18 @@ std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence
         !was_written(object) &&
         (can_hold_backtrace(object) ? file.has_loss_marker || !has_backtrace_object
                                     : file.has_loss_marker && object.stat->truncate_sequence == 0);
-    if (is_in_layout(object, layout) && object.index < object_count && !counts_as_absent)
-      file.object_indexes.push_back(object.index);
+    if (!is_in_layout(object, layout) || counts_as_absent) continue;
+    for (const auto& [first, count] : evidence.list_indexes(object)) {
+      if (first < object_count)
+        evidence::append_indexes(file.object_indexes, first, std::min(count, object_count - first));
+    }
   }
   file.purge_trace = find_purge_trace(evidence, resolution, file.size, settings);
   if (file.purge_trace != PurgeTrace::kNone) {
     if (resolution.location) file.links.push_back({resolution.location->parent, resolution.location->name});
     for (const RemoteLink& link : resolution.remote_links)
       file.links.push_back({link.claim.parent, link.claim.name});
-  } else if (has_backtrace_object && file.object_indexes.size() == object_count) {
+  } else if (has_backtrace_object && evidence::count_indexes_below(file.object_indexes) == object_count) {
     return std::nullopt;
   }
   return file;
@@ -171,7 +174,7 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
   uint64_t absent_count = 0;
   uint64_t index = 0;
   for (; index < examined_count && (absent_count < kSampledObjectCount || object_count == 0); ++index) {
-    if (absl::c_binary_search(file.object_indexes, index)) continue;
+    if (evidence::contains_index(file.object_indexes, index)) continue;
     ++absent_count;
     if (!stored.covers_index(index)) {
       if ((index > 0 || first == BacktraceObject::kPresent) && !is_in_damaged_pg(index)) continue;
@@ -183,8 +186,8 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
   }
   if (object_count == 0) return std::nullopt;
   const uint64_t unexamined_count = examined_count - index -
-                                    (absl::c_lower_bound(file.object_indexes, examined_count) -
-                                     absl::c_lower_bound(file.object_indexes, index));
+                                    (evidence::count_indexes_below(file.object_indexes, examined_count) -
+                                     evidence::count_indexes_below(file.object_indexes, index));
   if (unexamined_count > 0) {
     const uint64_t estimated_count = unexamined_count * object_count / absent_count;
     object_count += estimated_count;

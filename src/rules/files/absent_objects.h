@@ -50,7 +50,7 @@ enum class BacktraceObject : uint8_t {
 struct IncompleteFile {
   evidence::CompactLayout layout;
   uint64_t size = 0;                     // 0 if its contents are not in objects.
-  std::vector<uint64_t> object_indexes;  // Of the objects in `layout` that exist, ascending.
+  evidence::IndexRanges object_indexes;  // Of the objects in `layout` that exist.
   BacktraceObject backtrace_object = BacktraceObject::kPresent;
   std::optional<evidence::StoredPrimary>
       dentry;                    // Set for a file that is otherwise intact: see LinkDecision.

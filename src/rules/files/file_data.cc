@@ -36,7 +36,7 @@ class DataEndFinder {
   // `summary` is null if the attributes are lost.
   DataEndFinder(const InodeEvidence& evidence, const cephfs::FileLayout& layout, const InodeSummary* summary,
                 const Settings& settings)
-      : objects_(evidence.data_objects), layout_(layout), summary_(summary) {
+      : evidence_(evidence), objects_(evidence.data_objects), layout_(layout), summary_(summary) {
     if (summary == nullptr) return;
     if (summary->size <= settings.max_file_size) max_offset_ = std::min(settings.max_file_size, max_offset_);
     write_ceiling_ = evidence.write_ceiling.value_or(summary->ctime_ceiling);
@@ -63,7 +63,7 @@ class DataEndFinder {
         object_set = object.index / layout_.stripe_count;
       }
       if (is_complete && object.index > 0) continue;
-      if (!object.stat) {
+      if (!object.stat || needs_single_objects(object)) {
         end.needed_stats.push_back(position);
         continue;
       }
@@ -74,6 +74,16 @@ class DataEndFinder {
   }
 
  private:
+  // The maxima of a span suffice only if a truncation hides all of its objects.
+  bool needs_single_objects(const evidence::DataObject& object) const {
+    const evidence::ObjectSpan* span = evidence_.find_span(object);
+    return span != nullptr &&
+           (summary_ == nullptr || !starts_beyond_size({.index = span->indexes.front().first}) ||
+            std::max(object.stat->truncate_sequence, 1U) >= summary_->truncate_sequence ||
+            cephfs::get_object_end_offset(layout_, object.index + layout_.stripe_count, object.stat->size) >
+                max_offset_);
+  }
+
   void add_object(size_t position, DataEnd& end) const {
     const evidence::DataObject& object = objects_[position];
     uint64_t offset = cephfs::get_object_end_offset(layout_, object.index, object.stat->size);
@@ -113,6 +123,7 @@ class DataEndFinder {
     return object.stat->writer_id != uint64_t{0} && !object.stat->is_written_after_failure;
   }
 
+  const InodeEvidence& evidence_;
   const std::vector<evidence::DataObject>& objects_;
   const cephfs::FileLayout& layout_;
   const InodeSummary* summary_;
@@ -134,22 +145,22 @@ bool needs_object_mtimes(const InodeSummary* summary, const DataEnd& end) {
 }
 
 // A truncation inside a hole touches no object, but each later write gives its object the new truncate_seq.
-bool may_hide_truncation(const std::vector<evidence::DataObject>& objects, const cephfs::FileLayout& layout,
+bool may_hide_truncation(const InodeEvidence& evidence, const cephfs::FileLayout& layout,
                          const InodeSummary* summary, const Settings& settings) {
   if (summary == nullptr || settings.incomplete_journal_ranks.empty()) return false;
   const uint64_t object_count = cephfs::get_object_count(layout, summary->size);
-  return std::cmp_less(absl::c_count_if(objects,
-                                        [&](const evidence::DataObject& object) {
-                                          return is_in_layout(object, layout) && object.index < object_count;
-                                        }),
-                       object_count);
+  uint64_t listed_count = 0;
+  for (const evidence::DataObject& object : evidence.data_objects) {
+    if (is_in_layout(object, layout))
+      listed_count += evidence::count_indexes_below(evidence.list_indexes(object), object_count);
+  }
+  return listed_count < object_count;
 }
 
 DataEnd find_data_end(const InodeEvidence& evidence, const cephfs::FileLayout& layout,
                       const InodeSummary* summary, const Settings& settings) {
   DataEnd end = DataEndFinder(evidence, layout, summary, settings).find_end();
-  if (!needs_object_mtimes(summary, end) &&
-      !may_hide_truncation(evidence.data_objects, layout, summary, settings))
+  if (!needs_object_mtimes(summary, end) && !may_hide_truncation(evidence, layout, summary, settings))
     return end;
   end.needs_all_stats = true;
   for (const evidence::DataObject& object : evidence.data_objects) {
@@ -368,7 +379,8 @@ void report_unreferenced_data(const InodeEvidence& evidence, const cephfs::FileL
     const bool is_foreign = absl::c_binary_search(foreign_objects, position, std::greater());
     if (!is_foreign && (!was_written(object) || (layout != nullptr && is_in_layout(object, *layout))))
       continue;
-    if (++object_count > kMaxListedObjectCount) continue;
+    object_count += evidence::count_indexes_below(evidence.list_indexes(object));
+    if (object_count > kMaxListedObjectCount) continue;
     std::string& text = descriptions.emplace_back(fmt::format(
         "object {} in pool {}", cephfs::format_object_name(evidence.inode, object.index), object.pool));
     if (!object.rados_namespace.empty())

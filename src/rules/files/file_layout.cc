@@ -84,11 +84,17 @@ std::optional<cephfs::FileLayout> find_copied_layout(const InodeEvidence& eviden
 // Whether `largest_size` is that of an object which a write filled before it continued in the next object. A
 // sparse file can imitate that, so a size that is not a power of two must be that of all objects but the
 // last.
-bool is_full_object_size(const std::vector<const evidence::DataObject*>& objects, uint64_t largest_size) {
+bool is_full_object_size(const InodeEvidence& evidence,
+                         const std::vector<const evidence::DataObject*>& objects, uint64_t largest_size) {
   size_t full_count = 0;
-  for (size_t position = 0; position + 1 < objects.size(); ++position) {
+  for (size_t position = 0; position < objects.size(); ++position) {
     const evidence::DataObject& object = *objects[position];
-    if (object.stat->size == largest_size && objects[position + 1]->index == object.index + 1) ++full_count;
+    if (object.stat->size != largest_size) continue;
+    const evidence::ObjectSpan* span = evidence.find_span(object);
+    if (span != nullptr) full_count += span->full_pair_count;
+    if ((span == nullptr || span->last_size == largest_size) && position + 1 < objects.size() &&
+        evidence::contains_index(evidence.list_indexes(*objects[position + 1]), object.index + 1))
+      ++full_count;
   }
   return full_count > 0 && (std::has_single_bit(largest_size) || full_count == objects.back()->index);
 }
@@ -109,11 +115,19 @@ LayoutChoice infer_object_size(const InodeEvidence& evidence, const cephfs::File
   cephfs::FileLayout inferred = layout;
   inferred.stripe_count = 1;
   inferred.stripe_unit = inferred.object_size = largest_size;
-  if (!cephfs::is_valid_layout(inferred) || !is_full_object_size(objects, largest_size)) {
+  if (!cephfs::is_valid_layout(inferred) || !is_full_object_size(evidence, objects, largest_size)) {
     if (!is_exceeded) return {layout};
     inferred.stripe_unit = inferred.object_size = std::bit_ceil(largest_size);
   }
   return {.layout = std::move(inferred), .is_inferred = true};
+}
+
+uint64_t get_end_offset(const InodeEvidence& evidence, const evidence::DataObject& object,
+                        const cephfs::FileLayout& layout) {
+  const evidence::ObjectSpan* span = evidence.find_span(object);
+  const auto [index, size] =
+      span != nullptr ? span->last_written_object : std::pair(object.index, object.stat->size);
+  return cephfs::get_object_end_offset(layout, index, size);
 }
 
 // Whether the objects of `layout` leave a hole before the end of their data. Every object must have its stat.
@@ -122,8 +136,9 @@ bool has_holes(const InodeEvidence& evidence, const cephfs::FileLayout& layout) 
   uint64_t end_offset = 0;
   for (const evidence::DataObject& object : evidence.data_objects) {
     if (!is_in_layout(object, layout)) continue;
-    byte_count += object.stat->size;
-    end_offset = std::max(end_offset, cephfs::get_object_end_offset(layout, object.index, object.stat->size));
+    const evidence::ObjectSpan* span = evidence.find_span(object);
+    byte_count += span != nullptr ? span->byte_count : object.stat->size;
+    end_offset = std::max(end_offset, get_end_offset(evidence, object, layout));
   }
   return byte_count < end_offset;
 }
@@ -135,7 +150,7 @@ std::optional<uint64_t> find_end_offset(const InodeEvidence& evidence, const cep
   for (const evidence::DataObject& object : evidence.data_objects) {
     if (!is_in_layout(object, layout)) continue;
     if (object.stat->size > layout.object_size) return std::nullopt;
-    end_offset = std::max(end_offset, cephfs::get_object_end_offset(layout, object.index, object.stat->size));
+    end_offset = std::max(end_offset, get_end_offset(evidence, object, layout));
   }
   return end_offset > 0 ? std::optional(end_offset) : std::nullopt;
 }

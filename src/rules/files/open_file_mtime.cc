@@ -69,7 +69,11 @@ void resolve_open_file_mtime(const InodeEvidence& evidence, Resolution& resoluti
   uint64_t newest_mtime_ns = 0;
   uint64_t certain_mtime_ns = summary.open_file->mtime_ns;
   for (const evidence::DataObject& object : objects) {
-    if (holds_file_data(object, summary)) newest_mtime_ns = std::max(newest_mtime_ns, object.stat->mtime_ns);
+    if (holds_file_data(object, summary)) {
+      const evidence::ObjectSpan* span = evidence.find_span(object);
+      newest_mtime_ns =
+          std::max(newest_mtime_ns, span != nullptr ? span->written_mtime_ns : object.stat->mtime_ns);
+    }
     if (!has_unrecorded_mtime(object, summary) || !is_last_write_of_data(object, *summary.open_file))
       continue;
     write_mtime_ns = std::max(write_mtime_ns, object.stat->mtime_ns);

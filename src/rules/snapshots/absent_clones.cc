@@ -54,11 +54,8 @@ uint64_t count_objects(const cephfs::FileLayout& layout, uint64_t size) {
 // Returns the lowest index in [index, end_index) of an object that may be lost, or `end_index`.
 uint64_t find_lost_index(const SnapshotContext& context, const Resolution& resolution,
                          const cephfs::FileLayout& layout, uint64_t index, uint64_t end_index) {
-  const auto& ranges = resolution.snapshots.object_ranges;
   for (; index < end_index; ++index) {
-    const auto range = absl::c_partition_point(
-        ranges, [&](const auto& other) { return other.first + other.second <= index; });
-    if ((range == ranges.end() || range->first > index) &&
+    if (!evidence::contains_index(resolution.snapshots.object_ranges, index) &&
         context.is_in_damaged_pg(layout, resolution.inode, index))
       break;
   }

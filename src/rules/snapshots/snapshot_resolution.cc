@@ -7,26 +7,18 @@
 namespace nsrebuild::rules {
 namespace {
 
-// The indexes of the objects and whiteouts in the pool and RADOS namespace of `layout`, ascending.
-std::vector<uint64_t> list_object_indexes(const InodeEvidence& evidence, const cephfs::FileLayout& layout) {
-  std::vector<uint64_t> indexes;
+// The indexes of the objects and whiteouts in the pool and RADOS namespace of `layout`.
+evidence::IndexRanges list_object_ranges(const InodeEvidence& evidence, const cephfs::FileLayout& layout) {
+  evidence::IndexRanges parts;
   for (const auto* objects : {&evidence.data_objects, &evidence.whiteouts}) {
     for (const evidence::DataObject& object : *objects) {
-      if (object.pool == layout.pool && object.rados_namespace == layout.pool_namespace)
-        indexes.push_back(object.index);
+      if (is_in_layout(object, layout))
+        absl::c_copy(evidence.list_indexes(object), std::back_inserter(parts));
     }
   }
-  absl::c_sort(indexes);
-  return indexes;
-}
-
-std::vector<std::pair<uint64_t, uint64_t>> list_object_ranges(const InodeEvidence& evidence,
-                                                              const cephfs::FileLayout& layout) {
-  std::vector<std::pair<uint64_t, uint64_t>> ranges;
-  for (const uint64_t index : list_object_indexes(evidence, layout)) {
-    if (ranges.empty() || ranges.back().first + ranges.back().second != index) ranges.emplace_back(index, 0);
-    ++ranges.back().second;
-  }
+  absl::c_sort(parts);
+  evidence::IndexRanges ranges;
+  for (const auto& [first, count] : parts) evidence::append_indexes(ranges, first, count);
   return ranges;
 }
 

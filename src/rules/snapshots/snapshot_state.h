@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "evidence/index_ranges.h"
 #include "evidence/records.h"
 #include "evidence/settings.h"
 #include "rules/common_names.h"
@@ -67,8 +68,7 @@ struct SnapshotState {
   std::vector<evidence::SnapshotReference> references;
   std::vector<evidence::CloneBacktrace> clone_backtraces;  // Highest version first.
   std::optional<SnapIds> purge_context;
-  // (first index, count) of the listed objects in the layout, whiteouts included.
-  std::vector<std::pair<uint64_t, uint64_t>> object_ranges;
+  evidence::IndexRanges object_ranges;  // The listed objects in the layout, whiteouts included.
   std::optional<EntryLocation>
       source_location;             // Of Resolution::source, if that is not Resolution::location.
   SnapId replaced_link_first = 0;  // Of the inode's own hard link at Resolution::location, or 0.

@@ -31,7 +31,7 @@ class PurgeEvidenceTest : public ::testing::Test {
 
 TEST_F(PurgeEvidenceTest, WhiteoutCountsUnlessALaterObjectExists) {
   file.whiteouts = {{kPool}};
-  file.objects = {{.pool = kPool, .index = 1}};
+  file.later_objects[{kPool, ""}] = {{1, 1}};
   EXPECT_TRUE(is_purged(true));
   store.write_object(
       {.object = {kPool, "", cephfs::format_object_name(planned.inode, 1)}, .replace_data = "x"});
@@ -39,7 +39,7 @@ TEST_F(PurgeEvidenceTest, WhiteoutCountsUnlessALaterObjectExists) {
 }
 
 TEST_F(PurgeEvidenceTest, EmptyObjectNeedsACloneAndALostJournal) {
-  file.objects = {{.pool = kPool}};
+  file.first_objects = {{.pool = kPool}};
   EXPECT_FALSE(is_purged());
   store.clones = {{{2}, 7}};
   EXPECT_TRUE(is_purged());

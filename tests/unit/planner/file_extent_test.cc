@@ -227,7 +227,7 @@ TEST_F(FileExtentTest, EmptyFileFollowsForeignDataOnlyAfterALostJournalAndIsRoot
 
 TEST(SparseFileTest, AbsentObjectsAreSampledOnceThereIsAFinding) {
   const rules::IncompleteFile file{
-      .layout = {kDataPool}, .size = (uint64_t{1} << 24) * kObjectSize, .object_indexes = {0}};
+      .layout = {kDataPool}, .size = (uint64_t{1} << 24) * kObjectSize, .object_indexes = {{0, 1}}};
   size_t lookup_count = 0;
   const auto note = rules::classify_absent_objects(file, [&](uint64_t index) {
     ++lookup_count;
