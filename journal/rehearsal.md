@@ -162,3 +162,24 @@ The recovery took **126.8 s**, against a limit of 11.3 s. 5.5 s were outside any
   hard links or a second pool, it takes 0.6 s.
 - Generation took 1,218 s: one host lost half of its CPU time to the hypervisor, and a first attempt at cold caches, a BlueStore cache of
   64 MiB, doubled the time of a segment until it was removed. Real-time scheduling of the OSDs did not help on 4 cores.
+
+### Through librados
+
+After `undo` and another restart, `--scan-path agent` took **365.5 s**, with the same digest and audit log. The reopening took 6.3 s, and 80 subtrees
+scrubbed clean.
+
+| Seconds | Time | Limit | CPU per core | 50% done | 90% done | Last done | Requests per host | Median ms | Slowest 1% ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **fence** | 1.0 |  | 0.1 | 0.4 | 1.0 | 1.0 | 138 | 4.1 | 114.7 |
+| **scan** | 235.2 | 2.2 | 76.8 | 234.9 | 235.2 | 235.2 | 1874083 | 28.7 | 131.1 |
+| **resolve** | 24.0 | 0.6 | 10.2 | 23.6 | 24.0 | 24.0 | 135946 | 28.7 | 196.6 |
+| **connect** | 13.5 | 0.6 | 3.4 | 13.1 | 13.5 | 13.5 | 17735 | 14.3 | 81.9 |
+| **plan** | 51.7 | 0.6 | 10.0 | 51.2 | 51.7 | 51.7 | 23077 | 24.6 | 114.7 |
+| **check** | 3.9 |  | 0.6 | 3.8 | 3.9 | 3.9 | 17117 | 28.7 | 163.8 |
+| **publish** | 18.1 | 1.6 | 3.3 | 17.7 | 18.1 | 18.1 | 13346 | 98.3 | 393.2 |
+| **reopen** | 12.6 |  | 1.9 | 12.3 | 12.6 | 12.6 | 5846 | 98.3 | 262.1 |
+| **All stages** | 360.0 | 5.6 | 106.3 | 357.1 | 360.0 | 360.0 | 2087288 | 28.7 | 131.1 |
+
+**This does not show a hard drive's limit.** A data host read only about 1 GiB, which its page cache then kept, and the hosts waited for disks 1% of
+the time. They computed or sent 32% of it, lost 20% to the hypervisor, and otherwise waited for the slowest host. The librados path on
+disks needs a database that exceeds the host's memory.
