@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "job/backup_pool_name.h"
+#include "job/scratch_pool.h"
 
 namespace nsrebuild::admin {
 namespace {
@@ -84,10 +85,9 @@ Grants grant_coordination(const std::string& filesystem_name) {
           "allow command 'mgr fail'"};
 }
 
-// For the state pool and the backup pool.
-Grants grant_pool_creation(const RoleScope& scope, std::string_view entity_name) {
+Grants grant_pool_creation(std::string_view entity_name, const std::vector<std::string>& pool_names) {
   Grants grants = {fmt::format("allow command 'auth get' with entity={}", entity_name)};
-  for (const std::string& name : {scope.state_pool_name, job::get_backup_pool_name(scope.filesystem.name)}) {
+  for (const std::string& name : pool_names) {
     for (const char* verb : {"create", "set", "application enable"})
       grants.push_back(fmt::format("allow command 'osd pool {}' with pool={}", verb, quote_name(name)));
   }
@@ -100,22 +100,28 @@ std::vector<KeyRole> list_key_roles(const RoleScope& scope) {
   const Grants read = {"allow r"};
   const Grants blocklist = read + Grants{"allow command 'osd blocklist' with blocklistop=add"};
   const Grants coordinate = blocklist + grant_coordination(scope.filesystem.name);
-  const Grants operate = coordinate + grant_pool_creation(scope, kOperatorEntityName);
+  const std::string backup_pool_name = job::get_backup_pool_name(scope.filesystem.name);
+  const std::string scratch_pool_name = job::get_scratch_pool_name(scope.filesystem.name);
+  const Grants operate =
+      coordinate +
+      grant_pool_creation(kOperatorEntityName, {scope.state_pool_name, backup_pool_name, scratch_pool_name});
   const Grants write = grant_pools(scope, "rw");
-  const std::string backup_pool = quote_name(job::get_backup_pool_name(scope.filesystem.name));
+  const std::string backup_pool = quote_name(backup_pool_name);
   const Grants scan =
-      write + Grants{"allow rw pool=" + backup_pool} + grant_filesystem(scope, "class nsrebuild scan_batch");
+      write + Grants{"allow rw pool=" + backup_pool, "allow rw pool=" + quote_name(scratch_pool_name)} +
+      grant_filesystem(scope, "class nsrebuild scan_batch");
   const Grants inspect = grant_pools(scope, "r") + Grants{"allow r pool=" + backup_pool};
   const Grants restore = {"allow rw fsname=" + quote_name(scope.filesystem.name)};
   const Grants back_up =
       grant_filesystem(scope, "r", PoolSelection::kMetadata) +
       Grants{"allow rw pool=" + quote_name(scope.state_pool_name), "allow rw pool=" + backup_pool};
-  return {
-      {kOperatorEntityName, {{"mon", operate}, {"osd", scan}, {"mgr", read}, {"mds", restore}}},
-      {kAgentEntityName, {{"mon", coordinate}, {"osd", scan}, {"mgr", read}}},
-      {"client.nsrebuild-mount", {{"mon", blocklist}, {"osd", write}}},
-      {"client.nsrebuild-reader", {{"mon", read}, {"osd", inspect}}},
-      {kBackupEntityName, {{"mon", read + grant_pool_creation(scope, kBackupEntityName)}, {"osd", back_up}}}};
+  return {{kOperatorEntityName, {{"mon", operate}, {"osd", scan}, {"mgr", read}, {"mds", restore}}},
+          {kAgentEntityName, {{"mon", coordinate}, {"osd", scan}, {"mgr", read}}},
+          {"client.nsrebuild-mount", {{"mon", blocklist}, {"osd", write}}},
+          {"client.nsrebuild-reader", {{"mon", read}, {"osd", inspect}}},
+          {kBackupEntityName,
+           {{"mon", read + grant_pool_creation(kBackupEntityName, {scope.state_pool_name, backup_pool_name})},
+            {"osd", back_up}}}};
 }
 
 store::CapabilityMap add_grants(store::CapabilityMap capabilities, const KeyRole& role) {

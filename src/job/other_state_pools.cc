@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "job/backup_pool_name.h"
+#include "job/scratch_pool.h"
 
 namespace nsrebuild::job {
 
@@ -15,15 +16,16 @@ std::vector<std::string> visit_jobs_in_other_pools(const Backend& backend,
                                                    const std::function<void(const RecoveryJob&)>& visit) {
   std::vector<std::string> skipped_pool_names;
   std::set<std::string> foreign_pool_names;
-  std::set<std::string> backup_pool_names;
+  std::set<std::string> jobless_pool_names;
   for (const store::FilesystemInfo& other : backend.cluster.list_filesystems()) {
-    backup_pool_names.insert(get_backup_pool_name(other.name));
+    jobless_pool_names.insert(get_backup_pool_name(other.name));
+    jobless_pool_names.insert(get_scratch_pool_name(other.name));
     if (other.name != filesystem.name)
       foreign_pool_names.insert(JobSelector{other.name}.get_state_pool_name());
   }
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
     const bool is_default_pool = pool.name == JobSelector{filesystem.name}.get_state_pool_name();
-    if (pool.id == state_pool || backup_pool_names.contains(pool.name) ||
+    if (pool.id == state_pool || jobless_pool_names.contains(pool.name) ||
         !(is_default_pool || pool.applications.contains(store::kPoolApplication)))
       continue;
     // Another filesystem's default pool rarely has a job of this one, so its failure must not affect a job.

@@ -11,6 +11,7 @@
 #include "job/format_2.h"
 #include "job/interlock_keys.h"
 #include "job/job_parameters.h"
+#include "job/scratch_pool.h"
 #include "job/writer_registry.h"
 
 namespace nsrebuild::job {
@@ -404,7 +405,8 @@ bool RecoveryJob::is_newest() const {
 
 void RecoveryJob::delete_state() const {
   counter_.record_deletion(number_);
-  engine_job_.delete_job();
+  engine_job_.delete_job(
+      find_scratch_pool(backend_.cluster, parameters_.filesystem_name).value_or(engine::kNoPool));
   blocklist_registered_writers(*this, number_);
   remove_state_pointer_unless([](const RecoveryJob& /*job*/) { return true; });
 }

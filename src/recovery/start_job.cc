@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "admin/job_scope.h"
 #include "admin/pool_conditions.h"
@@ -21,16 +20,13 @@
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
 #include "recovery/recovery.h"
+#include "recovery/scratch_data.h"
 #include "scan/device_client.h"
 
 namespace nsrebuild::recovery {
 namespace {
 
 using job::Phase;
-
-constexpr uint32_t kStatePgsPerOsd = 2;
-constexpr uint32_t kMinStatePgCount = 8;
-constexpr uint32_t kMaxStatePgCount = 1024;  // The default of mon_osd_max_initial_pgs.
 
 // A filesystem's latest job, as this command found it.
 struct PreviousJob {
@@ -306,8 +302,7 @@ void start_device_readers(const job::Backend& backend, const store::FilesystemIn
 
 store::PoolId create_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                                 const std::string& state_pool_name) {
-  const uint32_t pg_count = std::clamp(std::bit_ceil(backend.cluster.count_up_osds() * kStatePgsPerOsd),
-                                       kMinStatePgCount, kMaxStatePgCount);
+  const uint32_t pg_count = choose_pg_count(backend.cluster);
   const store::PoolInfo metadata_pool = backend.cluster.get_pool(filesystem.metadata_pool);
   return admin::require_capability(admin::kMonitorCapability, [&] {
     return backend.cluster.create_pool_like(state_pool_name, metadata_pool, pg_count).id;
@@ -355,6 +350,7 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   if (!options.ignores_space_estimate) require_space(preflight, state_pool_name);
   require_not_interrupted(options.worker);
   const store::PoolId state_pool = create_state_pool(backend, filesystem, state_pool_name);
+  create_scratch_pool(backend.cluster, preflight, state_pool, filesystem.name);
   if (options.restart) retire_job_in_default_pool(backend, filesystem, state_pool);
   const JobOptions new_options = inherit_options(previous, filesystem, options);
   if (previous) {

@@ -5,6 +5,7 @@
 
 #include "engine/driver/driver_run.h"
 #include "engine/runs/run_objects.h"
+#include "engine/runs/scratch.h"
 
 namespace nsrebuild::engine {
 namespace {
@@ -54,6 +55,13 @@ void DriverRun::recover_from_failure(const Failure& failure) {
     return wait_with_reason(failure.message, kRetryDelay);
   }
   const auto lock = executor_.lock_state();
+  if (failure.run_id == kAllScratchRuns) {
+    if (catalog_.has_seal()) throw Error("internal error: after the seal, " + failure.message);
+    spdlog::warn("{}; recomputing its runs in the state pool", failure.message);
+    std::set<RunId> revoked = catalog_.get_revoked_runs();
+    revoked.insert(kAllScratchRuns);
+    return write_values({{kRevokedRunsKey, encode_record(revoked)}});
+  }
   for (const Stage& stage : catalog_.get_stages()) {
     if (absl::c_none_of(list_runs(stage), [&](const RunInfo* run) { return run->id == failure.run_id; }))
       continue;
@@ -80,6 +88,8 @@ void DriverRun::revoke_runs(const Stage& stage, RunId corrupt_run_id) {
   std::set<RunId> revoked = catalog_.get_revoked_runs();
   revoked.insert(corrupt_run_id);
   const std::vector<const RunInfo*> runs = list_runs(stage);
+  const bool uses_scratch_pool =
+      absl::c_any_of(runs, [](const RunInfo* run) { return run->scratch_pool != kNoPool; });
   for (size_t begin = 0; begin < runs.size(); begin += kMaxBatchSize) {
     std::vector<store::ReadRequest> requests;
     std::vector<std::pair<RunId, uint64_t>> expected_sizes;  // By request.
@@ -89,7 +99,8 @@ void DriverRun::revoke_runs(const Stage& stage, RunId corrupt_run_id) {
         expected_sizes.emplace_back(run->id, extent.bytes.length);
       }
     }
-    const std::vector<store::ReadResult> results = store_.read_batch(requests);
+    const std::vector<store::ReadResult> results =
+        guard_scratch_access(uses_scratch_pool, [&] { return store_.read_batch(requests); });
     for (size_t index = 0; index < results.size(); ++index) {
       const auto [run_id, expected_size] = expected_sizes[index];
       if (results[index].size < expected_size) revoked.insert(run_id);

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "engine/runs/data_writes.h"
+#include "engine/runs/scratch.h"
 
 namespace nsrebuild::engine {
 namespace {
@@ -103,6 +104,8 @@ void DriverRun::load_catalog() {
   for (const Stage& stage : catalog_.get_stages()) {
     if (stage.is_sealed) visible_stages_.insert(stage.index);
   }
+  if (term_.query_scratch && !catalog_.has_seal() && !catalog_.get_revoked_runs().contains(kAllScratchRuns))
+    executor_.run_unlocked([this] { shuffle_->scratch = term_.query_scratch(); });
 }
 
 void DriverRun::check_interruption() const {
@@ -200,16 +203,20 @@ void DriverRun::execute_stage(const Stage& stage, StageDescriptor descriptor, St
   descriptor.column_count = capacity.has_many_hosts() ? capacity.grid->count_columns() : 1;
   descriptor.inline_index_budget = std::min<uint64_t>(
       kMaxInlineIndexBudget, kStageInlineIndexBudget / std::min(stage.task_count, capacity.thread_count));
-  const std::string identity =
-      serialize(stage.definition) + serialize(descriptor.function) + serialize(descriptor.parameters);
+  const ScratchSpec scratch = catalog_.has_seal() ? ScratchSpec() : shuffle_->scratch;
+  descriptor.scratch = scratch;
+  // An attempt that still writes to a lost scratch pool must not be adopted.
+  const std::string identity = serialize(stage.definition) + serialize(descriptor.function) +
+                               serialize(descriptor.parameters) + serialize(scratch.pool);
   launch.stage_digest = XXH3_64bits_withSeed(identity.data(), identity.size(), stage.index);
   executor_.run_unlocked([&] { store_descriptor(std::move(descriptor), stage.task_count, launch); });
   const auto prepare_compaction = [&] {
     CompactionSetup setup{.max_fan_in = wait_for_workers().max_fan_in};
     executor_.run_unlocked([&] {
-      store_descriptor(
-          {.function = std::string(kCompactFunction), .host_count = capacity.grid->count_hosts()}, 1,
-          setup.launch);
+      store_descriptor({.function = std::string(kCompactFunction),
+                        .host_count = capacity.grid->count_hosts(),
+                        .scratch = scratch},
+                       1, setup.launch);
     });
     // Another coordinator's compaction has other groups, so its attempts must not be adopted.
     setup.launch.stage_digest = setup.launch.descriptor_ids.front();

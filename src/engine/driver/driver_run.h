@@ -46,6 +46,7 @@ class DriverRun : public Coordinator {
 
   // Shared by all branches.
   struct ShuffleState {
+    ScratchSpec scratch;
     std::shared_ptr<const HostGrid> grid;
     std::set<uint64_t> running_merges;                                // Stage indexes.
     std::map<uint64_t, std::shared_ptr<const Broadcast>> broadcasts;  // By the digest of their input runs.

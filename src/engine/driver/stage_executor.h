@@ -19,6 +19,7 @@ struct TermResources {
   std::function<void(Progress)> set_progress;
   std::function<void()> request_renewal;  // The log entries are stored soon after the call.
   const std::function<store::OsdPlacement()>& query_placement;
+  const std::function<ScratchSpec()>& query_scratch;
   std::optional<OperationsByStage>& stage_operations;  // Unset until the first run has loaded them.
 };
 

@@ -70,6 +70,7 @@ Outcome Term::run_driver(const Program& program, const std::string& request) {
                                 .set_progress = set_progress,
                                 .request_renewal = [this] { renewal_wakeup_->notify(); },
                                 .query_placement = program.query_placement,
+                                .query_scratch = program.query_scratch,
                                 .stage_operations = stage_operations};
   std::optional<Failure> last_failure;
   uint64_t recompute_count = 0;

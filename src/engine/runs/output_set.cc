@@ -222,17 +222,25 @@ class OutputSet::Buffer : public Output {
   uint64_t reserved_bytes_ = 0;
 };
 
-OutputSet::OutputSet(const JobContext& context, uint64_t memory_bytes, RunWriterOptions options)
+OutputSet::OutputSet(const JobContext& context, uint64_t memory_bytes, RunWriterOptions options,
+                     ScratchOutputs scratch)
     : write_buffer_bytes_(std::min(kMaxRunBytes / context.runtime.get_data_scale(), memory_bytes / 12)),
-      writer_(context, write_buffer_bytes_, std::move(options)) {
+      writer_(context, write_buffer_bytes_, std::move(options)),
+      scratch_datasets_(std::move(scratch.datasets)),
+      scratch_writer_(context, write_buffer_bytes_, std::move(scratch.options)) {
   limit_memory(memory_bytes);
 }
 
 OutputSet::~OutputSet() = default;
 
-// A run that is being written exists twice, because the store copies it.
+// A run that is being written exists twice, because the store copies it. The other writer may hold a third.
 void OutputSet::limit_memory(uint64_t memory_bytes) {
-  buffer_limit_bytes_ = std::min(buffer_limit_bytes_, memory_bytes - 2 * write_buffer_bytes_);
+  const uint64_t run_count = scratch_datasets_.empty() ? 2 : 3;
+  buffer_limit_bytes_ = std::min(buffer_limit_bytes_, memory_bytes - run_count * write_buffer_bytes_);
+}
+
+RunWriter& OutputSet::select_writer(std::string_view dataset) {
+  return std::ranges::find(scratch_datasets_, dataset) != scratch_datasets_.end() ? scratch_writer_ : writer_;
 }
 
 Output& OutputSet::get_output(std::string_view dataset) {
@@ -243,7 +251,7 @@ Output& OutputSet::get_output(std::string_view dataset) {
 
 RunWriter& OutputSet::get_sorted_output(std::string_view dataset) {
   finish_sequence(std::exchange(sorted_dataset_, dataset));
-  return writer_;
+  return select_writer(dataset);
 }
 
 RunsByDataset OutputSet::flush_outputs() {
@@ -255,6 +263,10 @@ RunsByDataset OutputSet::flush_outputs() {
   for (const auto& [record_count, dataset] : datasets_by_size) spill_buffer(*dataset, *buffers_.at(*dataset));
   writer_.flush_writes();
   writer_.locate_runs(runs_);
+  if (!scratch_datasets_.empty()) {
+    scratch_writer_.flush_writes();
+    scratch_writer_.locate_runs(runs_);
+  }
   return std::exchange(runs_, {});
 }
 
@@ -271,13 +283,13 @@ void OutputSet::reserve_memory(size_t bytes) {
 
 uint64_t OutputSet::spill_buffer(const std::string& dataset, Buffer& buffer) {
   buffer_bytes_ -= buffer.get_reserved_bytes();
-  buffer.drain_records(writer_);
+  buffer.drain_records(select_writer(dataset));
   return finish_sequence(dataset);
 }
 
 uint64_t OutputSet::finish_sequence(const std::string& dataset) {
   uint64_t bytes = 0;
-  for (RunInfo& run : writer_.finish_sequence()) {
+  for (RunInfo& run : select_writer(dataset).finish_sequence()) {
     bytes += run.get_stored_bytes();
     runs_[dataset].push_back(std::move(run));
   }

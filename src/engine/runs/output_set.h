@@ -10,10 +10,16 @@
 
 namespace nsrebuild::engine {
 
+struct ScratchOutputs {
+  std::vector<std::string> datasets;
+  RunWriterOptions options;
+};
+
 class OutputSet {
  public:
   // `memory_bytes` bounds all buffers together, and the runs that are being written.
-  OutputSet(const JobContext& context, uint64_t memory_bytes, RunWriterOptions options = {});
+  OutputSet(const JobContext& context, uint64_t memory_bytes, RunWriterOptions options = {},
+            ScratchOutputs scratch = {});
   ~OutputSet();
 
   // Lowers the bound of the constructor to `memory_bytes`, which must be at least a third of it.
@@ -33,6 +39,7 @@ class OutputSet {
  private:
   class Buffer;
 
+  RunWriter& select_writer(std::string_view dataset);
   // Accounts for an allocation of `bytes`, after spilling buffers until it fits.
   void reserve_memory(size_t bytes);
   // These two return the size of the runs that they finish.
@@ -44,6 +51,8 @@ class OutputSet {
   uint64_t buffer_bytes_ = 0;
   uint64_t spilled_bytes_ = 0;
   RunWriter writer_;
+  const std::vector<std::string> scratch_datasets_;
+  RunWriter scratch_writer_;
   std::map<std::string, std::unique_ptr<Buffer>, std::less<>> buffers_;
   RangeSet task_keys_;
   std::string sorted_dataset_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/runs/run_objects.h"
+#include "engine/runs/scratch.h"
 #include "store/hedging.h"
 
 namespace nsrebuild::engine {
@@ -127,16 +128,20 @@ std::vector<store::ReadResult> read_runs(const JobContext& context, std::span<co
   if (reads.empty()) return {};
   std::vector<std::vector<store::ReadRequest>> requests;
   std::vector<size_t> read_indexes;  // By request.
+  bool uses_scratch_pool = false;
   for (size_t index = 0; index < reads.size(); ++index) {
     const RunInfo& run = *reads[index].run;
-    for (RunExtent& extent : map_run_bytes(context, run.object_id, reads[index].bytes)) {
+    const JobContext run_context = context.replace_pool(run.scratch_pool);
+    uses_scratch_pool |= run.scratch_pool != kNoPool;
+    for (RunExtent& extent : map_run_bytes(run_context, run.object_id, reads[index].bytes)) {
       read_indexes.push_back(index);
       requests.push_back({{.object = std::move(extent.object), .data = extent.bytes}});
       if (run.copy_id != 0)
-        requests.back().push_back({.object = get_run_object(context, run.copy_id), .data = extent.bytes});
+        requests.back().push_back({.object = get_run_object(run_context, run.copy_id), .data = extent.bytes});
     }
   }
-  std::vector<store::ReadResult> extents = read_objects(context, std::move(requests));
+  std::vector<store::ReadResult> extents =
+      guard_scratch_access(uses_scratch_pool, [&] { return read_objects(context, std::move(requests)); });
   std::vector<store::ReadResult> results;
   for (size_t index = 0; index < extents.size(); ++index) {
     if (read_indexes[index] == results.size()) {

@@ -9,6 +9,7 @@
 
 #include "engine/range_set.h"
 #include "engine/runs/run_objects.h"
+#include "engine/runs/scratch.h"
 
 namespace nsrebuild::engine {
 namespace {
@@ -50,7 +51,8 @@ bool decompress_exactly(std::string_view stored, std::string& raw) {
 }  // namespace
 
 void throw_corrupt_run(const RunInfo& run, std::string_view problem) {
-  throw CorruptRunError(fmt::format("object run.{:016x} in the state pool {}", run.object_id, problem),
+  throw CorruptRunError(fmt::format("object run.{:016x} in the {} pool {}", run.object_id,
+                                    run.scratch_pool == kNoPool ? "state" : "scratch", problem),
                         run.id);
 }
 
@@ -76,7 +78,7 @@ std::string decode_block(const RunInfo& run, const BlockInfo& block, std::string
 }
 
 RunWriter::RunWriter(const JobContext& context, size_t buffer_bytes, RunWriterOptions options)
-    : context_(context),
+    : context_(context.replace_pool(options.scratch_pool)),
       buffer_bytes_(buffer_bytes),
       max_run_bytes_(
           std::max(buffer_bytes, std::min(kMaxRunBytes / context.runtime.get_data_scale(),
@@ -136,6 +138,11 @@ void RunWriter::finish_block() {
                         compute_checksum(std::string_view(run_data_).substr(offset))});
 }
 
+std::vector<ObjectLocation> RunWriter::write_objects(std::vector<RunPlacement::Object> objects) const {
+  return guard_scratch_access(options_.scratch_pool != kNoPool,
+                              [&] { return options_.placement.write_objects(context_, std::move(objects)); });
+}
+
 // The first part is hedged, and so decides the run's object. Such a run has no copy.
 void RunWriter::write_run_part() {
   const size_t offset = std::exchange(run_offset_, run_offset_ + run_data_.size());
@@ -143,13 +150,14 @@ void RunWriter::write_run_part() {
     run_object_id_ = options_.placement.choose_object_id(context_);
     std::vector<RunPlacement::Object> objects;
     objects.push_back({run_object_id_, std::exchange(run_data_, {})});
-    locations_[run_object_id_] = options_.placement.write_objects(context_, std::move(objects)).front();
+    locations_[run_object_id_] = write_objects(std::move(objects)).front();
     return;
   }
   std::vector<store::WriteRequest> requests;
   append_run_writes(requests, context_, locations_.at(run_object_id_).object_id, offset,
                     std::exchange(run_data_, {}));
-  if (!requests.empty()) context_.store.write_batch(requests);
+  if (!requests.empty())
+    guard_scratch_access(options_.scratch_pool != kNoPool, [&] { context_.store.write_batch(requests); });
 }
 
 void RunWriter::finish_run() {
@@ -159,7 +167,8 @@ void RunWriter::finish_run() {
               .keys = {run_index_.front().keys.first, run_index_.back().keys.last},
               .record_count = std::exchange(run_record_count_, 0),
               .data_bytes = static_cast<uint32_t>(run_offset_ + run_data_.size()),
-              .origin = options_.placement.get_origin()};
+              .origin = options_.placement.get_origin(),
+              .scratch_pool = options_.scratch_pool};
   store_run(run);
   run_index_.clear();
   if (std::exchange(run_offset_, 0) == 0) write_bytes_ += run.get_stored_bytes();
@@ -215,14 +224,14 @@ void RunWriter::flush_writes() {
     object.needs_copy = object.data.size() <= options_.copy_budget_bytes;
     if (object.needs_copy) options_.copy_budget_bytes -= object.data.size();
   }
-  const std::vector<ObjectLocation> locations =
-      options_.placement.write_objects(context_, std::move(objects));
+  const std::vector<ObjectLocation> locations = write_objects(std::move(objects));
   for (size_t index = 0; index < ids.size(); ++index) locations_[ids[index]] = locations[index];
 }
 
 void RunWriter::locate_runs(RunsByDataset& runs) {
   for (auto& [dataset, dataset_runs] : runs) {
     for (RunInfo& run : dataset_runs) {
+      if (run.scratch_pool != options_.scratch_pool) continue;
       const ObjectLocation& location = locations_.at(run.object_id);
       run.object_id = location.object_id;
       run.copy_id = location.copy_id;

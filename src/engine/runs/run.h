@@ -40,8 +40,9 @@ struct RunInfo {
   uint64_t copy_id = 0;  // See ObjectLocation.
   uint32_t origin = 0;   // compute_origin of the host that wrote it.
   std::vector<BlockInfo> blocks;
+  store::PoolId scratch_pool = kNoPool;  // Set if its objects are not in the job's pool.
   NSREBUILD_FIELDS(id, keys, record_count, data_bytes, index_bytes, index_checksum, object_id, copy_id,
-                   origin, blocks)
+                   origin, blocks, scratch_pool)
 
   bool has_stored_index() const { return index_bytes != 0; }
   uint64_t get_stored_bytes() const { return uint64_t{data_bytes} + index_bytes; }
@@ -76,6 +77,7 @@ struct RunWriterOptions {
   uint64_t inline_index_budget = 128;
   // The writer makes second copies of at most this many bytes in all.
   uint64_t copy_budget_bytes = 0;
+  store::PoolId scratch_pool = kNoPool;
 };
 
 // Writes sequences of sorted records as runs, and buffers about `buffer_bytes` of them. A run may take
@@ -94,19 +96,20 @@ class RunWriter {
   // Returns the runs of the records since the last call. They are durable after flush_writes.
   std::vector<RunInfo> finish_sequence();
   void flush_writes();
-  // Sets the ids of the objects of runs that flush_writes has written since the last call.
+  // Sets the ids of the objects of those `runs` that flush_writes has written since the last call.
   void locate_runs(RunsByDataset& runs);
   // Returns the objects that flush_writes would write.
   std::vector<RunPlacement::Object> take_objects();
 
  private:
   void finish_block();
+  std::vector<ObjectLocation> write_objects(std::vector<RunPlacement::Object> objects) const;
   // Writes run_data_, and keeps the run open.
   void write_run_part();
   // Adds run_data_ to shared_data_ or to objects_, and sets the fields of `run` that locate it.
   void store_run(RunInfo& run);
 
-  const JobContext& context_;
+  const JobContext context_;  // With the pool of the runs.
   const size_t buffer_bytes_;
   const size_t max_run_bytes_;
   RunWriterOptions options_;

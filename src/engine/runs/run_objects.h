@@ -18,7 +18,8 @@ struct RunExtent {
 struct RunObjectId {
   uint64_t id = 0;     // RunInfo::object_id or RunInfo::copy_id.
   uint64_t index = 0;  // Among the objects of the run.
-  NSREBUILD_FIELDS(id, index)
+  store::PoolId scratch_pool = kNoPool;
+  NSREBUILD_FIELDS(id, index, scratch_pool)
   auto operator<=>(const RunObjectId&) const = default;
 };
 
@@ -32,6 +33,7 @@ void append_run_writes(std::vector<store::WriteRequest>& requests, const JobCont
 
 // With the copy.
 std::vector<RunObjectId> list_object_ids(const RunInfo& run);
+// Objects that cannot be deleted from a scratch pool stay until the job is deleted.
 void delete_run_objects(const JobContext& context, std::span<const RunObjectId> object_ids);
 
 }  // namespace nsrebuild::engine

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "engine/runs/scratch.h"
 #include "engine/state/log_batch.h"
 #include "engine/state/stored_log.h"
 
@@ -106,7 +107,9 @@ bool Catalog::is_revoked(const LogEntry& entry) const {
   if (accepted == nullptr) return false;
   for (const auto& [dataset, runs] : accepted->commit.runs) {
     for (const RunInfo& run : runs) {
-      if (revoked_runs_.contains(run.id)) return true;
+      if (revoked_runs_.contains(run.id) ||
+          (run.scratch_pool != kNoPool && revoked_runs_.contains(kAllScratchRuns)))
+        return true;
     }
   }
   return false;

@@ -8,12 +8,12 @@
 namespace nsrebuild::engine {
 
 LateObjectRemover::~LateObjectRemover() {
-  if (object_names_.empty()) return;
+  if (objects_.empty()) return;
   try {
     // The versions are read first, so that the guards fail if a later job in this namespace writes an object.
     std::vector<store::ReadRequest> reads;
-    for (const std::string& name : std::set(object_names_.begin(), object_names_.end()))
-      reads.push_back({.object = context_.get_object_id(name)});
+    for (const store::ObjectId& object : std::set(objects_.begin(), objects_.end()))
+      reads.push_back({.object = object});
     const std::vector<store::ReadResult> objects = context_.store.read_batch(reads);
     const auto control = read_job_key<Control>(context_, kControlKey);
     if (control && !control->is_deleted) return;
@@ -31,12 +31,11 @@ LateObjectRemover::~LateObjectRemover() {
 
 Control LateObjectRemover::read_control() {
   std::unique_lock lock(mutex_);
-  const auto earlier_write_count = std::ssize(object_names_);
+  const auto earlier_write_count = std::ssize(objects_);
   lock.unlock();
   Control control = engine::read_control(context_);
   lock.lock();
-  if (!control.is_deleted)
-    object_names_.erase(object_names_.begin(), object_names_.begin() + earlier_write_count);
+  if (!control.is_deleted) objects_.erase(objects_.begin(), objects_.begin() + earlier_write_count);
   return control;
 }
 
@@ -58,8 +57,8 @@ void LateObjectRemover::record_writes(std::span<const store::WriteRequest> reque
   for (const store::WriteRequest& request : requests) {
     const bool may_create = !request.remove && !request.require_exists && !request.require_version &&
                             request.require_omap.empty();
-    if (may_create && request.object == context_.get_object_id(request.object.name))
-      object_names_.push_back(request.object.name);
+    if (may_create && request.object.rados_namespace == context_.location.rados_namespace)
+      objects_.push_back(request.object);
   }
 }
 

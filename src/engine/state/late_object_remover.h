@@ -29,7 +29,7 @@ class LateObjectRemover : public store::ForwardingStore {
 
   const JobContext context_;
   std::mutex mutex_;
-  std::deque<std::string> object_names_;  // In the order in which their writes ended.
+  std::deque<store::ObjectId> objects_;  // In the order in which their writes ended.
 };
 
 }  // namespace nsrebuild::engine

@@ -70,26 +70,30 @@ std::shared_ptr<const store::OsdPlacement> SharedPlacement::load_placement(const
 }
 
 RunWriterOptions SharedPlacement::make_writer_options(const JobContext& context, const WorkerInfo& worker,
-                                                      const StageDescriptor& descriptor) {
+                                                      const StageDescriptor& descriptor,
+                                                      store::PoolId scratch_pool) {
   const std::lock_guard lock(*mutex_);
-  if (placement_ && !local_placement_) {
-    primary_hosts_ = list_primary_hosts(*placement_, context.location.pool);
-    local_placement_.emplace(worker.host, placement_, primary_hosts_);
+  const store::PoolId pool = context.replace_pool(scratch_pool).location.pool;
+  auto& [primary_hosts, local_placement] = pools_[pool];
+  if (placement_ && primary_hosts.empty()) {
+    primary_hosts = list_primary_hosts(*placement_, pool);
+    local_placement = RunPlacement(worker.host, placement_, primary_hosts);
   }
-  // Workers on a minority of the state pool's hosts would fill those hosts' OSDs alone.
-  const bool is_local = local_placement_ && 2 * descriptor.host_count > primary_hosts_.size();
+  // Workers on a minority of the pool's hosts would fill those hosts' OSDs alone.
+  const bool is_local = placement_ && 2 * descriptor.host_count > primary_hosts.size();
   const uint64_t worker_copy_bytes = kCopyBytesPerOsdHost *
-                                     std::min<uint64_t>(primary_hosts_.size(), descriptor.host_count) /
+                                     std::min<uint64_t>(primary_hosts.size(), descriptor.host_count) /
                                      descriptor.host_count;
-  return {.placement = is_local ? *local_placement_ : RunPlacement(worker.host),
+  return {.placement = is_local ? local_placement : RunPlacement(worker.host),
           .column_count = descriptor.column_count,
           .inline_index_budget = descriptor.inline_index_budget,
-          .copy_budget_bytes = worker_copy_bytes / worker.thread_count / context.runtime.get_data_scale()};
+          .copy_budget_bytes = worker_copy_bytes / worker.thread_count / context.runtime.get_data_scale(),
+          .scratch_pool = scratch_pool};
 }
 
 void SharedPlacement::refresh_peer_contacts(const JobContext& context, const std::string& host) {
   const std::lock_guard lock(*mutex_);
-  peer_contacts_.refresh_contacts(context, host, primary_hosts_);
+  peer_contacts_.refresh_contacts(context, host, pools_[context.location.pool].primary_hosts);
 }
 
 std::shared_ptr<BlockCache> SharedStage::get_table_cache(uint64_t thread_bytes) {
@@ -131,7 +135,8 @@ class Attempt::Execution : public TaskContext {
         inputs_(context_, descriptor_, attempt.order_, get_memory_share(kInputCacheShare) * get_data_scale()),
         outputs_(
             context_, get_memory_share(kOutputShare),
-            attempt.stage_->placement.make_writer_options(context_, attempt.stage_->worker, *descriptor_)) {}
+            attempt.stage_->placement.make_writer_options(context_, attempt.stage_->worker, *descriptor_),
+            make_scratch_outputs()) {}
 
   void run_task_ranges(const TaskRegistry& functions) {
     const TaskFunction function = find_function(functions);
@@ -205,6 +210,13 @@ class Attempt::Execution : public TaskContext {
 
  private:
   uint64_t get_data_scale() const override { return context_.runtime.get_data_scale(); }
+
+  ScratchOutputs make_scratch_outputs() const {
+    const auto& [pool, datasets] = descriptor_->scratch;
+    if (pool == kNoPool) return {};
+    SharedStage& stage = *attempt_.stage_;
+    return {datasets, stage.placement.make_writer_options(context_, stage.worker, *descriptor_, pool)};
+  }
 
   uint64_t get_memory_share(double share) const {
     return static_cast<uint64_t>(share * static_cast<double>(memory_bytes_)) / get_data_scale();

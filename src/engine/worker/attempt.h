@@ -22,15 +22,20 @@ class SharedPlacement {
   std::shared_ptr<const store::OsdPlacement> load_placement(const JobContext& context);
   // Must follow load_placement.
   RunWriterOptions make_writer_options(const JobContext& context, const WorkerInfo& worker,
-                                       const StageDescriptor& descriptor);
+                                       const StageDescriptor& descriptor,
+                                       store::PoolId scratch_pool = kNoPool);
   // Must follow make_writer_options.
   void refresh_peer_contacts(const JobContext& context, const std::string& host);
 
  private:
+  struct PoolPlacement {
+    PrimaryHosts primary_hosts;
+    RunPlacement local_placement;
+  };
+
   const std::unique_ptr<Mutex> mutex_;
   std::shared_ptr<const store::OsdPlacement> placement_;
-  std::optional<RunPlacement> local_placement_;
-  PrimaryHosts primary_hosts_;
+  std::map<store::PoolId, PoolPlacement> pools_;
   PeerContacts peer_contacts_;
 
   std::mutex offer_mutex_;

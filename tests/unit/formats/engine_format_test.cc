@@ -25,8 +25,9 @@ const RunInfo kSharedRun{
     .object_id = 40,
     .copy_id = 41,
     .origin = 42,
-    .blocks = {{.keys = {5, 9}, .offset = 43, .stored_bytes = 28, .raw_bytes = 44, .checksum = 45}}};
-const std::string kSharedRunBytes = join_bytes(1, 5, 9, 3, 28, 0, 0, 40, 41, 42, 1, 5, 9, 43, 28, 44, 45);
+    .blocks = {{.keys = {5, 9}, .offset = 43, .stored_bytes = 28, .raw_bytes = 44, .checksum = 45}},
+    .scratch_pool = 23};
+const std::string kSharedRunBytes = join_bytes(1, 5, 9, 3, 28, 0, 0, 40, 41, 42, 1, 5, 9, 43, 28, 44, 45, 46);
 
 StageStarted make_start(MergedDataset merged, bool uses_grid) {
   return {.name = "s",
@@ -161,16 +162,18 @@ TEST(EngineFormatTest, LogBatchOfFormat2) {
 }
 
 TEST(EngineFormatTest, StageDescriptor) {
-  expect_golden_bytes(StageDescriptor{.function = "f",
-                                      .parameters = "p",
-                                      .datasets = {{"r", {kSharedRun}}},
-                                      .host_count = 2,
-                                      .contacts_peers = true,
-                                      .column_count = 3,
-                                      .inline_index_budget = 4,
-                                      .outputs = {"o"},
-                                      .has_placement = true},
-                      join_bytes(1, "f", 1, "p", 1, 1, "r", 1, kSharedRunBytes, 2, 1, 3, 4, 1, 1, "o", 1));
+  expect_golden_bytes(
+      StageDescriptor{.function = "f",
+                      .parameters = "p",
+                      .datasets = {{"r", {kSharedRun}}},
+                      .host_count = 2,
+                      .contacts_peers = true,
+                      .column_count = 3,
+                      .inline_index_budget = 4,
+                      .outputs = {"o"},
+                      .has_placement = true,
+                      .scratch = {.pool = 5, .datasets = {"s"}}},
+      join_bytes(1, "f", 1, "p", 1, 1, "r", 1, kSharedRunBytes, 2, 1, 3, 4, 1, 1, "o", 1, 10, 1, 1, "s"));
 }
 
 TEST(EngineFormatTest, Run) {
