@@ -23,14 +23,13 @@ std::vector<const RunInfo*> list_runs(const Stage& stage) {
 }
 
 // The origin and id of each object that has only runs of sealed stages that nothing reads any more. Sorted.
-std::vector<std::pair<uint32_t, RunObjectId>> list_unused_objects(
-    const Catalog& catalog, const std::function<bool(const std::string&)>& is_unused) {
+std::vector<std::pair<uint32_t, RunObjectId>> list_unused_objects(const Catalog& catalog) {
   absl::flat_hash_set<uint64_t> kept_ids;
   std::vector<std::pair<uint32_t, RunObjectId>> objects;
   for (const Stage& stage : catalog.get_stages()) {
     if (!stage.is_sealed) continue;
     for (const auto& [dataset, runs] : stage.runs) {
-      const bool is_kept = catalog.get_sealed_datasets().contains(dataset) || !is_unused(dataset);
+      const bool is_kept = catalog.get_sealed_datasets().contains(dataset);
       for (const RunInfo& run : runs) {
         for (const RunObjectId object : list_object_ids(run)) {
           if (is_kept) kept_ids.insert(object.id);
@@ -124,18 +123,7 @@ void DriverRun::seal_datasets(const std::vector<std::string>& datasets, std::str
 
 void DriverRun::delete_unsealed_datasets() {
   const auto lock = executor_.lock_state();
-  delete_datasets([](const std::string&) { return true; });
-}
-
-void DriverRun::delete_large_datasets(const DatasetNames& datasets, uint64_t min_bytes_per_host) {
-  const auto lock = executor_.lock_state();
-  const uint64_t bytes = count_data_bytes(resolve_runs(datasets)) * get_data_scale();
-  if (bytes >= min_bytes_per_host && bytes >= min_bytes_per_host * wait_for_workers().grid->count_hosts())
-    delete_datasets([&](const std::string& dataset) { return absl::c_linear_search(datasets, dataset); });
-}
-
-void DriverRun::delete_datasets(const std::function<bool(const std::string&)>& is_unused) {
-  const std::vector<std::pair<uint32_t, RunObjectId>> objects = list_unused_objects(catalog_, is_unused);
+  const std::vector<std::pair<uint32_t, RunObjectId>> objects = list_unused_objects(catalog_);
   const auto select_ids = [&](KeyRange indexes) {
     std::vector<RunObjectId> ids;
     for (uint64_t index = indexes.first; index <= indexes.last; ++index) ids.push_back(objects[index].second);

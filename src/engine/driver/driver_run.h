@@ -37,7 +37,6 @@ class DriverRun : public Coordinator {
                      std::string_view value) override;
   bool is_run_sealed(RunId run_id) override;
   void delete_unsealed_datasets() override;
-  void delete_large_datasets(const DatasetNames& datasets, uint64_t min_bytes_per_host) override;
   void confirm_lease() override { write_values({}); }
   void wait_with_reason(std::string_view reason, Duration duration) override;
 
@@ -90,9 +89,6 @@ class DriverRun : public Coordinator {
   void store_descriptor(StageDescriptor descriptor, uint64_t task_count, StageLaunch& launch);
   // Gives the job's placement to the store, after querying and storing it if the job has none.
   void load_placement();
-  // Deletes the objects of sealed stages that have only runs of unsealed datasets for which `is_unused`
-  // holds.
-  void delete_datasets(const std::function<bool(const std::string&)>& is_unused);
   void revoke_runs(const Stage& stage, RunId corrupt_run_id);
 
   const TermResources& term_;
