@@ -31,4 +31,21 @@ its attempt with every stalled one, which was 70% of a profile. Attempts are now
 agent. The measured run took 37 minutes more than its 8 hours of work. A stage with fewer than 2,000 commits is as before. A takeover
 still reads the whole log.
 
+**With the engine of format 2.** It compacts the log instead of paging it ([engine-coordination.md](engine-coordination.md#state-of-a-long-scan)),
+and passed 256 MiB in minute 19 of the same test. Each row adds to those above it. The figures are the largest heap, in virtual time.
+
+| Change | Result |
+|---|---|
+| Full-size runs, log batches of 512 KiB, and at most 32 MiB of unacknowledged task inputs | 259 MiB in minute 19 |
+| A checkpoint's commit waits for the worker's next tick, because each report repeats all 32 attempts | 276 MiB by minute 64; half the CPU time |
+| A compaction copies the stage's start without decoding its 245,760 tasks; a task's key ranges are inline; a prefetch counts 1 KiB for each read | 231 MiB until minute 309, then 258 |
+| A compaction merges only commits of a similar size; a successor keeps the stage's checkpoint interval; only contested attempts are compared | RESULT |
+
+The wrong guess was that the runs took the memory. The peak was the compaction: 60 MiB for the decoded tasks, and then its own 32
+attempts in the coordinator's process, which rewrote every record each time.
+
+A run of several writes keeps its hedge: the first write chooses the object, and the others follow it. No write truncates, because
+a cancelled one may apply after them. A snapshot is written one batch at a time, and the last write puts it into effect. If the
+coordinator dies in between, those batches stay until `cleanup`.
+
 **Tests.** `tests/scale/long_scan_test.cc` and `ManyRunsTest`.

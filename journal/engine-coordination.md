@@ -121,9 +121,4 @@ The coordinator held 82 MiB when it was killed after 7.2 hours, and its successo
 
 ## Open
 
-- That run's result was wrong. Its binary still [adopted another coordinator's compaction](failure-at-the-peak.md#wrong-guesses), and the kill comes
-  right after one. On 16 hosts that binary gives a wrong result too, and the corrected one has not. The run of 640 hosts has not been repeated.
-- Its stage took 8.5 hours, the last 25 minutes for a few tasks. Before those, the simulation slowed down to about real time, because each commit of a stalled
-  attempt visits all attempts. A real coordinator of 20,480 threads may be CPU-bound there.
-- A successor restarts the stage's age, so the checkpoint interval falls back to its first value.
-- The runs of the long scan were tiny. Real ones add a `RunInfo` for each 3.6 MiB of evidence at 32 threads per agent: about 30 MiB per TB, projected.
+- The runs of the [long scan](bug-long-scan.md) were tiny. Real ones add a `RunInfo` for each 8 MiB of evidence: about 13 MiB per TB, projected.
