@@ -23,8 +23,6 @@ constexpr size_t kMinHostsForLateYields = 64;
 constexpr Duration kMaxYieldDelay = std::chrono::seconds(3);
 // After this long, an unanswered yield request no longer counts as work for an idle thread.
 constexpr Duration kYieldTimeout = std::chrono::milliseconds(300);
-// A compaction may find all its idle threads in the coordinator's process, whose memory it should bound.
-constexpr size_t kMaxUrgentAttemptsPerWorker = 8;
 
 bool do_task_ranges_overlap(const std::deque<TaskRange>& left, const std::deque<TaskRange>& right) {
   return std::find_first_of(left.begin(), left.end(), right.begin(), right.end(),
@@ -304,13 +302,6 @@ void StageScheduler::start_attempts(std::vector<WorkerState*> idle_threads, Dura
   if (stage_.definition.uses_grid &&
       (attempts_.size() > stalled_attempts_.size() || !absl::c_all_of(idle_threads, is_slow)))
     std::erase_if(idle_threads, is_slow);
-  if (launch_.is_urgent) {
-    std::map<WorkerId, size_t> counts;
-    for (const auto& [id, attempt] : attempts_) ++counts[attempt.worker_id];
-    std::erase_if(idle_threads, [&](const WorkerState* worker) {
-      return ++counts[worker->info.id] > kMaxUrgentAttemptsPerWorker;
-    });
-  }
   if (idle_threads.empty()) return;
   std::vector<std::string_view> hosts;
   hosts.reserve(idle_threads.size());
