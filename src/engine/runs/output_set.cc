@@ -4,7 +4,6 @@
 #include <bit>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
-#include <set>
 #include <utility>
 
 namespace nsrebuild::engine {
@@ -146,8 +145,6 @@ class OutputSet::Buffer : public Output {
     ++partition.record_count;
   }
 
-  void add_run_boundary(uint64_t key) override { run_boundaries_.insert(key); }
-
   uint64_t get_reserved_bytes() const { return reserved_bytes_; }
 
   uint64_t get_record_count() const {
@@ -160,12 +157,10 @@ class OutputSet::Buffer : public Output {
   void drain_records(RunWriter& writer) {
     announce_sequence(writer);
     PartitionSorter sorter;
-    auto boundary = run_boundaries_.begin();
     std::span<const KeyRange> task_keys = owner_.task_keys_.get_ranges();
     for (Partition& partition : partitions_) {
       if (partition.record_count == 0) continue;
       for (const SortEntry& entry : sorter.sort_records(partition)) {
-        for (; boundary != run_boundaries_.end() && *boundary <= entry.key; ++boundary) writer.finish_run();
         if (!task_keys.empty() && !do_ranges_overlap(task_keys.front(), {entry.key, entry.key})) {
           task_keys = find_task_keys(task_keys, entry.key);
           if (!task_keys.empty()) writer.finish_run();
@@ -189,7 +184,7 @@ class OutputSet::Buffer : public Output {
               get_first_part_key(index + 1, partitions_.size()) - 1};
       for (const Chunk& chunk : partitions_[index].chunks) raw_bytes += chunk.size;
     }
-    if (raw_bytes > 0 && run_boundaries_.empty()) writer.start_sequence(keys, raw_bytes);
+    if (raw_bytes > 0) writer.start_sequence(keys, raw_bytes);
   }
 
   void add_chunk(Partition& partition, size_t payload_bytes) {
@@ -217,7 +212,6 @@ class OutputSet::Buffer : public Output {
   OutputSet& owner_;
   const size_t chunk_bytes_;
   std::vector<Partition> partitions_;
-  std::set<uint64_t> run_boundaries_;
   size_t reserved_entry_count_ = 0;
   uint64_t reserved_bytes_ = 0;
 };
