@@ -194,7 +194,7 @@ std::shared_ptr<const Broadcast> DriverRun::broadcast_runs(const std::vector<Run
   return shuffle_->broadcasts[digest] = broadcast;
 }
 
-const Stage& DriverRun::complete_stage(const StageSpec& spec, const Stage* stage) {
+const Stage& DriverRun::complete_stage(StageSpec spec, const Stage* stage) {
   const auto has_runs = [&](const std::string& dataset) { return !resolve_sources(dataset).empty(); };
   if (stage == nullptr && spec.tasks.empty() && absl::c_none_of(spec.inputs, has_runs))
     return start_stage({.name = spec.name});
@@ -226,15 +226,14 @@ const Stage& DriverRun::complete_stage(const StageSpec& spec, const Stage* stage
         inputs.emplace(dataset, resolve_runs({&dataset, 1}));
     }
   }
+  const bool uses_grid = spec.tasks.empty();
   if (stage == nullptr) {
-    stage = &start_stage({.name = spec.name,
-                          .tasks = spec.tasks.empty() ? plan_tasks(work.runs, work.record_cost_us,
-                                                                   work.task_count, *capacity.grid)
-                                                      : spec.tasks,
-                          .uses_grid = spec.tasks.empty()});
+    if (uses_grid) spec.tasks = plan_tasks(work.runs, work.record_cost_us, work.task_count, *capacity.grid);
+    stage = &start_stage({.name = spec.name, .tasks = std::move(spec.tasks), .uses_grid = uses_grid});
   }
+  spec.tasks = std::vector<TaskSpec>();  // The catalog has them, and a scan's take tens of MiB.
   const bool runs_on_coordinator =
-      spec.tasks.empty() && stage->task_count == 1 &&
+      uses_grid && stage->task_count == 1 &&
       static_cast<double>(work.record_count * capacity.data_scale) * work.record_cost_us < kTinyStageUs;
   const auto get_input = [&](const TaskRange& task_range) {
     const TaskSpec& task = stage->definition.tasks[task_range.task_index];

@@ -144,12 +144,12 @@ void DriverRun::wait_with_reason(std::string_view reason, Duration duration) {
   executor_.wait_with_reason(reason, duration, [this] { check_interruption(); });
 }
 
-StageResult DriverRun::run_stage(const StageSpec& spec) {
+StageResult DriverRun::run_stage(StageSpec spec) {
   const auto lock = executor_.lock_state();
   check_interruption();
   progress_label_ = spec.progress_label;
   const Stage* stage = catalog_.find_stage(spec.name);
-  if (stage == nullptr || !stage->is_complete()) stage = &complete_stage(spec, stage);
+  if (stage == nullptr || !stage->is_complete()) stage = &complete_stage(std::move(spec), stage);
   visible_stages_.insert(stage->index);
   return stage->result;
 }

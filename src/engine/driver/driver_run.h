@@ -27,7 +27,7 @@ class DriverRun : public Coordinator {
 
   std::unique_ptr<Cursor> open_cursor(std::string_view dataset, KeyRange range) override;
   std::unique_ptr<Table> open_table(std::string_view dataset) override;
-  StageResult run_stage(const StageSpec& spec) override;
+  StageResult run_stage(StageSpec spec) override;
   void merge_inputs(const StageSpec& spec) override;
   std::unique_ptr<Branch> start_branch(std::function<void(Coordinator&)> body) override;
   store::ObjectStore& get_store() override { return store_; }
@@ -83,7 +83,7 @@ class DriverRun : public Coordinator {
   // Takes the lock itself.
   SharedRuns load_runs(std::string_view dataset);
   // `stage` is null if it has not started.
-  const Stage& complete_stage(const StageSpec& spec, const Stage* stage);
+  const Stage& complete_stage(StageSpec spec, const Stage* stage);
   void execute_stage(const Stage& stage, StageDescriptor descriptor, StageLaunch launch);
   // Sets the fields of `launch` that give the descriptor to the workers.
   void store_descriptor(StageDescriptor descriptor, uint64_t task_count, StageLaunch& launch);

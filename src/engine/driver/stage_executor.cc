@@ -14,7 +14,7 @@ constexpr Duration kProgressIntervalPerAttempt = std::chrono::microseconds(100);
 // The log is compacted whenever a stage has logged this many more commits and runs. A scan of a few minutes
 // does not reach them.
 constexpr uint64_t kMinCompactedItemCount = 32 << 10;
-constexpr uint64_t kCompactedItemsPerAttempt = 6;
+constexpr uint64_t kCompactedItemsPerAttempt = 3;
 
 }  // namespace
 
@@ -126,7 +126,7 @@ void StageExecutor::execute_stage(const Stage& stage, StageLaunch launch,
   };
   measure_coverage(entry.first->second.meter);
   term_.wakeup.notify();
-  for (uint64_t item_count = 0;; item_count = stage.count_logged_items()) {
+  for (uint64_t item_count = 0;;) {
     const auto is_compaction_due = [&] {
       const uint64_t growth = std::max(
           {kMinCompactedItemCount, kCompactedItemsPerAttempt * scheduler.count_attempts(), item_count / 4});
@@ -134,10 +134,13 @@ void StageExecutor::execute_stage(const Stage& stage, StageLaunch launch,
     };
     wait_until([&] { return scheduler.has_ended() || is_compaction_due(); }, check_interruption);
     if (scheduler.has_ended()) break;
+    item_count = stage.count_logged_items();
     is_compacting_ = true;
     const absl::Cleanup end_compaction = [this] { is_compacting_ = false; };
     try {
-      compact_log(stage, scheduler, prepare_compaction(), check_interruption);
+      // Commits that arrive meanwhile count towards the next compaction.
+      const uint64_t removed_count = compact_log(stage, scheduler, prepare_compaction(), check_interruption);
+      item_count -= std::min(item_count, removed_count);
     } catch (const store::StoreError& error) {
       if (!is_transient(error)) throw;
       spdlog::warn("the compaction of the job's log is incomplete: {}", error.what());
@@ -146,20 +149,20 @@ void StageExecutor::execute_stage(const Stage& stage, StageLaunch launch,
   if (scheduler.get_error()) std::rethrow_exception(scheduler.get_error());
 }
 
-void StageExecutor::compact_log(const Stage& stage, const StageScheduler& scheduler, CompactionSetup setup,
-                                const InterruptionCheck& check_interruption) {
+uint64_t StageExecutor::compact_log(const Stage& stage, const StageScheduler& scheduler,
+                                    CompactionSetup setup, const InterruptionCheck& check_interruption) {
   StoredLog log;
   run_unlocked([&] {
     term_.lease.write_values({});
     log = read_stored_log(term_.context);
   });
   // A new snapshot must not have the keys of the current one.
-  if (log.log_length == log.snapshot.log_length) return;
+  if (log.log_length == log.snapshot.log_length) return 0;
   // The log may be that of a successor, with stages that this catalog lacks.
   run_unlocked([&] { term_.lease.write_values({}); });
   LogCompaction compaction(std::move(log), catalog_, stage.index, setup.max_fan_in,
                            runtime_.get_data_scale());
-  if (compaction.get_stage().is_complete()) return;
+  if (compaction.get_stage().is_complete()) return 0;
   {
     setup.launch.get_task_parameters = [&](const TaskRange& task_range) {
       return compaction.get_task_input(task_range);
@@ -173,15 +176,18 @@ void StageExecutor::compact_log(const Stage& stage, const StageScheduler& schedu
     wait_until([&] { return tasks.has_ended() || scheduler.has_ended(); }, check_interruption);
     if (tasks.get_error()) std::rethrow_exception(tasks.get_error());
   }
-  if (!compaction.get_stage().is_complete()) return;
+  if (!compaction.get_stage().is_complete()) return 0;
   run_unlocked([&] {
     std::vector<OmapValues> writes = compaction.take_snapshot_writes();
     for (size_t index = 0; index + 1 < writes.size(); ++index)
       term_.lease.write_values(std::move(writes[index]));
     term_.lease.replace_values(std::move(writes.back()), compaction.get_replaced_keys());
   });
+  const uint64_t old_count = stage.count_logged_items();
   catalog_.replace_commits(compaction.get_replacement());
+  const uint64_t removed_count = old_count - std::min(old_count, stage.count_logged_items());
   run_unlocked([&] { delete_run_objects(term_.context, compaction.get_replaced_object_ids()); });
+  return removed_count;
 }
 
 void StageExecutor::measure_coverage(const StageMeter& meter) {

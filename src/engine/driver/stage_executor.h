@@ -72,9 +72,9 @@ class StageExecutor {
 
   void run_scheduler_thread();
   void append_entry(const LogEntry& entry);
-  // Gives up if `scheduler`'s stage ends meanwhile.
-  void compact_log(const Stage& stage, const StageScheduler& scheduler, CompactionSetup setup,
-                   const InterruptionCheck& check_interruption);
+  // Gives up if `scheduler`'s stage ends meanwhile. Returns by how much Stage::count_logged_items fell.
+  uint64_t compact_log(const Stage& stage, const StageScheduler& scheduler, CompactionSetup setup,
+                       const InterruptionCheck& check_interruption);
   void measure_coverage(const StageMeter& meter);
   void publish_progress();
 
