@@ -78,3 +78,10 @@ A comparison of primaries must not use such a result: a PG can change its primar
 A wrapper's queue runs synchronously through the wrapper's own methods, unless it asks for its target's queue. So a wrapper that
 forgets queues is slow, and never bypassed. `LateObjectRemover` records a queued write when it ends. Recorded at its start, a write
 was forgotten by the next read of the control record, although the job's deletion could still precede it.
+
+## A crash at exit
+
+A command that was stopped for 3 s crashed at its exit, in librados's `Objecter::_linger_cancel`, whose session was null. A notification
+had completed during the shutdown. The client waited 2 s for pending notifications, and the likely cause is that this deadline passed while
+the process was stopped. It now counts short waits, and a client whose notification is still pending is never shut down. The first guess, a late
+completion of a hedged operation, was wrong.
