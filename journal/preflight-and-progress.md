@@ -25,7 +25,7 @@ The capability check had already run it once per pool. The pools are now surveye
 ## The command `preflight`
 
 It uses the job's formula, with measured speeds in place of the constants: a second of reads for each pool, and half a second of sorting on all threads. No constant was
-fitted to the runs in [the docs](../docs/preflight.md#the-estimate). A device scan is not sampled, because its probe writes to the PG's log and its reader replays the WAL.
+fitted to [the runs below](#the-speeds-and-the-runs-of-the-estimate). A device scan is not sampled, because its probe writes to the PG's log and its reader replays the WAL.
 
 ## Slow hosts
 
@@ -52,3 +52,23 @@ starts by erasing the rest of the screen, so neither needs a lock.
 
 Up to five lines of "no progress for N s" used to be printed whenever N changed. The scheduler now gives one reason for
 all stalled tasks, and the log treats reasons that differ only in digits as the same.
+
+## The speeds and the runs of the estimate
+
+Object counts are extrapolated from about 1,000 listed objects per pool. The scan takes as long as the busiest OSD or as the threads, whichever is longer.
+The rest grows with the objects per thread. It assumes damage like that of the [benchmarks](../docs/performance.md), and journals of ordinary size.
+
+| Speed | `preflight` | The start of a job |
+|---|---|---|
+| An OSD through librados | Measured for each pool, in about a second | 32 dirfrags or 560 data objects per second on `hdd`, otherwise 4,000 or 20,000 |
+| An OSD's devices | 25,000 dirfrags or 300,000 data objects per second, times the CPU's speed; on `hdd` at most 7,000 or 150,000 | The same |
+| The CPU, as a factor | Measured on this host, in half a second, and assumed for the agents | 1 |
+
+These are all runs that were made, on real Ceph 16.2.15, with 4 OSDs on tmpfs and no agent, on a 32-core host with a load average of 95 to 180. The estimate was not checked on many hosts or on hard drives.
+
+| Data objects | Scan path | `preflight` took | Estimate | `recover` took |
+|---|---|---|---|---|
+| 200,000 | Devices | 4.1 s | 10.8 s | 7.4 s |
+| 200,000 | librados | 3.5 s | 10.7 s | 16.7 s |
+| 2 million | Devices | 3.1 s | 17.8 and 26.3 s | 17.1 and 17.6 s |
+| 2 million | librados | 3.1 s | 62.5 and 48.6 s | 92.8 and 53.1 s |
