@@ -90,3 +90,16 @@ With 1,153,102 findings, the command took 17 to 26 s and the page a third of a s
 Neighbors are read when the report is written. In the plan they would cost every recovery the reads, or depend on where tasks are split.
 
 A rename into a quota gets EXDEV from the client, and `mv` then copies. A hard link and an unlink do not, and keep the inode.
+
+## The start time of the work to redo
+
+| What survives | The start time |
+|---|---|
+| The journal's header and first entries | The last entry before the first gap |
+| Otherwise | The creation of the rank's newest directory that has a backtrace, or unknown |
+| An older nameless file of that rank | Its mtime |
+
+## The time of `explain`
+
+On a job of 2 million objects with 75,000 audit records, 21 calls of `explain` took 0.13 to 0.33 s, including one at
+depth 94 (real Ceph 16.2.15, 4 OSDs on tmpfs, on an overloaded 32-core host).
