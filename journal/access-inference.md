@@ -53,3 +53,19 @@ The test's damage was once lowered to 3 dirfrags after that miss. It has 5 again
 
 All that remain are the files of lost dirfrags outside a private directory, or in a home whose own mode is lost. So the share
 follows the share of lost dirfrags, and no rule that is safe lowers it.
+
+## Measured cost
+
+Memory grows with the number of lost inodes, not with the namespace or the listing. `--infer` reads the subtree of each lost
+directory until it finds a second owner, and a private directory until it has found the names of its lost hard-linked files.
+One thread reads each.
+
+These are measured on real Ceph 16.2.15, on a 32-core host with a load average of 35 to 130. The site has 4 ranks and 158,821
+file names, and has lost two journals and 1 dirfrag in 200, including `/projects`.
+
+| Case | Result |
+|---|---|
+| `bench/restore_attributes.py --files 6000 --loop-files 300 --rounds 2` | 2,260 and 3,100 inodes/s: 24 and 36 times a shell loop of `chown` and `chmod` on ceph-fuse, and twice a loop on libcephfs |
+| The site, `--infer` | 387 names (0.24%) stay closed to their owners. With `/home` and `/volumes/k8s` lost too, 2,055 (1.3%), which **misses** the goal of 1% |
+| The site, `--backup latest` | 10 and 38 names stay closed |
+| Time on the site | 4.7 and 4.8 s with `--backup`, and 7.9 s with `--infer`, for 7,737 lost inodes. Most are in lost+found, and are only inspected |

@@ -39,3 +39,9 @@ segments, so a paused command cannot complete a backup that has lost its segment
 
 A backup after a repair has root as the owner of every lost inode. A time would depend on two hosts' clocks, and the MDS map's epoch restarts
 with a lost monitor store. So a backup records the newest job's number, and clocks decide only between different state pools.
+
+## Measured cost
+
+On [the same site](../docs/restore-attributes.md), 142,000 inodes took 19 bytes each and 1.4 to 2.0 s, where `plan` took 10 to 20 s. While many were still in the
+journals, they took 33 bytes each. `bench/backup_latency.py` times a client that creates, syncs and removes a file, on 500,000 objects and 4 OSDs that share an overloaded
+32-core host with the backup. Its p99 latency was 32 to 42 ms without a backup, and 53 to 112 ms while backups ran without a pause (three runs each). `--threads` and `--max-ops` limit that load.
