@@ -41,3 +41,25 @@ An operation can still time out if its OSD passes both ratios within that second
 It omitted two of the checks of `open_file`: a name that the repaired tree lacks, and the lease. Reading the holder from the control object
 would be wrong for a dead holder, from whom a write takes over. So the xattr runs the same checks, and requests the lease as a write does. A
 read-write mount requests it at its start anyway, if there is a plan. **Test.** `test_mount_state_of_refused_file.py`.
+
+## The resulting error codes
+
+| errno | Cause |
+|---|---|
+| EROFS | The directory is fenced, or the mount is read-only, closed or without the lease. Also, for the whole job: under a snapshot, in an encrypted or case-insensitive directory, and for the data of a file in an erasure-coded pool that was truncated before the job. The mount logs each reason once. |
+| EACCES | Besides modes and ACLs: the current permissions are unknown, and the user is not root. |
+| EIO | The dentry or its dirfrag is lost or undecodable, also when creating that name; a hard link's inode is unreachable; an object to be written was lost after the scan; or Ceph did not answer within 30 s. A read is repeated if the mount was stopped meanwhile. |
+| ESTALE | The mount is closed, or an old view names a file that has been removed or, before a plan, truncated. |
+| EXDEV | A rename between directories. `mv` then copies. |
+| EPERM | `symlink`, `link`, `mknod` of a special file, or the name `.snap`. |
+| EOPNOTSUPP | Setting or removing an xattr or an ACL; `fallocate`. |
+| EINVAL | `RENAME_EXCHANGE`, or a layout whose pool is not a data pool of the filesystem. |
+| EFBIG | The file would exceed the filesystem's `max_file_size`, or a truncation would cover more than 2^20 objects. |
+| ENOSPC, EDQUOT | The file's data pool or the state pool is full, or the reserved inode numbers are used up. |
+| ELOOP | In an old view, a directory is its own descendant. |
+
+A write that fails with EROFS has no effect. One that a timeout or the loss of the lease interrupts fails with EIO,
+and may still take effect, but not after a later operation of this mount on that name or file. An interrupted write of data
+can be stored in part; if it may have overwritten a byte, the file has the new mtime.
+Buffered data that a full pool refuses is dropped, and each open descriptor of the file reports
+that at its next `write`, `fsync` or `close`.

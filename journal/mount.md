@@ -59,3 +59,22 @@ All passed the mount's own tests, including the history check under faults.
 | Extending a file exposed the bytes of an unfinished truncation | The plan marks it with `truncate_from`; the mount looked at `truncate_pending` | Use `truncate_from` |
 | A write that had timed out could land after a later, acknowledged one | The in-memory store has no connections | One connection per object: see [assumptions-review.md](assumptions-review.md) |
 | A fenced directory answered EPERM or EXDEV to unsupported writes; `security.capability` could not be removed on a write; `max_file_size` was a constant; case-insensitive directories accepted unfolded names | No test | Each has one now |
+
+## The timed runs
+
+Measured with release 0.1.0 on real Ceph 16.2.15: 4 OSDs on tmpfs, one MDS, and a generated tree of 100,000 objects plus a 2 GiB file.
+All ran on one 32-core AMD EPYC host that was busy with other work (load average 33 to 47), so compare the columns
+rather than the absolute times. The clients take turns, each run has a new mount with default options, and all
+outputs are equal. Seconds: the median, then the three runs.
+
+```
+TMPDIR=/dev/shm bench/mount.py --objects 100000
+```
+
+| Workload | `nsrebuild mount` | `ceph-fuse`, restarted MDS | `ceph-fuse`, warm MDS |
+|---|---|---|---|
+| `find` | **6.4** (3.7, 7.2, 6.4) | 27.2 (27.2, 25.3, 29.4) | 19.3 (19.3, 16.7, 20.0) |
+| `find`, with `stat` of each file | **21.1** (21.1, 19.1, 23.2) | 47.3 (47.3, 50.5, 46.2) | 41.3 (36.2, 41.3, 45.7) |
+| `cksum` of the large file | **5.7** (5.5, 5.8, 5.7) | 10.4 (8.4, 10.4, 10.9) | 9.0 (8.4, 9.0, 9.7) |
+
+The mount ran before any plan existed. Writes, and the kernel's CephFS client, were not timed.
