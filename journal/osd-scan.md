@@ -67,3 +67,27 @@ On an overloaded host the deadline makes batches small: one run at load 134 cost
   `--max-ops 50000` takes 22 s for these objects.
 - Copying a new library over the loaded one crashed all four OSDs.
 - `verify` took 18.3 s through librados. Batches of undecoded objects made it 2.9 s, with the same digest.
+
+## Limits of a call, and the fallback
+
+The class reads a PG's onodes and omaps from RocksDB in key order, and keeps no state. An OSD runs a private copy, so a change of the file has no effect until the next restart.
+A call holds the PG's lock and one OSD thread. It ends after 4,096 objects or 8 MiB of metadata, or after 10 ms once
+it has read 1,024 objects or 512 KiB. `--max-ops` counts each object of a batch as one operation.
+
+| librados takes over if | For |
+|---|---|
+| The class is absent or not allowed, is from another source tree, or the OSD does not use BlueStore | that OSD |
+| `ceph-osd` is an untested build; the OSD logs `class nsrebuild is disabled` | that OSD |
+| The primary has not recovered all objects, the PG was split, RocksDB reports an error, or a reply is not the requested batch | the rest of the task |
+| An object 0 has clones, or a dirfrag is above 8 MiB or not in the per-PG omap format of Ceph 16 | that object |
+
+## Supporting another build of ceph-osd
+
+The class uses private symbols and layouts of the OSD, so it checks the executable's GNU build id. The only tested
+build is Debian 12's `16.2.15+ds-0+deb12u2` for amd64. To add one:
+
+1. Read the member offsets and the layouts that `osd_internals.cc` and `rocksdb_cursor.cc` in `src/osd_class` name
+   from `ceph-osd-dbg` (`ptype/o` in gdb), and add a row to `kTestedBuilds`.
+2. Compare `src/bluestore/onode.cc` with that release's encodings of onode keys, onodes and omap keys.
+3. Run `tests/run-e2e tests/e2e/test_scan_paths.py`. On Ceph 16 it fails while the class is disabled; on other
+   releases it checks the fallback.

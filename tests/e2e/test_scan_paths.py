@@ -34,7 +34,7 @@ def start_class_cluster(start_cluster):
     def start_with_class(conf=None, **parameters):
         cluster = start_cluster(conf={**CLASS_CONF, **(conf or {})}, device_access=True, **parameters)
         is_enabled = REFUSAL_MESSAGE not in read_osd_log(cluster, 0)
-        assert is_enabled == IS_CLASS_SUPPORTED, "docs/scan-paths.md describes how to add a build of ceph-osd"
+        assert is_enabled == IS_CLASS_SUPPORTED, "journal/osd-scan.md tells how to add a build of ceph-osd"
         return cluster
 
     return start_with_class
