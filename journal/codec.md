@@ -91,3 +91,79 @@ from `fragstat` alone failed scrub. Ceph 16 writes the same fnodes.
 All 19 targets ran for 10 minutes each under ASan and UBSan, 489 million inputs in total, with no crash, timeout or
 allocation above 16 MiB. The fuzzer found nothing that the tests had not. The bugs above were wrong verdicts, not
 memory errors, and it took exhaustive mutation with a count of each verdict to see them.
+
+## The corpus
+
+| Release | Checked | Versions written |
+|---|---|---|
+| 16.2.15 (Pacific) | **Run**: the codec and all end-to-end tests | `inode_t` 17, `sr_t` 6, `SnapInfo` 3 |
+| 17 (Quincy) | **Not run.** Only read about: the `inode_t` 17 and 19 encoders from before and after it, and release notes | between those of 16 and 18 |
+| 18.2.7 (Reef) | **Run**: the codec and all end-to-end tests, without the object class | `inode_t` 19, `sr_t` 7, `SnapInfo` 3 |
+| 19 (Squid) | **Not run.** Only read about: the `inode_t` encoder of its development period, and release notes | `inode_t` 19; 20 from 19.2.3, which adds case-insensitive directories |
+| 20.2.4 (Tentacle) | **Run**: the codec, and one recovery by hand. Field order also read in its source | `inode_t` 20, `sr_t` 7, `SnapInfo` 4 |
+| 20.2.5, 21 (Umbrella) | **Not run.** The decoders were run once on samples of 21.1.0 from Ceph's object corpus. Otherwise only read about | `inode_t` 20; `sr_t` 8 in the development branch |
+| 10 to 15 | **Not run** | Older envelope versions are implemented, and tested only on bytes from nsrebuild's own encoder |
+
+The tagged source of 17 and 19 was not read, so their versions are inferred. The codec reads every version from those
+of 16 to those of 20, and in that range Ceph only appended fields.
+
+"Run" means that two MDS ranks and a client of that release produced `tests/data/ceph-<release>.json.zst`. The
+workload has hard links, special files, layouts, quotas, fragmentation, subtree exports, cross-rank renames,
+snapshots and queued purges. The tests require that:
+
+- every dentry, fnode, backtrace, table, session, journal event and purge item decodes, and encodes to the same bytes;
+- every path resolves through the fragtrees and name hashes, to the attributes that the client saw;
+- the journal events agree with the output of that release's `cephfs-journal-tool`.
+
+The events `OPEN`, `SESSIONS`, `RESETJOURNAL`, `NOOP`, `SEGMENT`, `LID` and `SUBTREEMAP_TEST` are not in the captured
+journals. Their field order was read in the source of 20.2.4.
+"Referent" hard links (dentry marker `r`) exist only in development builds after 20.2. They are kept as opaque bytes, on an assumed layout.
+
+The end-to-end tests do not run on Ceph 20. On 20.2.4, `recover` was run by hand on this workload, after
+deleting two dirfrags, a journal and an inode table. Both ranks became active, scrub was clean, the snapshot was
+listed, and writes worked.
+Where `osdmaptool` is missing or cannot read the cluster's OSD map, as Ceph 16's cannot read that of Ceph 20, PG
+placement takes one monitor command per PG.
+
+To capture another release, start a throwaway cluster with two active ranks, run the command below, and add the
+release to `kCorpusReleases` in `tests/unit/cephfs/corpus.h`.
+
+```
+tests/data/capture_corpus.py --conf ceph.conf tests/data/ceph-21.json.zst
+```
+
+### Unknown encodings
+
+Each Ceph structure has a version, and a compat version: the oldest decoder that can read it.
+
+| Input | Result |
+|---|---|
+| Newer version, known compat version | Decoded. Unknown trailing fields are written back unchanged, at every nesting level. |
+| Unknown compat version, version at most 4 above the newest known, and a length that fits | The plan stops with exit code 3 and names the object. Nothing is overwritten. |
+| Journal event type 102 to 115, unless its body is an event of a known type | The same. |
+| Any other unknown compat version, or a compat version above the version | Damage. |
+
+Damage can produce the same bytes as a newer release. So the plan stops only if a monitor or an MDS daemon reports a release
+after 21.2.x, a development build from 20.3 on, or an unknown one. Otherwise those two inputs are damage too.
+
+New structures have the versions of Ceph 16. Decoders of later releases use defaults for the missing fields.
+
+### Time per operation
+
+One core of an AMD EPYC, g++ 12 `-O2`, on the Ceph 16 corpus in cache; median of three runs of
+`ninja -C build codec-benchmark && build/codec-benchmark`.
+
+| Operation | ns |
+|---|---|
+| Decode a backtrace into a reused view | 19 |
+| Decode a backtrace into a new object | 164 |
+| Decode a dentry into a reused object | 90 |
+| Decode a dentry into a new object | 134 |
+| Encode a dentry | 211 |
+| Decode an fnode | 63 |
+| Decode a journal event | 1,878 |
+
+### Running the fuzzers
+
+`make fuzz` runs 30 libFuzzer targets, one per decoder, for 10 minutes each under ASan and UBSan. It limits each
+process to 1 GiB and each allocation to 16 MiB. `tests/fuzz/run 60 dentry` runs one target for a minute.
