@@ -23,3 +23,19 @@ for the journal.
 
 [docs/limits.md](../docs/limits.md) has today's list by kind. The later cases are with their rules: [the last writer](last-writer.md),
 [ambiguous backtraces](ambiguous-backtraces.md), [journals](log-salvage.md), [holes](lost-objects.md) and [fnode versions](fnode-versions.md).
+
+## The exact conditions of some limits
+
+[The manual](../docs/limits.md) has every kind in short. Inside a snapshot, the feature workload accepts no unreported difference in a directory that has a
+missing leaf dirfrag or a corrupt dentry.
+
+| Kind | The histories | Result and finding |
+|---|---|---|
+| File without data, after a journal loss | It was deleted and purged. Or it was never written, wholly punched, removed with `rados rm`, or lost with a PG that nothing else reveals. | It is in `lost+found/deleted`, and `deleted` has its path. If a journal has its backtrace write pending and no purge queue still has its item, it stays and reads as zeros, with `data-uncertain`. |
+| Date of a change among snapshots | A rename, a removal or a replica's change of owner preceded a snapshot or followed it. Its event or its snapshot dentry is lost. | A surviving dentry stays in the snapshot, with its owner. It loses its group and other bits if a newer dentry or a backtrace moves it to a more private directory, by the directories' current modes, unless its own `old_inode` shows that it outlasted that snapshot. An entry without one is root's alone, and so is a replica whose owner or mode differs. `snapshot-entry-inferred`, and the snapshot is uncertain or incomplete. |
+| Newer backtrace than the dentry | A rename's record is lost or rolled back. Or the backtrace is that of a snapshot's inode, has a flipped bit in an ancestor's number, or precedes a rename back. | The inode keeps its attributes, at one of the two names or in lost+found. `location-uncertain` or `descendant-override` has the other name. With complete journals, a backtrace that may be a snapshot's wins only over a lower version of its dirfrag. After a journal loss it wins. A file or directory that more users can then reach [loses its group and other bits](../docs/findings.md#changes-of-access). |
+| Hard link against a newer backtrace | A file replaced the link, and a restored metadata pool was then served for long. Or the dirfrag was lost, and the link is new. | The link keeps the name. The file is in lost+found, with `name-collision`. |
+| Hard link against a peer's rename | The leader's journal is lost, and a split has reset the mtime of the destination's dirfrag. The rename replaced the stored link, or the link is newer. | The renamed inode gets the name. The link is removed, with `link-removed`. |
+| One number, two files | A file was moved, or another file with its number has lost its dentry. | After a journal loss it keeps its dentry's owner, with `inode-reused`. It becomes root's if it grows. It [loses its group and other bits](../docs/findings.md#changes-of-access) if it moves to where more users can reach it. A file of root or of the other directory's owner stays theirs, and loses those bits if it grows. Such a file has the finding only if its access changes, as has any file if that directory is the root, has lost its attributes or has lost only a key. |
+| Journal without a header | Its entries are live, or an earlier `journal reset` has discarded them and the later objects are lost. No stored record contradicts them. | They apply, since each was acknowledged. An inode whose stored owner, mode or ACL they change keeps only the access that both copies grant, and a changed owner or group becomes root's. `attributes-uncertain` has both values. An `old_inode` in those entries keeps its owner and mode in its snapshots. |
+| Inode in a half-written move | The interlock was removed, and an MDS has stored one of its directories or the job object is lost. No MDS served the inode, or a client changed it and its dentry was lost. | It is root's alone. `attributes-lost` has the logged owner and mode, unless the job is of 0.2.0 or earlier and has lost its job object. |
