@@ -172,3 +172,13 @@ test it had one. Reading the code found five stages with that fault: `resolve-in
 
 `resolve-inodes` reads the evidence of other inodes rarely, but its descriptor therefore lists every run of the evidence. Loading that list only on
 demand was not built.
+
+## Inputs, copies and merges
+
+A task is sent only the runs of its key range. A dataset that it reads at other keys must be a side input of its stage. Small side inputs
+have one copy per row. Small outputs have a second copy on other hosts, so the shuffle does not wait for a dead OSD to be marked down.
+
+A cursor merges at most 192 overlapping runs, and fewer under a low memory limit. The scan's output may have up to 768
+under the default limit, if each task then reads at least 256 KiB of each. Before a stage reads a dataset with
+more, the engine inserts a stage named `merge.<dataset>.<hash of the run ids>`. Its inputs are kept, so that its
+output can be recomputed. A dataset may need several merges.

@@ -118,3 +118,11 @@ Two guesses were wrong:
 - A defect of `place-inodes` beyond `place_inode`, for guarantee 3, or a purged file that passes for an intact plain file.
 - An emptied file that a client had once truncated, or whose striped object 0 keeps data. The rules cover more than the check.
 - Which entry a `snapshot-incomplete` is about: one such finding excuses every loss in its snapshot.
+
+## The guarantees and their corrections
+
+| Guarantee | Safe result |
+|---|---|
+| A snapshot entry that no surviving dentry records is root's alone | It becomes root's in that snapshot, or a hard link or directory link is omitted. The snapshot gets `snapshot-incomplete`. |
+| A snapshot keeps each entry of a stored dentry, or has a finding | The snapshot gets `snapshot-incomplete`. |
+| A purged or emptied file has no path, and displaces no file with data | It goes to lost+found, and the other file keeps its name. |

@@ -47,3 +47,36 @@ evaluating the rule for both answers, so that no second list of those findings e
 | Paths from the directories' own backtraces, instead of lookups level by level | Not built. An earlier planner gained nothing from it until the largest directory was spread. `trace-paths` takes 1.8 s on 31 real hosts; its lookups grow with the host count. |
 
 The system objects wait for the builder if a file is being truncated, because its journal entry is made from the built dentry.
+
+## The stages
+
+| Phase | Stage | Keyed by | Does |
+|---|---|---|---|
+| fence | `find_clients` | rank | Refuses if an MDS holds a rank, keeps the filesystem not joinable, and finds and blocklists the former clients. |
+| scan | `scan` | placement hash | Reads every pool once, and emits evidence. File data is never read. See [scan paths](../docs/scan-paths.md). |
+| | `scan_ancestors` | parent | Merges the ancestor chains of all backtraces into one claim per directory and location. |
+| | `scan_gaps` | placement hash | Finds the hash ranges of lost PGs. It runs only for a data pool whose PGs have merged. |
+| | `scan_journals` | rank | Reads the journals, purge queues and tables. |
+| resolve | `resolve-inodes` | inode | Picks each inode's location, attributes and size. An intact file emits nothing further. |
+| | `renumber-inodes` | inode | Separates inodes that have one number. It runs only if there are any. |
+| | `check-objects` | inode | Tells lost objects from holes. It runs only if something suggests a loss. |
+| | `require-parents` | parent | Finds the directories that exist only because something below them does. |
+| | `verify-claims` | parent | If the journals are complete, checks the pool and age of backtraces that add entries to intact directories. |
+| | `settle-names` | parent | Settles null dentries and collisions, reading only the contested keys. |
+| | `settle-listed-names` | parent | Does the same for the deleted, renumbered or wrongly fragmented directories that are too large to sort in memory. |
+| | `settle-deferred-names` | parent | Settles the names that depend on whether any directory has lost entries. |
+| connect | `cut-cycles` | parent | Walks up from each edge that could close a cycle, and cuts the weakest edge of each. |
+| | `list-displaced-files`, `check-purged-files` | inode | [Checks](../docs/architecture.md#the-check-of-the-plan) the decisions about files without data. Skipped if there are none. |
+| | `place-inodes` | inode | Turns the decisions into entry changes, and counts hard links. Copies what [snapshots](../docs/snapshots.md) see of each changed dentry. |
+| | `check-snapshots` | snapshot id | Names the incomplete snapshots. Skipped if there are no snapshots. |
+| | `fill-lost-found` | | Assigns lost inodes to buckets. |
+| | `infer-attributes` | directory | Reads below each directory with lost attributes, for its layout and owner. Skipped if neither can be inferred. |
+| | `trace-paths` | directory | Looks up each changed directory's ancestors, for statistics, backtraces and audit records. |
+| | `sum-statistics` | directory | Sums the changes of each subtree. |
+| plan | `route-changes` | directory | Assigns the changes to fragments. |
+| | `build-objects` | object | Encodes the planned bytes beside the prior ones. |
+| | `check-dentries` | inode | Checks that those bytes leave each inode with one primary dentry. |
+| | `check-snapshot-entries`, `release-changes`, `report-violations` | directory, object, snapshot id | Checks and corrects what those bytes add to each snapshot and remove from it. Skipped if there are no snapshots. |
+| | `select_replicas`, `compare_replicas`, `report_replicas` | placement hash | Proves that [no other copy](../docs/preconditions.md#other-copies) of a changed object differs. Skipped without replicas. |
+| check | `compare_objects` | placement hash | Proves that [no other program](../docs/publication.md#outside-writes) changed an object. Runs only for PGs that may have changed. |
+| | `stat_objects` | placement hash | Waits for unfound data objects, before the scan. It runs only without ceph-mgr. |
