@@ -50,3 +50,26 @@ as long as something retries.
 
 Wrong guess: the `ceph` command waits for the new manager, so nsrebuild need not. A manager is available before its modules
 have started, and answered `fs subvolume create` with ENOTSUP. The coordinator now polls `fs volume ls`.
+
+## Which clients are blocklisted, and when
+
+| Evidence of a client | Action |
+|---|---|
+| Its address is in a session map or in any surviving journal entry, even an expired one or one before a reset | Blocklisted before the scan |
+| It is connected, and its id is in a session's key or a journaled request or inode | Blocklisted before the scan |
+| It is connected with a key that serves only to mount this filesystem, as from `ceph fs authorize` | Blocklisted before the scan |
+| It is connected, and only a stored inode's writable range has its id | Blocklisted once the scan has found that inode. An earlier write is an [outside write](../docs/publication.md#outside-writes) |
+| It is connected with any other key that may mount this filesystem, such as `client.admin` | Listed as ambiguous, with the command that blocklists it |
+| Its key cannot reach this filesystem's files, its session began after the failure, or it is a process of nsrebuild | None |
+
+A key serves only to mount if it has no other capability. The coordinator can show that only if it may run `auth get` for the
+key; otherwise the session is ambiguous. nsrebuild reports its host to the monitors as `nsrebuild@HOST`, so
+options that `ceph config set` limits with a `host:` mask do not apply to it.
+
+The manager's modules never replace a CephFS connection whose session has ended. So just before it releases the ranks,
+the coordinator runs `ceph mgr fail` for the manager that was active at the fence. Once the ranks are active, it waits up
+to 60 s for the new manager's modules.
+
+Monitors do not record when a session began, but the global ids of each monitor rise. A session began after the failure if
+its monitor had already given an id to a rank's restarted MDS daemon, or to the job's first query. A client that has
+reconnected to a monitor may have its id from another one, so its session counts as older than the failure.

@@ -153,3 +153,20 @@ was frozen just before did that to a filesystem in service. Monitor commands hav
 - `--restart` abandons a job by compare-and-swap against the phase that it saw.
 
 `frozen_command_test.cc` freezes a command before each of its monitor calls in turn.
+
+## When the pools are compared
+
+Before the scan, the job records each PG's `last_user_version`, its primary OSD and that OSD's `up_thru`. The scan records the names of the
+filesystem's objects, and the versions of those that it reads. The PGs are compared before the plan is sealed, and before each later
+request that continues the job. A takeover compares them only if the request has had no coordinator for 3 minutes, or its successor
+never saw one. A PG that does not answer or has unfound objects is waited for. Without ceph-mgr, finding those takes
+a stat of every data object before the scan.
+
+The workers list and stat the filesystem's objects in each PG whose version has changed, or whose primary has changed or peered. An object that
+was written, created, removed or reverted makes the job stale, and the command exits with code 3 and names it. Other applications'
+objects are ignored, but a pool in which they change every PG costs one such pass per comparison.
+
+The job's own writes are recognized by their mtimes: a publisher keeps an object's mtime, and every other write has a fixed
+value below the millisecond. Once the job or a mount has written, `publish --subtree` leaves the comparison to the request that
+ends the publication, and a resumed reopening compares only the metadata pool. At the end of `--keep-offline`, the job records the PGs again, with the versions of the
+objects that it has written. After a mount's writes, it lists all objects.

@@ -91,3 +91,23 @@ the header salvages every object that it lists, so the objects are removed and s
   runs of the old binary did not reproduce it. A test with 200 notifications in flight later did.
 - A wrong guess in a test: `status` right after a SIGKILL does not list all completed stages, because progress is
   written with lease renewals. The test now compares the stages' stored end times with the time of the kill.
+
+## The steps of a guarded write
+
+A write has three steps: learn the object's version, check the precondition, and write under `assert_version`. The
+precondition is the job's phase, a job that is not stale, and the lease of a coordinator or mount. An absent object is
+created empty, and the steps then repeat. A writer whose precondition has ended removes the empty object that it
+created. If it is killed first, `undo` or the next job does.
+
+| A writer is paused after its check, and wakes after | Its write fails because |
+|---|---|
+| Reopening | Another process has made the same write, so the version has changed |
+| `undo` | Undo has restored or touched every planned object, and it is blocklisted |
+| A later job, or `cleanup` | It is blocklisted. Each batch is registered in the state pool until its results arrive |
+| The loss of the mount lease | It is blocklisted. A mount with a write that timed out does not release its lease |
+
+After a failed guard a publisher reads the object: the planned bytes are success, and anything else stops the job.
+Its writes keep the object's mtime.
+
+Before its first write to a planned object, the mount applies the change itself and stores a claim. Publishers
+skip claimed objects.
