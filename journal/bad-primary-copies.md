@@ -120,3 +120,21 @@ and that is replaced before the comparison, as by a backfill, is not compared.
 **Tests.** `test_replica_copies.py` damages the primary's copies of eleven objects, each in another way, and runs the runbook's repair.
 `test_unsafe_pools.py` and `test_forgotten_scrub_error.py` have the scrub errors. The unit tests are `object_comparison_test.cc`,
 `replica_comparison_test.cc` and `inconsistent_pg_test.cc`.
+
+## What is compared
+
+The scan reads only the primary OSD's copy of each object. Before a plan is sealed, the workers read these objects from every OSD of their PGs:
+
+- each dirfrag and base inode that the plan changes, and each first object of a file that it creates in a replicated pool;
+- the tables, and the objects of the journals and purge queues, including lost ones.
+
+They compare versions, sizes, xattrs and omaps, and the data of headers, tables, base inodes and damaged logs. That takes one read per copy,
+and none in a pool without replicas. A replica serves such reads only after a write to its PG, so the job creates and removes an object in the RADOS namespace `nsrebuild`.
+
+| Another copy | Result |
+|---|---|
+| Differs | Exit code 3, with the PGs and what each OSD has. No plan is sealed |
+| Is on an OSD that is down when the job starts and 30 s later, or that is still recovering it after 30 s | The finding `replica-unreadable` for its PG |
+| Is on an OSD that fails during the job | No finding, because the audit log does not depend on such faults |
+
+The summary and `status` name the PGs of all unread copies, which the repair replaces. Each later `publish` or `recover` before the first write compares the unread copies again.

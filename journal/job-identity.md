@@ -57,3 +57,25 @@ first leaves the plan valid. This loses nothing and gives no wrong tree: `recove
 
 `job_identity_test.cc`, of whose seven tests five failed before the last step of each section; the other two guard against inheriting too much. `test_unfinished_job_without_pointer.py`,
 `test_job_of_other_filesystem.py`, `test_agent_of_other_filesystem.py`, `test_options_after_*.py` and `test_undo_after_monitors_trimmed_mds_maps`.
+
+## The life of the state pointer
+
+Before its first write, a job records its state pool and its filesystem id in the metadata pool, in the object `state_pointer`
+of the RADOS namespace `nsrebuild`. Commands without `--state-pool` follow that record. After `ceph fs new --force --recover`, new
+jobs continue the old numbering and take over the old jobs' [evidence](../docs/job-replacement.md). If the record is lost,
+a new job is refused while another pool that nsrebuild has created has an unfinished repair. If the interlock is still set, `recover` and
+`plan` also search every other pool that they may read, under the filesystem ids up to 256, and restore the record.
+
+Filesystems can exchange ids when the monitor store is rebuilt. A command refuses a job that has a metadata pool
+that is another filesystem's, or whose metadata pool and first data pool are both unknown to the selected one. An agent does not serve such a job.
+
+| The record | When |
+|---|---|
+| Moves to another state pool | A job there writes. Of two such jobs, only one can |
+| Is removed | No job has left a write after `undo` or a rollback, or `cleanup` deletes the last job |
+| Is ignored by a new job | The last job has finished, and its pool is not the selected one |
+| Is ignored | The last job has finished, and the selected pool has a later one |
+| Is ignored | Its pool has been deleted, or the selected pool has a job that has not ended. That job still cannot write |
+
+`--restart` with another `--state-pool` also retires a job in the default pool that has not written. A new job takes over the
+ambiguous clients of the same incident's jobs in the default pool and in the pools that nsrebuild has created, if its key may read them.

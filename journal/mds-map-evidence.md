@@ -51,3 +51,14 @@ Ceph 18.2.7 refuses to add a pool that still has the tag, so the refusal also na
 
 A corrupt pool id must not force a foreign pool into the filesystem. So a pool of another application never counts,
 nor does the layout of a file that has data in a scanned pool, or of an empty one whose backtrace contradicts it.
+
+## Registering a missing rank
+
+An MDS that is given a rank that the MDS map has never had takes all of that rank's inode numbers for free. Reopening
+therefore starts and stops each such rank, and restores its inode table. Until then the header of rank 0's purge queue is one that
+no MDS can decode, so rank 0 logs `force file system read-only`, and clients get EROFS. The job then writes the real header and
+restarts rank 0. An MDS that reads the header late marks rank 0 damaged instead; the job releases it again, up to 20 times.
+After an interruption, the filesystem stays read-only until `recover` is repeated.
+
+Each such rank stays active for 2 s before it is stopped, because an MDS can abort if it receives the root inode from rank 0 while it stops.
+The job refuses to begin while `allow_standby_replay` is set, because a monitor of Ceph 16 can fail at that stop.
