@@ -26,3 +26,8 @@ to keep its attributes. Journals are larger than in release 0.1.0, so timings of
 
 Renames are still assigned to the ranks in turn, and rank 0 is authoritative for the whole tree. The other ranks replay
 their events and discard them. Applying those too would need exports and peer updates.
+
+## Truncations
+
+The planned journal of rank 0 has one event that starts all interrupted and scheduled truncations, with each file's path in the repaired tree. If a mount has
+written, reopening rebuilds that event from the stored tree. Such a job cannot be undone.
