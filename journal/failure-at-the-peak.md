@@ -128,3 +128,38 @@ may still be stored, and would get a healthy agent blocklisted.
   The check of the long scan's result caught it. A compaction's digest is now random.
 - **"Only a lost lease ends a coordinator's effects."** Seed 4753 paused one just before it advanced the phase, which the lease does not guard. It did so after its successor had read
   the phase, and the successor refused to go on. The driver now starts again if the phase has changed.
+
+## Every response and timeout
+
+- **Two paths for each message.** An assignment arrives through the mailbox of an agent's group or through its own, and
+  a report through any of 8 inboxes. If the OSD of one is dead, another is used after about 1 s.
+
+| Event | Response |
+|---|---|
+| An agent crashes or pauses | It is probed after 1.2 s of silence, and loses its ranges 1.5 s later. While over an eighth of the agents are busy, the probe waits one more heartbeat. An idle agent times out after 5 s. |
+| An attempt makes no progress | An idle thread runs a copy after 3 s, or after 3 times the other attempts' mean progress interval; after 30 s if it reads devices. At most 4 plus 5% of the attempts have a copy, and one per scanned host. If its whole agent is stalled, other hosts are preferred until it advances, for up to 60 s. |
+| A thread is idle, or an agent joins | The attempt with the most remaining time commits, and its remaining range is split. At most twice an average host's share of the threads scan one host. |
+| The coordinator crashes or pauses | An agent takes over after 5 s, or after 15 s if its own tasks are failing. Running attempts continue, and it adopts them. |
+| An operation of the coordinator times out, as when it is cut off from the monitors or from one OSD | It gives up its lease if the job has other processes, and takes it again only after 20 s. |
+| Every process crashes | Restarted agents, or the repeated command, resume from the commits. |
+| SIGINT to the command | The job pauses on all hosts, with exit code 5. Repeating the command resumes it. |
+| An operation of a task times out | The task runs again from its last commit, alone and on any host. Other hosts are preferred for 60 s, or until this one commits. `status` shows the error. |
+| A task fails with an error that may be its host's, such as `EPERM`, `EIO` or a lack of memory | The host gets no task until another has tried that one. After 3 errors in a row that other hosts did not get, it is excluded until it restarts or the coordinator changes, and `status` names it and its error. The request fails if no host is left, or if 2 more hosts that had completed other tasks fail too. |
+| A process resumes after its job was deleted | It removes the objects that it has created since. |
+| An object is unfound | The job waits. It continues within one operation timeout of `mark_unfound_lost`. Without ceph-mgr it finds them by a stat of [every data object](../docs/publication.md#outside-writes). If `ceph health detail` omits PGs with unfound objects, the job asks ceph-mgr, which needs the capability `mgr 'allow r'`. |
+| More than 333 live agents | Heartbeats slow down from 1 s to 3 ms per agent. With 1,000 agents, an idle one times out after 9 s. |
+| The OSDs are overloaded | The lease, worker and probe timeouts grow by 4 times the observed read latency. |
+| Notifications are lost | The same messages arrive through polled objects, a few seconds later. |
+| A run is missing or corrupt | The commit that holds it is revoked, and only its key ranges run again. |
+| A sealed run or the job's log is damaged | The command fails with exit code 1, and names the object or key. |
+| The job counter is lost or damaged | Every command searches for the newest job. `plan` and `recover` rewrite the counter, also if RADOS has reverted it. An earlier release's counter has no copy, so it is compared with the search unless it names an unfinished job. |
+| The job's control record is corrupt | `plan` and `recover` treat the object as lost. Other commands name a corrupt control record and exit with code 1. |
+| A pool of the filesystem is full or at its quota | None: repairs are exempt, as the MDS is. |
+| The state pool is full | The command exits with code 5. Agents continue when there is space, unless the pause could be stored. |
+| An OSD refuses a write as too large | The command exits with code 1, and resumes once `osd_max_write_size` is raised. A change to a dirfrag needs up to 9 MiB. |
+| A process is blocklisted | An agent reconnects as a new client instance, and a command exits. The others continue. |
+| An agent has another build | It gets no tasks and never coordinates. The coordinator logs its host. |
+| Two operators start a command | They share one job. A different command is refused while the first has a live coordinator. |
+
+A failure loses the work since a thread's last commit. Threads commit every 7 s. With over 233 threads, that interval grows with
+the stage's age, up to 30 ms per thread. A task that never reaches a checkpoint, such as reading one journal, restarts from its beginning.

@@ -1,8 +1,8 @@
 # The independent promise check
 
 A model that wrote none of the product listed its promises, wrote `tests/promises`, and ran it.
-[docs/promise-check.md](../docs/promise-check.md) has the rounds, and maps P1 to P8 and the documents' promises to
-the 27 checks. The last part of this entry is about 0.2.0; the rest is about 0.1.0, which had 23.
+[Testing](../docs/testing.md#the-promise-check) has the command. [Rounds](#rounds) and [Checks](#checks) describe the present check, which has
+27 checks. One section is about 0.2.0; the rest is about 0.1.0, which had 23.
 
 ## Method
 
@@ -186,3 +186,38 @@ The last two also fail `completion`, which requires the other rounds.
 | `operator-sequence` replayed no journal once the interlock was removed | Closed: see [the simulation](sequence-simulation.md). |
 | `CatchesUnguardedPublication` uses directed cases | Right, and stricter. Only 2 of 500 random seeds caught the defect, so any change of timing could make that none. Each directed seed must catch it, and the same cases must pass without it. The 500 seeds still run on the product. |
 | `test_publisher_wakes_after_undo` met the blocklist, and so no longer reached the version guard | Closed. A second case clears the blocklist before the publisher wakes. |
+
+## Rounds
+
+| Round | Steps |
+|---|---|
+| Reference | A mount lists every damaged directory. One process recovers and undoes, with and without `--infer-owners`, and with no fault. |
+| Repair | Two mounts read during `recover --keep-offline`, which two operators sometimes start, and during `undo`. |
+| Writing | One mount reads and one writes during `plan`, `publish --subtree` and `recover`. A second writer replaces a paused one. A stock MDS then serves the tree. |
+| Partial | Publication is interrupted, and rolled back by `undo` or `plan --restart`. |
+| Replacement | A writing mount is paused in a transaction, and `plan --restart` in its replay. A second one is killed. The next job is killed between the two writes of a move, and an MDS starts. A third job repairs the rest, the paused processes wake, and `cleanup` is killed and repeated. A stock MDS then serves the tree. |
+
+Each command is killed, paused, cut off or interrupted at a random phase. Some stay paused until the job is undone or
+an MDS has run. Agents, mounts and OSDs fail at random times.
+
+## Checks
+
+| Promise | Check | Evidence |
+|---|---|---|
+| P1: every surviving inode is at its newest location or in lost+found, and no data is dropped | `reachability`, `data_kept` | The pools' bytes, decoded by the check |
+| P2: no cycle, no second primary dentry | `tree_shape` | The same |
+| P3: a failure loses at most the work since a checkpoint, and nothing is counted twice | `checkpoints`, `takeover`, `counts` | `status` each second; the check's own counts |
+| P4: the same bytes, whatever the agents and faults | `same_result` | Every object's data, xattrs, omap and mtime |
+| P5: the old or the repaired view, never a mix; damaged subtrees refuse writes | `atomic_views`, `publication_order`, `fence_before_plan` | Each system call on the mounts |
+| P6: the audit log is complete and durable before the first write | `audit_order`, `audit_coverage` | `audit` just before a write, and as soon as an object changes |
+| P7: surviving attributes stay, also across replaced jobs | `surviving_attributes`, `data_kept`, `tree_shape` | The pools' bytes |
+| P7: acknowledged writes reach the MDS, and refused ones do not | `served_tree` | A stock client's walk |
+| P7: a process that wakes late writes nothing | `late_processes` | Every object's version |
+| P7: `cleanup` refuses a required job, and can be repeated | `refusals`, `cleanup` | Exit codes; the state pool's objects |
+| P8: each changed or lost+found inode has a finding of that severity at its path | `losses_reported` | The pools' bytes before the damage; `audit` |
+| P8: an absent inode has no surviving record, and a finding of its directory counts it | `absent_inodes` | The same |
+| P8: no guess gives a user another user's files | `no_exposure`, `inferred_owners` | The pools' bytes |
+| A mount serves intact paths, and takes writes in published subtrees | `availability` | Each system call |
+| The scrub is clean, no inode number is reused, and `rm -r` works | `usability` | A stock MDS and client |
+| `plan` writes nothing; `undo` and `--restart` restore every byte | `plan_reads_only`, `undo` | The pools' bytes |
+| Commands are refused, pause and fail only as documented | `refusals`, `pauses`, `exit_codes`, `completion` | Exit codes |

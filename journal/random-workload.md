@@ -230,3 +230,13 @@ one, so that a batch can compare their rates.
 | A `review` finding is true | A journal, the inode or its directory is damaged, or the inode's complete records leave that doubt. `plan-corrected` always fails. |
 | No guess gives access | Each entry has the owner and mode of a surviving copy, or is root's alone. A snapshot entry without a surviving dentry is root's alone. |
 | A deleted file stays deleted | It is not at its path as zeros if a whiteout or a clone shows the purge, and has no name of a file with data. |
+
+## Reading the output of `repeat_crash.py`
+
+| Output | The fault is |
+|---|---|
+| The recovered copy contradicts the client's calls, and replay does not | nsrebuild's |
+| Replay contradicts the client's calls, or a second replay differs | the stock MDS's |
+| `[recovered 6/6, stock 0/6]` for later use | nsrebuild's, unless the path is under `replay gets wrong` |
+| `stock 0/0 and 6 ended by an error` | unknown: no stock run has compared the views |
+| After damage: the calls, findings and records of the inodes that differ | nsrebuild's if the surviving records decide the case, otherwise the oracle's |

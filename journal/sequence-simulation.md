@@ -54,3 +54,47 @@ interlock, and the MDS may then change a moved file's mode and lose its dentry, 
 The model first counted an inode as in transit only if no dirfrag had it. One seed had a stale second dentry, and failed with the safe result.
 
 Seeds 1 to 5,000 of `operator-sequence` then passed, and 1 to 2,000 of `sequence`. With `may_be_outdated` always false, 6 of the first 500 operator seeds fail.
+
+## Workload and results
+
+A simulated MDS builds a filesystem of about 20 inodes, with owners, xattrs, symlinks, hard links, fragmented
+directories and sparse files of up to 1,101 objects. It crashes with operations that only its journal holds, renames
+that only backtraces hold, and lost or corrupt dirfrags and journals. Then 2 to 24 steps follow, some of them overlapping,
+under the faults above. Each process has its own address, and the store enforces the blocklist.
+
+| Step | Does |
+|---|---|
+| A command | `plan`, `publish`, `recover`, `undo` or `cleanup`, with `--subtree`, `--keep-offline`, `--restart` or `--job` |
+| A mount | Up to 30 writes through the mount's filesystem layer: create, mkdir, unlink, rmdir, rename, write, truncate, setattr |
+| An outside write | Stores another application's object, or links a file into a dirfrag as `cephfs-data-scan` does |
+| An MDS start | On a complete repair, its clients append to every file and change the tree, and it purges. On an incomplete one, it may link some files, and then fails |
+| An MDS crash | Damages the repaired filesystem again |
+| A thaw | Resumes the frozen processes and applies the held writes |
+
+`--workload operator-sequence` adds the events that the [preconditions](../docs/preconditions.md) cover: another `--state-pool`, a recreated
+MDS map, a clean stop, a cleared blocklist, journal replay after a killed command, and two commands at once. After a killed publisher, its operator may
+remove the interlock, and an MDS may then change a moved file and lose its dentry. In both workloads an MDS stops at the interlock, unless
+the operator has removed it. An inode that is in transit at such a start may become root's.
+
+The model is a POSIX tree that only users' operations and the damage change. It knows no command and no decision rule.
+Each seed must show that:
+
+1. whenever an MDS starts on a complete repair, each inode has the model's paths, type, owner, mode, xattrs and contents,
+   and each file its mtime. Backtraces, link counts, statistics and the inode table agree, and every object belongs to an inode;
+2. every acknowledged mount operation has taken effect, and no refused one has. An interrupted one is complete or
+   absent;
+3. while the MDS serves, no process or late write changes an object's contents;
+4. after the sequence, a fault-free `recover` succeeds, or its error names one command after which it does.
+
+Statistics are not checked if another program linked a file after the scan of the job that reopened.
+
+The product passes seeds 1 to 10,000. They have 46,123 faults in 32.2 million operations, 34,335 acknowledged and 3,355
+interrupted mount operations, 15,927 checked repairs and 5,058 early MDS starts. The unit tests run the first 500.
+To measure the sensitivity, each of these protections was removed in a copy of the source:
+
+| Removed | Where | Failed, of seeds 1 to 2,000 |
+|---|---|---|
+| The version guards and registration of a truncation, and the clearing of its log slot | `truncate_file_objects`, `WriteLog::finish_transaction` | 2 |
+| The evidence of a replaced job's unfinished moves | `scan_predecessors` | 27 |
+| The evidence of its mount's unlinks and new names | `scan_predecessors` | 158 |
+| The refusal to delete a job during its rollback or replacement | `prepare_deletion` | 18 |

@@ -17,3 +17,31 @@ inconsistent log. Both are handled now.
 resume after the MDS has changed that object. It failed 2 of 300 seeds. Making faults 5 times likelier on
 version-guarded writes gave 3 of 500, so it did not help measurably. Faults also start after a random number of
 operations, since a seed could otherwise use up its faults during the scan.
+
+## Faults and results
+
+Each seed draws one of 8 damaged filesystems of 200 files, 1 or 2 commands, 0 to 4 agents, memory limits from 96 KiB
+to 1 GiB, clock offsets and rates, latency, notification loss, and up to 24 faults. A fault may strike before or
+after any store or monitor operation, or inside a batch. The faults are: a crash of one or all processes, a pause,
+a pause until the MDS is serving, a stalled operation, a lost request or reply, a write that is applied late, a
+partition, SIGINT, and a corrupt read of a run. Each seed must show that:
+
+1. the filesystem is first written only after the plan and its audit log are durable;
+2. all objects, the audit log, the scan totals and the plan summary equal those of the fault-free run, which is
+   itself checked against the generator's ground truth;
+3. after a simulated MDS has rewritten the repaired objects, no late write or resumed process changes them.
+
+| Case | Seeds | Failed seeds |
+|---|---|---|
+| The product, with 104,903 faults in 24.3 million operations | 10,000 | 0 |
+| `--defect unguarded-publication`: writes ignore object versions | 500 | 2 |
+| `--defect unguarded-lease`: writes ignore the lease | 500 | 14 |
+| `--defect double-counting`: a resumed listing repeats an object | 500 | 126 |
+| `--defect volatile-audit`: the audit log is acknowledged before it is durable | 500 | 500 |
+
+The unit tests run the first 500 seeds of each case except unguarded publication, which few seeds reach. For that defect and for the product,
+two directed cases run on each of the 8 filesystems. One freezes the publisher before its first dentry write, until the MDS is serving.
+The other applies every write again after the MDS has started, for seeds 0 to 4, of which only 0 is fault-free.
+`tests/unit/engine/job_fault_test.cc` scripts single faults,
+and shows in virtual time that losing the coordinator, one agent or every process adds less than 15 s. `control_plane_test.cc` and
+`partial_failure_test.cc` cover dead inboxes and mailboxes, failing agents, and jobs of 1,000 agents.

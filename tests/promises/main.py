@@ -1,4 +1,4 @@
-"""Checks nsrebuild's promises on a lab cluster, whose filesystem it replaces. See docs/promise-check.md."""
+"""Checks nsrebuild's promises on a lab cluster, whose filesystem it replaces. See docs/testing.md."""
 
 import argparse
 import collections

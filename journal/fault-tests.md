@@ -1,11 +1,8 @@
-# Fault tests on real Ceph
+# Scripted faults on real Ceph
 
-```
-tests/run-e2e tests/e2e/test_faults.py tests/e2e/test_job_lifecycle.py -rP
-```
-
-`tests/e2e/fault_shim` is preloaded into the test's processes. It stops a process at an exact log line, so each
-fault lands in its phase, and it cuts a process off by holding its TCP traffic while its clocks run.
+`tests/e2e/fault_shim` is preloaded into the processes. It stops one at an exact log line, so each fault occurs in its phase. It cuts one off by
+holding its TCP traffic while its clocks run. [Testing](../docs/testing.md#fault-tests) has the command. The times precede the engine of
+[failure-at-the-peak.md](failure-at-the-peak.md).
 
 ## Each fault in each phase
 
@@ -61,4 +58,4 @@ start of a phase, while the faults are injected. It then verifies the result, un
 
 Each trial ran once. All exited with 0 and gave the fault-free digest and counts, and the original digest after `undo`.
 The first row of faults missed its phase in two further trials, which also passed; one of them was for publish.
-The [promise check](../journal/promise-check.md) injects these faults at random times, with clients running.
+The [promise check](promise-check.md) injects these faults at random times, with clients running.
