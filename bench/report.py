@@ -6,6 +6,7 @@ from collections.abc import Callable
 from measurement import Case, Measurement
 
 MIB = 1 << 20
+MIN_GAP_SECONDS = 0.02
 
 
 def format_run(case: Case, run: Measurement) -> str:
@@ -17,9 +18,33 @@ def format_run(case: Case, run: Measurement) -> str:
     ]
     if run.shuffled_bytes:
         parts.append(f"shuffled {run.shuffled_bytes / MIB:.1f} MiB")
+    if run.device_fallback_counts:
+        parts.append(f"not from the devices: {run.device_fallback_counts}")
     if run.violations:
         parts.append(f"wrong tree: {run.violations}")
     return "; ".join(parts + run.failed_commands)
+
+
+def format_timeline(run: Measurement) -> str:
+    """Returns a row for each stage, and for each interval in which no stage runs."""
+    lines = [f"{'start':>7}{'seconds':>8}{'busy':>8}{'wait':>8}  stage"]
+    covered_until = 0.0
+
+    def add_gap(end_time: float) -> None:
+        if end_time - covered_until >= MIN_GAP_SECONDS:
+            lines.append(f"{covered_until:7.2f}{end_time - covered_until:8.2f}{'':16}  (no stage)")
+
+    for stage in run.stages:
+        start_time = stage["start_time"] - run.start_time
+        add_gap(start_time)
+        operations = stage.get("operations") or {}
+        lines.append(
+            f"{start_time:7.2f}{stage['seconds']:8.2f}{operations.get('busy_seconds', 0):8.2f}"
+            f"{operations.get('wait_seconds', 0):8.2f}  {stage['name']}"
+        )
+        covered_until = max(covered_until, start_time + stage["seconds"])
+    add_gap(run.wall_seconds)
+    return "\n".join(lines)
 
 
 def get_wall_seconds(run: Measurement) -> float:
