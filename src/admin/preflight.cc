@@ -57,11 +57,16 @@ void inspect_pool(const job::Backend& backend, PoolReport& survey) {
   survey.placements = backend.cluster.list_pg_placements(survey.pool.id);
   try {
     require_usable_pool(backend, survey.pool, survey.placements);
-    require_capability(format_pool_capability(survey.pool.name),
-                       [&] { sample_objects(backend.store, survey); });
-    // With an inactive PG the query would only time out. The job repeats it before its first write.
-    if (absl::c_none_of(survey.placements, std::mem_fn(&store::PgPlacement::is_inactive)))
-      require_consistent_pgs(backend.cluster, survey.pool);
+    const auto take_sample = [&] {
+      require_capability(format_pool_capability(survey.pool.name),
+                         [&] { sample_objects(backend.store, survey); });
+    };
+    const auto check_consistency = [&] {
+      // With an inactive PG the query would only time out. The job repeats it before its first write.
+      if (absl::c_none_of(survey.placements, std::mem_fn(&store::PgPlacement::is_inactive)))
+        require_consistent_pgs(backend.cluster, survey.pool);
+    };
+    engine::run_concurrently(backend.runtime, {take_sample, check_consistency});
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != ETIMEDOUT) throw;
     survey.timeout_message = error.what();
