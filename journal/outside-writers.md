@@ -131,7 +131,12 @@ The engine changes a value with each request, and with each takeover by a proces
 copies it. One minute, the first choice, is less than some sites' heartbeat grace. The cost is that an outside write during such a takeover is noticed only by
 the guards of the planned objects, as in an uninterrupted request.
 
-Tests: `OutsideWriteTest.DriverThatRestartsDuringPublicationListsNoPool` and `PartialFailureTest.OnlyAPromptTakeoverKeepsTheContinuityValue`.
+**Omitting it entirely was wrong.** A reviewer, a model, made an unplanned dirfrag unfound while the job reopened, and deleted it with `mark_unfound_lost`. The driver had
+waited for the PG and started again, now without a comparison, and reopened a tree that lacked the directory. RADOS loses an object only in a PG that has peered. So such
+a driver still compares those PGs: of the metadata pool, and before the first write of all pools. An OSD's `up_thru` stands for all of its PGs, so a dead host causes a
+comparison on each of its peers. For the data pools that would cost as much as before. Their objects that RADOS loses during publication get no finding, as in an uninterrupted request.
+
+Tests: `test_unfound_during_reopening.py`, `OutsideWriteTest.DriverThatRestartsDuringPublicationListsNoPool` and `PartialFailureTest.OnlyAPromptTakeoverKeepsTheContinuityValue`.
 
 ## Another program writes during `verify`
 

@@ -26,11 +26,17 @@ void record_repaired_pools(engine::Coordinator& coordinator, const job::Recovery
 // it is recorded. It may have entries with scan::kRemovedVersion.
 std::optional<std::string> find_repaired_manifests(const job::RecoveryJob& job);
 
+// The data pools are omitted only once the job or a mount has written.
+enum class ComparisonScope : uint8_t {
+  kAllPools,
+  kMetadataPool,       // A mount that is in use changes most PGs of the data pools.
+  kPeeredMetadataPgs,  // The PGs in which RADOS may have lost an object.
+};
+
 // Throws Error(kRefused), naming the object, if one has changed since the state was last recorded; the job is
-// then stale. With `omits_data_pools`, it omits the data pools once the job or a mount has written: a mount
-// that is in use changes most of their PGs.
+// then stale.
 void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                              bool omits_data_pools = false);
+                              ComparisonScope scope = ComparisonScope::kAllPools);
 
 // Whether require_no_outside_write has passed in the running request, which has had no long gap since.
 bool has_request_compared_pools(engine::Coordinator& coordinator);
