@@ -107,13 +107,18 @@ def write_osd_with_newer_label(source, destination):
 
 
 def slow_down_listings(cluster, osd_name):
-    """Each listed object then takes a round trip, so the OSD is slower than the others under any load."""
+    """Each listed object then takes a delayed round trip, which outweighs any load on the other OSDs."""
     with cluster.mount_client() as client:
         client.write_file("/file", b"data")
         inode = client.get_inode("/file")
     for index in range(1, 2000):
         cluster.open_pool(cluster.data_pool).write_full(format_object_name(inode, index), b"")
-    cluster.run_tool("ceph", "tell", osd_name, "config", "set", "osd_max_pgls", 1)
+    for option, value in {
+        "osd_max_pgls": 1,
+        "osd_debug_inject_dispatch_delay_duration": 0.01,
+        "osd_debug_inject_dispatch_delay_probability": 1,
+    }.items():
+        cluster.run_tool("ceph", "tell", osd_name, "config", "set", option, value)
 
 
 def test_it_names_an_unknown_format_and_a_slow_server(cluster, tmp_path):
