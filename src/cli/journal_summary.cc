@@ -70,8 +70,8 @@ std::string format_work_to_redo(const plan::PlanSummary& summary, size_t max_lin
       group.intact_paths.push_back(escape_name(intact.path));
   }
   std::string text = groups.empty() ? "\nNo work to redo: the complete journals covered every directory.\n"
-                                    : "\nRedo the work below these directories. Any change from that time "
-                                      "until the failure may be lost:\n";
+                                    : "\nRedo the work below these directories. Changes that were only "
+                                      "in the journal may be lost:\n";
   for (auto& [ranks, group] : groups) {
     text += format_wrapped_list(format_group_heading(ranks, group), group.paths, {max_line_count});
     std::ranges::sort(group.intact_paths);
