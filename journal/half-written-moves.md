@@ -65,6 +65,18 @@ A successor still overcounts the missing entries of an emptied directory that it
 `undo` and the rollback take the same passes in the other direction. A rollback skips a dirfrag that another program has changed, and so restored the source of a
 dentry that stayed at its target. It now reads the dirfrags first, and the job's writes stay in that case.
 
+**What the passes broke:** the first pass of `undo` removed a promoted hard link, and only the second restored its remote dentry. In seed 4462 of `operator-sequence`
+(dcc673dd), another program had written to that dirfrag. The second pass refused it, and the rollback skipped it but restored the former primary dentry. The move then counted as
+finished, and the name was lost: the move log has no copy of a remote dentry that a plan only replaces.
+
+| Option | Result |
+|---|---|
+| The first pass replaces such a primary dentry with the remote one | Chosen. No state lacks the name, and it costs no operation. The seed passes with this change alone |
+| Keep the job's writes if a skipped dirfrag lacks a prior dentry | Not built. The second pass of `undo` may already have restored the former primary dentry |
+| Log the remote dentry | Not built. It needs a rule for a later unlink of that name |
+
+The test is `PromotedHardLinkSurvivesAnOutsideWriteAfterEachWriteOfAnUndo`.
+
 **Not changed.** The mount stores a rename between two fragments of one directory at the target first. If it is killed in between, only its write log has the rest. The
 other order would lose the inode's attributes with that log, and an MDS shows only one of the two names.
 

@@ -13,13 +13,18 @@ Side get_other_side(Side side) {
   return side == &ValueChange::prior ? &ValueChange::planned : &ValueChange::prior;
 }
 
-// Returns 0 unless `value` is a primary head dentry.
-cephfs::InodeNumber decode_primary_inode(std::string_view omap_key, const std::optional<std::string>& value) {
+// Returns 0 unless `value` is a head dentry of `kind`.
+cephfs::InodeNumber decode_linked_inode(std::string_view omap_key, const std::optional<std::string>& value,
+                                        cephfs::DentryKind kind) {
   if (!value) return 0;
   const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
   cephfs::Dentry dentry;
   if (!key || !key->is_head() || !evidence::try_decode_dentry(*value, key->last, dentry)) return 0;
-  return dentry.is_primary() ? dentry.get_inode_number() : 0;
+  return dentry.kind == kind ? dentry.get_inode_number() : 0;
+}
+
+cephfs::InodeNumber decode_primary_inode(std::string_view omap_key, const std::optional<std::string>& value) {
+  return decode_linked_inode(omap_key, value, cephfs::DentryKind::kPrimary);
 }
 
 std::set<cephfs::InodeNumber> list_primary_inodes(const plan::ObjectChange& part, Side side) {
@@ -34,6 +39,15 @@ std::set<cephfs::InodeNumber> list_primary_inodes(const plan::ObjectChange& part
 bool is_former_primary(std::string_view omap_key, const ValueChange& value, Side side) {
   const cephfs::InodeNumber inode = decode_primary_inode(omap_key, value.*side);
   return inode != 0 && inode != decode_primary_inode(omap_key, value.*get_other_side(side));
+}
+
+std::optional<std::string> get_value_between_passes(std::string_view omap_key, const ValueChange& value,
+                                                    Side side) {
+  const std::optional<std::string>& other_value = value.*get_other_side(side);
+  const bool is_link_to_same_inode =
+      decode_linked_inode(omap_key, other_value, cephfs::DentryKind::kRemote) ==
+      decode_primary_inode(omap_key, value.*side);
+  return is_link_to_same_inode ? other_value : std::nullopt;
 }
 
 RemovalKind classify_removal(const plan::ObjectChange& part, Side side) {

@@ -15,6 +15,11 @@ using Side = std::optional<std::string> plan::ValueChange::*;
 // Whether `value` has a primary head dentry on `side`, and none of the same inode on the other side.
 bool is_former_primary(std::string_view omap_key, const plan::ValueChange& value, Side side);
 
+// Returns what the first pass leaves under the key of a former primary dentry: the other side of `value` if
+// that is a remote dentry of the same inode, and otherwise nothing. The move log has no copy of such a link.
+std::optional<std::string> get_value_between_passes(std::string_view omap_key, const plan::ValueChange& value,
+                                                    Side side);
+
 enum class RemovalKind : uint8_t {
   kNone,      // The change removes no primary dentry that another write could insert.
   kWhole,     // It inserts none, so the first pass writes all of it.

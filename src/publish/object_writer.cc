@@ -65,8 +65,13 @@ bool match_entries(const std::map<std::string, ValueChange>& changes, const Entr
   for (const auto& [key, value] : changes) {
     while (entry != stored.end() && entry->first < key) ++entry;
     const bool is_present = entry != stored.end() && entry->first == key;
-    if (is_present && value.*side != entry->second) return false;
-    if (!is_present && value.*side && !(allows_removals && is_former_primary(key, value, side))) return false;
+    const auto is_stored = [&](const std::optional<std::string>& expected) {
+      return is_present ? expected == entry->second : !expected;
+    };
+    if (is_stored(value.*side)) continue;
+    if (!allows_removals || !is_former_primary(key, value, side) ||
+        !is_stored(get_value_between_passes(key, value, side)))
+      return false;
   }
   return true;
 }
@@ -312,12 +317,17 @@ void remove_former_primaries(const job::FilesystemWriter& writer, std::span<cons
           is_modified |= value != expected.prior && value != expected.planned;
           if (value != expected.*get_replaced_side(mode)) continue;
           is_modified |= mode == WriteMode::kApply && stored.version != removal.prior_version;
-          request.remove_omap_keys.push_back(key);
-          subtract_entry(header, value);
+          if (auto link = get_value_between_passes(key, expected, get_replaced_side(mode))) {
+            request.set_omap.emplace(key, std::move(*link));
+          } else {
+            request.remove_omap_keys.push_back(key);
+            subtract_entry(header, value);
+          }
         }
         if (is_modified && mode != WriteMode::kRollBack && !(filter && filter(std::array{&removal}).front()))
           throw_conflict(writer, removal.object);
-        if (is_modified || request.remove_omap_keys.empty()) return std::nullopt;
+        if (is_modified || (request.remove_omap_keys.empty() && request.set_omap.empty()))
+          return std::nullopt;
         if (removal.omap_header) request.omap_header = std::move(header);
         return request;
       });

@@ -108,6 +108,33 @@ TEST_F(FormerPrimaryTest, RollbackAroundAModifiedTargetLeavesNoSecondPrimary) {
   restart_and_compare();
 }
 
+// A rollback skips the modified dirfrag, so it cannot restore a remote dentry that `undo` has removed there.
+TEST_F(FormerPrimaryTest, PromotedHardLinkSurvivesAnOutsideWriteAfterEachWriteOfAnUndo) {
+  const InodeNumber inode = filesystem_.add_file(healthy_, "unlinked");
+  const cephfs::Dentry primary = filesystem_.read_dentry(healthy_, "unlinked");
+  filesystem_.add_link(target_, "promoted", inode);
+  filesystem_.remove_dentry(healthy_, "unlinked");
+  const InodeNumber stray_directory = cephfs::get_stray_inode(0, 0);
+  const std::string stray_name = fmt::format("{:x}", inode);
+  filesystem_.write_dentry(stray_directory, stray_name, primary);
+  filesystem_.write_backtrace(kDataPool, inode, {{stray_directory, stray_name, primary.store.inode.version}});
+  make_plan();
+  run_request(RequestKind::kRepair);
+  ASSERT_TRUE(filesystem_.read_dentry(target_, "promoted").is_primary());
+
+  const std::vector<State> states = record_move_states([&] { run_request(RequestKind::kUndo); });
+  EXPECT_GE(states.size(), 2);
+  for (size_t index = 0; index < states.size(); ++index) {
+    SCOPED_TRACE(fmt::format("crash after write {} of {}", index + 1, states.size()));
+    restore_state(states[index]);
+    filesystem_.add_file(target_, "injected");
+    recover_filesystem({.restart = true});
+    ASSERT_TRUE(has_dentry(target_, "promoted"));
+    EXPECT_EQ(describe_dentry(filesystem_.read_dentry(target_, "promoted")), describe_dentry(primary));
+    EXPECT_THAT(filesystem_.verify_tree().violation_counts, IsEmpty());
+  }
+}
+
 TEST_F(FormerPrimaryTest, OldJournalCannotBeReplayedOverAMove) {
   store_.write_object({.object = get_pointer_object(),
                        .replace_data = cephfs::encode_journal_pointer({cephfs::get_journal_inode(0)})});
