@@ -118,7 +118,7 @@ would take the owner from all intact ones.
 
 ## Where an earlier owner still returned
 
-Both cases have a test in `outdated_move_test.cc`, which failed.
+Each case has a test in `outdated_move_test.cc`, which failed.
 
 **A successor without its control object.** A job that had published the target, and was never finished, read as retired and without writes. One attempt to reproduce this had failed:
 the state pointer still showed an unfinished repair, so the object was recreated. With the pointer lost too, the owner returned. A later job that has neither a control object nor a deletion record
@@ -127,6 +127,14 @@ now counts as having written the target.
 **A target that the plan creates.** Its absence counted as proof that no MDS had written it, although it may have been created, served and lost again. The first fix
 distrusted every absent target. Five tests of `ReplacementTest` then lost owners after an MDS that had written nothing, because a killed publisher often has not created a bucket of lost+found
 yet. Now the dirfrags of the parent decide, since the MDS stores a changed directory's statistics there. If they are lost or reverted as well, nothing shows the change.
+
+**A successor that overwrites the evidence.** Seed 3554 of `operator-sequence` (dcc673dd). A client changed a file's mode at the source of a move that job 1 had not begun, and the dentry
+was lost. The fnode's version rose from 20 to 21. Job 2 revoked the owner, wrote the source and was killed. Its header had version 21 and was equal to the one that job 1 had planned, so job 3
+concluded that no MDS had written the source, although the mtime had changed. **Wrong guess:** that the two passes or the faster takeover had caused it.
+
+Two rules changed, and each has a test that fails without it. A revocation in a successor's evidence is final, which also covers a target that the successor has recreated. And once a job has a successor, only the
+mtime shows that its publisher wrote the planned header, which also holds if the successor's runs are lost. That costs one lookup for each unfinished move and successor after an MDS has run.
+If a successor has recreated the target and lost its runs, and the dentry is lost again without a write of an MDS, nothing shows the change.
 
 ## Earlier bugs of this kind
 

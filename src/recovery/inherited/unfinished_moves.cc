@@ -68,11 +68,12 @@ bool has_evidence(EarlierPlan& plan, InodeNumber inode, const std::function<bool
   return is_found;
 }
 
-// Whether the job of `plan` has inherited `record` with the same attributes.
-bool has_inherited_dentry(EarlierPlan& plan, InodeNumber inode, const InheritedDentry& record) {
+// Whether the job of `plan` has inherited the dentry of `record`, with the given `has_lost_ownership`.
+bool has_inherited_dentry(EarlierPlan& plan, InodeNumber inode, const InheritedDentry& record,
+                          bool has_lost_ownership) {
   return has_evidence<InheritedDentry>(plan, inode, [&](const InheritedDentry& inherited) {
     return inherited.job_number == record.job_number && inherited.encoded_dentry == record.encoded_dentry &&
-           !inherited.has_lost_ownership;
+           inherited.has_lost_ownership == has_lost_ownership;
   });
 }
 
@@ -116,9 +117,9 @@ std::vector<cephfs::DirfragId> list_parent_dirfrags(EarlierPlan& plan, InodeNumb
 }
 
 // Whether no MDS has written `dirfrag` since `plan` was made. An MDS sets the mtime and raises the fnode's
-// version. A publisher keeps the mtime.
+// version. A publisher keeps the mtime. A successor may have written the planned header over that of an MDS.
 bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, EarlierPlan& plan,
-                           cephfs::DirfragId dirfrag) {
+                           cephfs::DirfragId dirfrag, bool has_successor) {
   const store::ObjectId object = planner::get_dirfrag_object(pool, dirfrag);
   const store::ReadResult stored = reader.read_object({.object = object, .omap_header = true});
   const uint64_t key = evidence::get_object_key(dirfrag.inode, dirfrag.frag.value);
@@ -127,8 +128,8 @@ bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, Earl
   plan.read_records<plan::ObjectChange>(plan::kObjectChangesDataset, {key, key}, [&](const auto& change) {
     if (change.object != object) return;
     const std::optional<plan::ValueChange>& header = change.omap_header;
-    const bool has_known_header =
-        header && (header->prior == stored.omap_header || header->planned == stored.omap_header);
+    const bool has_known_header = header && (header->prior == stored.omap_header ||
+                                             (!has_successor && header->planned == stored.omap_header));
     is_as_planned |=
         stored.exists ? has_known_header || stored.mtime_ns == change.prior_mtime_ns : change.removes_object;
     is_created = !change.prior_version;
@@ -137,7 +138,7 @@ bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, Earl
     // It may have been created, served and lost again. The MDS has then updated its statistics in the parent.
     const std::vector<cephfs::DirfragId> parents = list_parent_dirfrags(plan, dirfrag.inode);
     return !parents.empty() && std::ranges::all_of(parents, [&](cephfs::DirfragId parent) {
-      return is_dirfrag_as_planned(reader, pool, plan, parent);
+      return is_dirfrag_as_planned(reader, pool, plan, parent, has_successor);
     });
   }
   const std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(stored.omap_header);
@@ -212,12 +213,14 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
   const publish::CommitTable commits(context.get_store(), {task.shard.pool, task.shard.rados_namespace});
   EarlierPlan plan(job, task.job_number);
+  std::vector<uint64_t> successors = task.current_successors;
+  for (const ServedSuccessor& successor : task.served_successors) successors.push_back(successor.job_number);
   std::map<std::pair<InodeNumber, cephfs::Frag>, bool> planned_dirfrags;
   const auto is_as_planned = [&](const publish::DentryPosition& position) {
     const auto [entry, is_new] = planned_dirfrags.try_emplace({position.directory, position.frag});
     if (is_new)
-      entry->second =
-          is_dirfrag_as_planned(context.get_store(), pool, plan, {position.directory, position.frag});
+      entry->second = is_dirfrag_as_planned(context.get_store(), pool, plan,
+                                            {position.directory, position.frag}, !successors.empty());
     return entry->second;
   };
   std::map<uint64_t, EarlierPlan> later_plans;
@@ -244,8 +247,14 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
   // A successor may have compared the dirfrags with `plan` before that was lost.
   const auto is_confirmed = [&](InodeNumber inode, const InheritedDentry& record) {
     return std::ranges::any_of(task.current_successors, [&](uint64_t number) {
-      return has_inherited_dentry(get_later_plan(number), inode, record);
+      return has_inherited_dentry(get_later_plan(number), inode, record, /*has_lost_ownership=*/false);
     });
+  };
+  // A successor's writes may have replaced the evidence by which it has revoked the ownership.
+  const auto is_revoked = [&](InodeNumber inode, const InheritedDentry& record) {
+    return task.has_mds_run && std::ranges::any_of(successors, [&](uint64_t number) {
+             return has_inherited_dentry(get_later_plan(number), inode, record, /*has_lost_ownership=*/true);
+           });
   };
   const auto is_committed_by_successor = [&](InodeNumber inode, const publish::Move& move) {
     return std::ranges::any_of(task.served_successors, [&](const ServedSuccessor& successor) {
@@ -284,7 +293,8 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
                              .encoded_dentry = move.planned_dentry,
                              .job_number = task.job_number};
       record.has_lost_ownership =
-          dentry.is_primary() && may_be_outdated(inode, move) && !is_confirmed(inode, record);
+          dentry.is_primary() &&
+          (is_revoked(inode, record) || (may_be_outdated(inode, move) && !is_confirmed(inode, record)));
       write_inherited_dentry(context, inode, record);
     }
   };

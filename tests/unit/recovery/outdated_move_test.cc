@@ -37,6 +37,29 @@ class OutdatedMoveTest : public ReplacementTest {
                                        engine::encode_record(publish::Subtree{"/source", "/source"})}}});
   }
 
+  // Starts a job, whose publisher fails before its first write that satisfies `should_fail`.
+  void interrupt_publication(const std::function<bool(const store::ObjectId&)>& should_fail) {
+    make_plan();
+    hooked_.before_write = [&](const store::WriteRequest& request) {
+      if (should_fail(request.object)) throw Error("injected failure");
+    };
+    expect_error(ExitCode::kFailure, "injected failure", [&] { run_request(RequestKind::kRepair); });
+    hooked_.before_write = [](const auto&) {};
+  }
+
+  void interrupt_first_commit() {
+    interrupt_publication(
+        [](const store::ObjectId& object) { return object.name.starts_with("published."); });
+  }
+
+  void serve_and_lose_created_target() {
+    remove_object(get_dirfrag(target_));
+    interrupt_first_commit();
+    start_and_stop_mds();
+    store_dirfrag_as_mds(kRootInode);
+    remove_object(get_dirfrag(target_));
+  }
+
   void expect_file_restricted_to_root() {
     const cephfs::Inode inode = filesystem_.read_dentry(target_, "file").store.inode;
     EXPECT_EQ(std::tuple(inode.number, inode.uid, inode.gid, inode.mode),
@@ -70,18 +93,44 @@ TEST_F(OutdatedMoveTest, RollbackKeepsTheInterlockOnlyIfItLeavesAMoveHalfDone) {
 
 // A client may have changed the file's owner through a dirfrag that the publisher had created.
 TEST_F(OutdatedMoveTest, AbsentTargetMayHaveBeenServedIfAnMdsHasWrittenItsParent) {
-  remove_object(get_dirfrag(target_));
-  make_plan();
-  hooked_.before_write = [](const store::WriteRequest& request) {
-    if (request.object.name.starts_with("published.")) throw Error("injected failure");
-  };
-  expect_error(ExitCode::kFailure, "injected failure", [&] { run_request(RequestKind::kRepair); });
-  hooked_.before_write = [](const auto&) {};
-  start_and_stop_mds();
-  store_dirfrag_as_mds(kRootInode);
-  remove_object(get_dirfrag(target_));
-
+  serve_and_lose_created_target();
   recover_filesystem();
+  expect_file_restricted_to_root();
+}
+
+TEST_F(OutdatedMoveTest, OwnerStaysRevokedAfterASuccessorHasRecreatedTheTarget) {
+  serve_and_lose_created_target();
+  interrupt_first_commit();
+  start_and_stop_mds();
+  ASSERT_TRUE(has_dentry(target_, "file"));
+  // Damage keeps the mtime.
+  store_.write_object({.object = get_dirfrag(target_),
+                       .remove_omap_keys = {cephfs::format_dentry_key("file")},
+                       .mtime_ns = 0});
+  recover_filesystem();
+  expect_file_restricted_to_root();
+}
+
+// Both jobs plan the same header for the source.
+TEST_F(OutdatedMoveTest, OwnerStaysRevokedAfterASuccessorHasOverwrittenTheHeaderOfAnMds) {
+  interrupt_publication([&](const store::ObjectId& object) {
+    return object == get_dirfrag(source_) || object == get_dirfrag(target_);
+  });
+  start_and_stop_mds();
+  store_dirfrag_as_mds(source_);
+  filesystem_.remove_dentry(source_, "file");
+  interrupt_moves();
+  start_and_stop_mds();
+  const State served = save_state();
+  recover_filesystem();
+  expect_file_restricted_to_root();
+
+  SCOPED_TRACE("without the runs of job 2");
+  restore_state(served);
+  for (const auto& [object, contents] : store_.dump_pool(kStatePool)) {
+    if (object.name.starts_with("run.") && object == get_state_object(2, object.name)) remove_object(object);
+  }
+  recover_filesystem({.restart = true});
   expect_file_restricted_to_root();
 }
 
