@@ -115,8 +115,7 @@ class Operator:
         if step in ("generate", *RECOVERY_STEPS) or (
             step != "place" and compute_loss_risk(self._monitors) > MAX_LOSS_RISK
         ):
-            result["replaced_osds"] = replace_down_osds(self._trial, self._monitors)
-            result["unclean_pg_count"] = self._wait_for_clean_pgs()
+            result = self._restore_replicas()
         record: Result = {"faults": self._plan_faults()} if step == "faults" else {}
         # Every host reads the record within two polls.
         record["start_time"] = time.time() + (2 * self._markers.poll_seconds + 1) * (step == "faults")
@@ -125,18 +124,22 @@ class Operator:
         self._record = record
         return result
 
-    def _wait_for_clean_pgs(self) -> int:
-        """Returns the number of PGs that are not clean after BACKFILL_TIMEOUT_SECONDS."""
+    def _restore_replicas(self) -> Result:
+        """Waits up to BACKFILL_TIMEOUT_SECONDS for clean PGs, and replaces the OSDs that are down."""
+        start_time, replaced_osds = time.time(), []
         deadline = time.monotonic() + BACKFILL_TIMEOUT_SECONDS
         while True:
+            replaced_osds += replace_down_osds(self._trial, self._monitors)
             pg_count = sum(
                 pool["pg_num"] for pool in self._monitors.run_command("osd pool ls", detail="detail")
             )
             states = self._monitors.run_command("status")["pgmap"]["pgs_by_state"]
             pg_count -= sum(state["count"] for state in states if state["state_name"] == "active+clean")
             if pg_count == 0 or time.monotonic() > deadline:
-                return int(pg_count)
+                break
             time.sleep(2)
+        seconds = time.time() - start_time
+        return {"replaced_osds": replaced_osds, "backfill_seconds": seconds, "unclean_pg_count": pg_count}
 
     def _is_filesystem_active(self) -> bool:
         filesystems = self._monitors.run_command("fs dump")["filesystems"]
