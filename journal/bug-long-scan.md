@@ -39,10 +39,15 @@ and passed 256 MiB in minute 19 of the same test. Each row adds to those above i
 | Full-size runs, log batches of 512 KiB, and at most 32 MiB of unacknowledged task inputs | 259 MiB in minute 19 |
 | A checkpoint's commit waits for the worker's next tick, because each report repeats all 32 attempts | 276 MiB by minute 64; half the CPU time |
 | A compaction copies the stage's start without decoding its 245,760 tasks; a task's key ranges are inline; a prefetch counts 1 KiB for each read | 231 MiB until minute 309, then 258 |
-| A compaction merges only commits of a similar size; a successor keeps the stage's checkpoint interval; only contested attempts are compared | RESULT |
+| A compaction merges only commits of a similar size; a successor keeps the stage's checkpoint interval; only contested attempts are compared | 249 MiB; 277 with another schedule |
+| At most 8 attempts of a compaction in one process | No gain; removed |
+| A stage's tasks are moved into the catalog, and a compaction begins after 3 items per attempt instead of 6 | 140 MiB, but unfinished after 10 hours |
 
 The wrong guess was that the runs took the memory. The peak was the compaction: 60 MiB for the decoded tasks, and then its own 32
 attempts in the coordinator's process, which rewrote every record each time.
+
+The job did not end because no crashed agent ever timed out. A gap between two polls restarted the workers' timeout, and in this test
+every poll follows a gap. A worker now also times out if it is silent across two gaps, once all inboxes have been read.
 
 A run of several writes keeps its hedge: the first write chooses the object, and the others follow it. No write truncates, because
 a cancelled one may apply after them. A snapshot is written one batch at a time, and the last write puts it into effect. If the

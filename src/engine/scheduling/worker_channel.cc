@@ -98,10 +98,11 @@ void WorkerChannel::poll_inbox(uint64_t index, std::unique_ptr<store::Watch>& wa
   const Duration now = context_.runtime.get_monotonic_time();
   const std::lock_guard lock(mutex_);
   inboxes_[index].latency = now - poll_time;
+  inboxes_[index].poll_time = now;
   if (!first_poll_time_) first_poll_time_ = now;
   // After a gap, the other inboxes have reports that this process has not seen.
   if (poll_time - std::exchange(last_poll_time_, now) > 2 * kMinHeartbeatInterval)
-    observation_start_ = poll_time;
+    previous_observation_start_ = std::exchange(observation_start_, poll_time);
   expire_peers(poll_time);
   on_report_.notify();
 }
@@ -142,14 +143,19 @@ void WorkerChannel::expire_peers(Duration poll_time) {
   size_t failed_probe_count = absl::c_count_if(peers_, [&](const auto& entry) {
     return entry.second.has_failed_probe && now - entry.second.last_seen_time < worker_timeout;
   });
+  const bool has_polled_all =
+      absl::c_all_of(inboxes_, [&](const Inbox& inbox) { return inbox.poll_time >= observation_start_; });
   for (auto& [id, peer] : peers_) {
     if (!peer.is_live || id == own_worker_.get_id()) continue;
+    // If every poll follows a gap, no observation lasts for the timeout.
+    const bool is_silent_across_gaps = has_polled_all && peer.last_seen_time < previous_observation_start_;
     peer.has_failed_probe =
         peer.probe_time && now - std::max(*peer.probe_time, observation_start_) >= kProbeTimeout &&
         failed_probe_count < kMinFailedProbeLimit + peak_worker_count_ / kWorkersPerFailedProbe;
     if (peer.has_failed_probe) {
       ++failed_probe_count;
-    } else if (now - std::max(peer.last_seen_time, observation_start_) < worker_timeout) {
+    } else if (!is_silent_across_gaps &&
+               now - std::max(peer.last_seen_time, observation_start_) < worker_timeout) {
       continue;
     }
     spdlog::warn("the worker on {} does not respond; other workers take its tasks", peer.report.worker.host);

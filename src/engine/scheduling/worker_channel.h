@@ -58,6 +58,7 @@ class WorkerChannel {
   struct Inbox {
     std::unique_ptr<Event> wakeup;
     std::optional<Duration> latency;  // Of the latest complete poll.
+    Duration poll_time{};             // When that ended.
     std::optional<Failure> failure;   // Of the latest poll.
     std::unique_ptr<Thread> thread;
   };
@@ -92,8 +93,9 @@ class WorkerChannel {
   std::set<WorkerId> changed_peers_;
   std::set<std::string> mismatched_hosts_;
   std::optional<Duration> first_poll_time_;
-  Duration last_poll_time_{};       // When a poll last ended.
-  Duration observation_start_{};    // Since then, the polls have had no long gap.
+  Duration last_poll_time_{};     // When a poll last ended.
+  Duration observation_start_{};  // Since then, the polls have had no long gap.
+  Duration previous_observation_start_{};
   Duration last_discovery_time_{};  // When a worker was last found, or first answered.
   mutable bool is_discovery_complete_ = false;
   std::array<Inbox, kInboxCount> inboxes_;
