@@ -14,7 +14,7 @@ from harness.faults import EXIT_REFUSED, hash_pool
 from harness.mount import Mount, is_fuse_accessible
 from harness.process import E2E_DIRECTORY
 
-ARCHIVE_NAMES = ["format-1", "format-2", "format-3", "format-3-released"]
+ARCHIVE_NAMES = ["format-1", "format-2", "format-3", "format-3-released", "engine-format-2"]
 
 
 @pytest.fixture(params=ARCHIVE_NAMES)
@@ -59,7 +59,9 @@ def test_repaired_job_is_undone(cluster, states):
     cluster.run_nsrebuild("cleanup")
 
 
-def assert_restart_required(cluster, *command):
+def assert_restart_required(cluster, states, *command):
+    if states.name == "engine-format-2":  # It may have the current planner revision.
+        return
     hashes = [hash_pool(cluster, pool) for pool in golden.FILESYSTEM_POOLS]
     for arguments in (("publish", "--yes"), command):
         assert "--restart" in cluster.run_nsrebuild(*arguments, expected_code=EXIT_REFUSED).stderr
@@ -69,7 +71,7 @@ def assert_restart_required(cluster, *command):
 def test_new_job_keeps_the_earlier_audit_log(cluster, states):
     import_and_query_job(cluster, states / "repaired")
     audit_log = cluster.run_nsrebuild("audit").stdout
-    assert_restart_required(cluster, "recover", "--yes")
+    assert_restart_required(cluster, states, "recover", "--yes")
     # The import has changed the PG versions that the job recorded, which must not stop its replacement.
     cluster.recover_filesystem("--restart")
     assert cluster.query_nsrebuild("status")["job"] == 2
@@ -89,7 +91,7 @@ def test_successor_of_a_kept_repair_stops_for_the_client_check(cluster, states):
 def test_mount_writes_are_read_and_survive_the_required_restart(cluster, states):
     import_and_query_job(cluster, states / "mounted")
     (cluster.directory / "unused").mkdir()
-    assert_restart_required(cluster, "mount", "--read-write", cluster.directory / "unused")
+    assert_restart_required(cluster, states, "mount", "--read-write", cluster.directory / "unused")
     with Mount(cluster) as mount:
         assert (mount / "published/file").read_bytes() == b"data"
         assert (mount / "published/new").read_bytes() == b"new"
