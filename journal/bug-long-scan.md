@@ -47,7 +47,8 @@ The wrong guess was that the runs took the memory. The peak was the compaction: 
 attempts in the coordinator's process, which rewrote every record each time.
 
 The job did not end because no crashed agent ever timed out. A gap between two polls restarted the workers' timeout, and in this test
-every poll follows a gap. A worker now also times out if it is silent across two gaps, once all inboxes have been read.
+every poll follows a gap. A worker now also times out if it is silent across two gaps, once all inboxes have been read. The job then ends
+after 495 minutes, with a largest heap of 140 MiB and a log of 130 MiB. The test takes 450 s of CPU time.
 
 A run of several writes keeps its hedge: the first write chooses the object, and the others follow it. No write truncates, because
 a cancelled one may apply after them. A snapshot is written one batch at a time, and the last write puts it into effect. If the
