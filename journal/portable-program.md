@@ -45,6 +45,7 @@ The test passed with mold, and failed with GNU ld, which also exports what the d
 61 of Boost, from inline code in our own objects. The libraries of Ceph 18 would have bound 23 of them, such as the type information
 of `boost::system::error_category`, to Boost 1.74's. Both recoveries on Ceph 18 passed regardless, so only a test of the symbols finds this.
 A version script now hides everything. Copied variables, such as `buffer::list::always_empty_bptr`, must stay exported, and do.
+So must the ten functions of the program's `malloc` ([one-host-time.md](one-host-time.md)).
 
 ## The packages
 

@@ -15,5 +15,11 @@ target_include_directories(bundled_libraries SYSTEM PUBLIC ${BUNDLED_INCLUDE_DIR
 target_link_libraries(bundled_libraries PUBLIC $<LINK_GROUP:RESCAN,${archives}> Threads::Threads)
 target_link_options(bundled_libraries INTERFACE LINKER:--wrap=_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE)
 
+# The program's malloc, which takes a quarter off a recovery on 32 cores: see journal/one-host-time.md.
+# The sanitizers and the scale tests bring their own, so it is not among the bundled libraries.
+set(allocator_library -l:libtcmalloc_minimal.a)
+
 # With lazy binding, the program starts with a librados that lacks a function, and can name the cause.
-set(portable_link_options LINKER:-z,lazy LINKER:--version-script=${CMAKE_CURRENT_LIST_DIR}/exports.map)
+# Without --export-dynamic, GNU ld does not export the allocator.
+set(portable_link_options LINKER:-z,lazy LINKER:--export-dynamic
+                          LINKER:--version-script=${CMAKE_CURRENT_LIST_DIR}/exports.map)

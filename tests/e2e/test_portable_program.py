@@ -27,6 +27,11 @@ NEWEST_SYMBOL_VERSIONS = {
     "GCC": (7, 0, 0),
     "LIBRADOS": (14, 2, 0),
 }
+# What glibc's manual requires of a replacement for its malloc.
+ALLOCATOR_FUNCTIONS = {
+    *("malloc", "free", "calloc", "realloc", "aligned_alloc"),
+    *("malloc_usable_size", "memalign", "posix_memalign", "pvalloc", "valloc"),
+}
 
 
 def extract_program(package_format, root):
@@ -58,12 +63,16 @@ def test_libraries_and_symbol_versions(program_path):
     assert not re.search("not found|undefined symbol|different size", result.stdout + result.stderr)
 
 
-def test_program_exports_only_copied_variables(program_path):
+def test_program_exports_only_its_allocator_and_copied_variables(program_path):
     """Ceph's libraries would bind to any other export instead of their own version of Boost or fmt."""
     exports = run_program("nm", "--dynamic", "--defined-only", "--extern-only", program_path).stdout
     relocations = run_program("readelf", "--relocs", "--wide", program_path).stdout
     copied_addresses = set(re.findall(r"R_X86_64_COPY +(\w+)", relocations))
-    assert copied_addresses and {line.split()[0] for line in exports.splitlines()} == copied_addresses
+    addresses = {name: address for address, _, name in map(str.split, exports.splitlines())}
+    allocator_names = ALLOCATOR_FUNCTIONS | {name for name in addresses if re.match("_Z(nw|na|dl|da)", name)}
+    assert allocator_names | {"_Znwm", "_ZdlPv"} <= addresses.keys()
+    other_addresses = {address for name, address in addresses.items() if name not in allocator_names}
+    assert copied_addresses and other_addresses == copied_addresses
 
 
 @pytest.mark.parametrize("package_format", ["tar.gz", "rpm"])
