@@ -23,3 +23,6 @@ primaries on at least 4 times as many hosts as the state pool. Both limits are e
 job pays one monitor command for the pool's name in each request before the seal, and one each for the placement and for `cleanup`.
 
 **Not measured:** the gain. It needs a cluster with production's layout.
+
+**A regression.** The pool was first looked up with the catalog, which a driver also loads to recover from a failure. A coordinator that was cut off from the monitors
+then timed out in that recovery again and again, and never resigned. `test_partial_partition.py` failed on it. The lookup now follows the resignation.

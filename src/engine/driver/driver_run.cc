@@ -104,6 +104,10 @@ void DriverRun::load_catalog() {
   for (const Stage& stage : catalog_.get_stages()) {
     if (stage.is_sealed) visible_stages_.insert(stage.index);
   }
+}
+
+void DriverRun::load_scratch() {
+  const auto lock = executor_.lock_state();
   if (term_.query_scratch && !catalog_.has_seal() && !catalog_.get_revoked_runs().contains(kAllScratchRuns))
     executor_.run_unlocked([this] { shuffle_->scratch = term_.query_scratch(); });
 }

@@ -21,6 +21,8 @@ class DriverRun : public Coordinator {
 
   // Must precede the methods of Coordinator.
   void load_catalog();
+  // Follows load_catalog. It asks the monitors, so it must not precede a cut-off coordinator's resignation.
+  void load_scratch();
   // Waits after a transient failure. After a corrupt run, revokes its commit, so that its stage runs again.
   void recover_from_failure(const Failure& failure);
   size_t count_visible_stages() const { return visible_stages_.size(); }

@@ -87,6 +87,7 @@ Outcome Term::run_driver(const Program& program, const std::string& request) {
         throw Interrupted();
       }
       run.load_catalog();
+      run.load_scratch();
       return {RequestState::kSucceeded, program.driver(run, request)};
     } catch (const std::exception& exception) {
       last_failure = classify_exception(exception);
