@@ -1,4 +1,4 @@
-// docs/commands.md states the source of each constant.
+// journal/preflight-and-progress.md states the source of each constant.
 #include "admin/preflight.h"
 
 #include <absl/algorithm/container.h>
