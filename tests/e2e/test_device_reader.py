@@ -44,6 +44,7 @@ def test_scans_equal_librados_under_writes_and_faults(start_cluster, request, co
     scan_count = request.config.getoption("device_scans")
     # A PG waits for the read lease of a killed primary.
     conf = {"bluestore_block_size": 1 << 30, "osd_pool_default_read_lease_ratio": 0.1}
+    conf["osd_op_queue"] = "wpq"  # As on Ceph 16. mClock throttles the backfill that each fault waits for.
     conf |= CONFS[conf_name] | stress.SHORT_LOG_CONF
     cluster = start_osds(start_cluster, osds=stress.OSD_COUNT, replicas=2, conf=conf)
     replicated_id = stress.create_pool(cluster, "replicated")
