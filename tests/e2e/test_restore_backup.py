@@ -2,6 +2,7 @@
 
 import os
 import stat
+import time
 
 import pytest
 
@@ -9,6 +10,7 @@ from harness import damage
 from harness.access_model import ACCESS_ACL, DEFAULT_ACL, NAMED_USER, encode_acl
 from harness.checks import assert_usable
 from harness.faults import EXIT_PAUSED, EXIT_REFUSED, start_until_logged
+from harness.process import wait_until
 from harness.restore import COMMAND, create_entries, get_ownership, lose_dirfrags, read_change_log
 from harness.tree import ALL_FIELDS, assert_trees_equal, exclude_subtree
 
@@ -72,6 +74,9 @@ def test_backtrace_write_after_the_backup_leaves_the_mtime(cluster):
         client.call_function(create_entries, [("/d/", ALICE, GROUP, 0o755), *entries])
     backed_up = cluster.snapshot_tree()
     cluster.run_nsrebuild("backup")
+    # The compared mtimes have whole seconds, and the client's clock is coarse.
+    later_time = max(entry.mtime for entry in backed_up.values()).timestamp() + 1.1
+    wait_until(lambda: time.time() > later_time, "the second of the creations has ended")
     for name in names[1:]:
         with cluster.mount_client() as client:
             client.write_file(f"/d/{name}", b"W")
