@@ -11,6 +11,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 from daemons import make_nsrebuild_command, wait_for_status
@@ -28,6 +29,7 @@ BACKFILL_TIMEOUT_SECONDS = 300
 # failure loses a PG is above this.
 MAX_LOSS_RISK = 0.05
 FAILED_AGENT_FRACTION = 0.02
+KEPT_LOG_LINE_COUNT = 160  # Half from the start, and half from the end.
 
 Result = dict[str, Any]
 
@@ -103,6 +105,7 @@ class Operator:
         except Exception as error:
             logging.exception("step %s has failed", self._step_id)
             result["error"] = repr(error)
+        self._store_log()
         record = {"start_time": time.time(), **(self._record or {}), "end_time": time.time()}
         result = {"start_time": record["start_time"], "seconds": time.time() - record["start_time"], **result}
         self._markers.set_marker(f"results/{self._step_id}", result)
@@ -171,8 +174,18 @@ class Operator:
             "successor_delay": recovery["seconds"] / 4,
         }
 
+    def _get_log_path(self) -> Path:
+        return self._trial.lab_directory / "log" / f"{self._trial.name}-{self._step_id}.log"
+
+    def _store_log(self) -> None:
+        """With a failed host, the log has a warning for each task."""
+        if self._get_log_path().exists():
+            lines = self._get_log_path().read_bytes().splitlines()
+            lines[KEPT_LOG_LINE_COUNT // 2 : -KEPT_LOG_LINE_COUNT // 2] = []
+            self._trial.get_result_path(self._step_id, "log.xz").write_bytes(lzma.compress(b"\n".join(lines)))
+
     def _start_nsrebuild(self, *arguments: str) -> subprocess.Popen[bytes]:
-        with self._trial.get_result_path(self._step_id, "log").open("a") as log:
+        with self._get_log_path().open("a") as log:
             return subprocess.Popen(make_nsrebuild_command(*arguments), stdout=subprocess.PIPE, stderr=log)
 
     def _query_nsrebuild(self, *arguments: str) -> Any:

@@ -125,13 +125,20 @@ class StorageStep:
 
     def _fail_agent(self) -> None:
         fault = self._record["faults"]["agents"].get(str(self._trial.storage_index))
-        if fault is None or self._end_event.wait(self._record["start_time"] + fault["delay"] - time.time()):
+        if fault is None or not self._wait_for_fault_time(self._record["start_time"] + fault["delay"]):
             return
         if not self._wait_until_agent_computes():
             return
         self._inject_fault(f"agent-{self._trial.storage_index}", signal.Signals[fault["signal"]], "agent")
         self._end_event.wait(PAUSE_SECONDS)
         self._signal_daemons(signal.SIGCONT, "agent")
+
+    def _wait_for_fault_time(self, fault_time: float) -> bool:
+        """Returns early when the host has failed, since this recovery may be faster than the previous one."""
+        while time.time() < fault_time and self._markers.read_marker(f"faults/{self._step_id}/host") is None:
+            if self._end_event.wait(0.5):
+                break
+        return not self._end_event.is_set()
 
     def _wait_until_agent_computes(self) -> bool:
         def read_cpu_ticks() -> int:
@@ -155,5 +162,5 @@ class StorageStep:
                     return
         if self._markers.read_marker(f"successor/{self._step_id}") is None:
             self._markers.set_marker(f"successor/{self._step_id}", self._trial.host_index)
-            if not self._end_event.wait(self._record["faults"]["successor_delay"]):
+            if self._wait_for_fault_time(time.time() + self._record["faults"]["successor_delay"]):
                 self._inject_fault("successor", signal.SIGKILL, "agent")
