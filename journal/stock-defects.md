@@ -32,3 +32,4 @@ looked like one of nsrebuild. `tests/e2e/harness/stock_defects.py` has the corre
 | A directory's times in a new snapshot, the root's ctime and the ancestors' names in `.snap` depend on timing | they are not compared after later use |
 | Extending a file by `truncate` stores an uninitialized mtime | later use sets the mtime afterwards |
 | A stopping rank can abort in `scatter_writebehind` | that is the seed's crash; if the reference copy crashes or hangs, the seed draws another history |
+| Until a rename over a hard link is safe, libcephfs 18 can report the inode's other name as absent (58 of 80 times; 0 of 80 after a sync) | `stop_unflushed` syncs before it reads the tree |

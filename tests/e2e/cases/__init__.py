@@ -41,6 +41,7 @@ def stop_flushed(cluster, client):
 
 def stop_unflushed(cluster, client):
     """Crashes the MDS daemons with the last changes only in their journals. Returns the tree."""
+    client.sync_fs()  # Otherwise libcephfs 18 can miss a file after a rename over its other name.
     tree = client.snapshot_tree()
     client.sync_fs()
     cluster.crash_mds_daemons()
