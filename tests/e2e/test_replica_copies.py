@@ -8,6 +8,7 @@ from harness import damage, faults
 from harness.checks import assert_usable
 from harness.faults import EXIT_REFUSED
 from harness.objects import format_object_name, read_object
+from harness.osd_stress import query_pg
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal
 from test_runbook import configure_keyrings, run_section, start_agent
@@ -41,6 +42,15 @@ def restart_after_edits(cluster, osd, edits, pool=None):
 def start_osd(cluster, osd):
     cluster.start_daemons(f"osd.{osd}")
     wait_until(lambda: osd in locate_object(cluster, JOURNAL_OBJECT)[1], f"osd.{osd} is an acting OSD")
+
+    def has_peered(pg_id):
+        pg = query_pg(cluster, pg_id)
+        return pg and pg["state"].startswith("active") and osd in pg["acting"]
+
+    # A PG whose other OSD stops before that stays down.
+    for pool in cluster.run_monitor_command("osd dump")["pools"]:
+        for pg_id in (f"{pool['pool']}.{index:x}" for index in range(pool["pg_num"])):
+            wait_until(lambda: has_peered(pg_id), f"PG {pg_id} has peered with osd.{osd}")
 
 
 def write_garbage_file(cluster, length):
