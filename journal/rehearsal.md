@@ -183,3 +183,124 @@ scrubbed clean.
 **This does not show a hard drive's limit.** A data host read only about 1 GiB, which its page cache then kept, and the hosts waited for disks 1% of
 the time. They computed or sent 32% of it, lost 20% to the hypervisor, and otherwise waited for the slowest host. The librados path on
 disks needs a database that exceeds the host's memory.
+
+## The stand-in again
+
+The same 31 hosts' layout, with seed 613 and the product 685f26ae. Its `compare_replicas` reads each copy once, independent stages overlap, and a
+takeover no longer compares the pools. The device readers now start during `fence`.
+
+The recovery took **55.8 s**, against a limit of 5.9 s. 3.5 s were outside any stage. 31 storage hosts with 31 cores gave samples. Their CPU speeds were 87% to 104% of the median.
+
+| Seconds | Time | Limit | CPU per core | 50% done | 90% done | Last done | Requests per host | Median ms | Slowest 1% ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **fence** | 3.0 |  | 2.0 | 2.1 | 2.9 | 3.0 | 34 | 16.4 | 81.9 |
+| **scan** | 8.0 | 1.6 | 3.5 | 5.0 | 7.1 | 8.0 | 199 | 49.2 | 196.6 |
+| `scan` | 4.8 |  | 2.9 | 3.1 | 3.9 | 4.8 | 16 | 131.1 | 524.3 |
+| `scan_journals` | 3.2 |  | 0.6 | 1.9 | 3.2 | 3.2 | 6 | 14.3 | 131.1 |
+| **resolve** | 2.6 | 0.8 | 1.5 | 2.1 | 2.5 | 2.6 | 1098 | 49.2 | 327.7 |
+| `resolve-inodes` | 2.0 |  | 1.2 | 1.7 | 1.9 | 2.0 | 802 | 49.2 | 327.7 |
+| **connect** | 4.0 | 0.8 | 2.4 | 3.7 | 3.9 | 4.0 | 2427 | 28.7 | 131.1 |
+| `trace-paths` | 2.1 |  | 1.3 | 1.9 | 2.0 | 2.1 | 1327 | 28.7 | 131.1 |
+| **plan** | 18.5 | 0.8 | 9.8 | 15.3 | 17.2 | 18.5 | 5589 | 49.2 | 196.6 |
+| `plan_system_objects` | 2.1 |  | 1.5 | 1.3 | 2.1 | 2.1 | 4 | 57.3 | 241.5 |
+| `build-objects` | 2.9 |  | 1.6 | 1.8 | 2.3 | 2.9 | 5302 | 49.2 | 196.6 |
+| `compare_replicas` | 14.7 |  | 7.9 | 12.7 | 14.0 | 14.7 | 32 | 20.5 | 40.9 |
+| **check** | 1.9 |  | 0.9 | 1.4 | 1.7 | 1.9 | 6422 | 20.5 | 98.3 |
+| **publish** | 9.9 | 2.0 | 5.7 | 7.4 | 9.2 | 9.8 | 4673 | 57.3 | 262.1 |
+| `remove_former_primaries.write_objects` | 2.5 |  | 1.6 | 1.9 | 2.4 | 2.5 | 1387 | 57.3 | 655.4 |
+| `write_objects` | 5.6 |  | 3.3 | 3.9 | 5.1 | 5.6 | 2573 | 57.3 | 262.1 |
+| **reopen** | 4.5 |  | 2.4 | 3.0 | 4.1 | 4.5 | 1778 | 49.2 | 196.6 |
+| `write_statistics` | 3.6 |  | 2.2 | 2.7 | 3.4 | 3.6 | 1764 | 49.2 | 196.6 |
+| **All stages** | 52.3 | 5.9 | 28.1 | 40.1 | 48.7 | 52.3 | 22219 | 49.2 | 196.6 |
+
+| Until 90% done | Agent | OSD | Messenger | Kernel, other | On disk | Stolen | Idle | Threads without a task | Tasks waiting for OSDs | Disk busy | IOPS | Read MiB/s | Sent MiB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **fence** | 55% | 4% | 1% | 6% | 5% | 2% | 29% | 89% | 72% | 12% | 833 | 219.5 | 1.8 |
+| **scan** | 28% | 4% | 3% | 12% | 0% | 3% | 50% | 58% | 20% | 2% | 144 | 1.6 | 7.8 |
+| `scan` | 48% | 5% | 3% | 14% | 0% | 5% | 25% | 38% | 13% | 3% | 182 | 1.1 | 10.5 |
+| `scan_journals` | 4% | 3% | 2% | 9% | 0% | 2% | 80% | 98% | 72% | 1% | 97 | 2.2 | 4.6 |
+| **resolve** | 23% | 8% | 7% | 22% | 0% | 7% | 34% | 34% | 55% | 3% | 241 | 5.2 | 10.9 |
+| `resolve-inodes` | 26% | 7% | 7% | 23% | 0% | 8% | 29% | 30% | 53% | 3% | 247 | 5.9 | 13.4 |
+| **connect** | 16% | 8% | 9% | 26% | 0% | 4% | 37% | 46% | 62% | 2% | 146 | 0.2 | 7.6 |
+| `trace-paths` | 17% | 8% | 10% | 29% | 0% | 5% | 30% | 40% | 65% | 2% | 112 | 0.1 | 10.7 |
+| **plan** | 7% | 17% | 13% | 19% | 0% | 5% | 39% | 29% | 10% | 1% | 44 | 0.5 | 9.0 |
+| `plan_system_objects` | 15% | 20% | 16% | 20% | 0% | 8% | 21% | 93% | 58% | 2% | 136 | 1.3 | 8.0 |
+| `build-objects` | 12% | 20% | 15% | 18% | 0% | 7% | 28% | 46% | 73% | 2% | 117 | 0.4 | 5.4 |
+| `compare_replicas` | 6% | 17% | 13% | 19% | 0% | 5% | 40% | 24% | 0% | 0% | 22 | 0.3 | 9.6 |
+| **check** | 8% | 16% | 13% | 11% | 0% | 2% | 49% | 53% | 78% | 1% | 112 | 1.4 | 3.8 |
+| **publish** | 5% | 26% | 10% | 20% | 1% | 6% | 33% | 33% | 91% | 10% | 1097 | 0.5 | 3.3 |
+| `remove_former_primaries.write_objects` | 4% | 28% | 11% | 20% | 1% | 5% | 31% | 28% | 94% | 11% | 1217 | 0.2 | 1.9 |
+| `write_objects` | 3% | 30% | 11% | 19% | 1% | 6% | 30% | 33% | 96% | 12% | 1310 | 0.0 | 1.7 |
+| **reopen** | 3% | 27% | 9% | 17% | 1% | 4% | 39% | 62% | 91% | 10% | 1088 | 1.3 | 3.0 |
+| `write_statistics` | 2% | 32% | 11% | 18% | 1% | 5% | 31% | 58% | 94% | 12% | 1289 | 0.1 | 1.9 |
+| **All stages** | 14% | 15% | 9% | 17% | 1% | 5% | 39% | 43% | 43% | 4% | 415 | 14.1 | 6.6 |
+
+| Stage | Why the last agent was last |
+| --- | --- |
+| `scan` | host18: no outlier |
+| `scan_journals` | host11: waited for OSDs 89% of its time; all agents waited most for host22 |
+| `resolve-inodes` | host18: waited for OSDs 52% of its time; all agents waited most for host8 |
+| `trace-paths` | host8: waited for OSDs 65% of its time; all agents waited most for host18 |
+| `plan_system_objects` | host10: waited for OSDs 53% of its time; all agents waited most for host27 |
+| `build-objects` | host18: waited for OSDs 69% of its time; all agents waited most for host8 |
+| `compare_replicas` | host20: no outlier |
+| `remove_former_primaries.write_objects` | host18: waited for OSDs 94% of its time; all agents waited most for host11 |
+| `write_objects` | host31: its OSDs used 2.2 CPU s, against 1.5; waited for OSDs 97% of its time; all agents waited most for host17 |
+| `write_statistics` | host19: waited for OSDs 95% of its time; all agents waited most for host11 |
+
+| Agent threads, in the order of the runs | 2 (default) | 4 | 8 | 2 |
+|---|---|---|---|---|
+| Seconds | 55.8 | 61.2 | 67.5 | 63.1 |
+| The median host's busy share in `write_objects`, until half had finished | 73% | 77% | 77% | 79% |
+
+**More threads were a wrong guess.** The idle share suggested them, but these hosts show at most about 90% even while they generate. What stands
+in the way is CPU time per request: 28 s per host against a limit of 5.9, of which the agent has a quarter. `compare_replicas` is the largest part.
+
+With the faults the last recovery took 106.5 s, or **43 s more**. The digests and audit logs were equal, and the ground-truth check and the scrub passed.
+**The reopening then took 70 s,** 64 of them in `compare_objects`, after the failed OSD had been replaced and its backfill had ended. With no
+failure it took 6 s on production's layout. Faults therefore add about 107 s if the reopening counts. It was not timed with the OSD left in.
+
+## Destroyed hosts
+
+24 hosts with 100,000 objects each, and the product 685f26ae. The hosts were destroyed one at a time, and the script ran to its end.
+
+| Destroyed during | Host | Seconds of that step | Result |
+|---|---|---|---|
+| `place` | Storage | | **The script stalled:** the OSD was marked down only after the script had looked for such OSDs. It now looks while it waits. The operator's script was restarted with that fix |
+| `generate` | Storage | 123 | The others finished its shard |
+| `recover`, before publication | Storage | 142 | 35 s of heartbeat grace, 33 s in `compare_replicas`, and 44 s in `compare_objects` |
+| `check` | Storage, and monitor 0 | 116 | Passed, with the exact counts |
+| `undo` | The operator's | 55 | Host 1 took over, and ran the remaining steps |
+| `reopen` | Storage | 81 | All ranks became active, and the scrub was clean |
+| `verify`, in another trial on 12 hosts | Storage | 39 | The command exited with 1 after a timeout of 30 s, and its repetition passed |
+
+No host was lost during `scrub`. Restoring a host's replicas took 24 to 40 s, and about 50 s with 200,000 objects.
+
+The digests were equal, but **that trial failed,** for two reasons:
+
+- One agent's fault was due after the recovery's end, because it was timed by the slower first recovery. A fault now comes at the latest when the
+  host fails. The trial on 12 hosts has that change, and passed.
+- **The audit logs differed, which is an open bug of the product.** The first log was lost with the operator's host, so the cause is inferred, and was
+  then reproduced by itself. `ReplicaComparison` counts an OSD that is down when the job begins as an earlier failure, even if it is out and has no PG.
+  Another OSD that fails during the job then leaves `replica-unreadable` findings: 26 in the reproduction. Such an OSD also makes each job wait until it is 30 s old.
+
+## The cost of 1,000 hosts
+
+**Estimated.** The factors allow for the slowest of 1,000 hosts, and for the tunnel's delay to idle peers.
+
+| Minutes | Measured on 31 hosts | Estimate | Basis |
+|---|---|---|---|
+| Starting the hosts | 1 | 11 | |
+| Starting Ceph, and `place` | 0.7 | 3 | Ceph took 70 s to start on 1,000 hosts; 20,480 PGs are then moved |
+| `generate` | 3.0 | 6 | Twice |
+| `recover` | 1.0 | 3 | Three times |
+| `verify`, twice | 0.3 | 1.5 | Five times |
+| `check` | 0.8 | 5 | One thread exports the audit log. It took under 10 s, and will be 32 times as long |
+| `undo` | 0.5 | 1.5 | Three times |
+| `faults` | 1.8 | 4.5 | `recover`, and twice what the faults added |
+| `reopen` | 1.2 | 1.5 | It compares one host's PGs |
+| `scrub` | 0.2 | 5 | The audit log again |
+| Collecting the results | | 1 | A storage host had 17 KB, and the operator's at most 53 KB |
+| **Total** | **10.5** | **43** | |
+
+That leaves 7 of 50 minutes, and each host that fails by itself costs about 2. The time is known once `recover` has ended, at minute 23, and its check at minute 29.
