@@ -382,7 +382,9 @@ class InodeResolver {
       context_.raise_maximum(kCustomLayoutMaximum, 1);
     }
     emit_incomplete_file(evidence, resolution, link_finder_, context_, emitter_);
-    note_removed_duplicates(resolution, link_finder_, emitter_);
+    // After a journal loss, the verdict needs no such note, and each rename in flight would cost lookups.
+    if (settings_.incomplete_journal_ranks.empty())
+      note_removed_duplicates(resolution, link_finder_, emitter_);
     if (settings_.incomplete_journal_ranks.empty() && rules::may_have_lost_entries(resolution))
       context_.get_output(kIncompleteDirectoriesDataset).append_payload(get_inode_key(resolution.inode), {});
     if (evidence.is_parent || resolution.is_directory()) emit_row(resolution);
