@@ -117,9 +117,13 @@ class Recorder:
 def find_violations(events, directories):
     """Returns a description of each event that breaks a promise."""
     published_at = collections.defaultdict(lambda: float("inf"))  # When a host first observed a publication.
+    # The view switches before the directory's commit, and writes are refused in between.
+    committed_at = published_at.copy()
     for event in events:
         if event.result in ("repaired", "accepted"):
             published_at[event.host, event.path] = min(published_at[event.host, event.path], event.end)
+        if event.result == "accepted":
+            committed_at[event.host, event.path] = min(committed_at[event.host, event.path], event.end)
     violations = []
     for event in events:
         directory = directories[event.path]
@@ -127,7 +131,8 @@ def find_violations(events, directories):
             if event.end < directory.earliest_release:
                 violations.append(f"before its publication: {event}")
         elif event.result in ("old", "refused"):
-            if event.start > min(directory.latest_release, published_at[event.host, event.path]):
+            observed_at = published_at if event.result == "old" else committed_at
+            if event.start > min(directory.latest_release, observed_at[event.host, event.path]):
                 violations.append(f"after its publication: {event}")
         elif event.result not in ("unchanged", "interrupted"):
             violations.append(f"invalid result: {event}")
