@@ -4,8 +4,10 @@ import csv
 import io
 import json
 import posixpath
+import time
 
 from harness import damage
+from harness.process import wait_until
 
 COMMAND = "restore-attributes"
 
@@ -67,6 +69,10 @@ def write_rows(path, rows):
 
 
 def write_listing(path, tree, has_inodes=True):
+    if not has_inodes:
+        # A line then applies only to an inode that predates the listing, and a repair rounds times up.
+        later_time = int(time.time()) + 1.05
+        wait_until(lambda: time.time() > later_time, "the second of the repair has ended")
     rows = [
         {"path": name, "owner": entry.uid, "group": entry.gid, "mode": f"{entry.file_type | entry.mode:o}"}
         | ({"inode": entry.inode} if has_inodes else {})
