@@ -111,6 +111,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 ## Speed and scale
 
+- [one-host-time](one-host-time.md): Where the time goes on one host
 - [baseline](baseline.md): The baseline
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes since 0.2.0 cost
 - [host-simulation](host-simulation.md): Measuring and simulating many hosts
