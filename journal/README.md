@@ -116,7 +116,6 @@ the time at which they were written, and the [manual](../README.md) describes th
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes since 0.2.0 cost
 - [host-simulation](host-simulation.md): Measuring and simulating many hosts
 - [many-hosts](many-hosts.md): From 12 hosts to 1,000
-- [one-host-time](one-host-time.md): Where the time goes on one host
 - [rehearsal](rehearsal.md): Rehearsing the run on 1,000 hosts
 - [stock-comparison](stock-comparison.md): A fair time for the stock procedure
 - [synthetic-costs](synthetic-costs.md): Our own CPU, bytes and memory per object

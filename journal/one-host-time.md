@@ -70,3 +70,10 @@ Two smaller changes are within the noise of the whole run. The journals' stage n
 
 Before tcmalloc, in three alternated runs, `audit` took 1.52 s against 1.45 s and `undo` 2.43 s against 2.27 s. One later run had 1.36 and 2.07 s.
 At 20,000 objects, no command's median was more than 0.01 s above that of `ba40c83`.
+
+## After these runs
+
+- `note_removed_duplicates` now runs only if the journals are complete. That is not timed.
+- tcmalloc worked with mold and crashed with GNU ld, which exports `malloc` only with `--export-dynamic`. `operator new` and `operator delete` are exported too,
+  in case a site's library brings its own allocator.
+- With tcmalloc, one command in thousands crashed in `malloc_trim`. glibc sets up its heap in the first call, and no `malloc` had done that before the threads started. The program now makes that call first.
