@@ -101,8 +101,10 @@ class Recorder:
                 errno.EIO,
                 errno.ENOENT,
             )
-            if error.errno == errno.EROFS or (is_lost and not mount.is_killed):
+            if error.errno == errno.EROFS:
                 return "refused"
+            if is_lost and not mount.is_killed:
+                return "old"
             raise
         try:
             os.write(descriptor, content)
