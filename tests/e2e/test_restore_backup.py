@@ -232,7 +232,8 @@ def test_lost_journal(cluster, include_header):
 
 def test_killed_command_replaces_no_name(cluster):
     expected = lose_journaled_project(cluster)
-    for log_line in ("new entries", "sent the entry"):
+    # The second command stops after /top/d, and before the next level.
+    for log_line in ("new entries", f"sent the entry of inode {expected['/top/d'].inode:#x}"):
         process = start_until_logged(cluster, log_line, COMMAND, *LATEST, "--yes")
         process.kill()
         process.wait()
@@ -240,10 +241,6 @@ def test_killed_command_replaces_no_name(cluster):
     cluster.run_nsrebuild(COMMAND, *LATEST, expected_code=EXIT_PAUSED)
     with cluster.mount_client({"client_mount_uid": str(BOB), "client_mount_gid": str(BOB)}) as client:
         client.make_directories("/elsewhere")
-        # With two threads, the command has stopped before it has finished the first level.
-        if not client.path_exists("/top/d"):
-            client.mkdir("/top/d", 0o700)
-            client.chown("/top/d", 0, 0)
         client.symlink("/elsewhere", "/top/d/sub")
         client.write_file("/top/d/file", b"of another user")
         user_entries = {path: client.snapshot_tree(path)[path] for path in ("/top/d/sub", "/top/d/file")}
