@@ -123,6 +123,15 @@ void require_no_difference(engine::DatasetReader& datasets, const job::RecoveryJ
   admin::require_no_stored_refusal(job);
 }
 
+bool has_undersized_pg(store::Cluster& cluster, const std::set<store::PoolId>& pools) {
+  return std::ranges::any_of(pools, [&](store::PoolId pool) {
+    const size_t size = cluster.get_pool(pool).size;
+    return std::ranges::any_of(cluster.list_pg_placements(pool), [&](const store::PgPlacement& placement) {
+      return placement.replica_osds.size() + 1 < size;
+    });
+  });
+}
+
 // Returns whether a copy could not be read.
 bool run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                     const std::string& stage_name, const std::string& progress_label,
@@ -169,7 +178,11 @@ ReplicaComparison::ReplicaComparison(engine::Coordinator& coordinator, const job
           pool.id == settings.metadata_pool || std::ranges::count(settings.data_pools, pool.id) > 0;
       if (is_used && !pool.erasure_coded && pool.size > 1) pools.insert(pool.id);
     }
-    return serialize(std::pair(pools, pools.empty() ? down_osds_ : comparator_->query_down_osds()));
+    std::map<int32_t, uint32_t> osds;
+    if (!pools.empty()) osds = comparator_->query_down_osds();
+    // An OSD that is out and replaced, or that serves other pools, has none of the copies.
+    if (!osds.empty() && !has_undersized_pg(job.get_backend().cluster, pools)) osds.clear();
+    return serialize(std::pair(pools, osds));
   });
   std::tie(pools_, down_osds_) = deserialize<std::pair<decltype(pools_), decltype(down_osds_)>>(value);
 }

@@ -210,3 +210,23 @@ def test_osd_that_fails_during_the_job_is_in_the_summary_and_not_in_the_audit_lo
     assert expected_text in cluster.run_nsrebuild("status").stdout
     assert cluster.query_nsrebuild("status")["unread_replica_pgs"] == [pg_id]
     assert "replica-unreadable" not in list_finding_codes(cluster)
+
+
+def test_osd_that_is_out_and_replaced_is_no_earlier_failure(start_cluster):
+    cluster = start_cluster(osds=3, replicas=2, pgs=1, conf={"osd_pool_default_min_size": 1})
+    damage.delete_dirfrags(cluster, create_tree(cluster)["/home"].inode)
+    pg_id, (primary, replica) = locate_object(cluster, JOURNAL_OBJECT)
+    (spare,) = {0, 1, 2} - {primary, replica}
+    cluster.run_monitor_command("osd out", ids=[str(spare)])
+
+    def is_clean(pool):
+        pg = query_pg(cluster, locate_object(cluster, JOURNAL_OBJECT, pool)[0])
+        return pg["state"] == "active+clean" and set(pg["acting"]) == {primary, replica}
+
+    wait_until(lambda: all(map(is_clean, (cluster.metadata_pool, cluster.data_pool))), "the PGs have moved")
+    stop_osd(cluster, spare)
+    command = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["scan"], "recover", "--yes")
+    stop_osd(cluster, replica)
+    faults.resume_until_exit(command)
+    assert cluster.query_nsrebuild("status")["unread_replica_pgs"] == [pg_id]
+    assert "replica-unreadable" not in list_finding_codes(cluster)
