@@ -8,13 +8,13 @@
 #include "planner/backtrace_times.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
+#include "planner/name_state.h"
 #include "planner/renumbering.h"
 #include "planner/shared_numbers.h"
 #include "planner/snapshots/snapshot_records.h"
 #include "planner/stages.h"
 #include "rules/fragments.h"
 #include "rules/location/committed_versions.h"
-#include "rules/snapshots/snapshot_views.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::planner {
@@ -28,138 +28,9 @@ constexpr size_t kNamesPerRead = 8192;
 // The stored entries of one directory that are sorted in memory. The shuffle sorts more.
 constexpr uint64_t kMaxListedEntryCount = 2048;
 
-struct StoredHead {
-  cephfs::Frag frag;
-  uint64_t fnode_version = 0;  // rules::get_committed_version()
-  std::string value;
-};
-
-// Everything that the planner knows about one name before it reads the name's leaf.
-struct NameState {
-  InodeNumber parent = 0;
-  std::string name;
-  rules::NameConflict conflict;
-  std::vector<ObsoleteDentry> obsolete;
-  std::vector<JournaledSource> journaled_sources;
-  std::vector<StoredHead> misplaced;
-  std::map<cephfs::SnapId, evidence::JournalSnapshotDentry> snapshot_dentries;  // The newest for each `last`.
-  std::optional<cephfs::Frag> stored_leaf;  // Absent if there is nothing to read.
-  uint64_t leaf_version = 0;                // This and the next field are as in LeafConflict.
-  uint64_t directory_version = 0;
-  std::map<cephfs::SnapId, uint64_t>
-      journaled_versions;  // The newest of the head dentries with each `first`.
-  bool is_leaf_incomplete = false;
-  cephfs::Time mtime_before_rename;        // A record with no later mtime precedes a peer's rename.
-  std::optional<uint64_t> former_version;  // Of the newest FormerDentry.
-  std::shared_ptr<const std::vector<Renumbering>> renumberings;  // Null if the parent has none.
-  std::vector<UnconfirmedBacktrace> unconfirmed_files;
-
-  bool has_conflict() const {
-    return !conflict.candidates.empty() || conflict.null_dentry || conflict.replacement ||
-           conflict.is_parent_deleted || !misplaced.empty() || renumberings;
-  }
-
-  bool has_dentry_of_candidate() const {
-    return absl::c_any_of(obsolete, [&](const ObsoleteDentry& stored) {
-      return absl::c_any_of(conflict.candidates,
-                            [&](const Candidate& candidate) { return candidate.inode == stored.inode; });
-    });
-  }
-
-  void add_snapshot_dentry(evidence::JournalSnapshotDentry dentry) {
-    const auto [entry, is_new] = snapshot_dentries.try_emplace(dentry.last, dentry);
-    if (!is_new && dentry.version > entry->second.version) entry->second = std::move(dentry);
-  }
-
-  void add_listed_entry(ListedEntry entry) {
-    if (!entry.value) return;
-    if (entry.last != cephfs::kHeadSnapId)
-      return add_snapshot_dentry({name, entry.last, 0, std::move(*entry.value)});
-    misplaced.push_back({entry.frag, entry.fnode_version, std::move(*entry.value)});
-  }
-
-  void add_record(NameRecord&& record) {
-    if (auto* listed = std::get_if<ListedEntry>(&record.value)) {
-      add_listed_entry(std::move(*listed));
-    } else if (const auto* stored = std::get_if<ObsoleteDentry>(&record.value)) {
-      obsolete.push_back(*stored);
-    } else if (const auto* source = std::get_if<JournaledSource>(&record.value)) {
-      journaled_sources.push_back(*source);
-    } else if (auto* candidate = std::get_if<Candidate>(&record.value)) {
-      candidate->claim.name = name;
-      // require_parents may have entered the same directory several times.
-      if (conflict.candidates.empty() || conflict.candidates.back().inode != candidate->inode) {
-        conflict.candidates.push_back(std::move(*candidate));
-      } else {
-        conflict.candidates.back().is_journal_only &= candidate->is_journal_only;
-      }
-    } else if (const auto* null_dentry = std::get_if<evidence::JournalNull>(&record.value)) {
-      const evidence::Claim claim{parent, name, null_dentry->version, evidence::Source::kJournal,
-                                  null_dentry->rank};
-      conflict.journaled_mtime = std::max(conflict.journaled_mtime, null_dentry->dirfrag_mtime);
-      uint64_t& version = journaled_versions[null_dentry->first];
-      version = std::max(version, null_dentry->version);
-      auto& newest = null_dentry->is_replacement ? conflict.replacement : conflict.null_dentry;
-      if (newest && !evidence::is_stronger_claim(claim, *newest)) return;
-      newest = claim;
-      if (null_dentry->is_replacement) conflict.replacement_target = null_dentry->remote_inode;
-    } else if (auto* snapshot = std::get_if<evidence::JournalSnapshotDentry>(&record.value)) {
-      add_snapshot_dentry(std::move(*snapshot));
-    } else if (const auto* former = std::get_if<FormerDentry>(&record.value)) {
-      former_version = std::max(former_version.value_or(0), former->version);
-    } else if (const auto* file = std::get_if<UnconfirmedBacktrace>(&record.value)) {
-      unconfirmed_files.push_back(*file);
-    } else if (const auto* previous = std::get_if<MtimeBeforeRename>(&record.value)) {
-      mtime_before_rename = previous->mtime;
-    } else if (const auto* purged = std::get_if<PurgedFile>(&record.value)) {
-      conflict.purged_inodes.push_back(purged->inode);
-    }
-  }
-};
-
-// Whether an inode has left the name, and neither the directory's journaled dentries nor `leaf` record that.
-bool has_unrecorded_departure(const NameState& state, const FragmentSummary* leaf) {
-  if (!state.former_version || !state.conflict.candidates.empty()) return false;
-  const auto is_later = [&](const std::optional<evidence::Claim>& claim) {
-    return claim && claim->version > *state.former_version;
-  };
-  const bool is_stored_later = state.obsolete.empty() && leaf != nullptr && leaf->fnode &&
-                               leaf->fnode->version >= *state.former_version &&
-                               !rules::lacks_counted_entries(*leaf);
-  return !is_stored_later && !is_later(state.conflict.null_dentry) && !is_later(state.conflict.replacement);
-}
-
-// Returns LeafConflict::directory_version. The dirstat's mtime is a copy of an fnode's, so no clocks are
-// compared.
-uint64_t find_current_version(const rules::Resolution& resolution) {
-  const std::optional<evidence::InodeSummary>& summary = resolution.summary;
-  const bool is_current =
-      summary && summary->directory &&
-      summary->directory->dirstat.mtime <= rules::find_newest_fragment_mtime(resolution.directory);
-  return is_current ? summary->version : 0;
-}
-
-Candidate make_stored_candidate(const NameState& state, const StoredHead& stored) {
-  const cephfs::Dentry dentry = cephfs::decode_dentry(stored.value);
-  Candidate candidate{
-      dentry.get_inode_number(),
-      {state.parent, state.name, stored.fnode_version, evidence::Source::kDentry, stored.frag.value},
-      !dentry.is_primary()};
-  if (dentry.is_primary()) {
-    candidate.claim.version = dentry.store.inode.version;
-    candidate.dentry = {{state.parent, stored.frag, state.name}, evidence::summarize_inode(dentry)};
-  }
-  return candidate;
-}
-
-void emit_decision(InodeNumber inode, const LinkDecision& decision, Emitter& emitter) {
-  if (inode != 0) emitter.emit_record(kLinkDecisionsDataset, inode, decision);
-}
-
-void emit_name_decisions(const std::vector<std::pair<InodeNumber, LinkDecision>>& decisions,
-                         Emitter& emitter) {
+void emit_name_decisions(const NameDecisions& decisions, Emitter& emitter) {
   for (const auto& [inode, decision] : decisions) {
-    emit_decision(inode, decision, emitter);
+    if (inode != 0) emitter.emit_record(kLinkDecisionsDataset, inode, decision);
     if (decision.kind != LinkDecision::kEvicted && decision.kind != LinkDecision::kSuperseded) continue;
     // The cycle check must not follow the lost link. fill_lost_found revises the row again.
     if (!decision.is_remote && (!decision.dentry || decision.dentry->summary.directory)) {
@@ -204,6 +75,8 @@ class NameConflictResolver {
                         emitter_.get_settings(), context_.get_store());
     return new_parent != 0 ? new_parent : state.parent;
   }
+
+  bool has_snapshots() const { return emitter_.get_parameters().snapshot_history.has_snapshots; }
 
   bool has_record(uint64_t key) const { return names_->is_valid() && names_->get_key() == key; }
 
@@ -318,21 +191,13 @@ class NameConflictResolver {
         rules::find_fragment(directory, rules::find_name_leaf(directory, state.name));
     if (has_unrecorded_departure(state, leaf))
       emitter_.emit_record(kDepartedEntriesDataset, state.parent, state.name);
-    if (leaf != nullptr && leaf->fnode)
-      emit_stored_removals(state, rules::get_committed_version(directory, *leaf));
+    if (has_snapshots() && leaf != nullptr && leaf->fnode)
+      emit_removals(list_stored_removals(state, rules::get_committed_version(directory, *leaf)));
     if (!state.has_conflict() && state.snapshot_dentries.empty()) return;
     state.conflict.is_parent_closed = !row.accepts_entries();
     state.conflict.is_spelling_lost = row.has_character_map() && !state.has_dentry_of_candidate();
-    if (leaf != nullptr && leaf->fnode) {
-      state.conflict.stored_fnode_version = rules::get_committed_version(directory, *leaf);
-      state.conflict.stored_mtime = leaf->fnode->fragstat.mtime;
-      state.leaf_version = leaf->fnode->version;
-    }
-    if (const auto journaled = directory.journal_fnodes.find(rules::find_name_leaf(directory, state.name));
-        journaled != directory.journal_fnodes.end())
-      state.leaf_version = std::max(state.leaf_version, journaled->second.version);
     state.directory_version = directory_version_;
-    state.is_leaf_incomplete = leaf != nullptr && rules::lacks_counted_entries(*leaf);
+    adopt_leaf_state(directory, leaf, state);
     if (leaf != nullptr && leaf->key_count > 0 &&
         (leaf->names.may_contain(state.name) || !are_shortcuts_enabled())) {
       state.stored_leaf = leaf->frag;
@@ -349,15 +214,6 @@ class NameConflictResolver {
     if (waiting_.size() == kNamesPerRead) resolve_waiting_names();
   }
 
-  static bool is_obsolete(const NameState& state, cephfs::Frag frag) {
-    return absl::c_any_of(state.obsolete, [&](const ObsoleteDentry& stored) { return stored.frag == frag; });
-  }
-
-  static bool needs_stored_head(const NameState& state) {
-    return state.stored_leaf && state.has_conflict() && !state.conflict.is_parent_closed &&
-           !is_obsolete(state, *state.stored_leaf);
-  }
-
   const std::string* find_stored_value(const NameState& state, cephfs::SnapId last) const {
     if (!state.stored_leaf) return nullptr;
     return find_omap_value(reads_.get_result(get_object(state.parent, *state.stored_leaf)),
@@ -369,7 +225,9 @@ class NameConflictResolver {
     std::vector<LeafConflict> conflicts;
     for (NameState& state : waiting_) {
       restore_snapshot_dentries(state);
-      add_stored_candidates(state);
+      const std::string* head =
+          needs_stored_head(state) ? find_stored_value(state, cephfs::kHeadSnapId) : nullptr;
+      emit_name_decisions(add_stored_candidates(head, state), emitter_);
       conflicts.push_back({&state.conflict, state.leaf_version, state.directory_version});
     }
     mark_outdated_backtraces(conflicts, emitter_.get_settings(), context_.get_store());
@@ -379,7 +237,7 @@ class NameConflictResolver {
   }
 
   // The fnode and the row may be those of the other inode, so they decide nothing.
-  std::vector<std::pair<InodeNumber, LinkDecision>> resolve_renumbered_name(const NameState& state) {
+  NameDecisions resolve_renumbered_name(const NameState& state) {
     auto decisions = rules::resolve_name_conflict({.candidates = state.conflict.candidates,
                                                    .null_dentry = state.conflict.null_dentry,
                                                    .purged_inodes = state.conflict.purged_inodes});
@@ -395,36 +253,10 @@ class NameConflictResolver {
     return decisions;
   }
 
-  void add_stored_candidates(NameState& state) {
-    rules::NameConflict& conflict = state.conflict;
-    const std::string* value =
-        needs_stored_head(state) ? find_stored_value(state, cephfs::kHeadSnapId) : nullptr;
-    if (value != nullptr) {
-      conflict.candidates.push_back(
-          make_stored_candidate(state, {*state.stored_leaf, conflict.stored_fnode_version, *value}));
-      // A split or merge resets the leaf's mtime. The dentry still shows when its inode had this name.
-      if (conflict.stored_mtime == cephfs::Time{} && !conflict.candidates.back().is_remote)
-        conflict.stored_mtime = cephfs::decode_dentry(*value).store.inode.ctime;
-    }
-    for (const StoredHead& stored : state.misplaced) {
-      if (absl::c_any_of(state.obsolete,
-                         [&](const auto& entry) { return entry.is_corrupt && entry.frag == stored.frag; })) {
-        continue;
-      }
-      Candidate candidate = make_stored_candidate(state, stored);
-      emit_decision(candidate.inode, rules::make_decision(LinkDecision::kMisplaced, candidate), emitter_);
-      if (!is_obsolete(state, stored.frag)) conflict.candidates.push_back(std::move(candidate));
-    }
-  }
-
   void resolve_head(NameState& state) {
     rules::NameConflict& conflict = state.conflict;
-    if (emitter_.get_parameters().snapshot_history.has_snapshots) emit_journaled_removals(state);
-    if (state.is_leaf_incomplete || absl::c_any_of(state.obsolete, std::mem_fn(&ObsoleteDentry::is_corrupt)))
-      conflict.stored_fnode_version = 0;
-    for (cephfs::Time* mtime : {&conflict.stored_mtime, &conflict.journaled_mtime}) {
-      if (*mtime <= state.mtime_before_rename) *mtime = {};
-    }
+    if (has_snapshots()) emit_removals(list_journaled_removals(state, emitter_.get_settings()));
+    discard_unreliable_leaf_state(state);
     if (state.renumberings) return emit_name_decisions(resolve_renumbered_name(state), emitter_);
     conflict.has_incomplete_journal = !emitter_.get_settings().incomplete_journal_ranks.empty();
     const auto decisions = rules::resolve_name_conflict(conflict);
@@ -438,56 +270,16 @@ class NameConflictResolver {
     }
   }
 
-  // Tells the inodes that have left the name if its dirfrag, stored at `committed_version`, includes that
-  // change.
-  void emit_stored_removals(const NameState& state, uint64_t committed_version) {
-    if (!emitter_.get_parameters().snapshot_history.has_snapshots) return;
-    for (const JournaledSource& source : state.journaled_sources) {
-      if (source.version > committed_version) continue;
-      emitter_.emit_record(
-          kJournaledRemovalsDataset, source.inode,
-          rules::JournaledRemoval{.parent = state.parent, .name = state.name, .is_dirfrag_newer = true});
-    }
-  }
-
-  // Tells the inodes of the name's surviving dentries if a later journal event removed or replaced them.
-  void emit_journaled_removals(const NameState& state) {
-    const rules::NameConflict& conflict = state.conflict;
-    const auto emit_removal = [&](InodeNumber inode, uint64_t stored_version) {
-      const auto is_later_event = [&](const evidence::Claim& claim) {
-        return claim.source == evidence::Source::kJournal && claim.version > stored_version;
-      };
-      const bool is_replaced = absl::c_any_of(conflict.candidates, [&](const Candidate& candidate) {
-        return candidate.inode != inode && (candidate.rename_stamp || is_later_event(candidate.claim));
-      });
-      const bool is_removed = conflict.null_dentry && is_later_event(*conflict.null_dentry);
-      if (inode == 0 || (!is_replaced && !is_removed)) return;
-      rules::JournaledRemoval removal{state.parent, state.name, cephfs::kHeadSnapId};
-      for (const auto& [first, version] : state.journaled_versions) {
-        if (version > stored_version) removal.next_first = std::min(removal.next_first, first);
-      }
+  void emit_removals(const NameRemovals& removals) {
+    for (const auto& [inode, removal] : removals)
       emitter_.emit_record(kJournaledRemovalsDataset, inode, removal);
-    };
-    for (const ObsoleteDentry& stored : state.obsolete)
-      emit_removal(stored.inode, conflict.stored_fnode_version);
-    for (const JournaledSource& source : state.journaled_sources) emit_removal(source.inode, source.version);
-    if (emitter_.get_settings().incomplete_journal_ranks.empty()) return;
-    for (const Candidate& candidate : conflict.candidates) {
-      if (candidate.claim.source == evidence::Source::kDentry)
-        emit_removal(candidate.inode, std::max(conflict.stored_fnode_version, candidate.claim.version));
-    }
   }
 
   void restore_snapshot_dentries(NameState& state) {
     for (auto& [last, candidate] : state.snapshot_dentries) {
       const InodeNumber parent = find_snapshot_parent(state, last, candidate.encoded_dentry);
       const std::string* value = parent == state.parent ? find_stored_value(state, last) : nullptr;
-      cephfs::Dentry stored;
-      if (value != nullptr && evidence::try_decode_dentry(*value, last, stored) &&
-          (!stored.is_primary() || stored.store.inode.version >=
-                                       cephfs::decode_dentry(candidate.encoded_dentry).store.inode.version)) {
-        continue;
-      }
+      if (value != nullptr && is_stored_snapshot_dentry_current(*value, candidate)) continue;
       if (!cephfs::is_valid_dentry_name(state.name)) continue;
       emitter_.emit_entry_change(
           parent, rules::PutSnapshotDentry{state.name, last, std::move(candidate.encoded_dentry)});
