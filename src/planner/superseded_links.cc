@@ -1,12 +1,9 @@
 #include "planner/superseded_links.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "evidence/plain_file.h"
-#include "rules/attributes.h"
-#include "rules/fragments.h"
-#include "rules/resolve.h"
+#include "rules/location/superseded_links.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -22,34 +19,16 @@ void read_evidence(engine::DatasetReader& reader, cephfs::InodeNumber inode,
   }
 }
 
-bool is_deleted(const rules::Resolution& directory) {
-  return directory.is_unlinked_everywhere || directory.lost_reason == audit::Finding::kDeleted;
-}
-
 }  // namespace
 
 bool SupersededLinkFinder::is_deleted_directory(cephfs::InodeNumber inode) {
-  const rules::Resolution& directory = resolve_directory(inode);
-  return directory.is_directory() && is_deleted(directory);
+  return rules::is_deleted_directory(resolve_directory(inode));
 }
 
 bool SupersededLinkFinder::is_superseded(const evidence::OwnBacktrace& backtrace) {
-  evidence::Claim link{backtrace.parent, backtrace.name, backtrace.version};
-  for (absl::flat_hash_set<cephfs::InodeNumber> visited; visited.insert(link.parent).second;) {
-    const rules::Resolution& parent = resolve_directory(link.parent);
-    if (!parent.is_directory()) return false;
-    if (is_deleted(parent)) return true;
-    if (parent.summary || parent.has_objects || !parent.location) {
-      const evidence::FragmentSummary* fragment =
-          rules::find_fragment(parent.directory, rules::find_name_leaf(parent.directory, link.name));
-      if (fragment != nullptr && fragment->fnode) return fragment->fnode->version >= link.version;
-      // Otherwise a journal has the whole dirfrag, and so would have the dentry of a snapshot's inode.
-      return parent.snapshots.has_lost_entries || (fragment != nullptr && fragment->key_count > 0);
-    }
-    // Only backtraces know the directory. Its own link shows whether it is purged, lost or rolled back.
-    link = *parent.location;
-  }
-  return false;
+  return rules::is_superseded_link(backtrace, [this](cephfs::InodeNumber inode) -> const rules::Resolution& {
+    return resolve_directory(inode);
+  });
 }
 
 bool SupersededLinkFinder::is_removed_by_journal(const evidence::Claim& link) {
@@ -73,10 +52,7 @@ const rules::Resolution& SupersededLinkFinder::resolve_directory(cephfs::InodeNu
   read_evidence(reader_, inode, [&](evidence::Evidence&& record) {
     if (!std::holds_alternative<evidence::DataObject>(record)) evidence.add_record(std::move(record));
   });
-  evidence.discard_earlier_deletion();
-  const evidence::InodeSummary* summary = rules::choose_attributes(evidence).summary;
-  const bool is_directory = summary != nullptr ? summary->directory.has_value() : evidence.is_parent;
-  return directories_[inode] = is_directory ? rules::resolve_inode(evidence, settings_) : rules::Resolution{};
+  return directories_[inode] = rules::resolve_if_directory(std::move(evidence), settings_);
 }
 
 }  // namespace nsrebuild::planner

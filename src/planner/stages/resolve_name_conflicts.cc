@@ -222,7 +222,7 @@ class NameConflictResolver {
 
   void resolve_waiting_names() {
     reads_.execute(context_.get_store());
-    std::vector<LeafConflict> conflicts;
+    std::vector<rules::LeafConflict> conflicts;
     for (NameState& state : waiting_) {
       restore_snapshot_dentries(state);
       const std::string* head =
