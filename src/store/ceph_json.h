@@ -3,6 +3,7 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -21,6 +22,15 @@ inline nlohmann::json parse_ceph_json(const std::string& bytes,
           text,
           {{"\":inf", "\":null"}, {"\":-inf", "\":null"}, {"\":nan", "\":null"}, {"\":-nan", "\":null"}}),
       callback);
+}
+
+// Returns the element of `array` whose `key` equals `value`, or null.
+inline nlohmann::json find_element(const nlohmann::json& array, const char* key,
+                                   const nlohmann::json& value) {
+  const auto element = std::find_if(array.begin(), array.end(), [&](const nlohmann::json& candidate) {
+    return candidate.at(key) == value;
+  });
+  return element == array.end() ? nlohmann::json() : *element;
 }
 
 }  // namespace nsrebuild::store
