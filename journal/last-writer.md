@@ -94,7 +94,7 @@ grew to 30 with discarded bytes, as `size-grown`.
 **How it shows.** The history is that of `test_journal_leftovers_of_reset.py`, with a lost dentry in the same directory. The first job
 gives the right tree. After `undo` or `--restart`, the next job reverts a chmod and a rename, and moves a newer file to lost+found.
 
-**Cause.** `has_later_lower_version` (`src/scan/diverged_journal.cc`) accepted only a dirfrag whose last writer was an MDS. After the
+**Cause.** `has_later_lower_version` (`src/rules/journal_divergence.cc`) accepted only a dirfrag whose last writer was an MDS. After the
 rollback, that writer is nsrebuild.
 
 **First fix.** A job stores the end offset and the newest stamp of the entries that it found discarded, and the next job discards the same
