@@ -8,7 +8,7 @@
 
 namespace nsrebuild::admin {
 
-constexpr char kMonitorCapability[] = "mon 'allow rw', or the narrower grants of the runbook's step 2";
+constexpr char kMonitorCapability[] = "mon 'allow rw', or the narrower grants of `nsrebuild create-keys`";
 
 // Runs `action`, and turns a missing capability into a refusal that names `capability`.
 template <class Action>
