@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import posixpath
 import signal
 import stat
 import subprocess
@@ -53,6 +54,40 @@ def count_changed_ownerships(cluster, expected):
     return sum(actual[inode] != expected[inode] for inode in actual.keys() & expected.keys())
 
 
+def read_locations(cluster):
+    """Returns the parent's inode and the name of each inode but the root, parents first."""
+    with cluster.mount_client() as client:
+        client.timeout = 3600
+        inodes = {path: status.st_ino for path, status in client.walk_tree()}
+    return {
+        inode: (inodes[posixpath.dirname(path)], posixpath.basename(path))
+        for path, inode in inodes.items()
+        if path != "/"
+    }
+
+
+def get_path(locations, inode):
+    if inode not in locations:
+        return ""
+    parent, name = locations[inode]
+    return f"{get_path(locations, parent)}/{name}"
+
+
+def empty_lost_and_found(cluster, former_locations):
+    """Moves each entry to its former directory. Returns the number of files that remain in lost+found."""
+    locations = read_locations(cluster)
+    with cluster.mount_client() as client:
+        client.timeout = 3600
+        for inode, (parent, name) in former_locations.items():
+            source = get_path(locations, inode)
+            if is_within(source, LOST_AND_FOUND):
+                is_name_taken = (parent, name) in locations.values()
+                locations[inode] = (parent, f"{name}.recovered" if is_name_taken else name)
+                print(f"mv {source} {get_path(locations, inode)}")
+                client.rename(source, get_path(locations, inode))
+        return sum(stat.S_ISREG(status.st_mode) for _, status in client.walk_tree(LOST_AND_FOUND))
+
+
 def run_visibly(cluster, command, *options):
     print_step(f"nsrebuild {command} --fs cephfs {' '.join(options)}")
     subprocess.run([NSREBUILD, command, "--fs", "cephfs", *options], env=cluster.environment, check=True)
@@ -97,7 +132,7 @@ def run_demo(cluster, object_count):
     namespace = query_lab(cluster, "generate", "--objects", object_count)["namespace"]
     print(f"{namespace['files']:,} files in {namespace['directories']:,} directories")
     cluster.replay_journals()
-    ownerships = read_ownerships(cluster)
+    ownerships, locations = read_ownerships(cluster), read_locations(cluster)
     run_visibly(cluster, "backup")
 
     print_step("Damaging it, and letting the MDS daemons try to start")
@@ -134,14 +169,18 @@ def run_demo(cluster, object_count):
     remaining_count = count_changed_ownerships(cluster, ownerships)
     assert locked_count > 0 and remaining_count == 0, (locked_count, remaining_count)
 
+    print_step("Moving the entries of lost+found back, as root does once their owners claim them")
+    unclaimed_count = empty_lost_and_found(cluster, locations) if lost_file_count else 0
+    assert unclaimed_count == 0, f"{unclaimed_count} files remain in lost+found"
+
     print_step("Summary")
     print(f"{'':40}{'before':>10}{'after':>10}")
     for name in before:
         print(f"{name:40}{before[name]:>10,}{after[name]:>10,}")
     print(f"{'Files that a client can read':40}{'no mount':>10}{file_count:>10,}")
-    print(f"{'  in lost+found (cycles, collisions)':40}{'':>10}{lost_file_count:>10,}")
     print(f"\nRecovered in {recovery_seconds:.1f} s. The scrub found no damage.")
     print(f"All {locked_count:,} inodes that had lost their owner, group and mode have them again.")
+    print(f"All {lost_file_count:,} files that were in lost+found (cycles, collisions) are moved back.")
     print(f"The report for the filesystem's users is {REPORT_PATH}")
 
 
