@@ -45,4 +45,7 @@ Decoding stored records in a unit test would not show that a command can use the
 - An import gives objects new versions. `undo` compares contents and works, but pending publication is guarded by
   versions. So the test cannot finish the publication of an imported job; it reads it, and undoes or replaces it.
 
+The golden backup (`backup-1.tar.xz`) includes the state pool. Its job counter orders the backup before the job, so the test does not depend on
+the clock of the capture. The expected attributes are what a client saw before the damage.
+
 An archive that was captured 50 minutes earlier in development, before some records changed, failed all three tests.

@@ -7,14 +7,10 @@ The archive has one directory per state of one filesystem, with a `rados export`
 The last two also have the state pool, and the answers of the commands in answers.json.
 """
 
-import argparse
 import json
 import os
-import tarfile
-from pathlib import Path
 
 from harness import damage, golden
-from harness.cluster import Cluster
 from harness.mount import Mount
 
 BINARY_NAME = os.fsdecode(b"\xff name")
@@ -48,8 +44,7 @@ def save_state(cluster, directory, has_job=True):
     if has_job:
         answers = golden.query_job(cluster, EXPLAINED_PATHS)
         (directory / "answers.json").write_text(json.dumps(answers, indent=1))
-    for pool in golden.FILESYSTEM_POOLS + (golden.STATE_POOL,) * has_job:
-        cluster.run_tool("rados", "--pool", pool, "export", directory / pool)
+    golden.export_state(cluster, directory, golden.FILESYSTEM_POOLS + (golden.STATE_POOL,) * has_job)
 
 
 def capture_states(cluster, directory):
@@ -65,18 +60,5 @@ def capture_states(cluster, directory):
     save_state(cluster, directory / "mounted")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("archive", type=Path, help="the .tar.xz file to create; it must not exist")
-    archive_path = parser.parse_args().archive
-    cluster = Cluster()
-    try:
-        capture_states(cluster, cluster.directory / "states")
-        with tarfile.open(archive_path, "x:xz") as archive:
-            archive.add(cluster.directory / "states", arcname=".")
-    finally:
-        cluster.destroy_cluster()
-
-
 if __name__ == "__main__":
-    main()
+    golden.capture_archive(__doc__, capture_states)

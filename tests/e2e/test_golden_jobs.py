@@ -4,7 +4,6 @@ If a test fails, the build has changed a stored format. Fix the build; never cap
 """
 
 import json
-import tarfile
 
 import pytest
 
@@ -12,19 +11,13 @@ from harness import golden
 from harness.checks import assert_usable
 from harness.faults import EXIT_REFUSED, hash_pool
 from harness.mount import Mount, is_fuse_accessible
-from harness.process import E2E_DIRECTORY
 
 ARCHIVE_NAMES = ["format-1", "format-2", "format-3", "format-3-released", "engine-format-2"]
 
 
 @pytest.fixture(params=ARCHIVE_NAMES)
 def states(request, cluster):
-    """The directory of the extracted archive. `cluster` is stopped, and has an empty state pool."""
-    golden.fail_at_fixed_epoch(cluster)
-    cluster.run_monitor_command("osd pool create", pool=golden.STATE_POOL, pg_num=8)
-    with tarfile.open(E2E_DIRECTORY.parent / f"data/golden-jobs/{request.param}.tar.xz") as archive:
-        archive.extractall(cluster.directory / request.param)
-    return cluster.directory / request.param
+    return golden.extract_archive(cluster, request.param)
 
 
 def assert_contains(actual, expected, path=""):

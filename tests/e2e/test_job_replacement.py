@@ -2,7 +2,6 @@
 
 import json
 import signal
-import tarfile
 
 import pytest
 
@@ -13,7 +12,7 @@ from harness.golden import STATE_POOL
 from harness.interlock import remove_interlock
 from harness.interrupted_jobs import create_lost_renames, describe_tree, publish_source, write_through_mount
 from harness.mount import is_fuse_accessible
-from harness.process import E2E_DIRECTORY, wait_until
+from harness.process import wait_until
 from harness.tree import assert_trees_equal, select_subtree
 
 requires_fuse = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
@@ -96,18 +95,13 @@ def test_mount_operations_survive_with_no_damage_left(cluster, tree, starts_mds)
 
 def import_interrupted_job(cluster, version, state):
     """Returns the expected result of describe_tree."""
-    golden.fail_at_fixed_epoch(cluster)
-    cluster.run_monitor_command("osd pool create", pool=STATE_POOL, pg_num=8)
-    archive_path = E2E_DIRECTORY.parent / f"data/golden-jobs/format-{version}-interrupted.tar.xz"
-    with tarfile.open(archive_path) as archive:
-        archive.extractall(cluster.directory / "states")
-    directory = cluster.directory / "states" / state
+    directory = golden.extract_archive(cluster, f"format-{version}-interrupted") / state
     golden.import_state(cluster, directory)
     return json.loads((directory / "answers.json").read_text())
 
 
 @pytest.mark.parametrize("state", ["publishing", "reopening", "rolling-back", "replaced"])
-@pytest.mark.parametrize("version", [1, 2, 3, "3-released"])
+@pytest.mark.parametrize("version", [1, 2, 3, "3-released", "3-engine-2"])
 def test_interrupted_job_of_an_earlier_format_is_replaced_without_loss(cluster, version, state):
     expected = import_interrupted_job(cluster, version, state)
     # In the other states, the operator has already asked for a new job, which has no usable plan.

@@ -1,11 +1,9 @@
 """`restore-attributes` works on the jobs that earlier releases have stored."""
 
-import tarfile
-
 import pytest
 
 from harness import damage, golden
-from harness.process import E2E_DIRECTORY, get_ceph_major_version
+from harness.process import get_ceph_major_version
 from harness.restore import create_entries, get_ownership, restore_attributes, write_listing, write_rows
 from test_upgrade import run_previous_release
 
@@ -15,11 +13,7 @@ ALICE, BOB, GROUP = 1001, 1002, 2001
 @pytest.mark.parametrize("archive_name", ["format-1", "format-2", "format-3-released"])
 def test_losses_of_an_earlier_format_are_restored(cluster, archive_name):
     """Only the replaced job 1 has reported them."""
-    golden.fail_at_fixed_epoch(cluster)
-    cluster.run_monitor_command("osd pool create", pool=golden.STATE_POOL, pg_num=8)
-    with tarfile.open(E2E_DIRECTORY.parent / f"data/golden-jobs/{archive_name}.tar.xz") as archive:
-        archive.extractall(cluster.directory / "states")
-    golden.import_state(cluster, cluster.directory / "states/repaired")
+    golden.import_state(cluster, golden.extract_archive(cluster, archive_name) / "repaired")
     # A further data pool makes job 1 stale, so its repair stays.
     cluster.run_monitor_command("osd pool create", pool="further", pg_num=1)
     cluster.run_monitor_command("fs add_data_pool", fs_name=cluster.filesystem_name, pool="further")
