@@ -1,7 +1,7 @@
 # Scripted faults on real Ceph
 
 `tests/e2e/fault_shim` is preloaded into the processes. It stops one at an exact log line, so each fault occurs in its phase. It cuts one off by
-holding its TCP traffic while its clocks run. [Testing](../docs/testing.md#fault-tests) has the command. The times precede the engine of
+holding its TCP traffic while its clocks run. `tests/run-e2e tests/e2e/test_faults.py tests/e2e/test_job_lifecycle.py -rP` runs them. The times precede the engine of
 [failure-at-the-peak.md](failure-at-the-peak.md).
 
 ## Each fault in each phase

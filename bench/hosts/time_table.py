@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints where the time of one recovery of a trial went, as Markdown tables: see docs/scale.md."""
+"""Prints where the time of one recovery of a trial went, as Markdown tables: see docs/testing.md."""
 
 import argparse
 import bisect

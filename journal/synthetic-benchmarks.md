@@ -1,5 +1,7 @@
 # Synthetic benchmarks
 
+These runs are of release 0.1.0, whose engine has been replaced since.
+
 `nsrebuild-lab synthetic` runs the real scan and planner on a filesystem whose objects are computed on demand. It
 measures `nsrebuild`'s own code, without the cost of reading from OSDs, at sizes that fit on no disk. Nothing is
 published. Every figure on this page is from the synthetic store.
@@ -21,7 +23,7 @@ for agent in 1 2; do build/nsrebuild-lab synthetic-agent --threads 4 & done
 build/nsrebuild-lab synthetic --agents 2 --threads 1 --memory-limit 128MiB --objects 200000000 --pgs 256
 ```
 
-It takes the options of `generate` and `damage` ([lab.md](lab.md)), and `--ranks` and `--pgs` (per pool). It exits
+It takes the options of `generate` and `damage` ([testing](../docs/testing.md#generated-namespaces)), and `--ranks` and `--pgs` (per pool). It exits
 with 4 unless the audit log names exactly the injected duplicate primaries, name collisions and cycles, sends nothing
 else to lost+found and has the expected winner for every restored or moved dentry, and the plan keeps every file.
 It prints its progress to standard error every 10 s, and its result before it deletes the job's state.
@@ -64,7 +66,7 @@ Two agents with 4 threads and the default limit of 1 GiB, and 2 OSDs on tmpfs fo
 | Peak memory of the coordinator | 55 MiB; 51 MiB | 50 MiB |
 
 The targets for 200 million objects are 3 µs, 80 bytes per inode, 1 GiB and 256 MiB. **Bytes and memory meet their
-targets; CPU does not.** No single part dominates it: [synthetic-costs.md](../journal/synthetic-costs.md) has the
+targets; CPU does not.** No single part dominates it: [synthetic-costs.md](synthetic-costs.md) has the
 profile. Reading an object from a real OSD costs 75 to 190 µs.
 
 These runs needed no merge stage for the scan's output. Billions of files need one, which writes that output a second
@@ -73,7 +75,7 @@ time. With `--objects 20000000 --pgs 256 --threads 4 --memory-limit 86MiB --seed
 
 ### 3.2 billion files
 
-One run on [40 hosts](scale.md#running-it) with 2 AMD EPYC cores and 8 GiB, whose OSDs hold the state pool with one
+One run on [40 hosts](../docs/testing.md#many-hosts) with 2 AMD EPYC cores and 8 GiB, whose OSDs hold the state pool with one
 replica. It filled 66% of their 22 GiB disks. Each file has one object, and there are 204 million directories.
 
 ```sh
@@ -114,4 +116,4 @@ cache: the stand-in's shape takes 4.0 to 4.6 µs at 4 million objects in one pro
 - The object class is absent, so every object is decoded in the agent.
 - Generated names come from a small vocabulary and inode numbers are consecutive, so real evidence may compress less.
 - Every file has one link, the default layout and one data pool, so nearly all use the
-  [short records](../journal/plain-records.md). Other files cost more CPU and bytes.
+  [short records](plain-records.md). Other files cost more CPU and bytes.
