@@ -2,6 +2,7 @@
 
 import os
 import re
+import select
 import shutil
 import signal
 from pathlib import Path
@@ -37,6 +38,15 @@ def list_readers(process):
     return readers
 
 
+def are_all_threads_stopped(pid):
+    """After SIGSTOP, each thread still finishes its system call."""
+    try:
+        stat_lines = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):
+        return False  # A thread has ended.
+    return {line.rpartition(")")[2].split()[0] for line in stat_lines} == {"T"}
+
+
 def read_descriptor_flags(pid):
     """Returns the open flags by the target of each descriptor."""
     flags = {}
@@ -51,7 +61,10 @@ def test_failure_of_a_reader_costs_only_a_fallback(cluster):
         command = faults.start_until_logged(cluster, "from the devices of osd.", "plan", "--restart")
         reader, *_ = wait_until(lambda: list_readers(command), "a reader runs")
         wait_until(lambda: "Seccomp:\t2" in Path(f"/proc/{reader}/status").read_text(), "it is confined")
+        # The process id may be reused once the reader has ended.
+        reader_descriptor = os.pidfd_open(reader)
         os.kill(reader, signal.SIGSTOP)
+        wait_until(lambda: are_all_threads_stopped(reader), "it has stopped")
         flags = read_descriptor_flags(reader)
         (device_path,) = (target for target in flags if target.endswith("/block"))
         assert flags.pop(device_path) & (os.O_ACCMODE | os.O_DIRECT) == os.O_RDONLY | os.O_DIRECT
@@ -64,7 +77,8 @@ def test_failure_of_a_reader_costs_only_a_fallback(cluster):
         assert f"({reason})" in cluster.run_nsrebuild("status").stdout
         assert job["scan"]["device_decoded_object_count"] > 0
         assert (job["plan"], cluster.read_audit_log()) == cluster.expected[1:]
-        assert not Path(f"/proc/{reader}/exe").exists()
+        assert select.select([reader_descriptor], [], [], 120)[0], "the reader has outlived the command"
+        os.close(reader_descriptor)
 
 
 def test_default_reads_only_the_current_devices_of_each_primary(cluster, tmp_path):
