@@ -4,6 +4,7 @@ import pytest
 
 from cases import create_files
 from harness import damage
+from harness.process import wait_until
 from test_runbook import configure_keyrings, run_section, start_agent
 
 EARLIER_OPTIONS = {"other-pool": ("--state-pool", "spare"), "control-default-pool": ()}
@@ -31,4 +32,4 @@ def test_runbook_keys_can_plan(later_incident):
 def test_agents_with_default_options_serve_a_command_with_default_options(later_incident):
     agent = start_agent(later_incident)
     later_incident.recover_filesystem()
-    assert "serving job" in agent.log_path.read_text()
+    wait_until(lambda: "serving job" in agent.log_path.read_text(), "the agent serves the job")
