@@ -1,6 +1,5 @@
 """Unfound objects, lost PGs, full OSDs, and the flags and errors of newer Ceph releases."""
 
-import json
 import os
 import re
 
@@ -9,6 +8,7 @@ import pytest
 from harness import damage, faults
 from harness.checks import assert_usable
 from harness.objects import format_object_name
+from harness.pgs import mark_unfound_lost, stop_osd
 from harness.process import get_ceph_major_version, wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal
 
@@ -22,15 +22,6 @@ def create_damaged_filesystem(cluster):
     cluster.fail_flushed_filesystem()
     damage.delete_dirfrags(cluster, tree["/directory"].inode)
     return tree
-
-
-def stop_osd(cluster, osd):
-    cluster.stop_daemons(f"osd.{osd}")
-    cluster.run_monitor_command("osd down", ids=[str(osd)])
-
-
-def query_pg(cluster, pg_id):
-    return json.loads(cluster.run_tool("ceph", "pg", pg_id, "query", timeout=60).stdout)
 
 
 def wait_until_logged(command, text):
@@ -61,17 +52,13 @@ def test_job_continues_after_an_unfound_object_is_reverted(start_cluster):
     cluster.open_pool(cluster.data_pool).set_xattr(name, "tag", b"value")
     cluster.run_monitor_command("osd set", key="norecover")
     cluster.start_daemons("osd.0")
-    wait_until(
-        lambda: len((pg := query_pg(cluster, pg_id))["acting"]) == 2 and "active" in pg["state"],
-        "both OSDs have peered",
-    )
     stop_osd(cluster, 1)
     cluster.run_monitor_command("osd lost", id=1, yes_i_really_mean_it=True)
     cluster.run_monitor_command("osd unset", key="norecover")
 
     command = start_with_one_rados_client(cluster)
     wait_until_logged(command, f"cannot read object {name}")
-    cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "revert", timeout=60)
+    mark_unfound_lost(cluster, pg_id, "revert")
     assert f"PG {pg_id} (acting OSDs [0]) did not answer" in faults.resume_until_exit(command)
     assert_trees_equal(assert_usable(cluster), expected, DATA_FIELDS)
 

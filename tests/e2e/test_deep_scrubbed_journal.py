@@ -1,8 +1,8 @@
 """A deep scrub stores a journal object's data digest, which is no damage."""
 
 from harness import damage
+from harness.pgs import query_pg
 from harness.process import wait_until
-from test_unfound_after_scan import query_pg
 from test_unsafe_pools import SCRUB_CONF
 
 # By default, a deep scrub stores the digest of each replicated object whose last write is 2 hours old.
@@ -17,7 +17,7 @@ def deep_scrub_object(cluster, pool_name, object_name):
 
     previous_stamp = get_scrub_stamp()
     for command in ("deep_scrub", "scrub"):
-        cluster.run_tool("ceph", "tell", pg_id, command)
+        cluster.run_daemon_command("tell", pg_id, command)
     wait_until(lambda: get_scrub_stamp() > previous_stamp, f"the deep scrub of PG {pg_id} has finished")
 
 

@@ -10,6 +10,7 @@ import pytest
 import rados
 
 from harness import osd_stress as stress
+from harness.pgs import query_pg, stop_osd
 from harness.process import wait_until
 
 SCANS_PER_ROUND = 24
@@ -147,14 +148,13 @@ def test_state_identifies_stale_recovering_and_backfilling_copies(start_cluster)
         marker = f"marker{object_count}"
         with contextlib.suppress(rados.ObjectNotFound):
             pool.remove_object(marker)
-        info = stress.query_pg(cluster, pg_id)["info"]
+        info = query_pg(cluster, pg_id)["info"]
         expected = {name: info[name] for name in ("last_update", "last_user_version", "last_epoch_started")}
         expected |= {"object_count": object_count, "incompleteness": "", "has_log_marker": True}
         assert [read_state(osd_id, marker) for osd_id in (0, 1)] == [expected, expected]
 
     def write_without_replica(names):
-        cluster.stop_daemons(f"osd.{replica_id}")
-        cluster.run_monitor_command("osd down", ids=[str(replica_id)])
+        stop_osd(cluster, replica_id)
         for name in names:
             pool.write_full(name, b"data")
 
@@ -168,7 +168,7 @@ def test_state_identifies_stale_recovering_and_backfilling_copies(start_cluster)
 
     pool.write_full("first", b"data")
     check_current_state(1)
-    primary_id, replica_id = stress.query_pg(cluster, pg_id)["acting"]
+    primary_id, replica_id = query_pg(cluster, pg_id)["acting"]
 
     write_without_replica(["second"])
     stale, current = read_state(replica_id, "second"), read_state(primary_id, "second")

@@ -1,6 +1,7 @@
 """Ceph drops the state `inconsistent` when a PG's primary changes, although the bad copy remains."""
 
 from harness.faults import EXIT_REFUSED
+from harness.pgs import list_reported_pgs
 from harness.process import wait_until
 from test_unsafe_pools import (
     SCRUB_CONF,
@@ -8,7 +9,6 @@ from test_unsafe_pools import (
     create_tree,
     has_health_check,
     plan_before_scrub_error,
-    query_pg_stats,
     remove_dentries_from_primary,
     repair_and_recover,
     restart_osd,
@@ -16,14 +16,13 @@ from test_unsafe_pools import (
 
 
 def run_shallow_scrub(cluster, pg_id):
-    wait_until(lambda: "active+clean" in query_pg_stats(cluster, pg_id)["state"], "the PG is clean")
-    old_stamp = query_pg_stats(cluster, pg_id)["last_scrub_stamp"]
+    old_stamp = list_reported_pgs(cluster)[pg_id]["last_scrub_stamp"]
 
     # A request is dropped if it reaches an OSD that is no longer the primary.
     def request_scrub():
-        if query_pg_stats(cluster, pg_id)["last_scrub_stamp"] > old_stamp:
+        if list_reported_pgs(cluster)[pg_id]["last_scrub_stamp"] > old_stamp:
             return True
-        cluster.run_tool("ceph", "pg", "scrub", pg_id, expected_code=None)
+        cluster.run_daemon_command("pg", "scrub", pg_id)
         return False
 
     wait_until(request_scrub, "the scrub has ended", interval=5)
@@ -37,7 +36,7 @@ def test_error_that_no_job_has_seen_is_refused(start_cluster):
     run_shallow_scrub(cluster, mapping["pgid"])
     cluster.run_nsrebuild("plan")
     pg_id, primary = remove_dentries_from_primary(cluster, inode, ["file1"])
-    cluster.run_tool("ceph", "pg", "deep-scrub", pg_id)
+    cluster.run_daemon_command("pg", "deep-scrub", pg_id)
     wait_until(lambda: has_health_check(cluster, "PG_DAMAGED"), "the monitors report the scrub error")
     restart_osd(cluster, primary)
 
@@ -59,7 +58,7 @@ def test_refusal_of_a_job_outlives_a_clean_shallow_scrub(start_cluster):
 def test_error_that_no_job_has_stored_outlives_a_clean_shallow_scrub(start_cluster):
     cluster = start_cluster(osds=3, replicas=3, pgs=2, manager=True, conf=SCRUB_CONF)
     pg_id, primary = remove_dentries_from_primary(cluster, create_tree(cluster)["/home"].inode, ["file1"])
-    cluster.run_tool("ceph", "pg", "deep-scrub", pg_id)
+    cluster.run_daemon_command("pg", "deep-scrub", pg_id)
     wait_until(lambda: has_health_check(cluster, "PG_DAMAGED"), "the monitors report the scrub error")
     restart_osd(cluster, primary)
     run_shallow_scrub(cluster, pg_id)

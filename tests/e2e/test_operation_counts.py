@@ -18,11 +18,11 @@ def count_operations(cluster, function):
     mds_map = cluster.get_mds_map()
     pattern = rf"<== client\.\d+ .* osd_op\(\S+ ({mds_map['metadata_pool']}|{mds_map['data_pools'][0]})\."
     log_path = cluster.directory / "log/osd.0.log"
-    cluster.run_tool("ceph", "tell", "osd.0", "config", "set", "debug_ms", "1")
+    cluster.run_daemon_command("tell", "osd.0", "config", "set", "debug_ms", "1")
     offset = log_path.stat().st_size
     result = function()
-    cluster.run_tool("ceph", "tell", "osd.0", "config", "set", "debug_ms", "0")
-    cluster.run_tool("ceph", "tell", "osd.0", "log", "flush")
+    cluster.run_daemon_command("tell", "osd.0", "config", "set", "debug_ms", "0")
+    cluster.run_daemon_command("tell", "osd.0", "log", "flush")
     return len(re.findall(pattern, log_path.read_bytes()[offset:].decode(errors="replace"))), result
 
 

@@ -118,7 +118,7 @@ def slow_down_listings(cluster, osd_name):
         "osd_debug_inject_dispatch_delay_duration": 0.01,
         "osd_debug_inject_dispatch_delay_probability": 1,
     }.items():
-        cluster.run_tool("ceph", "tell", osd_name, "config", "set", option, value)
+        cluster.run_daemon_command("tell", osd_name, "config", "set", option, value)
 
 
 def test_it_names_an_unknown_format_and_a_slow_server(cluster, tmp_path):

@@ -8,10 +8,10 @@ from harness import damage, faults
 from harness.checks import assert_usable
 from harness.faults import EXIT_REFUSED
 from harness.objects import format_object_name, read_object
+from harness.pgs import stop_osd, wait_until_peered
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal
 from test_runbook import configure_keyrings, run_section, start_agent
-from test_unfound_after_scan import query_pg, stop_osd
 from test_unsafe_pools import SCRUB_CONF, create_tree
 
 JOURNAL_OBJECT = "200.00000001"
@@ -40,18 +40,7 @@ def restart_after_edits(cluster, osd, edits, pool=None):
 
 def start_osd(cluster, osd):
     cluster.start_daemons(f"osd.{osd}")
-    wait_until(lambda: osd in locate_object(cluster, JOURNAL_OBJECT)[1], f"osd.{osd} is an acting OSD")
-
-
-def wait_until_peered(cluster, osd):
-    """A PG whose other OSD stops before that stays down. Each pool has one PG."""
-
-    def has_peered(pool):
-        pg = query_pg(cluster, locate_object(cluster, JOURNAL_OBJECT, pool)[0])
-        return pg["state"].startswith("active") and osd in pg["acting"]
-
-    pools = cluster.metadata_pool, cluster.data_pool
-    wait_until(lambda: all(map(has_peered, pools)), f"the PGs have peered with osd.{osd}")
+    wait_until_peered(cluster)
 
 
 def write_garbage_file(cluster, length):
@@ -185,7 +174,6 @@ def test_copy_of_a_down_osd_has_a_finding_and_is_compared_before_the_first_write
     name = format_object_name(create_tree(cluster)["/home"].inode)
     pg_id, (primary, replica) = locate_object(cluster, name)
     restart_after_edits(cluster, primary, [(name, "remove")])
-    wait_until_peered(cluster, primary)
     stop_osd(cluster, replica)
     status = cluster.query_nsrebuild("plan")
     (finding,) = (record for record in cluster.read_audit_log() if record["code"] == "replica-unreadable")

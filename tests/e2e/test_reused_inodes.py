@@ -1,7 +1,5 @@
 """Inodes that got the numbers of others after `cephfs-table-tool reset inode`."""
 
-import time
-
 import pytest
 
 from harness.checks import assert_usable
@@ -41,7 +39,6 @@ def test_inodes_with_one_number_are_both_reachable(cluster, is_flushed):
         expected = client.snapshot_tree("/old")
     cluster.fail_flushed_filesystem()
     reset_tables(cluster)
-    time.sleep(1)  # btime is compared in seconds.
 
     client = cluster.mount_client()
     client.mkdir("/new/first", 0o755)

@@ -3,13 +3,13 @@
 import pytest
 
 from harness.golden import STATE_POOL
-from harness.process import wait_until
+from harness.pgs import stop_osd
 from test_suspended_client import (
     assert_client_overwrites_nothing,
     run_named_steps,
     suspend_client_with_dirty_data,
 )
-from test_unfound_after_scan import OUTDATED_OSD, lose_dirfrag, query_pg, stop_osd
+from test_unfound_after_scan import OUTDATED_OSD, lose_dirfrag
 
 
 @pytest.mark.parametrize("history", ["first-job", "undone-job-in-other-pool", "undone-job-and-lost-counter"])
@@ -23,10 +23,6 @@ def test_client_of_a_reverted_journal_overwrites_nothing(start_cluster, history)
     )
     cluster.run_monitor_command("osd set", key="norecover")
     cluster.start_daemons(f"osd.{OUTDATED_OSD}")
-    wait_until(
-        lambda: len((pg := query_pg(cluster, pg_id))["acting"]) == 2 and "active" in pg["state"],
-        "both OSDs have peered",
-    )
     lose_dirfrag(cluster, pg_id, "revert")
     if history != "first-job":
         cluster.recover_filesystem("--keep-offline")

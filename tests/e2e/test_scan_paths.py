@@ -11,6 +11,7 @@ import pytest
 
 from harness import damage, faults
 from harness.objects import format_object_name
+from harness.pgs import stop_osd
 from harness.process import run_program, wait_until
 from harness.scan_paths import CLASS_CONF, IS_CLASS_SUPPORTED, SCAN_PATHS, PlanResult, run_plan
 from harness.scenario import SHORT_INTERVAL_CONF
@@ -274,8 +275,7 @@ def test_objects_that_a_primary_has_not_recovered_are_not_missed(start_class_clu
         "osd_recovery_delay_start": 3600,
     }
     cluster = start_class_cluster(osds=2, replicas=2, conf=conf)
-    cluster.stop_daemons("osd.0")
-    cluster.run_tool("ceph", "osd", "down", 0)
+    stop_osd(cluster, 0)
     cluster.run_lab("generate", "--objects", 400)
     expected = cluster.query_nsrebuild("verify", "--scan-path", "agent")
     cluster.start_daemons("osd.0")

@@ -83,9 +83,11 @@ def test_snapshot_with_the_id_of_a_removed_one_is_kept(start_cluster, loses_jour
     cluster = start_cluster(manager=True)
     create_snapshot(cluster, "/.snap/expired")
     removed_id = get_snap_id(cluster, "/.snap/expired")
+    cluster.run_monitor_command("osd set", key="nosnaptrim")
     with cluster.mount_client() as client:
         client.rmdir("/.snap/expired")
     wait_until(lambda: has_queued_removal(cluster), "the OSD map lists the removal")
+    cluster.run_monitor_command("osd unset", key="nosnaptrim")
     wait_until(lambda: not has_queued_removal(cluster), "the id is pruned")
     cluster.fail_flushed_filesystem()
     cluster.reset_journal()

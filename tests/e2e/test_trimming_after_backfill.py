@@ -3,11 +3,10 @@
 A backfilled replica keeps its earlier version, and a merged PG that of the merge target.
 """
 
-import json
-
 import pytest
 
 from harness.objects import format_object_name
+from harness.pgs import query_pg, stop_osd
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal
 from test_backfill import CONF
@@ -21,10 +20,8 @@ def wait_until_primary(cluster, object_name, osd):
     pg_id = get_pg(cluster, object_name)
 
     def is_primary():
-        # The query fails while the PG moves to its new primary.
-        output = cluster.run_tool("ceph", "pg", pg_id, "query", expected_code=None).stdout
-        pg = output.strip() and json.loads(output)
-        return pg and pg["state"] == "active+clean" and pg["acting"][0] == osd
+        pg = query_pg(cluster, pg_id)
+        return pg["state"] == "active+clean" and pg["acting"][0] == osd
 
     wait_until(is_primary, f"osd.{osd} is the primary of the clean PG", interval=0.5)
 
@@ -44,8 +41,7 @@ def test_trimming_does_not_make_the_plan_stale(start_cluster, history):
     path, name = next(item for item in names.items() if get_pg(cluster, item[1]).endswith(".1"))
     primary = cluster.run_monitor_command("osd map", pool=cluster.data_pool, object=name)["acting_primary"]
     if history == "backfilled":
-        cluster.stop_daemons(f"osd.{primary}")
-        cluster.run_monitor_command("osd down", ids=[str(primary)])
+        stop_osd(cluster, primary)
     with cluster.mount_client() as client:
         client.mkdir("/project/.snap/daily", 0o755)
         # These writes trim the PG log, and raise the object's version above that of the other PG.

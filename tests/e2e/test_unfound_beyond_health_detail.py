@@ -7,9 +7,9 @@ from cases.data import create_directory
 from harness import faults
 from harness.findings import list_path_findings
 from harness.objects import format_object_name, read_object
+from harness.pgs import list_reported_pgs, mark_unfound_lost, query_pg, stop_osd, wait_until_peered
 from harness.process import wait_until
-from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD, lose_dirfrag, query_pg, stop_osd
-from test_unsafe_pools import query_pg_stats
+from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD, lose_dirfrag
 
 OBJECT_SIZE = 65536
 OTHER_POOL = "block"
@@ -46,13 +46,7 @@ def create_missing_objects(cluster, has_earlier_loss=True):
         cluster.open_pool(OTHER_POOL).write_full(f"image.{index}", b"data")
     cluster.run_monitor_command("osd set", key="norecover")
     cluster.start_daemons(f"osd.{OUTDATED_OSD}")
-    other_pool_id = cluster.connect_rados().pool_lookup(OTHER_POOL)
-    pg_ids = [pg_id, *(f"{other_pool_id}.{index:x}" for index in range(OTHER_PG_COUNT))]
-    for peered_id in [f"{cluster.get_mds_map()['metadata_pool']}.0", *pg_ids]:
-        wait_until(
-            lambda: len((pg := query_pg(cluster, peered_id))["acting"]) == 2 and "active" in pg["state"],
-            "both OSDs have peered",
-        )
+    wait_until_peered(cluster)
     return pg_id
 
 
@@ -94,7 +88,7 @@ def test_deletion_of_an_unfound_object_has_a_finding(start_cluster, max_detail_c
         lambda: command.poll() is not None or f"PG {pg_id}" in command.log_path.read_text(),
         "the command waits for the PG or ends",
     )
-    cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "delete", timeout=60)
+    mark_unfound_lost(cluster, pg_id, "delete")
     command.wait(timeout=120)
     cluster.recover_filesystem()
     assert_both_files_are_reported(cluster)
@@ -105,14 +99,14 @@ def test_recovering_pg_that_the_details_omit_is_compared(start_cluster):
     conf["mon_health_max_detail"] = 1
     cluster = start_cluster(osds=2, replicas=2, pgs=1, manager=True, conf=conf)
     pg_id = create_missing_objects(cluster)
-    wait_until(lambda: "recover" in query_pg_stats(cluster, pg_id)["state"], "ceph-mgr knows the PG's state")
+    wait_until(lambda: "recover" in list_reported_pgs(cluster)[pg_id]["state"], "ceph-mgr knows the state")
     wait_until(
         lambda: count_degraded_pgs(cluster) > OTHER_PG_COUNT,
         "the monitors count the degraded PGs",
     )
     cluster.run_nsrebuild("plan")
     lose_current_osd(cluster)
-    cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "delete", timeout=60)
+    mark_unfound_lost(cluster, pg_id, "delete")
     cluster.recover_filesystem()
     assert_both_files_are_reported(cluster)
 

@@ -5,8 +5,9 @@ import signal
 
 from harness import damage, faults
 from harness.objects import format_object_name
+from harness.pgs import mark_unfound_lost, query_pg, stop_osd
 from harness.process import wait_until
-from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD, query_pg, stop_osd
+from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD
 
 CONF = {"osd_pool_default_min_size": 1, "mgr_stats_period": 1, "mgr_tick_period": 1}
 
@@ -31,13 +32,6 @@ def test_deleted_unfound_dirfrag_makes_the_job_stale(start_cluster):
     pool.set_xattr(name, "parent", pool.get_xattr(name, "parent"))
     cluster.run_monitor_command("osd set", key="norecover")
     cluster.start_daemons(f"osd.{OUTDATED_OSD}")
-    for entry in cluster.run_monitor_command("osd dump")["pools"]:
-        for index in range(entry["pg_num"]):
-            wait_until(
-                lambda: len((pg := query_pg(cluster, f"{entry['pool']}.{index:x}"))["acting"]) == 2
-                and "active" in pg["state"],
-                "both OSDs have peered",
-            )
     stop_osd(cluster, CURRENT_OSD)
     cluster.run_monitor_command("osd lost", id=CURRENT_OSD, yes_i_really_mean_it=True)
     cluster.run_monitor_command("osd unset", key="norecover")
@@ -53,7 +47,7 @@ def test_deleted_unfound_dirfrag_makes_the_job_stale(start_cluster):
         "the command waits for the PG or ends",
     )
     assert command.poll() is None
-    cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "delete", timeout=60)
+    mark_unfound_lost(cluster, pg_id, "delete")
 
     assert command.wait(timeout=120) == faults.EXIT_REFUSED
     assert name in command.log_path.read_text()

@@ -5,8 +5,9 @@ import pytest
 from cases import stop_flushed
 from cases.data import create_directory
 from harness.objects import format_object_name, read_object
+from harness.pgs import mark_unfound_lost, query_pg, stop_osd
 from harness.process import wait_until
-from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD, query_pg, stop_osd
+from test_unfound_after_scan import CURRENT_OSD, OUTDATED_OSD
 
 OBJECT_SIZE = 65536
 
@@ -34,11 +35,6 @@ def create_unfound_objects(start_cluster, includes_first_object=True, manager=Fa
         pool.write(name, read_object(pool, name))
     cluster.run_monitor_command("osd set", key="norecover")
     cluster.start_daemons(f"osd.{OUTDATED_OSD}")
-    for pool_id in (cluster.get_mds_map()["metadata_pool"], pg_id.partition(".")[0]):
-        wait_until(
-            lambda: len((pg := query_pg(cluster, f"{pool_id}.0"))["acting"]) == 2 and "active" in pg["state"],
-            "both OSDs have peered",
-        )
     stop_osd(cluster, CURRENT_OSD)
     cluster.run_monitor_command("osd lost", id=CURRENT_OSD, yes_i_really_mean_it=True)
     cluster.run_monitor_command("osd unset", key="norecover")
@@ -52,7 +48,7 @@ def test_every_file_with_a_deleted_object_has_a_finding(start_cluster, is_scanni
     if is_scanning:
         command = cluster.start_nsrebuild("plan")
         wait_until(lambda: f"PG {pg_id}" in command.log_path.read_text(), "the scan waits for the PG")
-    cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "delete", timeout=60)
+    mark_unfound_lost(cluster, pg_id, "delete")
     if is_scanning:
         command.wait(timeout=120)
         print(command.log_path.read_text())
@@ -74,7 +70,7 @@ def test_deletion_of_an_object_that_the_scan_only_lists_has_a_finding(start_clus
         lambda: command.poll() is not None or f"PG {pg_id}" in command.log_path.read_text(),
         "the command waits for the PG or ends",
     )
-    cluster.run_tool("ceph", "pg", pg_id, "mark_unfound_lost", "delete", timeout=60)
+    mark_unfound_lost(cluster, pg_id, "delete")
     command.wait(timeout=120)
     cluster.recover_filesystem()
     reported = {record["path"] for record in cluster.read_audit_log() if record["code"].startswith("data-")}

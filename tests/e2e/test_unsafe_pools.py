@@ -8,6 +8,7 @@ from harness import damage, faults
 from harness.checks import assert_usable
 from harness.client import Client
 from harness.faults import EXIT_REFUSED
+from harness.pgs import stop_osd, wait_until_reported_clean
 from harness.process import NSREBUILD, wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal
 from test_runbook import run_section
@@ -131,7 +132,7 @@ def plan_before_scrub_error(cluster):
     expected = create_tree(cluster)
     cluster.run_nsrebuild("plan")
     pg_id, primary = remove_dentries_from_primary(cluster, expected["/home"].inode, ["file1", "link"])
-    cluster.run_tool("ceph", "pg", "deep-scrub", pg_id)
+    cluster.run_daemon_command("pg", "deep-scrub", pg_id)
     wait_until(lambda: has_health_check(cluster, "PG_DAMAGED"), "the monitors report the scrub error")
     assert_scrub_error_is_refused(cluster, pg_id, "publish", "--yes")
     return expected, pg_id, primary
@@ -139,17 +140,10 @@ def plan_before_scrub_error(cluster):
 
 def restart_osd(cluster, osd_id):
     """Returns when the monitors have seen the PGs without the OSD, and then with it."""
-    cluster.stop_daemons(f"osd.{osd_id}")
-    cluster.run_tool("ceph", "osd", "down", str(osd_id))
+    stop_osd(cluster, osd_id)
     wait_until(lambda: has_health_check(cluster, "PG_DEGRADED"), "the PGs are degraded")
     cluster.start_daemons(f"osd.{osd_id}")
-    wait_until(lambda: not has_health_check(cluster, "PG_DEGRADED"), "no PG is degraded")
-
-
-def query_pg_stats(cluster, pg_id):
-    """Returns those that ceph-mgr has."""
-    pgs = json.loads(cluster.run_tool("ceph", "pg", "ls", "--format", "json").stdout)["pg_stats"]
-    return next(pg for pg in pgs if pg["pgid"] == pg_id)
+    wait_until_reported_clean(cluster)
 
 
 def test_scrub_error_is_not_forgotten_after_a_restart_of_the_primary(start_cluster):
@@ -187,6 +181,6 @@ def test_inconsistent_pg_is_refused_without_a_manager(start_cluster):
     pg_id, _ = remove_dentries_from_primary(cluster, expected["/home"].inode, ["file1"])
     # `ceph pg deep-scrub` needs a manager.
     for command in ("deep_scrub", "scrub"):
-        cluster.run_tool("ceph", "tell", pg_id, command)
+        cluster.run_daemon_command("tell", pg_id, command)
     wait_until(lambda: list_inconsistent_objects(cluster, pg_id), "the scrub has found the error")
     assert_refused(cluster, pg_id)

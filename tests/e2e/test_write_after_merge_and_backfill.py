@@ -1,11 +1,11 @@
 """A write of another program makes a plan stale even if it returns its PG to the recorded version."""
 
 import itertools
-import json
 
 import pytest
 
 from harness.objects import format_object_name
+from harness.pgs import query_pg
 from harness.process import wait_until
 from test_backfill import CONF
 from test_trimming_after_pg_merge import get_pg, merge_pgs
@@ -30,10 +30,8 @@ def backfill_pg(cluster, object_name):
     cluster.run_monitor_command("osd out", ids=[str(former_primary)])
 
     def is_backfilled():
-        # The query fails while the PG moves to its new primary.
-        output = cluster.run_tool("ceph", "pg", mapping["pgid"], "query", expected_code=None).stdout
-        pg = output.strip() and json.loads(output)
-        return pg and pg["state"] == "active+clean" and former_primary not in pg["acting"]
+        pg = query_pg(cluster, mapping["pgid"])
+        return pg["state"] == "active+clean" and former_primary not in pg["acting"]
 
     wait_until(is_backfilled, "the PG is on the other OSD", interval=0.5)
 

@@ -5,6 +5,7 @@ import json
 
 import pytest
 
+from harness.pgs import query_pg
 from harness.process import wait_until
 from test_backfill import CONF
 from test_trimming_after_pg_merge import get_pg, merge_pgs
@@ -21,17 +22,15 @@ def backfill_pg_and_return(cluster, object_name):
     backfill_pg(cluster, object_name)
 
     def is_copy_deleted():
-        output = cluster.run_tool("ceph", "tell", f"osd.{primary}", "status").stdout
+        output = cluster.run_daemon_command("tell", f"osd.{primary}", "status")
         return json.loads(output)["num_pgs"] == 0
 
     wait_until(is_copy_deleted, "the former primary has deleted its PGs", interval=0.5)
     cluster.run_monitor_command("osd in", ids=[str(primary)])
 
     def has_returned():
-        # The query fails while the PG moves to its new primary.
-        output = cluster.run_tool("ceph", "pg", mapping["pgid"], "query", expected_code=None).stdout
-        pg = output.strip() and json.loads(output)
-        return pg and pg["state"] == "active+clean" and pg["acting"] == [primary]
+        pg = query_pg(cluster, mapping["pgid"])
+        return pg["state"] == "active+clean" and pg["acting"] == [primary]
 
     wait_until(has_returned, "the PG is on its former primary", interval=0.5)
 

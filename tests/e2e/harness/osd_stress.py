@@ -10,6 +10,7 @@ import threading
 
 import rados
 
+from harness.pgs import query_pg
 from harness.process import BUILD_DIRECTORY, wait_until
 
 READ_DEVICES = BUILD_DIRECTORY / "read-devices"
@@ -224,17 +225,10 @@ def compare_with_pauses(cluster, pool_id, arguments, on_pause):
             process.kill()
 
 
-def query_pg(cluster, pg_id):
-    """Returns the output of `ceph pg query`, or None if the PG has just moved."""
-    command = json.dumps({"prefix": "query", "pgid": pg_id, "format": "json"})
-    code, output, _ = cluster.connect_rados().pg_command(pg_id, command, b"")
-    return json.loads(output) if code == 0 else None
-
-
 def wait_until_clean(cluster, pg_id, may_lack_shard=False):
     """A PG that has fewer OSDs in than shards stays remapped, or undersized."""
     clean_states = ["active+clean", "active+clean+remapped"]
     if may_lack_shard:
         clean_states += ["active+undersized", "active+undersized+degraded"]
         clean_states += [f"{state}+remapped" for state in clean_states[2:]]
-    wait_until(lambda: (query_pg(cluster, pg_id) or {}).get("state") in clean_states, f"PG {pg_id} is clean")
+    wait_until(lambda: query_pg(cluster, pg_id)["state"] in clean_states, f"PG {pg_id} is clean")

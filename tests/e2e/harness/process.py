@@ -47,6 +47,11 @@ def wait_until(predicate, description, timeout=120, interval=0.05):
     return result
 
 
+def wait_for_later_second(unix_time):
+    """Returns once every clock, also a coarse one, is in a later second than `unix_time`."""
+    time.sleep(max(0, int(unix_time) + 1.05 - time.time()))
+
+
 def wait_while_progressing(predicate, get_progress, description, timeout=120):
     """As wait_until, for work whose duration depends on the host. Each new progress restarts the timeout."""
     while True:

@@ -7,7 +7,7 @@ import posixpath
 import time
 
 from harness import damage
-from harness.process import wait_until
+from harness.process import wait_for_later_second
 
 COMMAND = "restore-attributes"
 
@@ -38,6 +38,7 @@ def lose_dirfrags(cluster, paths, *recover_options):
     # Even a flushed journal has the inodes of open files and of subtree roots.
     damage.overwrite_journal(cluster, 0)
     cluster.recover_filesystem(*recover_options)
+    wait_for_later_second(cluster.failure_time)  # For the mtime of a listing: see write_listing.
     return tree
 
 
@@ -71,8 +72,7 @@ def write_rows(path, rows):
 def write_listing(path, tree, has_inodes=True):
     if not has_inodes:
         # A line then applies only to an inode that predates the listing, and a repair rounds times up.
-        later_time = int(time.time()) + 1.05
-        wait_until(lambda: time.time() > later_time, "the second of the repair has ended")
+        wait_for_later_second(time.time())
     rows = [
         {"path": name, "owner": entry.uid, "group": entry.gid, "mode": f"{entry.file_type | entry.mode:o}"}
         | ({"inode": entry.inode} if has_inodes else {})
