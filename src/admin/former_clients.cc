@@ -177,6 +177,7 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
   };
   classify_clients(job, recorded, query_sessions(coordinator, job, spdlog::level::warn, fence),
                    is_former_client, fence);
+  scan::add_recorded_names(coordinator, fence.pending);
   fence.manager_id = cluster.query_active_manager();
   coordinator.set_value(kFormerClientsValue, serialize(fence));
 }

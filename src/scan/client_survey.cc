@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cephfs/client_metadata.h"
 #include "cephfs/journal.h"
 #include "scan/pool_walker.h"
 #include "scan/stream_reader.h"
@@ -19,11 +20,14 @@ constexpr char kListStage[] = "list_journal_objects";
 constexpr char kFindListedStage[] = "find_clients_in_listed_objects";
 constexpr char kClientsDataset[] = "recorded_clients";        // Key: a global id. An address, or empty.
 constexpr char kJournalObjectsDataset[] = "journal_objects";  // Key: a journal's inode. An object index.
+constexpr char kClientNamesDataset[] = "client_names";        // Key: a global id. A ClientInstance.
 
 // A journal ends before this many consecutive absent objects.
 constexpr uint64_t kProbeCount = 64;
 // A header that covers more objects is taken as corrupt.
 constexpr uint64_t kMaxJournalObjectCount = 1 << 18;
+// A client chooses its metadata, and the job stores the names of all clients in one value.
+constexpr size_t kMaxNameLength = 255;
 
 using ObjectIndexes = std::set<uint64_t>;
 
@@ -90,7 +94,7 @@ class RankSurvey {
           uint64_t id = 0;
           if (key.starts_with(kKeyPrefix) && absl::SimpleAtoi(key.substr(kKeyPrefix.size()), &id))
             add_record(id, "");
-          try_decoding([&] { add_client(cephfs::decode_session(value).client); });
+          try_decoding([&] { add_session(cephfs::decode_session(value)); });
         });
   }
 
@@ -161,7 +165,7 @@ class RankSurvey {
   void add_event(const cephfs::JournalEvent& event) {
     std::visit(
         [this](const auto& body) {
-          if constexpr (requires { body.client; }) add_client(body.client);
+          if constexpr (requires { body.client; }) add_session(body);
           if constexpr (requires { body.clients; }) add_clients(body.clients);
           if constexpr (requires { body.metablob; }) add_metablob(body.metablob);
           if constexpr (requires { body.client_map; }) {
@@ -169,6 +173,19 @@ class RankSurvey {
           }
         },
         event.body);
+  }
+
+  // `session` is a Session or a SessionEvent. Its address counts even if its metadata is corrupt.
+  void add_session(const auto& session) {
+    add_client(session.client);
+    cephfs::ClientMetadata metadata = cephfs::decode_client_metadata(session);
+    if (metadata.empty()) return;
+    const std::string entity_id = metadata["entity_id"].substr(0, kMaxNameLength);
+    const store::ClientInstance client{static_cast<uint64_t>(session.client.name.number),
+                                       cephfs::format_entity_address(session.client.address).value_or(""),
+                                       entity_id.empty() ? "" : "client." + entity_id,
+                                       metadata["hostname"].substr(0, kMaxNameLength)};
+    context_.get_output(kClientNamesDataset).append_record(client.global_id, client);
   }
 
   void add_metablob(const cephfs::MetaBlob& metablob) {
@@ -258,6 +275,19 @@ RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Clus
     if (!cursor->get_payload().empty()) addresses.emplace(cursor->get_payload());
   }
   return clients;
+}
+
+void add_recorded_names(engine::StageRunner& runner, std::vector<store::ClientInstance>& clients) {
+  std::map<std::string, store::ClientInstance> records_by_address;
+  for (auto cursor = runner.open_cursor(kClientNamesDataset, {}); cursor->is_valid(); cursor->advance()) {
+    const auto record = deserialize<store::ClientInstance>(cursor->get_payload());
+    records_by_address.try_emplace(record.address, record);
+  }
+  for (store::ClientInstance& client : clients) {
+    const store::ClientInstance& record = records_by_address[client.address];
+    if (client.entity_name.empty()) client.entity_name = record.entity_name;
+    if (client.host.empty()) client.host = record.host;
+  }
 }
 
 }  // namespace nsrebuild::scan

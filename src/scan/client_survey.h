@@ -22,4 +22,7 @@ void register_client_survey_tasks(engine::TaskRegistry& registry);
 RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
                                         const evidence::Settings& settings);
 
+// Fills in each empty entity_name and host from the client's session record, if the survey has found one.
+void add_recorded_names(engine::StageRunner& runner, std::vector<store::ClientInstance>& clients);
+
 }  // namespace nsrebuild::scan
