@@ -11,11 +11,16 @@ store::ObjectId get_answer_object(const job::RecoveryJob& job) {
   return {job.get_location().pool, job.get_location().rados_namespace, "client_answer"};
 }
 
-std::string describe_ambiguous_clients(const job::RecoveryJob& job) {
+std::string describe_reopening_command(const job::RecoveryJob& job) {
   const std::vector<store::ClientInstance> clients = list_ambiguous_clients(job);
-  if (clients.empty()) return "";
-  return fmt::format("`nsrebuild status` lists the ambiguous sessions: {}, such as client.{} at {}. ",
-                     clients.size(), clients.front().global_id, clients.front().address);
+  if (clients.empty())
+    return "No ambiguous session is listed, so the answer `ignore` only confirms this check. To reopen, run "
+           "`nsrebuild publish --ambiguous-clients ignore`";
+  return fmt::format(
+      "`nsrebuild status` lists the ambiguous sessions: {}, such as client.{} at {}. "
+      "To reopen, run `nsrebuild publish --ambiguous-clients blocklist`, which blocklists every ambiguous "
+      "session, or give `ignore` if none that is left had mounted the filesystem",
+      clients.size(), clients.front().global_id, clients.front().address);
 }
 
 }  // namespace
@@ -51,12 +56,10 @@ std::string describe_client_check(std::string_view unlisted_reason) {
 void require_client_answer(const job::RecoveryJob& job) {
   if (!needs_client_answer(job)) return;
   throw Error(
-      fmt::format(
-          "the filesystem is repaired but not reopened: a former client that is not blocklisted can "
-          "overwrite newer data. {}{} To reopen, run `nsrebuild publish --ambiguous-clients blocklist`, "
-          "which blocklists every ambiguous session, or give `ignore` if none that is left had "
-          "mounted the filesystem",
-          describe_ambiguous_clients(job), describe_client_check(read_former_clients(job).unlisted_reason)),
+      fmt::format("the filesystem is repaired but not reopened: a former client that is not blocklisted can "
+                  "overwrite newer data. {} {}",
+                  describe_client_check(read_former_clients(job).unlisted_reason),
+                  describe_reopening_command(job)),
       ExitCode::kPaused);
 }
 

@@ -36,7 +36,7 @@ def test_undamaged_filesystem_stays_offline_until_the_answer(cluster):
 @pytest.mark.parametrize(
     "typed_lines, question_count, is_blocklisted",
     [
-        (["y", "yes", "Blocklist", "y"], 2, True),
+        (["y", "yes", "confirm", "Blocklist", "y"], 3, True),
         (["y", "", "y", "ignore"], 2, False),
         (["y", "ignore", "y"], 1, False),
     ],
@@ -52,6 +52,18 @@ def test_recover_asks_on_a_terminal(cluster, typed_lines, question_count, is_blo
     positions = [result.stderr.index(text) for text in (ambiguous_address, CLIENT_QUESTION, "finished scan")]
     assert positions == sorted(positions)
     assert (ambiguous_address in read_blocklist(cluster)) == is_blocklisted
+
+
+def test_no_choice_is_offered_without_an_ambiguous_session(start_cluster):
+    cluster = start_cluster(cephx=True)
+    cluster.fail_flushed_filesystem()
+    assert "No ambiguous session is listed" in cluster.run_nsrebuild("plan").stdout
+    stopped = run_on_terminal(cluster, "publish", b"y\ny\n\n")
+    assert stopped.returncode == faults.EXIT_PAUSED and stopped.stderr.count("type `confirm`") == 2
+    assert "`nsrebuild publish --ambiguous-clients ignore" in stopped.stderr
+    assert CLIENT_QUESTION not in stopped.stderr and "clients blocklist`" not in stopped.stderr
+    assert run_on_terminal(cluster, "publish", b"y\nconfirm\n").returncode == 0
+    assert cluster.get_active_daemons()
 
 
 def test_publish_names_the_ambiguous_sessions_before_it_asks(cluster):

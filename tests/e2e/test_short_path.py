@@ -17,7 +17,7 @@ from harness.restore import create_entries
 from test_runbook import read_section
 
 ALICE, BOB, GROUP = 1001, 1002, 2001
-ANSWERS = {r"\[y/N\] ": "y", r"type `blocklist` or `ignore`[^:]*: ": "ignore"}
+ANSWERS = {r"\[y/N\] ": "y", r"type `blocklist` or `ignore`[^:]*: ": "ignore", "type `confirm`": "confirm"}
 
 
 def start_hosts(hosts, cluster):
