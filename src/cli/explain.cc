@@ -166,8 +166,8 @@ void print_records(cephfs::InodeNumber inode, const std::vector<AuditRecord>& re
     const audit::FindingInfo& info = audit::get_finding_info(record.finding);
     fmt::print("{}: {} {}{}\n", info.code, info.problem, info.action,
                record.detail.empty() ? "" : " (" + record.detail + ")");
-    if (record.likely_ownership)
-      fmt::print("  Likely uid:gid and mode: {}\n", report::format_ownership(*record.likely_ownership));
+    if (const auto& owner = record.likely_ownership)
+      fmt::print("  Likely uid:gid: {}\n", report::format_likely_owner(owner->uid, owner->gid));
     if (record.change_seconds != 0 && info.severity == audit::Severity::kLostFound)
       fmt::print("  {} bytes, last changed at {}\n", record.size, format_time(record.change_seconds));
     previous = &record;

@@ -108,4 +108,6 @@ std::string format_ownership(const evidence::Ownership& ownership) {
   return fmt::format("{}:{} {:04o}", ownership.uid, ownership.gid, ownership.permissions);
 }
 
+std::string format_likely_owner(uint32_t uid, uint32_t gid) { return fmt::format("{}:{}", uid, gid); }
+
 }  // namespace nsrebuild::report

@@ -49,5 +49,7 @@ std::optional<cephfs::InodeNumber> parse_inode(std::string_view text);
 std::string_view get_type_name(uint8_t file_type);
 // For example "1001:2002 0640".
 std::string format_ownership(const evidence::Ownership& ownership);
+// "uid:gid". The mode of AuditRecord::likely_ownership is seldom more than the repair's default.
+std::string format_likely_owner(uint32_t uid, uint32_t gid);
 
 }  // namespace nsrebuild::report

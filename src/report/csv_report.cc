@@ -47,10 +47,10 @@ void CsvWriter::write_row(const ReportRow& row) {
                         : fmt::format("{},{},{}", get_type_name(record.file_type),
                                       record.file_type == DT_DIR ? "" : std::to_string(record.size),
                                       format_inode(record.inode));
+  const std::optional<evidence::Ownership>& owner = record.likely_ownership;
   findings_ << fmt::format("{},{},{},{},{},{},{},{}\r\n", path, previous_path, info.code,
                            audit::get_severity_name(info.severity), record.is_replay, inode_fields,
-                           record.likely_ownership ? format_ownership(*record.likely_ownership) : "",
-                           quote_field(row.detail));
+                           owner ? format_likely_owner(owner->uid, owner->gid) : "", quote_field(row.detail));
   if (info.severity != audit::Severity::kLostFound) return;
   lost_found_ << fmt::format(
       "{},{},{},{},{},{},{},{}\r\n", previous_path, path, info.code, inode_fields,

@@ -173,8 +173,9 @@ void print_csv(const LostInodes& inodes, const LostEntries& entries) {
            fmt::format("{:04o}", planned.permissions), planned.mtime_ns ? format_time(*planned.mtime_ns) : "",
            escape_link_target(planned.symlink_target), format_acl(planned), lost->change->detail, ""});
     } else {
-      row.insert(row.end(), {"", "", "", "", "", "", std::string(get_reason_info(lost->reason).code),
-                             lost->hint ? format_ownership(*lost->hint) : ""});
+      row.insert(row.end(),
+                 {"", "", "", "", "", "", std::string(get_reason_info(lost->reason).code),
+                  lost->hint ? report::format_likely_owner(lost->hint->uid, lost->hint->gid) : ""});
     }
     print_row(row);
   }
@@ -225,7 +226,8 @@ std::string format_result(const LostInodes& inodes) {
   return text +
          fmt::format("Still closed: {}\n{}Those with the most files:\n{}", closed.size(),
                      format_reasons(closed), format_rows(closed)) +
-         "--dry-run lists them all as CSV. Fill in owner, group and mode, and give that file to --listing.\n";
+         "--dry-run lists them all as CSV. Fill in owner, group and mode, and give that file to --listing.\n"
+         "Its hint is the likely uid:gid. In a shared project, choose a mode that admits the group.\n";
 }
 
 Json make_result_json(const LostInodes& inodes, const LostEntries& entries) {

@@ -117,6 +117,15 @@ def test_rules_of_inference(cluster):
     assert_usable(cluster)
 
 
+def test_hint_for_a_file_of_a_shared_project_suggests_no_mode(cluster):
+    create_damaged_tree(cluster)
+    path, owner = "/top/project/bob/closed_later/a", f"{BOB}:{GROUP}"
+    assert [row["hint"] for row in read_dry_run(cluster, "--infer") if row["path"] == path] == [owner]
+    explanation = cluster.run_nsrebuild("explain", path).stdout
+    assert f"Likely uid:gid: {owner}\n" in explanation
+    assert f"{owner} 0600" in cluster.run_nsrebuild("audit", "--path", path).stdout  # JSON keeps its format.
+
+
 def test_edited_dry_run_replaces_the_planners_guess(cluster):
     create_damaged_tree(cluster, "--infer-owners")
     assert cluster.snapshot_tree()["/bob/data/plain"].uid == BOB
