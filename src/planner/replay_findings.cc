@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "rules/files/absent_objects.h"
+#include "rules/fragments.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -70,6 +71,8 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
       return has_journal_winner;
     case Finding::kBacktraceStale:
       return is_journaled || is_discarded || (has_finding(Finding::kLinkPromoted) && has_no_lost_record);
+    case Finding::kFragmentMissing:
+      return rules::is_unflushed_dirfrag(note);
     case Finding::kDentryMisplaced:
       return parent.is_refragmented;
     case Finding::kDuplicatePrimary:

@@ -14,6 +14,8 @@ namespace {
 using cephfs::Frag;
 using cephfs::FragTree;
 
+constexpr char kUnflushedDetail[] = "a journal has the new directory, which the MDS need not have stored";
+
 bool is_misplaced_under(const evidence::FragmentSummary& fragment, uint8_t dir_hash) {
   return (fragment.misplaced_hashes >> std::max(dir_hash, cephfs::kLinuxDirHash) & 1) != 0;
 }
@@ -171,7 +173,11 @@ void resolve_fragments(const InodeEvidence& evidence, Resolution& resolution) {
     }
     leftover_count += is_leftover(directory.frag_tree, fragment) ? 1 : 0;
   }
-  add_count_finding(resolution, Finding::kFragmentMissing, missing_count);
+  if (missing_count > 0 && evidence.is_complete_in_journal && directory.frag_tree.splits.empty()) {
+    resolution.findings.push_back({Finding::kFragmentMissing, kUnflushedDetail});
+  } else {
+    add_count_finding(resolution, Finding::kFragmentMissing, missing_count);
+  }
   add_count_finding(resolution, Finding::kFnodeCorrupt, corrupt_count);
   add_count_finding(resolution, Finding::kFragmentLeftover, leftover_count);
   add_count_finding(resolution, Finding::kDentryCorrupt, evidence.corrupt_entry_count);
@@ -180,6 +186,8 @@ void resolve_fragments(const InodeEvidence& evidence, Resolution& resolution) {
     check_statistics(resolution);
   }
 }
+
+bool is_unflushed_dirfrag(const FindingNote& note) { return note.detail == kUnflushedDetail; }
 
 const evidence::FragmentSummary* find_fragment(const DirectoryState& directory, Frag frag) {
   const auto found = absl::c_lower_bound(

@@ -23,6 +23,9 @@ bool may_have_lost_entries(const Resolution& resolution);
 // Sets the dir_hash and frag_tree of resolution.directory, whose `fragments` are set, and adds the findings.
 void resolve_fragments(const InodeEvidence& evidence, Resolution& resolution);
 
+// Whether `note` is the kFragmentMissing of a directory whose creation is in an untrimmed journal entry.
+bool is_unflushed_dirfrag(const FindingNote& note);
+
 const evidence::FragmentSummary* find_fragment(const DirectoryState& directory, cephfs::Frag frag);
 cephfs::Frag find_name_leaf(const DirectoryState& directory, std::string_view name);
 bool is_leaf(const cephfs::FragTree& frag_tree, cephfs::Frag frag);
