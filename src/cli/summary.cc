@@ -63,8 +63,7 @@ std::string format_findings(const plan::PlanSummary& summary) {
   }
   if (!counts.contains(Finding::kDataUncertain) && summary.finding_counts.contains(Finding::kDataUncertain)) {
     text += fmt::format(
-        "Files with zeros where no write seems to have arrived: {}. `nsrebuild audit --code data-uncertain`\n"
-        "  lists them.\n",
+        "Files with zeros that may be holes: {}. `nsrebuild audit --code data-uncertain` lists them.\n",
         summary.finding_counts.at(Finding::kDataUncertain));
   }
   return text.empty() ? "" : "\n" + text;
@@ -80,16 +79,20 @@ std::string format_incomplete_snapshots(const plan::PlanSummary& summary, size_t
 }
 
 // Says what the job's options mean for the lost attributes. --restart keeps no option of the replaced job.
-std::string format_owner_note(const evidence::Settings& settings) {
+std::string format_owner_note(uint64_t inode_count, const evidence::Settings& settings) {
+  const std::string cause = fmt::format(
+      "  Owner and mode are lost for {} {} (attributes-lost). A directory also blocks the files below it.\n",
+      inode_count, inode_count == 1 ? "inode" : "inodes");
   if (settings.infer_owners) {
-    return "  Inodes with lost attributes get an owner where the evidence names only one user "
-           "(--infer-owners).\n"
+    return cause +
+           "  Such inodes get an owner where the evidence names only one user (--infer-owners).\n"
            "  The others become accessible to root only.\n";
   }
-  return fmt::format(
-      "  Inodes with lost attributes become accessible to root only. `nsrebuild report` shows their likely\n"
-      "  owners. `--restart {}--infer-owners` applies those for which the evidence names only one user.\n",
-      settings.prefer_dentries ? "--prefer-dentries " : "");
+  return cause + fmt::format(
+                     "  Such inodes become accessible to root only. `nsrebuild report` shows their likely\n"
+                     "  owners. `--restart {}--infer-owners` applies those for which the evidence names only "
+                     "one user.\n",
+                     settings.prefer_dentries ? "--prefer-dentries " : "");
 }
 
 std::string format_override_note(const evidence::Settings& settings) {
@@ -118,7 +121,8 @@ std::string format_plan(const plan::PlanSummary& summary, const evidence::Settin
   std::string text = summary.assessment ? format_work_to_redo(summary, max_line_count) : "";
   const bool has_damage = get_verdict(summary) != Verdict::kNoDamage;
   std::string access = has_damage ? format_blocked_directories(summary) : "";
-  if (counts.contains(Finding::kAttributesLost)) access += format_owner_note(settings);
+  if (counts.contains(Finding::kAttributesLost))
+    access += format_owner_note(counts.at(Finding::kAttributesLost), settings);
   if (!access.empty()) text += "\n" + access;
   if (has_damage) text += format_losses(summary);
   if (summary.assessment) text += format_incomplete_snapshots(summary, max_line_count);

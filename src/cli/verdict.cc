@@ -32,11 +32,21 @@ size_t count_journals(const plan::PlanSummary& summary) {
 }
 
 std::string format_no_damage(const plan::PlanSummary& summary) {
+  std::vector<std::string> doubts;
   if (const auto torn = summary.finding_counts.find(Finding::kJournalTorn);
       torn != summary.finding_counts.end()) {
-    return fmt::format("No damage, with one doubt: the last entry of {} is torn, as a crash can leave it.",
-                       torn->second == 1 ? "a journal" : fmt::format("{} journals", torn->second));
+    doubts.push_back(fmt::format("the last entry of {} is torn, as a crash can leave it",
+                                 torn->second == 1 ? "a journal" : fmt::format("{} journals", torn->second)));
   }
+  // A hole leaves the same evidence as a lost object.
+  if (const auto files = summary.finding_counts.find(Finding::kDataUncertain);
+      files != summary.finding_counts.end()) {
+    doubts.push_back(fmt::format("{} {} zeros where data was either never written or lost", files->second,
+                                 files->second == 1 ? "file has" : "files have"));
+  }
+  if (!doubts.empty())
+    return fmt::format("No damage, with {}: {}.", doubts.size() == 1 ? "one doubt" : "two doubts",
+                       fmt::join(doubts, "; "));
   const size_t count = count_journals(summary);
   return fmt::format("No damage: {} complete, and no dirfrag is missing.",
                      count == 1 ? "the journal is" : fmt::format("{} journals are", count));
@@ -55,10 +65,10 @@ std::string format_causes(const plan::PlanSummary& summary) {
     if (const auto found = counts.find(cause.finding); found != counts.end())
       causes.push_back(
           fmt::format("{} {}", found->second, found->second == 1 ? cause.singular : cause.plural));
-    // The MDS purges the dirfrags of a deleted directory.
+    // The MDS purges the dirfrags of a deleted directory, and stores those of a new one late.
     if (cause.finding == Finding::kFragmentMissing && counts.contains(cause.finding) &&
         !summary.assessment->journals.empty())
-      causes.back() += " (lost, or deleted since)";
+      causes.back() += " (lost, deleted, or never flushed)";
   }
   if (causes.empty()) return "the stored metadata has faults that replay does not repair";
   return fmt::format("{}", fmt::join(causes, "; "));

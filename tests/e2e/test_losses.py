@@ -42,7 +42,9 @@ def list_losses(cluster, kind):
 
 def test_summary_counts_the_files_that_become_inaccessible(cluster):
     lose_homes_and_projects(cluster)
-    assert "51 files become inaccessible to their owners" in cluster.run_nsrebuild("plan").stdout
+    text = cluster.run_nsrebuild("plan").stdout
+    assert "51 files become inaccessible to their owners" in text and " 2 attributes-lost" in text
+    assert "lost for 2 inodes (attributes-lost). A directory also blocks the files below it." in text
     assert list_losses(cluster, "inaccessible") == {"/home/alice": (30, 300), "/projects/genomes": (21, 210)}
 
 
