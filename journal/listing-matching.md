@@ -52,3 +52,20 @@ Two samples were rewritten in 95 ways that people and programs save tables. 53 g
 the cause, among them dates such as `04/03/2020` and inode numbers in exponent notation. Two had no data rows. One had a time zone, which was applied.
 In one, a decomposed `é` matched no path, so the inode stayed `not-listed`: names are bytes. One refusal was then removed:
 `755.0`, which is how a data frame saves the dry run's columns with their blank cells.
+
+`find` and `getfacl -R` output of the site below was rewritten in 68 ways. 36 gave the same result, 29 were refused with the cause, and two had data removed.
+In one, spaces after each `# file:` path matched no name, which again leaves the inodes `not-listed`.
+
+## On the site
+
+Real Ceph 16.2.15, 183,683 entries. The listings came from ceph-fuse, with the manual's commands. After 30 s of further work, two journals and 84 dirfrags were lost.
+The reference is the replay of the undamaged crash, for the entries that were unchanged since the listing. 855 lost inodes were outside lost+found, and no account gained a file.
+
+| Source | Time | What still differs |
+|---|---|---|
+| `find` | 3.1 s | No owner, mode, mtime or target. 40 files lack their ACL, which the listing lacks too |
+| `getfacl -R` | 2.8 s | 27 symlinks, which it omits, and 4 empty directories, whose age nothing shows, stay closed and are listed. It has no mtimes |
+| `--backup latest`, after another `backup --keep 1` | | Only the numbers of 27 recreated symlinks |
+
+No listing returns the 204 hard link names. The first run left those 4 directories with mtime 0: a directory that never had an entry has no time in its fnode, and an unknown
+btime was taken for a write after the listing. Test: `test_directory_that_never_had_an_entry_gets_the_listed_mtime`.

@@ -56,7 +56,7 @@ It left five confusions. Its notes were not kept, so each was reproduced from a 
 | The hint for a file of a shared project had mode 0600 | That was the repair's default, not evidence | `explain` and both CSV files give only `uid:gid`. JSON keeps its format. A mode from the siblings was rejected: see [inference](access-inference.md#options) |
 | The question offered `blocklist` or `ignore` for an empty list | One answer both confirms the client check and decides about the list | With an empty list it asks for `confirm`, and stores `ignore`. A plain `y` is not enough, since it follows another question |
 | "92 files become inaccessible", but "68 attributes-lost" | One counts the files below lost directories, and the other the lost inodes | One line gives the second count below the first, and says how they relate |
-| A directory that was never flushed counted as lost | With any lost journal, each absent dirfrag was `fragment-missing`, even if a complete journal had the directory's creation | That finding has `is_replay`, so the verdict omits it. Removing the finding was rejected: the lost rank may have imported the directory and stored it |
+| A directory that was never flushed counted as lost | With any lost journal, each absent dirfrag was `fragment-missing`, even if a complete journal had the directory's creation | That finding has `is_replay`, so the verdict omits it. On the site with 84 deleted dirfrags, that leaves 84 of 1,072. Removing the finding was rejected: the lost rank may have imported the directory and stored it |
 | Former clients had no name | Only a monitor session gave the key and host, and a crashed or suspended client has none | They also come from the `client_metadata` of the session map or the journal |
 
 A directory whose creation was in the lost journal looks the same whether or not it was flushed, and the verdict says so.

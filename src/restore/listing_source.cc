@@ -148,7 +148,9 @@ class MatchChecker {
     if (!match.has_inode && !is_unwritten && !has_older_entry(lost)) return Reason::kNewerThanListing;
     Proposal proposal{match.attributes, fmt::format("line {}", match.line_number)};
     Attributes& attributes = proposal.attributes;
-    if (!is_unwritten || lost.status.mtime_ns != lost.status.btime_ns) attributes.mtime_ns.reset();
+    // Both times are 0 for a directory whose fnode records no change of its entries.
+    if (lost.status.btime_ns > listing_time_ns_ || lost.status.mtime_ns != lost.status.btime_ns)
+      attributes.mtime_ns.reset();
     if (S_ISLNK(match.mode.file_type) && !attributes.symlink_target.empty() && lost.can_become_symlink())
       return proposal;
     if (match.mode.file_type != 0 && match.mode.file_type != lost.file_type) return Reason::kOtherType;

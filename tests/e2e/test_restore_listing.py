@@ -118,6 +118,22 @@ def test_line_of_another_filesystem_does_not_apply_by_its_inode(cluster):
     assert cluster.snapshot_tree()["/d/file"].uid == ALICE
 
 
+def test_directory_that_never_had_an_entry_gets_the_listed_mtime(cluster):
+    paths = ("/d/empty", "/d/used_since")
+    with cluster.mount_client() as client:
+        client.call_function(create_entries, [(f"{path}/", ALICE, GROUP, 0o775) for path in ("/d", *paths)])
+    tree = lose_dirfrags(cluster, ["/d"])
+    with cluster.mount_client() as client:
+        client.write_file("/d/used_since/file", b"data")
+    repaired = cluster.snapshot_tree()
+    fields = {"owner": ALICE, "group": GROUP, "mode": "775", "mtime": 1500000000}
+    rows = [{"inode": tree[path].inode} | fields for path in paths]
+    restore_attributes(cluster, "--listing", write_rows(cluster.directory / "rows.csv", rows))
+    restored = cluster.snapshot_tree()
+    assert restored["/d/empty"].mtime.timestamp() == 1500000000
+    assert restored["/d/used_since"].mtime == repaired["/d/used_since"].mtime
+
+
 def test_masks_symlinks_times_and_bad_lines(cluster):
     names = ("marked", "dated", "conflict", "other_type")
     with cluster.mount_client() as client:
