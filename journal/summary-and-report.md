@@ -32,6 +32,7 @@ rules, and was wrong for most crashes:
 | 30 new ones, with the first three rules below | 22 | 4 leaked backtraces, 2 stale ones, 2 such files of a snapshot. Pairs of runs shared a seed |
 | 30 new ones, with the next two | 27 | 2 duplicate primaries in deleted directories, 1 such file |
 | 30 new ones, with all five | 29 | A deleted file that was larger than its record, which now counts as replay too |
+| 30 new ones, half of them with journal trimming | 25: 14 without trimming, and 11 with it | 3 such files of a snapshot, 1 with sparse files, and 1 with two missing backtraces. Each looks like a lost object, so no rule was added. 10 of the 25 name files with zeros as a doubt |
 
 A nameless file counts as replay only if no journal or dirfrag has lost anything. These need that too, and keep their findings:
 
@@ -44,7 +45,7 @@ A nameless file counts as replay only if no journal or dirfrag has lost anything
 | `backtrace-stale` | Always; the summary counts them | The MDS omits some backtrace writes, so a large filesystem would never get the verdict |
 
 A deleted file that a snapshot has, with a size and no object, stays a doubt, with the verdict "No damage to the metadata". It was never written, or its clones are lost, and
-no record explains it. A missing backtrace stays damage, since it looks like a lost object. About 1 crash in 20 has one of the two.
+no record explains it. A missing backtrace stays damage, since it looks like a lost object. About 1 crash in 20 has one of the two, and more with journal trimming.
 
 A first version looked for the removed name in `trace-paths`, which would have made all evidence a side input of that stage. `resolve-inodes` has it already.
 
@@ -58,6 +59,7 @@ A first version looked for the removed name in `trace-paths`, which would have m
 
 It named 15 subtrees, each with the rank of its pin. Of 10,589 names that differed from the replay of the undamaged crash, 10,459 were in those and after the start time.
 The other 130 were hard links of lost dirfrags, in directories with `entries-uncertain`. The first screen had only counted that code, and now names those directories.
+In a second run, all of 10,572 names were in the 15 subtrees and changed after the start time (10,368), or below a directory with `entries-uncertain` or `entries-missing` (204).
 
 For the start time, the oldest nameless file is exact if files were created all the time, and too late on a quiet rank. The newest inode with a backtrace is a lower bound, since
 the MDS writes that when it trims the segment. Files would give a tighter bound, but intact files take the planner's fast path; directories all pass the slow one. That was 8 s early
