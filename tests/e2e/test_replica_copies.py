@@ -8,7 +8,7 @@ from harness import damage, faults
 from harness.checks import assert_usable
 from harness.faults import EXIT_REFUSED
 from harness.objects import format_object_name, read_object
-from harness.pgs import stop_osd, wait_until_peered
+from harness.pgs import query_pg, stop_osd, wait_until_peered
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal
 from test_runbook import configure_keyrings, run_section, start_agent
