@@ -1,6 +1,7 @@
 #include "recovery/inherited/unfinished_moves.h"
 
 #include <map>
+#include <set>
 
 #include "cephfs/backtrace.h"
 #include "evidence/plain_file.h"
@@ -49,9 +50,10 @@ struct MoveLogTask {
   bool has_mds_run = false;
   std::vector<uint64_t> current_successors;  // The numbers of the later jobs since which no MDS has run.
   std::vector<ServedSuccessor> served_successors;
-  bool has_unknown_successor = false;  // It has lost its control object, and an MDS may have run since.
+  bool has_unknown_successor = false;        // It has lost its control object, and an MDS may have run since.
+  std::vector<uint64_t> writing_successors;  // The numbers of the later jobs whose writes may have stayed.
   NSREBUILD_FIELDS(job_number, shard, served_bands, has_mds_run, current_successors, served_successors,
-                   has_unknown_successor)
+                   has_unknown_successor, writing_successors)
 };
 
 // Whether `plan` has a readable evidence record of `inode` for which `is_match` holds.
@@ -66,6 +68,14 @@ bool has_evidence(EarlierPlan& plan, InodeNumber inode, const std::function<bool
     });
   });
   return is_found;
+}
+
+// Whether `plan` has evidence of `inode`, and all of it is readable.
+bool has_readable_evidence(EarlierPlan& plan, InodeNumber inode) {
+  const uint64_t key = evidence::get_inode_key(inode);
+  bool is_found = false;
+  return plan.read_payloads(evidence::kEvidenceDataset, {key, key}, [&](auto) { is_found = true; }) &&
+         is_found;
 }
 
 // Whether the job of `plan` has inherited the dentry of `record`, with the given `has_lost_ownership`.
@@ -182,12 +192,18 @@ void add_successors(const job::RecoveryJob& job, MoveLogTask& task) {
   for (uint64_t number = task.job_number + 1; number < job.get_number(); ++number) {
     const auto successor = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
     const job::ControlObject control_object(job.get_store(), job.get_counter().get_job_location(number));
+    const bool has_control = job.get_store().read_object({control_object.get_object_id()}).exists;
+    if (!has_control && job.get_counter().has_deletion_record(number)) continue;
+    const job::Control control = control_object.read_control();
+    // A job that has lost its job object may never have been abandoned.
+    const bool is_unfinished = control.has_writes() && !job::is_final_phase(control.phase);
+    if (!has_control || control.is_recreated || is_unfinished || control.may_hold_evidence())
+      task.writing_successors.push_back(number);
     if (successor && !successor->has_mds_run(filesystem)) {
       if (successor->get_parameters().format_version >= 3) task.current_successors.push_back(number);
-    } else if (!job.get_store().read_object({control_object.get_object_id()}).exists) {
-      task.has_unknown_successor |= !job.get_counter().has_deletion_record(number);
-    } else if (const job::Control control = control_object.read_control();
-               task.has_mds_run && control.may_hold_evidence()) {
+    } else if (!has_control) {
+      task.has_unknown_successor = true;
+    } else if (task.has_mds_run && control.may_hold_evidence()) {
       task.served_successors.push_back({number, control.commit_bands});
     }
   }
@@ -213,8 +229,8 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
   const publish::CommitTable commits(context.get_store(), {task.shard.pool, task.shard.rados_namespace});
   EarlierPlan plan(job, task.job_number);
-  std::vector<uint64_t> successors = task.current_successors;
-  for (const ServedSuccessor& successor : task.served_successors) successors.push_back(successor.job_number);
+  std::set<uint64_t> successors(task.current_successors.begin(), task.current_successors.end());
+  successors.insert(task.writing_successors.begin(), task.writing_successors.end());
   std::map<std::pair<InodeNumber, cephfs::Frag>, bool> planned_dirfrags;
   const auto is_as_planned = [&](const publish::DentryPosition& position) {
     const auto [entry, is_new] = planned_dirfrags.try_emplace({position.directory, position.frag});
@@ -239,6 +255,11 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
   // journaled dentry, whatever the job has written.
   const auto may_be_outdated = [&](InodeNumber inode, const publish::Move& move) {
     if (!task.has_mds_run || !move.source) return false;
+    // Such a successor may have revoked the ownership, and then replaced the dirfrags that showed the reason.
+    if (std::ranges::any_of(task.writing_successors, [&](uint64_t number) {
+          return !has_readable_evidence(get_later_plan(number), inode);
+        }))
+      return true;
     if (!commits.is_committed(task.served_bands, move.source->directory) ||
         has_evidence<evidence::JournalPrimary>(plan, inode, [](const auto& /*record*/) { return true; }))
       return !is_as_planned(*move.source) || !is_as_planned(move.target);

@@ -60,6 +60,13 @@ class OutdatedMoveTest : public ReplacementTest {
     remove_object(get_dirfrag(target_));
   }
 
+  void remove_runs(uint64_t job_number) {
+    for (const auto& [object, contents] : store_.dump_pool(kStatePool)) {
+      if (object.name.starts_with("run.") && object == get_state_object(job_number, object.name))
+        remove_object(object);
+    }
+  }
+
   void expect_file_restricted_to_root() {
     const cephfs::Inode inode = filesystem_.read_dentry(target_, "file").store.inode;
     EXPECT_EQ(std::tuple(inode.number, inode.uid, inode.gid, inode.mode),
@@ -107,8 +114,21 @@ TEST_F(OutdatedMoveTest, OwnerStaysRevokedAfterASuccessorHasRecreatedTheTarget) 
   store_.write_object({.object = get_dirfrag(target_),
                        .remove_omap_keys = {cephfs::format_dentry_key("file")},
                        .mtime_ns = 0});
+  const State served = save_state();
   recover_filesystem();
   expect_file_restricted_to_root();
+
+  // Each bit of `losses` selects a part of the state of job 2.
+  for (int losses = 1; losses < 16; ++losses) {
+    SCOPED_TRACE(losses);
+    restore_state(served);
+    if ((losses & 1) != 0) remove_runs(2);
+    if ((losses & 2) != 0) remove_object(get_state_object(2, "job"));
+    if ((losses & 4) != 0) remove_object(get_state_object(2, "recovery_control"));
+    if ((losses & 8) != 0) remove_object({kMetadataPool, "nsrebuild", "state_pointer"});
+    recover_filesystem({.restart = true});
+    expect_file_restricted_to_root();
+  }
 }
 
 // Both jobs plan the same header for the source.
@@ -127,9 +147,7 @@ TEST_F(OutdatedMoveTest, OwnerStaysRevokedAfterASuccessorHasOverwrittenTheHeader
 
   SCOPED_TRACE("without the runs of job 2");
   restore_state(served);
-  for (const auto& [object, contents] : store_.dump_pool(kStatePool)) {
-    if (object.name.starts_with("run.") && object == get_state_object(2, object.name)) remove_object(object);
-  }
+  remove_runs(2);
   recover_filesystem({.restart = true});
   expect_file_restricted_to_root();
 }
