@@ -23,6 +23,22 @@ The model was wrong, not the attempt. It now allows the mtime alone, but only fo
 **Tests.** `test_mount_killed_during_flush.py`. Its test of a write across the file's end demanded atomicity. It now demands the exact
 prefix and a new mtime.
 
+## A killed rename left both names
+
+**How it showed.** A rename between two fragments writes the target, and then the source. If its mount was killed in between, the read-only mounts listed both names until
+the next writing mount or the reopening replayed the log. Nothing was lost, because no write precedes that replay. The other operations on two dirfrags, such as an unlink, had such a state too.
+
+| Option | Result |
+|---|---|
+| Write the source first | The file would have no name instead, and its attributes would be only in the log |
+| Let any mount replay the log | A read-only mount's key cannot write |
+| Readers apply the logged steps of each transaction that writes several dirfrags | **Chosen.** The operation is visible as a whole once it is logged |
+
+A reader applies a step only to the version of the dirfrag that guards it, so its copy of the log may be outdated. That copy costs one read in each poll of the job, twice a second,
+once a mount has written. A creation writes one dirfrag and is not applied, since its inode's objects may not exist yet.
+
+**Tests.** `LoggedWritesTest` lists the directory before each write of a rename. It saw three different listings, and now sees two.
+
 ## A full state pool gave EIO after 30 s
 
 **Cause.** The log's writes have `FULL_FORCE`, [so that the failsafe ratio stops them](bug-failsafe-ratio.md). The OSD then drops them

@@ -98,6 +98,7 @@ std::optional<std::string> DirectoryReader::read_dentry(const View& view, std::s
   const DentryCache::Stamp stamp = cache_->make_stamp(view.kind, view.directory);
   store::ReadResult page = store_.read_object(request);
   if (!views_.confirm_view(view.kind, view.directory)) return std::nullopt;
+  views_.overlay_logged_writes(request, page);
   if (prior) overlay_prior_values(*prior, prior->omap.lower_bound(key), prior->omap.upper_bound(key), page);
 
   const auto found =
@@ -222,6 +223,7 @@ bool DirectoryReader::scan_directory(const View& view, const EntryConsumer& cons
       store::ReadResult& page = pages[index];
       scan.is_finished = !page.has_more_omap || page.omap.empty();
       if (!scan.is_finished) scan.start_after = page.omap.back().first;
+      views_.overlay_logged_writes(requests[index], page);
       if (const auto prior =
               views_.find_prior_values(view.kind, requests[index].object, view.directory, scan.frag.value)) {
         overlay_prior_values(*prior, scan.is_finished ? prior->omap.begin() : prior->omap.end(),
@@ -285,6 +287,7 @@ void DirectoryReader::prefetch_listings(const View& view) {
   std::vector<InodeNumber> subdirectories;
   for (size_t index = 0; index < pages.size(); ++index) {
     if (pages[index].has_more_omap) continue;
+    views_.overlay_logged_writes(requests[index], pages[index]);
     std::string entries;
     const bool is_intact = consume_page({view.kind, directories[index]}, {}, stamps[index], pages[index],
                                         [&](const ListedEntry& entry) {

@@ -5,6 +5,7 @@
 
 #include "job/job_owner.h"
 #include "mount/errno_error.h"
+#include "mount/logged_writes.h"
 
 namespace nsrebuild::mount {
 namespace {
@@ -57,6 +58,7 @@ std::shared_ptr<Plan> JobMonitor::read_plan() {
 void JobMonitor::poll_job() {
   const engine::Duration started_at = backend_.runtime.get_monotonic_time();
   update_plan();
+  update_logged_writes();
   const store::FilesystemInfo filesystem = backend_.cluster.get_filesystem(filesystem_.name);
   if (!filesystem.up_ranks.empty() || filesystem.last_failure_id != filesystem_.last_failure_id) {
     close_mount("an MDS has started");
@@ -67,6 +69,11 @@ void JobMonitor::poll_job() {
       std::clamp<engine::Duration>(4 * (ended_at - started_at), kCacheTimeout, kMaxPollLifetime);
   const std::lock_guard lock(mutex_);
   poll_expires_at_ = ended_at + lifetime;
+}
+
+std::shared_ptr<const LoggedWrites> JobMonitor::get_logged_writes() const {
+  const std::lock_guard lock(mutex_);
+  return logged_writes_;
 }
 
 void JobMonitor::close_mount(const std::string& reason) {
@@ -203,6 +210,16 @@ void JobMonitor::update_plan() {
     if (job_ && job_->get_counter() == job->get_counter() && job_->get_number() == job->get_number())
       job_.reset();
   }
+}
+
+void JobMonitor::update_logged_writes() {
+  std::unique_lock lock(mutex_);
+  if (!has_client_writes_ || !plan_ || !close_reason_.empty()) return;
+  const std::shared_ptr<Plan> plan = plan_;
+  lock.unlock();
+  auto logged_writes = std::make_shared<const LoggedWrites>(plan->get_job());
+  lock.lock();
+  logged_writes_ = std::move(logged_writes);
 }
 
 void JobMonitor::load_plan(const job::RecoveryJob& job) {

@@ -13,6 +13,8 @@ namespace nsrebuild::mount {
 // How long cached state is used without a new read, where another process can change it.
 constexpr std::chrono::seconds kCacheTimeout{1};
 
+class LoggedWrites;
+
 class JobMonitor {
  public:
   // Does not use the plan of a job that has already ended, or on whose objects an MDS has run.
@@ -32,6 +34,8 @@ class JobMonitor {
   const Plans& get_replaced_plans() const { return replaced_plans_; }
   // As of the latest read of the job.
   bool has_client_writes() const { return has_client_writes_; }
+  // As of the latest poll. Null unless a mount has written.
+  std::shared_ptr<const LoggedWrites> get_logged_writes() const;
 
   engine::Runtime& get_runtime() const { return backend_.runtime; }
 
@@ -53,6 +57,7 @@ class JobMonitor {
   std::optional<job::RecoveryJob> find_job();
   void check_undoable_job(bool has_newer_job);
   void update_plan();
+  void update_logged_writes();
   void load_plan(const job::RecoveryJob& job);
   std::shared_ptr<Plan> get_cached_plan() const;
 
@@ -68,6 +73,7 @@ class JobMonitor {
   std::optional<job::RecoveryJob> job_;
   std::optional<job::RecoveryJob> undoable_job_;  // It had written every repair when the mount started.
   std::shared_ptr<Plan> plan_;
+  std::shared_ptr<const LoggedWrites> logged_writes_;
   engine::Duration poll_expires_at_{};
   std::string close_reason_;
   std::atomic<bool> has_client_writes_ = false;

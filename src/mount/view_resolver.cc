@@ -2,6 +2,7 @@
 
 #include "cephfs/backtrace.h"
 #include "evidence/plausibility.h"
+#include "mount/logged_writes.h"
 #include "mount/write_log.h"
 #include "planner/dirfrag_reader.h"
 
@@ -78,6 +79,11 @@ std::shared_ptr<const PriorValues> ViewResolver::find_prior_values(ViewKind kind
   std::shared_ptr<Plan> switched_plan = find_included_plan(kind, omitted_plans);
   if (switched_plan && !switched_plan->may_be_unpublished(inode)) switched_plan = nullptr;
   return read_values(omitted_plans, switched_plan, object, inode, index);
+}
+
+void ViewResolver::overlay_logged_writes(const store::ReadRequest& request, store::ReadResult& page) const {
+  if (const auto writes = monitor_ != nullptr ? monitor_->get_logged_writes() : nullptr)
+    writes->overlay_page(request, page);
 }
 
 Plans ViewResolver::list_overlaid_plans(ViewKind kind, InodeNumber directory) {

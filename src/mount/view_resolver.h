@@ -54,6 +54,8 @@ class ViewResolver {
   // Returns null unless a view of `kind` overlays `object`, which is `<inode>.<index>[.inode]`.
   std::shared_ptr<const PriorValues> find_prior_values(ViewKind kind, const store::ObjectId& object,
                                                        InodeNumber inode, uint64_t index);
+  // See LoggedWrites::overlay_page.
+  void overlay_logged_writes(const store::ReadRequest& request, store::ReadResult& page) const;
   // The encoded backtraces that the objects of `inode` may have had or may get: those before and after the
   // plan, and those of a rename that a mount has not completed.
   std::vector<std::string> list_other_backtraces(InodeNumber inode);

@@ -30,20 +30,6 @@ std::string encode_record(const TransactionRecord& record) {
   return serialize(kLogFormatVersion) + serialize(record);
 }
 
-void for_each_logged_transaction(
-    const job::RecoveryJob& job,
-    const std::function<void(const std::string& key, TransactionRecord)>& consume) {
-  store::for_each_omap_entry(
-      job.get_store(), job.get_control_object().get_object_id(), kSlotPrefix,
-      [&](const std::string& key, std::string_view value) {
-        if (const uint64_t version = consume_varint(value); version == 0 || version > kLogFormatVersion) {
-          throw Error(fmt::format("the mount's log has format version {}; expected 1 to {}", version,
-                                  kLogFormatVersion));
-        }
-        consume(key, deserialize<TransactionRecord>(value));
-      });
-}
-
 // No other transaction has the directories of a logged one, so a conflict is the write of another program. It
 // may have kept the object's mtime, by which other such writes are found.
 bool apply_logged_transaction(const job::FilesystemWriter& writer, const TransactionRecord& record) {
@@ -64,6 +50,20 @@ void limit_truncation(const job::RecoveryJob& job, Truncation& truncation) {
 }
 
 }  // namespace
+
+void for_each_logged_transaction(
+    const job::RecoveryJob& job,
+    const std::function<void(const std::string& key, TransactionRecord)>& consume) {
+  store::for_each_omap_entry(
+      job.get_store(), job.get_control_object().get_object_id(), kSlotPrefix,
+      [&](const std::string& key, std::string_view value) {
+        if (const uint64_t version = consume_varint(value); version == 0 || version > kLogFormatVersion) {
+          throw Error(fmt::format("the mount's log has format version {}; expected 1 to {}", version,
+                                  kLogFormatVersion));
+        }
+        consume(key, deserialize<TransactionRecord>(value));
+      });
+}
 
 std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, bool has_mds_run) {
   const job::RecoveryJob& job = writer.get_job();

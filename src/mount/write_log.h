@@ -18,6 +18,11 @@ class LeaseLostError : public Error {
   using Error::Error;
 };
 
+// Throws Error at a record that is undecodable or of an unknown format.
+void for_each_logged_transaction(
+    const job::RecoveryJob& job,
+    const std::function<void(const std::string& key, TransactionRecord)>& consume);
+
 // Applies the logged transactions. Returns the keys of their slots, which the caller must remove before any
 // other write to the filesystem. With `has_mds_run`, it omits the writes that could overwrite a client's.
 std::vector<std::string> replay_write_log(const job::FilesystemWriter& writer, bool has_mds_run = false);
