@@ -1,9 +1,12 @@
 """Sparse files whose dentries are stored before their backtraces, and whose journal is then lost."""
 
+import re
+
 import pytest
 
+from cases import stop_unflushed
 from cases.fragments import NO_MERGING, split_directory
-from harness import damage
+from harness import damage, objects
 
 FILE_COUNT = 40  # Several for each PG.
 
@@ -36,3 +39,21 @@ def test_leading_hole_is_not_missing_data(start_cluster, is_journal_lost):
         damage.delete_journal(cluster, 0)
     cluster.recover_filesystem()
     assert_holes_are_uncertain(cluster)
+
+
+def test_verdict_names_the_doubt_about_an_absent_object_of_a_new_file(cluster):
+    """Neither file has an object, and the journal has the same size and no backtrace write for both."""
+    client = cluster.mount_client()
+    client.write_file("/hole")
+    client.truncate("/hole", 4)
+    client.write_file("/lost", b"data")
+    tree = stop_unflushed(cluster, client)
+    damage.delete_objects(cluster, [objects.format_object_name(tree["/lost"].inode)], cluster.data_pool)
+    assert list(cluster.open_pool(cluster.data_pool).list_objects()) == []
+
+    verdict = cluster.run_nsrebuild("plan").stdout.split("\n")[0]
+
+    assert re.search("doubt.* 2 files .*zeros", verdict), verdict
+    records = cluster.read_audit_log()
+    findings = {(record["path"], record["code"]) for record in records if record["code"].startswith("data-")}
+    assert findings == {("/hole", "data-uncertain"), ("/lost", "data-uncertain")}

@@ -22,6 +22,11 @@ TEST(VerdictTest, OnlyFindingsBeyondReplayCount) {
 TEST(VerdictTest, DoubtsAloneAreNoDamageAndAreNamed) {
   EXPECT_EQ(format_verdict(make_summary({{kJournalTorn, 1}})),
             "No damage, with one doubt: the last entry of a journal is torn, as a crash can leave it.");
+  EXPECT_EQ(format_verdict(make_summary({{kDataUncertain, 1}}, {{kDataUncertain, 1}})),
+            "No damage, with one doubt: 1 file has zeros where data was either never written or lost.");
+  EXPECT_EQ(format_verdict(make_summary({{kJournalTorn, 1}, {kDataUncertain, 2}}, {{kDataUncertain, 2}})),
+            "No damage, with two doubts: the last entry of a journal is torn, as a crash can leave it; "
+            "2 files have zeros where data was either never written or lost.");
   EXPECT_EQ(get_verdict(make_summary({{kBacktraceStale, 1}})), Verdict::kNoDamage);
   EXPECT_EQ(get_verdict(make_summary({{kSnapshotUncertain, 1}})), Verdict::kDataUncertain);
   EXPECT_EQ(get_verdict(make_summary({{kDataUncertain, 1}, {kDataMissing, 1}})), Verdict::kDamaged);
