@@ -78,7 +78,8 @@ finished, and the name was lost: the move log has no copy of a remote dentry tha
 The test is `PromotedHardLinkSurvivesAnOutsideWriteAfterEachWriteOfAnUndo`.
 
 **Not changed.** The mount stores a rename between two fragments of one directory at the target first. If it is killed in between, only its write log has the rest. The
-other order would lose the inode's attributes with that log, and an MDS shows only one of the two names.
+other order would lose the inode's attributes with that log, and an MDS shows only one of the two names. Other mounts
+[read that log](mount-writes.md#a-killed-rename-left-both-names).
 
 ### In the journal
 
@@ -90,10 +91,38 @@ other order would lose the inode's attributes with that log, and an MDS shows on
 | Reset the journals first | Until the dirfrags are written, they have the only copy of their updates in the filesystem |
 | Keep the MDS read-only through the purge queue's header | Resetting that queue brings the former name back |
 
-Only the chosen option was built. It costs three reads and two writes for each rank. `recover_dentries` can still store a former name, as it can without a job.
+Only the chosen option was built. It costs three reads and two writes for each rank.
 A pointer that is corrupt, or whose `back` is in use, is not changed.
 
 **Tests.** `FormerPrimaryTest`, `test_second_primary_of_subtree.py`. The harness's `remove_interlock` clears the field too, which gives the state of a job of 0.3.0.
+
+### `recover_dentries` during a job
+
+`cephfs-journal-tool event recover_dentries` stores each journaled dentry that its dirfrag lacks, and compares no version for it. It therefore stores a former name that a job
+has removed. These results are of real Ceph 16, for a file that the journal has in `/source` and the dirfrags in `/target`:
+
+| After `recover_dentries` | Result |
+|---|---|
+| Only `journal reset --force`, or only `reset session` | No MDS starts. `recover` replaces the job, and leaves one name with the data |
+| Both resets, then `recover` | One name with the data |
+| Both resets, then `cephfs-data-scan scan_links` | One name with the data |
+| `recover`, where a mount had renamed, removed, replaced and extended journaled files | All four operations stay, with or without a journal reset |
+| Both resets, an MDS, and an unlink of the former name | The file reads as zeros |
+| The same with no job at all, and a journal that is older than the dirfrags | The file reads as zeros |
+
+So no sequence loses data if it ends with `recover` or includes `scan_links`. The remaining one removes both parts of the interlock, runs no nsrebuild command
+again, and omits the step of the stock procedure that removes second primary dentries. Its loss is the tool's, as the last row shows, although a job can be why the journal is the older.
+The manual says to undo the job first. These ways to disarm the tool were considered, and none was built:
+
+| Option | Why not |
+|---|---|
+| Hide the journal from the tool | It has no error for that, so the operator would then reset a journal whose unpublished updates exist nowhere else |
+| An event with null dentries after the journal's end | The tool removes whatever has that name, also a file that has taken it since, and replaces the fnode |
+| Keep the former name as a hard link until the journals are reset | It needs a third pass, and every reader of the dirfrags would have to hide that name |
+| A third interlock in a table that `scan_links` rewrites | `cephfs-table-tool reset` removes it too, and the table is evidence |
+
+**Tests.** `test_recover_dentries_during_job.py` has the first four rows, and the two names of the last. The two losses were each observed once, with the open file table deleted.
+**Wrong guess:** that the former name is always visible. A client does not look it up in a directory that counts no entries.
 
 ## What cannot be decided
 
@@ -134,7 +163,18 @@ concluded that no MDS had written the source, although the mtime had changed. **
 
 Two rules changed, and each has a test that fails without it. A revocation in a successor's evidence is final, which also covers a target that the successor has recreated. And once a job has a successor, only the
 mtime shows that its publisher wrote the planned header, which also holds if the successor's runs are lost. That costs one lookup for each unfinished move and successor after an MDS has run.
-If a successor has recreated the target and lost its runs, and the dentry is lost again without a write of an MDS, nothing shows the change.
+
+**A successor that has lost its revocation.** Job 2 recreated a served and lost target, and lost its runs or its job object. The dentry was then lost again without a write of an MDS.
+Job 3 read "unreadable" as "not revoked", and the owner returned for 13 of the 15 combinations of job 2's runs, its job object, its control object and the state pointer.
+
+| Option | Result |
+|---|---|
+| Compare the parent of each target that the plan creates | Not built. It misses a target that existed, and that job 2 recreated with the same fnode version |
+| Store each revocation in the move log | Not built. It would write to a retired job's state, which can be lost too |
+| Revoke if an MDS has run, and a later job whose writes may have stayed has no readable evidence of the inode | Chosen. All 15 give the safe result |
+
+It costs one lookup for each unfinished move and such job. If job 2 had found the owner current, the inode becomes root's needlessly, and `attributes-lost` has the logged owner.
+**Wrong guess:** that the control record of such a job says that it holds evidence. With its job object and the state pointer lost, it is never abandoned, and 2 combinations still failed.
 
 ## Earlier bugs of this kind
 
