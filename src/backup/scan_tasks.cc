@@ -76,7 +76,7 @@ class BackupVisitor : public scan::ObjectVisitor {
   }
 
   engine::TaskContext& context_;
-  engine::Output& observations_;
+  engine::RecordOutput<Observation> observations_;
   cephfs::Dentry dentry_;  // It keeps its capacity.
 };
 

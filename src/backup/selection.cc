@@ -26,10 +26,10 @@ bool has_lost_root(const job::RecoveryJob& job) {
   job.get_engine_job()
       .open_datasets()
       ->open_table(rules::kAuditDataset)
-      ->lookup_keys(
-          std::array{evidence::get_inode_key(cephfs::kRootInode)}, [&](uint64_t, std::string_view payload) {
-            is_lost |= deserialize<rules::AuditRecord>(payload).finding == audit::Finding::kAttributesLost;
-          });
+      ->lookup_records(std::array{evidence::get_inode_key(cephfs::kRootInode)},
+                       [&](uint64_t, const rules::AuditRecord& record) {
+                         is_lost |= record.finding == audit::Finding::kAttributesLost;
+                       });
   return is_lost;
 }
 

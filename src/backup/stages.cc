@@ -59,7 +59,7 @@ Manifest run_stages(engine::StageRunner& runner, store::Cluster& cluster,
       run_stage("scan", kScanDirfragsStage, {.tasks = scan::make_pool_tasks(cluster, settings)})
           .counters[kCorruptDentriesCounter];
   run_stage("write", kResolveLinksStage, {.inputs = {kStoredLinksDataset, journal_evidence}});
-  const auto write_table = [&](const char* name, std::vector<std::string> inputs) {
+  const auto write_table = [&](const char* name, engine::DatasetNames inputs) {
     return run_stage("write", name, {.parameters = serialize(parameters), .inputs = std::move(inputs)});
   };
   manifest.inode_count =
@@ -67,8 +67,7 @@ Manifest run_stages(engine::StageRunner& runner, store::Cluster& cluster,
   write_table(kWriteChildrenStage, {kChildrenDataset});
   write_table(kWriteJournaledStage, {kJournaledDataset});
   for (auto cursor = runner.open_cursor(kSegmentsDataset, {}); cursor->is_valid(); cursor->advance())
-    manifest.segments[static_cast<Table>(cursor->get_key())].push_back(
-        deserialize<SegmentInfo>(cursor->get_payload()));
+    manifest.segments[static_cast<Table>(cursor->get_key())].push_back(cursor->get_record());
   for (auto& [table, segments] : manifest.segments) std::ranges::sort(segments, {}, &SegmentInfo::first_key);
   return manifest;
 }

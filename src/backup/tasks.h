@@ -10,15 +10,11 @@
 
 namespace nsrebuild::backup {
 
-// Key: the inode. An Observation.
-constexpr char kObservationsDataset[] = "observations";
-// Key: the directory. A StoredLink.
-constexpr char kStoredLinksDataset[] = "stored_links";
 // The records of kChildTable and kJournaledTable.
-constexpr char kChildrenDataset[] = "children";
-constexpr char kJournaledDataset[] = "journaled";
-// Key: a Table. The SegmentInfo of each of its segments.
-constexpr char kSegmentsDataset[] = "segments";
+constexpr Dataset<InodeNumber> kChildrenDataset{"children"};
+constexpr Dataset<NoPayload> kJournaledDataset{"journaled"};
+// Key: a Table. One record for each of its segments.
+constexpr Dataset<SegmentInfo> kSegmentsDataset{"segments"};
 
 constexpr char kInodesCounter[] = "inodes";
 constexpr char kCorruptDentriesCounter[] = "corrupt_dentries";
@@ -31,6 +27,8 @@ struct StoredInode {
 
 // A stored primary dentry, or the name of a hard link.
 using Observation = std::variant<StoredInode, DentryName>;
+// Key: the inode.
+constexpr Dataset<Observation> kObservationsDataset{"observations"};
 
 struct StoredLink {
   std::string name;
@@ -38,6 +36,8 @@ struct StoredLink {
   uint64_t fnode_version = 0;
   NSREBUILD_FIELDS(name, inode, fnode_version)
 };
+// Key: the directory.
+constexpr Dataset<StoredLink> kStoredLinksDataset{"stored_links"};
 
 // Writes scan::kSystemObjectsDataset for the rank in its key range. The parameters are the metadata pool.
 void list_journal_objects(engine::TaskContext& context);
@@ -47,6 +47,7 @@ void scan_dirfrags(engine::TaskContext& context);
 void resolve_links(engine::TaskContext& context);
 // The parameters of these two are BackupParameters. The first writes kInodeTable, the second `table`.
 void write_inodes(engine::TaskContext& context, const job::Backend& backend);
-void write_index(engine::TaskContext& context, const job::Backend& backend, Table table, const char* dataset);
+void write_index(engine::TaskContext& context, const job::Backend& backend, Table table,
+                 std::string_view dataset);
 
 }  // namespace nsrebuild::backup

@@ -93,9 +93,10 @@ class InodeMerger {
 }  // namespace
 
 void resolve_links(engine::TaskContext& context) {
-  engine::GroupReader<evidence::Evidence> journals(context, evidence::kEvidenceDataset);
-  engine::GroupReader<StoredLink> stored_links(context, kStoredLinksDataset);
-  engine::Output& observations = context.get_output(kObservationsDataset);
+  // The scan of the journals writes no plain records.
+  engine::GroupReader journals(context, Dataset<evidence::Evidence>(evidence::kEvidenceDataset));
+  engine::GroupReader stored_links(context, kStoredLinksDataset);
+  const auto observations = context.get_output(kObservationsDataset);
   const auto resolve_directory = [&](uint64_t key) {
     const auto write_link = [&](InodeNumber inode, const std::string& name) {
       observations.append_record(get_inode_key(inode), Observation{DentryName{get_key_inode(key), name}});
@@ -138,7 +139,7 @@ void write_inodes(engine::TaskContext& context, const job::Backend& backend) {
     if (!record || (record->names.empty() && inode != cephfs::kRootInode)) return;
     writer.append_record(key, serialize(*record));
     context.add_counter(kInodesCounter, 1);
-    if (record->journal) context.get_output(kJournaledDataset).append_payload(key, "");
+    if (record->journal) context.get_output(kJournaledDataset).append_key(key);
     if (record->size == 0 && !record->names.empty())
       context.get_output(kChildrenDataset).append_record(get_inode_key(record->names.front().parent), inode);
   };
@@ -146,7 +147,7 @@ void write_inodes(engine::TaskContext& context, const job::Backend& backend) {
 }
 
 void write_index(engine::TaskContext& context, const job::Backend& backend, Table table,
-                 const char* dataset) {
+                 std::string_view dataset) {
   const auto cursor = context.open_cursor(dataset, context.get_range());
   write_segments(context, backend, table, {cursor.get()}, [&](uint64_t key, SegmentWriter& writer) {
     consume_group(*cursor, key, [&](std::string_view payload) { writer.append_record(key, payload); });

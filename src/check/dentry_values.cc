@@ -96,7 +96,7 @@ bool record_value_change(engine::TaskContext& context, cephfs::DirfragId dirfrag
     }
   }
   if (removed && added && removed->inode == added->inode && removed->range == added->range) return false;
-  engine::Output& output = context.get_output(kDentryFactsDataset);
+  const auto output = context.get_output(kDentryFactsDataset);
   const uint64_t parent_key = evidence::get_inode_key(dirfrag.inode);
   if (removed) output.append_record(parent_key, *removed);
   if (!added || added->range.first > last_snap_id) return false;

@@ -18,8 +18,6 @@ using cephfs::SnapId;
 using evidence::SnapIds;
 using evidence::SnapRange;
 
-// Key: the parent. The records of one name are adjacent.
-constexpr std::string_view kDentryFactsDataset = "check_dentries";
 struct DentryFact {
   enum Origin : uint8_t {
     kJournaled,
@@ -42,6 +40,8 @@ struct DentryFact {
 
   bool is_head() const { return range.last == cephfs::kHeadSnapId; }
 };
+// Key: the parent. The records of one name are adjacent.
+constexpr Dataset<DentryFact> kDentryFactsDataset{"check_dentries"};
 
 // A stored dentry, or a journaled one other than a remote head dentry.
 struct LinkFact {
@@ -56,8 +56,6 @@ struct LinkFact {
   bool is_head() const { return range.last == cephfs::kHeadSnapId; }
 };
 
-// Key: the inode. A file has none if it has objects, one location and at most one stored dentry.
-constexpr std::string_view kInodeFactsDataset = "check_inodes";
 struct InodeFacts {
   std::vector<LinkFact> links;
   SnapIds own_snap_ids;  // Of a directory. Some may have been removed.
@@ -67,9 +65,9 @@ struct InodeFacts {
   bool is_root_only = false;  // According to a stored dentry. The mode of a file is unknown.
   NSREBUILD_FIELDS(links, own_snap_ids, purge_context, is_deleted, has_objects, is_root_only)
 };
+// Key: the inode. A file has none if it has objects, one location and at most one stored dentry.
+constexpr Dataset<InodeFacts> kInodeFactsDataset{"check_inodes"};
 
-// Key: the inode. A regular file with a recorded size above 0, and no data in object 0.
-constexpr std::string_view kDatalessFilesDataset = "check_dataless_files";
 using ObjectLocation = std::pair<int64_t, std::string>;  // A pool and a RADOS namespace.
 struct DatalessFile {
   std::vector<evidence::DataObject> first_objects;
@@ -81,6 +79,8 @@ struct DatalessFile {
   NSREBUILD_FIELDS(first_objects, later_objects, whiteouts, dentry, has_pending_backtrace,
                    is_known_to_earlier_job)
 };
+// Key: the inode. A regular file with a recorded size above 0, and no data in object 0.
+constexpr Dataset<DatalessFile> kDatalessFilesDataset{"check_dataless_files"};
 
 // Writes the three datasets, from the records of one inode after another.
 class FactRecorder {

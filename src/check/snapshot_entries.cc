@@ -14,11 +14,10 @@ bool contains_id(const std::vector<SnapRange>& ranges, SnapId id) {
 }
 
 template <class Record>
-std::optional<Record> find_record(engine::Table& table, InodeNumber inode) {
+std::optional<Record> find_record(engine::RecordTable<Record>& table, InodeNumber inode) {
   std::optional<Record> record;
   const uint64_t key = evidence::get_inode_key(inode);
-  table.lookup_keys({&key, 1},
-                    [&](uint64_t, std::string_view payload) { record = deserialize<Record>(payload); });
+  table.lookup_records({&key, 1}, [&](uint64_t, Record&& found) { record = std::move(found); });
   return record;
 }
 
@@ -32,7 +31,7 @@ class EntryChecker {
         root_only_ranges_(context.open_table(kRootOnlyRangesDataset)) {}
 
   void check_range() {
-    engine::GroupReader<DentryFact> reader(context_, kDentryFactsDataset);
+    engine::GroupReader reader(context_, kDentryFactsDataset);
     engine::for_each_key_batch(context_, {kDentryFactsDataset}, [&](std::span<const uint64_t> keys) {
       visibility_.load_directories(keys);
       for (const uint64_t key : keys) {
@@ -81,8 +80,8 @@ class EntryChecker {
 
   // Of the inode that a remote dentry refers to.
   std::vector<SnapRange> read_root_only_ranges(InodeNumber inode) const {
-    if (auto planned = find_record<std::vector<SnapRange>>(*root_only_ranges_, inode)) return *planned;
-    const auto stored = find_record<InodeFacts>(*inodes_, inode);
+    if (auto planned = find_record(*root_only_ranges_, inode)) return *planned;
+    const auto stored = find_record(*inodes_, inode);
     return stored && stored->is_root_only ? std::vector{SnapRange{}} : std::vector<SnapRange>{};
   }
 
@@ -152,7 +151,7 @@ class EntryChecker {
       if (!is_kept_or_outdated(stored, id)) ids.push_back(id);
     }
     if (ids.empty()) return;
-    const auto facts = find_record<InodeFacts>(*inodes_, stored.inode);
+    const auto facts = find_record(*inodes_, stored.inode);
     for (const SnapId id : ids) {
       if (!facts || (!has_unchanged_copy(stored, *facts, id) && !is_refuted(stored, *facts, id)))
         emit_violation(EntryViolation::kLost, stored, id);
@@ -167,8 +166,8 @@ class EntryChecker {
   engine::TaskContext& context_;
   const SnapshotCheckOptions& options_;
   SnapshotVisibility visibility_;
-  std::unique_ptr<engine::Table> inodes_;
-  std::unique_ptr<engine::Table> root_only_ranges_;
+  std::unique_ptr<engine::RecordTable<InodeFacts>> inodes_;
+  std::unique_ptr<engine::RecordTable<std::vector<SnapRange>>> root_only_ranges_;
   InodeNumber directory_ = 0;
   SnapIds snap_ids_;                  // Those that show directory_.
   std::vector<DentryFact> dentries_;  // Of one name in directory_.

@@ -7,8 +7,6 @@
 
 namespace nsrebuild::check {
 
-// Key: the snapshot id.
-constexpr std::string_view kEntryViolationsDataset = "check_entry_violations";
 struct EntryViolation {
   enum Kind : uint8_t {
     kRestricted,  // These two break 1, and have a Correction.
@@ -22,6 +20,8 @@ struct EntryViolation {
   uint8_t file_type = 0;
   NSREBUILD_FIELDS(kind, parent, name, inode, file_type)
 };
+// Key: the snapshot id.
+constexpr Dataset<EntryViolation> kEntryViolationsDataset{"check_entry_violations"};
 
 struct SnapshotCheckOptions {
   std::string_view snapshots_dataset;  // Its keys are the ids of the snapshots that exist.

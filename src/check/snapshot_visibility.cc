@@ -38,8 +38,7 @@ void SnapshotVisibility::load_directories(std::span<const uint64_t> keys) {
     std::erase_if(
         level, [&](uint64_t key) { return !directories_.try_emplace(evidence::get_key_inode(key)).second; });
     absl::c_sort(level);
-    facts_->lookup_keys(std::exchange(level, {}), [&](uint64_t key, std::string_view payload) {
-      auto facts = deserialize<InodeFacts>(payload);
+    facts_->lookup_records(std::exchange(level, {}), [&](uint64_t key, InodeFacts&& facts) {
       Directory& directory = directories_.at(evidence::get_key_inode(key));
       for (const LinkFact& link : facts.links) {
         if (link.parent == 0 || link.is_hard_link) continue;

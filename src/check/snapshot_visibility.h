@@ -27,7 +27,7 @@ class SnapshotVisibility {
 
   void discard_removed_snapshots(std::span<Directory* const> directories);
 
-  std::unique_ptr<engine::Table> facts_;
+  std::unique_ptr<engine::RecordTable<InodeFacts>> facts_;
   std::unique_ptr<engine::Table> snapshots_;
   size_t max_directory_count_;
   absl::node_hash_map<InodeNumber, Directory> directories_;

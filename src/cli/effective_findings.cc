@@ -123,7 +123,7 @@ bool is_committed(const AuditRecord& record, const job::RecoveryJob& job, engine
     const uint64_t key = evidence::get_inode_key(inode);
     if (const auto cursor = plan.open_cursor(plan::kPlannedDirectoriesDataset, {key, key});
         cursor->is_valid())
-      directories.push_back(deserialize<plan::PlannedDirectory>(cursor->get_payload()));
+      directories.push_back(cursor->get_record());
   }
   const publish::CommitTable commits(job.get_store(), job.get_location());
   return std::ranges::count(commits.are_published(directories), false) == 0;

@@ -101,9 +101,9 @@ struct InodeEvidence {
   uint32_t deletion_seconds = 0;
   bool has_abandoned_deletion = false;  // discard_earlier_deletion has ignored one.
   std::optional<NumberReuse> reuse;
-  // Parents and versions of the inode in its snapshot dentries. See planner/stages/verify_claims.h.
+  // Parents and versions of the inode in its snapshot dentries. See rules/location/backtrace_checks.h.
   std::vector<std::pair<InodeNumber, uint64_t>> snapshot_inode_versions;
-  bool has_ignored_claims = false;            // See planner/stages/verify_claims.h.
+  bool has_ignored_claims = false;            // See rules/location/backtrace_checks.h.
   std::optional<uint32_t> write_ceiling;      // See needs_write_ceiling.
   std::optional<uint32_t> whiteout_sequence;  // The highest truncate_seq of `whiteouts`, if all were read.
   // The claim of an own backtrace that may record a lost rename or a removed snapshot's name.

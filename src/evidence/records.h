@@ -12,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/dataset.h"
 #include "base/serialize.h"
 #include "cephfs/dirfrag.h"
 #include "cephfs/frag.h"
@@ -25,14 +26,12 @@
 namespace nsrebuild::evidence {
 
 constexpr std::string_view kEvidenceDataset = "evidence";
-constexpr std::string_view kSystemEvidenceDataset = "system_evidence";  // SystemEvidence, under key 0.
 
-// Key: a snapshot id that a clone of some file's first object belongs to. The payload is empty.
-constexpr std::string_view kClonedSnapIdsDataset = "cloned_snap_ids";
+// Key: a snapshot id that a clone of some file's first object belongs to.
+constexpr Dataset<NoPayload> kClonedSnapIdsDataset{"cloned_snap_ids"};
 
-// Key: a rank whose journal may have lost changes: it is damaged, or starts with a reset. The payload is
-// empty.
-constexpr std::string_view kIncompleteJournalsDataset = "incomplete_journals";
+// Key: a rank whose journal may have lost changes: it is damaged, or starts with a reset.
+constexpr Dataset<NoPayload> kIncompleteJournalsDataset{"incomplete_journals"};
 
 // What an entry contributes to the statistics of its fragment, or the sum over several entries.
 struct Usage {
@@ -543,5 +542,7 @@ struct SnapTableReport {
 };
 
 using SystemEvidence = std::variant<JournalReport, InodeTableReport, SnapTableReport>;
+// Key: 0.
+constexpr Dataset<SystemEvidence> kSystemEvidenceDataset{"system_evidence"};
 
 }  // namespace nsrebuild::evidence

@@ -53,7 +53,7 @@ std::optional<std::string> RenamedPaths::find_planned_path(const std::string& pa
   const auto datasets = job_.get_engine_job().open_datasets();
   for (auto cursor = datasets->open_cursor(plan::kPlannedDirectoriesDataset, {});
        cursor->is_valid() && matched_depth < inodes.size(); cursor->advance()) {
-    auto planned = deserialize<plan::PlannedDirectory>(cursor->get_payload());
+    auto planned = cursor->get_record();
     planned.ancestors.insert(planned.ancestors.begin(), planned.inode);
     const auto mismatch =
         std::mismatch(inodes.begin(), inodes.end(), planned.ancestors.rbegin() + 1, planned.ancestors.rend());

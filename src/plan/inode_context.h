@@ -8,9 +8,6 @@
 
 namespace nsrebuild::plan {
 
-// InodeContext, under evidence::get_inode_key(inode).
-constexpr std::string_view kInodeContextsDataset = "inode_contexts";
-
 // By inode, the directories whose attributes survive.
 using AncestorModes = std::map<cephfs::InodeNumber, evidence::Ownership>;
 
@@ -19,5 +16,7 @@ struct InodeContext {
   bool has_one_name = false;
   NSREBUILD_FIELDS(ancestor_modes, has_one_name)
 };
+// Key: evidence::get_inode_key(inode).
+constexpr Dataset<InodeContext> kInodeContextsDataset{"inode_contexts"};
 
 }  // namespace nsrebuild::plan

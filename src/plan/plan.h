@@ -22,18 +22,6 @@ using cephfs::InodeRange;
 // Covers PlanSummary, the records of kPlanDatasets and evidence::Evidence.
 constexpr uint32_t kPlanFormatVersion = 3;
 
-// ObjectChange, under evidence::get_object_key(inode, index). Each object has one, or one per part.
-constexpr std::string_view kObjectChangesDataset = "plan_objects";
-// PlannedDirectory, under evidence::get_inode_key(inode).
-constexpr std::string_view kPlannedDirectoriesDataset = "plan_directories";
-// cephfs::SnapInfo under its snapshot id: every snapshot of the repaired tree.
-constexpr std::string_view kSnapshotsDataset = "plan_snapshots";
-// DirectoryRow, under evidence::get_inode_key(inode): see planner/ancestry.h.
-constexpr std::string_view kDirectoryRowsDataset = "directory_rows";
-
-inline constexpr std::array kPlanDatasets = {kObjectChangesDataset, kPlannedDirectoriesDataset,
-                                             kSnapshotsDataset, rules::kAuditDataset};
-
 // A value before and after publication; std::nullopt is absence. The two differ.
 struct ValueChange {
   std::optional<std::string> prior;
@@ -174,5 +162,15 @@ struct PlanSummary {
                    directory_count, finding_counts, projects, journals, free_inodes, mount_inodes,
                    last_snap_id, released_snap_ids, mount_first_snap_id, assessment)
 };
+
+// Key: evidence::get_object_key(inode, index). Each object has one record, or one per part.
+constexpr Dataset<ObjectChange> kObjectChangesDataset{"plan_objects"};
+// Key: evidence::get_inode_key(inode).
+constexpr Dataset<PlannedDirectory> kPlannedDirectoriesDataset{"plan_directories"};
+// Key: the snapshot id. Every snapshot of the repaired tree.
+constexpr Dataset<cephfs::SnapInfo> kSnapshotsDataset{"plan_snapshots"};
+
+inline constexpr std::array<std::string_view, 4> kPlanDatasets = {
+    kObjectChangesDataset, kPlannedDirectoriesDataset, kSnapshotsDataset, rules::kAuditDataset};
 
 }  // namespace nsrebuild::plan

@@ -6,9 +6,9 @@
 
 namespace nsrebuild::planner {
 
-// Key: a directory for which rules::may_have_lost_entries holds. The payload is empty. It is written only if
-// the journals are complete.
-constexpr std::string_view kIncompleteDirectoriesDataset = "incomplete_directories";
+// Key: a directory for which rules::may_have_lost_entries holds. It is written only if the journals are
+// complete.
+constexpr Dataset<NoPayload> kIncompleteDirectoriesDataset{"incomplete_directories"};
 
 // Whether a directory that still exists has lost entries. A purged one has no dirfrag either, and its dentry
 // can still be stored. resolve_name_conflicts must have run.

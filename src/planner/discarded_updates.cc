@@ -91,8 +91,7 @@ bool DiscardedUpdateRestrictor::may_have_discarded_entries(cephfs::Rank rank) {
     headerless_ranks_.emplace();
     for (const auto cursor = context_.open_cursor(scan::kJournalDiagnosesDataset, {}); cursor->is_valid();
          cursor->advance()) {
-      if (deserialize<scan::JournalDiagnosis>(cursor->get_payload()).may_have_discarded_entries)
-        headerless_ranks_->insert(cursor->get_key());
+      if (cursor->get_record().may_have_discarded_entries) headerless_ranks_->insert(cursor->get_key());
     }
   }
   return headerless_ranks_->contains(rank);

@@ -60,7 +60,7 @@ void Emitter::emit_verified_candidate(rules::Candidate candidate) {
 }
 
 void Emitter::emit_linked_row(InodeNumber inode, const DirectoryRow& row) {
-  emit_record(plan::kDirectoryRowsDataset, inode, row);
+  emit_record(kDirectoryRowsDataset, inode, row);
   if (row.link.parent != 0) emit_record(kChildDepthsDataset, row.link.parent, row.depth);
 }
 

@@ -20,7 +20,7 @@ class Emitter {
   const evidence::Settings& get_settings() const { return parameters_.settings; }
 
   template <class Record>
-  void emit_record(std::string_view dataset, InodeNumber inode, const Record& record) {
+  void emit_record(Dataset<Record> dataset, InodeNumber inode, const Record& record) {
     context_.get_output(dataset).append_record(get_inode_key(inode), record);
   }
 

@@ -56,11 +56,10 @@ std::vector<plan::DamagedJournal> date_damaged_journals(engine::DatasetReader& r
       return static_cast<uint32_t>(get_count(resolved.maxima, format_maximum_name(prefix, report.rank)));
     };
     plan::DamagedJournal& journal = journals.emplace_back(plan::DamagedJournal{.rank = report.rank});
-    journal.start_seconds =
-        engine::GroupReader<scan::JournalCoverage>(reader, scan::kJournalCoverageDataset, {})
-            .read_last(report.rank)
-            .value_or(scan::JournalCoverage{})
-            .complete_seconds;
+    journal.start_seconds = engine::GroupReader(reader, scan::kJournalCoverageDataset, {})
+                                .read_last(report.rank)
+                                .value_or(scan::JournalCoverage{})
+                                .complete_seconds;
     if (journal.start_seconds == 0) journal.start_seconds = get_seconds(kStoredBirthMaximum);
     journal.last_write_seconds = get_seconds(kLastWriteMaximum);
     if (journal.last_write_seconds == 0) continue;

@@ -9,7 +9,7 @@
 namespace nsrebuild::planner {
 
 // Key: a directory that is pinned to a rank with an incomplete journal. That rank.
-constexpr std::string_view kExportPinsDataset = "export_pins";
+constexpr Dataset<cephfs::Rank> kExportPinsDataset{"export_pins"};
 
 class JournalTraceRecorder {
  public:

@@ -8,8 +8,8 @@
 namespace nsrebuild::planner {
 namespace {
 
-// Key: the LossKind. DirectoryLoss with partial sums, so the records of one path are adjacent.
-constexpr std::string_view kLossesDataset = "losses";
+// Key: the LossKind. Partial sums. The records of one path are adjacent.
+constexpr Dataset<plan::DirectoryLoss> kLossesDataset{"losses"};
 constexpr size_t kMaxDirectoryCount = 100;
 
 // Two components name a project or a home, as in /projects/genomes.
@@ -57,7 +57,7 @@ void append_project_summary(const plan::ProjectSummary& project, engine::TaskCon
 std::map<plan::LossKind, plan::LossSummary> summarize_losses(engine::DatasetReader& reader) {
   std::map<plan::LossKind, plan::LossSummary> summaries;
   for (auto cursor = reader.open_cursor(kLossesDataset, {}); cursor->is_valid(); cursor->advance()) {
-    const auto partial = deserialize<plan::DirectoryLoss>(cursor->get_payload());
+    const auto partial = cursor->get_record();
     auto& [total, directories] = summaries[static_cast<plan::LossKind>(cursor->get_key())];
     if (directories.empty() || directories.back().path != partial.path) {
       if (directories.size() == 2 * kMaxDirectoryCount) keep_largest_losses(directories);

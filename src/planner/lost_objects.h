@@ -10,13 +10,13 @@
 
 namespace nsrebuild::planner {
 
-// Key: the inode. A record may be repeated, and its object may have been written again.
-constexpr std::string_view kLostObjectsDataset = "lost_objects";
 struct LostObject {
   evidence::DataObject object;
   bool may_be_whiteout = false;  // It was only listed, so snapshot trimming may have removed it.
   NSREBUILD_FIELDS(object, may_be_whiteout)
 };
+// Key: the inode. A record may be repeated, and its object may have been written again.
+constexpr Dataset<LostObject> kLostObjectsDataset{"lost_objects"};
 
 // Returns the indexes of the records of `key` whose objects are in `layout`, ascending.
 std::vector<uint64_t> read_lost_indexes(engine::GroupReader<LostObject>& reader, uint64_t key,

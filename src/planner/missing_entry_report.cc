@@ -34,7 +34,7 @@ uint64_t read_earlier_uncertain_count(InodeNumber directory, engine::TaskContext
   const uint64_t key = get_inode_key(directory);
   for (auto cursor = context.open_cursor(kUncertainEntriesDataset, {key, key}); cursor->is_valid();
        cursor->advance())
-    count = std::max(count, deserialize<uint64_t>(cursor->get_payload()));
+    count = std::max(count, cursor->get_record());
   return count;
 }
 

@@ -12,7 +12,7 @@ namespace nsrebuild::planner {
 constexpr std::string_view kUncountedEntryCounter = "uncounted_entries";
 
 // By directory, the entry count of a replaced job's finding kEntriesUncertain.
-constexpr std::string_view kUncertainEntriesDataset = "earlier_uncertain_entries";
+constexpr Dataset<uint64_t> kUncertainEntriesDataset{"earlier_uncertain_entries"};
 
 // `record` has the finding kEntriesMissing or kEntriesUncertain. Only the start of its detail has the count.
 uint64_t parse_entry_count(const rules::AuditRecord& record);

@@ -17,7 +17,7 @@
 
 namespace nsrebuild::planner {
 
-// The stage must have plan::kDirectoryRowsDataset as a side input.
+// The stage must have kDirectoryRowsDataset as a side input.
 class MovedInodeRestrictor {
  public:
   MovedInodeRestrictor(engine::TaskContext& context, Emitter& emitter)

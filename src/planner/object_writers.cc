@@ -10,24 +10,6 @@
 #include "rules/files/file_layout.h"
 
 namespace nsrebuild::planner {
-namespace {
-
-struct ObjectWriter {
-  int64_t pool = -1;
-  std::string rados_namespace;
-  evidence::ObjectStat stat;
-  uint64_t writer_id = 0;  // This and the next field are not serialized with `stat`.
-  bool is_written_after_failure = false;
-  NSREBUILD_FIELDS(pool, rados_namespace, stat, writer_id, is_written_after_failure)
-
-  bool matches_object(const evidence::DataObject& object) const {
-    return pool == object.pool && rados_namespace == object.rados_namespace &&
-           stat.mtime_ns == object.stat->mtime_ns && stat.size == object.stat->size &&
-           stat.truncate_sequence == object.stat->truncate_sequence;
-  }
-};
-
-}  // namespace
 
 void ObjectWriters::restore_writers(std::span<const InodeObject> objects) {
   std::multimap<uint64_t, evidence::DataObject*> first_objects;
@@ -40,8 +22,7 @@ void ObjectWriters::restore_writers(std::span<const InodeObject> objects) {
     if (keys.empty() || keys.back() != key) keys.push_back(key);
   }
   if (!earlier_writers_) earlier_writers_ = context_.open_table(kObjectWritersDataset);
-  earlier_writers_->lookup_keys(keys, [&](uint64_t key, std::string_view payload) {
-    const auto writer = deserialize<ObjectWriter>(payload);
+  earlier_writers_->lookup_records(keys, [&](uint64_t key, const ObjectWriter& writer) {
     for (auto [entry, end] = first_objects.equal_range(key); entry != end; ++entry) {
       if (!writer.matches_object(*entry->second)) continue;
       entry->second->stat->writer_id = writer.writer_id;

@@ -11,8 +11,22 @@
 
 namespace nsrebuild::planner {
 
+struct ObjectWriter {
+  int64_t pool = -1;
+  std::string rados_namespace;
+  evidence::ObjectStat stat;
+  uint64_t writer_id = 0;  // This and the next field are not serialized with `stat`.
+  bool is_written_after_failure = false;
+  NSREBUILD_FIELDS(pool, rados_namespace, stat, writer_id, is_written_after_failure)
+
+  bool matches_object(const evidence::DataObject& object) const {
+    return pool == object.pool && rados_namespace == object.rados_namespace &&
+           stat.mtime_ns == object.stat->mtime_ns && stat.size == object.stat->size &&
+           stat.truncate_sequence == object.stat->truncate_sequence;
+  }
+};
 // Key: the inode. The last writer of each first object whose writer decides the file's size or mtime.
-constexpr std::string_view kObjectWritersDataset = "object_writers";
+constexpr Dataset<ObjectWriter> kObjectWritersDataset{"object_writers"};
 
 struct InodeObject {
   cephfs::InodeNumber inode = 0;
@@ -32,7 +46,7 @@ class ObjectWriters {
 
  private:
   engine::TaskContext& context_;
-  std::unique_ptr<engine::Table> earlier_writers_;  // Opened on first use.
+  std::unique_ptr<engine::RecordTable<ObjectWriter>> earlier_writers_;  // Opened on first use.
 };
 
 }  // namespace nsrebuild::planner

@@ -37,8 +37,7 @@ std::vector<store::ReadResult> PlanOverlay::read_batch(std::span<const store::Re
     store::ReadResult& result = results[index];
     const std::string last_key = result.has_more_omap ? result.omap.back().first : "";
     const uint64_t key = get_change_key(request.object.name);
-    changes_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-      const auto change = deserialize<plan::ObjectChange>(payload);
+    changes_->lookup_records({&key, 1}, [&](uint64_t, const plan::ObjectChange& change) {
       if (change.object == request.object) overlay_change(change, request, result);
     });
     // The stored keys after the page are unknown.

@@ -25,7 +25,7 @@ class PlanOverlay : public store::ObjectReader {
   void overlay_change(const plan::ObjectChange& change, const store::ReadRequest& request,
                       store::ReadResult& result) const;
 
-  std::unique_ptr<engine::Table> changes_;
+  std::unique_ptr<engine::RecordTable<plan::ObjectChange>> changes_;
   store::ObjectReader& reader_;
   Side side_;
 };

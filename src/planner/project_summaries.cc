@@ -29,7 +29,7 @@ void keep_largest_projects(std::vector<plan::ProjectSummary>& projects) {
 std::vector<plan::ProjectSummary> summarize_projects(engine::DatasetReader& reader) {
   std::vector<plan::ProjectSummary> projects;
   for (auto cursor = reader.open_cursor(kProjectFindingsDataset, {}); cursor->is_valid(); cursor->advance()) {
-    const auto partial = deserialize<plan::ProjectSummary>(cursor->get_payload());
+    const auto partial = cursor->get_record();
     if (projects.empty() || projects.back().name != partial.name) {
       if (projects.size() == 2 * kMaxProjectCount) keep_largest_projects(projects);
       projects.push_back({partial.name});

@@ -4,11 +4,12 @@
 
 #include "engine/task.h"
 #include "planner/records.h"
+#include "rules/location/reused_numbers.h"
 
 namespace nsrebuild::planner {
 
-// Key: the reused number. rules::DisplacedInode.
-constexpr std::string_view kDisplacedInodesDataset = "displaced_inodes";
+// Key: the reused number.
+constexpr Dataset<rules::DisplacedInode> kDisplacedInodesDataset{"displaced_inodes"};
 // The highest count of displaced inodes of one number.
 constexpr std::string_view kDisplacedInodeMaximum = "displaced_inodes_per_number";
 

@@ -86,9 +86,9 @@ class DirectoryRouter {
 
 void route_changes(engine::TaskContext& context) {
   Emitter emitter(context);
-  engine::GroupReader<EntryChange> changes(context, kEntryChangesDataset);
-  engine::GroupReader<rules::Resolution> resolutions(context, kResolutionsDataset);
-  engine::GroupReader<DirectoryRow> rows(context, plan::kDirectoryRowsDataset);
+  engine::GroupReader changes(context, kEntryChangesDataset);
+  engine::GroupReader resolutions(context, kResolutionsDataset);
+  engine::GroupReader rows(context, kDirectoryRowsDataset);
   engine::for_each_key_batch(context, {kEntryChangesDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       DirectoryRouter router(resolutions.read_last(key).value(), emitter);

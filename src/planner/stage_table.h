@@ -43,36 +43,31 @@ const Stage kCheckObjects{"check-objects",
                           {},
                           {kResolutionsDataset, scan::kExpiredPurgesDataset, kLostObjectsDataset},
                           10};
-const Stage kRequireParents{"require-parents",
-                            "resolve",
-                            require_parents,
-                            {kRequiredParentsDataset},
-                            {plan::kDirectoryRowsDataset},
-                            {},
-                            2};
+const Stage kRequireParents{
+    "require-parents", "resolve", require_parents, {kRequiredParentsDataset}, {kDirectoryRowsDataset}, {}, 2};
 const Stage kVerifyClaims{.name = "verify-claims",
                           .progress_label = "resolve",
                           .function = verify_claims,
                           .inputs = {kUnverifiedClaimsDataset},
-                          .side_inputs = {plan::kDirectoryRowsDataset, kResolutionsDataset},
+                          .side_inputs = {kDirectoryRowsDataset, kResolutionsDataset},
                           .record_cost_us = 10};
 const Stage kResolveNameConflicts{"settle-names",
                                   "resolve",
                                   resolve_name_conflicts,
                                   {kNamesDataset},
                                   {},
-                                  {kResolutionsDataset, plan::kDirectoryRowsDataset},
+                                  {kResolutionsDataset, kDirectoryRowsDataset},
                                   10};
 const Stage kResolveListedNames{.name = "settle-listed-names",
                                 .progress_label = "resolve",
                                 .function = resolve_listed_names,
                                 .inputs = {kListedNamesDataset},
-                                .joined_inputs = {kResolutionsDataset, plan::kDirectoryRowsDataset},
+                                .joined_inputs = {kResolutionsDataset, kDirectoryRowsDataset},
                                 .record_cost_us = 10};
 const Stage kResolveDeferredNames{
     "settle-deferred-names", "resolve", resolve_deferred_names, {kDeferredNamesDataset}, {}, {}, 2};
-const Stage kCutCycles{
-    "cut-cycles", "connect", cut_cycles, {kChildDepthsDataset}, {plan::kDirectoryRowsDataset}, {}, 1};
+const Stage kCutCycles{"cut-cycles", "connect", cut_cycles, {kChildDepthsDataset}, {kDirectoryRowsDataset},
+                       {},           1};
 const Stage kListDisplacedFiles{.name = "list-displaced-files",
                                 .progress_label = "connect",
                                 .function = list_displaced_files,
@@ -83,7 +78,7 @@ const Stage kCheckPurgedFiles{.name = "check-purged-files",
                               .progress_label = "connect",
                               .function = check_purged_files,
                               .inputs = {check::kDatalessFilesDataset},
-                              .side_inputs = {plan::kDirectoryRowsDataset},
+                              .side_inputs = {kDirectoryRowsDataset},
                               .joined_inputs = {kResolutionsDataset, kLinkDecisionsDataset,
                                                 kDisplacedFilesDataset, scan::kExpiredPurgesDataset},
                               .record_cost_us = 50};
@@ -91,12 +86,12 @@ const Stage kPlaceInodes{"place-inodes",
                          "connect",
                          place_inodes,
                          {kResolutionsDataset, kLinkDecisionsDataset},
-                         {plan::kDirectoryRowsDataset, rules::kErasureCodedPoolsDataset},
+                         {kDirectoryRowsDataset, rules::kErasureCodedPoolsDataset},
                          {kReturnedNamesDataset},
                          2};
 // The further side inputs of place_inodes if the filesystem has snapshots.
-const std::vector kRealmDatasets = {kRealmRecordsDataset, kDirectorySnapshotsDataset,
-                                    kJournaledRemovalsDataset};
+const std::vector<std::string_view> kRealmDatasets = {kRealmRecordsDataset, kDirectorySnapshotsDataset,
+                                                      kJournaledRemovalsDataset};
 const Stage kCheckSnapshots{
     "check-snapshots",
     "connect",
@@ -111,20 +106,20 @@ const Stage kFillLostFound{
     fill_lost_found,
     {},
     {},
-    {kLostInodesDataset, kEntryChangesDataset, kResolutionsDataset, plan::kDirectoryRowsDataset},
+    {kLostInodesDataset, kEntryChangesDataset, kResolutionsDataset, kDirectoryRowsDataset},
     2};
 const Stage kInferAttributes{
     .name = "infer-attributes",
     .progress_label = "connect",
     .function = infer_attributes,
     .inputs = {kRebuiltDirectoriesDataset},
-    .side_inputs = {plan::kDirectoryRowsDataset, kResolutionsDataset, kEntryChangesDataset},
+    .side_inputs = {kDirectoryRowsDataset, kResolutionsDataset, kEntryChangesDataset},
     .record_cost_us = 2000};
 const Stage kTracePaths{"trace-paths",
                         "connect",
                         trace_paths,
                         {kEntryChangesDataset, kPathRequestsDataset, kSpreadRequestsDataset},
-                        {plan::kDirectoryRowsDataset},
+                        {kDirectoryRowsDataset},
                         {kResolutionsDataset, kDepartedEntriesDataset},
                         4};
 const Stage kSumStatistics{"sum-statistics",
@@ -132,14 +127,14 @@ const Stage kSumStatistics{"sum-statistics",
                            sum_statistics,
                            {kTotalsDataset},
                            {kUncertainEntriesDataset},
-                           {kResolutionsDataset, plan::kDirectoryRowsDataset},
+                           {kResolutionsDataset, kDirectoryRowsDataset},
                            3};
 const Stage kRouteChanges{"route-changes",
                           "plan",
                           route_changes,
                           {kEntryChangesDataset},
                           {},
-                          {kResolutionsDataset, plan::kDirectoryRowsDataset},
+                          {kResolutionsDataset, kDirectoryRowsDataset},
                           3};
 const Stage kBuildObjects{"build-objects", "plan", build_objects, {kObjectEditsDataset}, {}, {}, 30};
 const Stage kCheckDentries{
@@ -161,7 +156,7 @@ const Stage kReportViolations{.name = "report-violations",
                               .progress_label = "plan",
                               .function = report_entry_violations,
                               .inputs = {check::kEntryViolationsDataset},
-                              .side_inputs = {rules::kAuditDataset, plan::kDirectoryRowsDataset},
+                              .side_inputs = {rules::kAuditDataset, kDirectoryRowsDataset},
                               .joined_inputs = {plan::kSnapshotsDataset},
                               .record_cost_us = 10};
 

@@ -41,8 +41,7 @@ bool SubtreeReader::visit_directory(InodeNumber directory, Traversal& traversal)
   std::set<std::pair<cephfs::Frag, std::string>> removed_keys;
   std::vector<std::pair<InodeNumber, bool>> added_inodes;  // With whether the dentry is primary.
   const uint64_t key = get_inode_key(directory);
-  changes_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-    const auto change = deserialize<EntryChange>(payload);
+  changes_->lookup_records({&key, 1}, [&](uint64_t, const EntryChange& change) {
     if (const auto* removal = std::get_if<rules::RemoveEntry>(&change))
       removed_keys.emplace(removal->frag, removal->omap_key);
     if (added_inodes.size() > traversal.remaining_entry_count) return;
@@ -103,9 +102,8 @@ bool SubtreeReader::visit_entry(InodeNumber inode, RepairedEntry entry, Traversa
 std::optional<rules::Resolution> SubtreeReader::find_resolution(InodeNumber inode) {
   std::optional<rules::Resolution> resolution;
   const uint64_t key = get_inode_key(inode);
-  resolutions_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-    resolution = deserialize<rules::Resolution>(payload);
-  });
+  resolutions_->lookup_records({&key, 1},
+                               [&](uint64_t, rules::Resolution&& record) { resolution = std::move(record); });
   return resolution;
 }
 

@@ -57,8 +57,8 @@ class SubtreeReader {
 
   store::ObjectReader& reader_;
   int64_t metadata_pool_;
-  std::unique_ptr<engine::Table> resolutions_;
-  std::unique_ptr<engine::Table> changes_;
+  std::unique_ptr<engine::RecordTable<rules::Resolution>> resolutions_;
+  std::unique_ptr<engine::RecordTable<EntryChange>> changes_;
 };
 
 }  // namespace nsrebuild::planner

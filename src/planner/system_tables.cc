@@ -22,7 +22,7 @@ void check_journal(const evidence::JournalReport& report, engine::DatasetReader&
                    std::vector<rules::FindingNote>& findings) {
   scan::JournalDiagnosis diagnosis;
   if (!report.is_purge_queue) {
-    diagnosis = engine::GroupReader<scan::JournalDiagnosis>(reader, scan::kJournalDiagnosesDataset, {})
+    diagnosis = engine::GroupReader(reader, scan::kJournalDiagnosesDataset, {})
                     .read_last(report.rank)
                     .value_or(diagnosis);
   }
@@ -102,7 +102,7 @@ void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult
                         plan::PlanSummary& summary, StageParameters& parameters) {
   std::vector<rules::FindingNote>& findings = parameters.system_findings;
   InodeTables tables;
-  engine::GroupReader<evidence::SystemEvidence>(reader, evidence::kSystemEvidenceDataset, {})
+  engine::GroupReader(reader, evidence::kSystemEvidenceDataset, {})
       .read_group(0, [&](evidence::SystemEvidence&& record) {
         if (const auto* journal = std::get_if<evidence::JournalReport>(&record)) {
           check_journal(*journal, reader, findings);

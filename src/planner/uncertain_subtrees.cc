@@ -77,7 +77,7 @@ class SubtreeFinder {
     for (auto cursor = reader.open_cursor(scan::kJournalCoverageDataset, {}); cursor->is_valid();
          cursor->advance()) {
       const auto rank = static_cast<uint32_t>(cursor->get_key());
-      const auto coverage = deserialize<scan::JournalCoverage>(cursor->get_payload());
+      const auto coverage = cursor->get_record();
       end_seconds_ = std::max(end_seconds_, coverage.last_seconds);
       for (const auto& [dirfrag, is_root] : coverage.boundaries) {
         // The bounds of a damaged journal may be outdated.
@@ -92,7 +92,7 @@ class SubtreeFinder {
     }
     for (auto cursor = reader.open_cursor(kExportPinsDataset, {});
          cursor->is_valid() && boundaries_.size() <= kMaxBoundaryCount; cursor->advance()) {
-      if (const auto rank = deserialize<uint32_t>(cursor->get_payload()); is_damaged(rank))
+      if (const auto rank = cursor->get_record(); is_damaged(rank))
         boundaries_[get_key_inode(cursor->get_key())].pin = rank;
     }
     const bool is_over_limit = boundaries_.size() > kMaxBoundaryCount;

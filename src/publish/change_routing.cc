@@ -23,7 +23,7 @@ void route_range(engine::TaskContext& context) {
     for (uint64_t bytes = 0; cursor->is_valid() && bytes < kMaxBatchBytes; cursor->advance()) {
       last_key = cursor->get_key();
       bytes += cursor->get_payload().size();
-      batch.push_back(deserialize<ObjectChange>(cursor->get_payload()));
+      batch.push_back(cursor->get_record());
     }
     const std::vector<bool> is_selected =
         select_directory_changes(*planned_directories, batch, hosts.metadata_pool, std::nullopt);

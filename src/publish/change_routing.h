@@ -8,9 +8,9 @@
 
 namespace nsrebuild::publish {
 
-// ObjectChange, under plan::HostOrder::get_key: those of ObjectScope::kDirectories and of kStatistics.
-constexpr std::string_view kDirectoryChangesDataset = "routed_directory_changes";
-constexpr std::string_view kStatisticsChangesDataset = "routed_statistics_changes";
+// Key: plan::HostOrder::get_key. The changes of ObjectScope::kDirectories and of kStatistics.
+constexpr Dataset<plan::ObjectChange> kDirectoryChangesDataset{"routed_directory_changes"};
+constexpr Dataset<plan::ObjectChange> kStatisticsChangesDataset{"routed_statistics_changes"};
 
 void register_routing_task(engine::TaskRegistry& registry);
 

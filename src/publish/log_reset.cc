@@ -31,7 +31,7 @@ void record_range(engine::TaskContext& context) {
   store::WriteRequest request{.object = deserialize<store::ObjectId>(context.get_stage_parameters())};
   for (auto cursor = context.open_cursor(publish::kSystemChangesDataset, context.get_range());
        cursor->is_valid(); cursor->advance()) {
-    const auto change = deserialize<plan::ObjectChange>(cursor->get_payload());
+    const auto change = cursor->get_record();
     if (!change.data || !publish::is_log_object(change.object)) continue;
     request.set_omap[change.object.name] = engine::encode_record(
         LogObjectReset{hash_data(change.data->prior.value_or("")), change.data->planned.value_or("")});

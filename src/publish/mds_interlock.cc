@@ -117,7 +117,7 @@ void restore_session_maps(const job::FilesystemWriter& writer, engine::DatasetRe
     const uint64_t key = evidence::get_system_object_key(object.name);
     for (auto cursor = datasets.open_cursor(kSystemChangesDataset, {key, key}); cursor->is_valid();
          cursor->advance()) {
-      const auto part = deserialize<plan::ObjectChange>(cursor->get_payload());
+      const auto part = cursor->get_record();
       if (part.object != object) continue;
       rank_writes.push_back(make_prior_write(part, keeps_interlock));
       keeps_key |= part.omap.contains(kInterlockKey);

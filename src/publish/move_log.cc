@@ -22,8 +22,6 @@ using plan::ObjectChange;
 constexpr char kListStage[] = "list_dentry_changes";
 constexpr char kWriteStage[] = "write_move_log";
 constexpr char kRewriteFunction[] = "rewrite_move_log";
-// DentryChange, under a hash of its identity.
-constexpr std::string_view kDentryChangesDataset = "dentry_changes";
 constexpr uint64_t kObjectChangesPerShard = 8192;
 constexpr uint64_t kMaxShardCount = 4096;
 constexpr uint64_t kSalvageSliceCount = 256;
@@ -59,6 +57,8 @@ struct DentryChange {
   static constexpr size_t kRequiredFieldCount = 6;
   NSREBUILD_FIELDS(identity, kind, position, version, encoded_dentry, prior_header, prior_mtime_ns)
 };
+// Key: a hash of the change's identity.
+constexpr Dataset<DentryChange> kDentryChangesDataset{"dentry_changes"};
 
 // Returns the removal of the dentry in `value`, or nothing if that is corrupt.
 std::optional<DentryChange> identify_dentry(const DentryPosition& position, std::string_view value) {
@@ -71,7 +71,8 @@ std::optional<DentryChange> identify_dentry(const DentryPosition& position, std:
   return DentryChange{.identity = {inode.number, ""}, .position = position, .version = inode.version};
 }
 
-void emit_dentry_changes(const ObjectChange& change, bool is_plan_damaged, engine::Output& output) {
+void emit_dentry_changes(const ObjectChange& change, bool is_plan_damaged,
+                         engine::RecordOutput<DentryChange> output) {
   const auto emit_change = [&](const DentryChange& record) {
     output.append_record(hash_identity(record.identity), record);
   };
@@ -105,8 +106,7 @@ void salvage_dentry_changes(engine::TaskContext& context) {
     try {
       for (auto cursor = context.open_cursor(plan::kObjectChangesDataset, slice); cursor->is_valid();
            cursor->advance()) {
-        emit_dentry_changes(deserialize<ObjectChange>(cursor->get_payload()), true,
-                            context.get_output(kDentryChangesDataset));
+        emit_dentry_changes(cursor->get_record(), true, context.get_output(kDentryChangesDataset));
       }
     } catch (const engine::CorruptRunError&) {
       context.add_counter(kDamagedSlicesCounter, 1);
@@ -118,7 +118,7 @@ void salvage_dentry_changes(engine::TaskContext& context) {
 // The stage's parameter says whether the plan is damaged.
 void list_dentry_changes(engine::TaskContext& context) {
   if (deserialize<bool>(context.get_stage_parameters())) return salvage_dentry_changes(context);
-  engine::GroupReader<ObjectChange> changes(context, plan::kObjectChangesDataset);
+  engine::GroupReader changes(context, plan::kObjectChangesDataset);
   engine::for_each_key_batch(context, {plan::kObjectChangesDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       changes.read_group(key, [&](const ObjectChange& change) {
@@ -165,7 +165,7 @@ struct WriteStage {
 
 void write_move_log_range(engine::TaskContext& context) {
   const auto stage = deserialize<WriteStage>(context.get_stage_parameters());
-  engine::GroupReader<DentryChange> changes(context, kDentryChangesDataset);
+  engine::GroupReader changes(context, kDentryChangesDataset);
   store::WriteRequest request;
   size_t request_bytes = 0;
   const auto flush_request = [&] {

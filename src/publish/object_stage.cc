@@ -36,7 +36,7 @@ class ObjectTask {
 
   void write_range() {
     const uint64_t max_batch_bytes = std::min(kMaxBatchBytes, context_.get_memory_budget() / kBatchCopyCount);
-    const auto cursor = context_.open_cursor(stage_.dataset, context_.get_range());
+    const auto cursor = context_.open_cursor(Dataset<ObjectChange>(stage_.dataset), context_.get_range());
     while (cursor->is_valid()) {
       std::vector<ObjectChange> batch;
       uint64_t last_key = 0;
@@ -46,7 +46,7 @@ class ObjectTask {
           break;
         last_key = cursor->get_key();
         bytes += cursor->get_payload().size();
-        batch.push_back(deserialize<ObjectChange>(cursor->get_payload()));
+        batch.push_back(cursor->get_record());
       }
       if (stage_.scope != ObjectScope::kAll) remove_out_of_scope(batch);
       if (stage_.dataset == kSystemChangesDataset && stage_.mode != WriteMode::kInvalidate)
@@ -112,7 +112,7 @@ class ObjectTask {
   const job::RecoveryJob& job_;
   ObjectStage stage_;
   job::FilesystemWriter writer_;
-  std::unique_ptr<engine::Table> planned_directories_;
+  std::unique_ptr<engine::RecordTable<plan::PlannedDirectory>> planned_directories_;
 };
 
 }  // namespace

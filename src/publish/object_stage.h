@@ -11,8 +11,8 @@
 
 namespace nsrebuild::publish {
 
-// ObjectChange: the journals, purge queues and tables. It is sealed with the plan.
-constexpr std::string_view kSystemChangesDataset = "plan_system_objects";
+// The journals, purge queues and tables. It is sealed with the plan.
+constexpr Dataset<plan::ObjectChange> kSystemChangesDataset{"plan_system_objects"};
 
 // Whether an object of kSystemChangesDataset belongs to a journal, its pointer or a purge queue.
 bool is_log_object(const store::ObjectId& object);

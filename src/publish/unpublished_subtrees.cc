@@ -22,7 +22,7 @@ std::vector<PlannedDirectory> find_unpublished_directories(const job::RecoveryJo
   while (cursor->is_valid() && unpublished.size() <= limit) {
     std::vector<PlannedDirectory> batch;
     for (; cursor->is_valid() && batch.size() < kBatchSize; cursor->advance()) {
-      auto directory = deserialize<PlannedDirectory>(cursor->get_payload());
+      auto directory = cursor->get_record();
       // Users can neither reach nor select a stray directory.
       if (directory.path.starts_with('/')) batch.push_back(std::move(directory));
     }

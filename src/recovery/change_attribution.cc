@@ -65,9 +65,9 @@ bool is_own_change(store::ObjectReader& store, const AttributionParameters& para
 
 void attribute_changes(engine::TaskContext& context) {
   const auto parameters = deserialize<AttributionParameters>(context.get_stage_parameters());
-  engine::GroupReader<ChangedObject> changed_objects(context, parameters.input_dataset);
-  engine::GroupReader<ObjectChange> object_changes(context, plan::kObjectChangesDataset);
-  engine::GroupReader<ObjectChange> system_changes(context, publish::kSystemChangesDataset);
+  engine::GroupReader changed_objects(context, Dataset<ChangedObject>(parameters.input_dataset));
+  engine::GroupReader object_changes(context, plan::kObjectChangesDataset);
+  engine::GroupReader system_changes(context, publish::kSystemChangesDataset);
   engine::for_each_key_batch(context, {parameters.input_dataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       std::vector<ObjectChange> planned;

@@ -131,7 +131,7 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
 }
 
 std::vector<std::string> list_writer_datasets() {
-  return {scan::kDivergedEntriesDataset, std::string(planner::kObjectWritersDataset)};
+  return engine::DatasetNames{scan::kDivergedEntriesDataset, planner::kObjectWritersDataset};
 }
 
 // The stage also runs without a predecessor, because `cleanup` may delete one before the job is resumed.

@@ -59,7 +59,8 @@ void read_versions(engine::TaskContext& context) {
   };
   const auto visit_datasets = [&](std::initializer_list<std::string_view> datasets) {
     std::deque<engine::GroupReader<plan::ObjectChange>> readers;
-    for (const std::string_view dataset : datasets) readers.emplace_back(context, dataset);
+    for (const std::string_view dataset : datasets)
+      readers.emplace_back(context, Dataset<plan::ObjectChange>(dataset));
     engine::for_each_key_batch(context, datasets, [&](std::span<const uint64_t> keys) {
       for (const uint64_t key : keys) {
         for (auto& reader : readers) reader.read_group(key, visit_change);

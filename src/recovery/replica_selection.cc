@@ -27,7 +27,7 @@ struct SelectionParameters {
 class SystemObjects {
  public:
   SystemObjects(engine::DatasetReader& datasets, const std::vector<uint32_t>& ranks) {
-    engine::GroupReader<evidence::SystemEvidence>(datasets, evidence::kSystemEvidenceDataset, {0, 0})
+    engine::GroupReader(datasets, evidence::kSystemEvidenceDataset, {0, 0})
         .read_group(0, [&](evidence::SystemEvidence&& record) {
           if (const auto* report = std::get_if<evidence::JournalReport>(&record)) add_log(*report);
         });
@@ -88,7 +88,7 @@ void select_objects(engine::TaskContext& context) {
     context.get_output(kReplicaRequestsDataset)
         .append_record(scan::get_manifest_key(pool, store::compute_position("", request.name)), request);
   };
-  engine::GroupReader<plan::ObjectChange> changes(context, plan::kObjectChangesDataset);
+  engine::GroupReader changes(context, plan::kObjectChangesDataset);
   const auto add_change = [&](const plan::ObjectChange& change) {
     const bool is_metadata = change.object.pool == parameters.metadata_pool;
     // A backtrace replaces nothing of value, unless its object seems absent and a replica has the file's

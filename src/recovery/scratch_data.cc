@@ -21,7 +21,7 @@ constexpr size_t kMinHostRatio = 4;
 
 // The datasets that grow with the namespace, and that neither a later request nor a later job reads.
 constexpr std::string_view kScratchDatasets[] = {
-    scan::kAncestorChainsDataset,     plan::kDirectoryRowsDataset,
+    scan::kAncestorChainsDataset,     planner::kDirectoryRowsDataset,
     planner::kResolutionsDataset,     planner::kIncompleteFilesDataset,
     planner::kRequiredParentsDataset, planner::kUnverifiedClaimsDataset,
     planner::kNamesDataset,           planner::kDeferredNamesDataset,

@@ -77,7 +77,7 @@ void repair_tables(Replacements& replacements, engine::Coordinator& coordinator,
   std::map<cephfs::SnapId, cephfs::SnapInfo> snapshots;
   for (auto cursor = coordinator.open_cursor(plan::kSnapshotsDataset, {}); cursor->is_valid();
        cursor->advance()) {
-    snapshots[cursor->get_key()] = deserialize<cephfs::SnapInfo>(cursor->get_payload());
+    snapshots[cursor->get_key()] = cursor->get_record();
   }
   const store::ObjectId object{pool, "", cephfs::kSnapTableObjectName};
   auto table = read_table(coordinator.get_store(), object, cephfs::decode_snap_table, {});

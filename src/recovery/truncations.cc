@@ -20,7 +20,7 @@ constexpr std::array kTruncationFindings{audit::Finding::kTruncateInterrupted,
 void filter_audit_log(engine::TaskContext& context) {
   for (auto cursor = context.open_cursor(rules::kAuditDataset, context.get_range()); cursor->is_valid();
        cursor->advance()) {
-    const auto record = deserialize<rules::AuditRecord>(cursor->get_payload());
+    const auto record = cursor->get_record();
     if (absl::c_linear_search(kTruncationFindings, record.finding)) {
       context.get_output(context.get_stage_parameters())
           .append_record(cursor->get_key(), TruncatedFile{record.inode, record.winner});

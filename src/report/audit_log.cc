@@ -10,7 +10,7 @@ namespace {
 
 void visit_records(engine::DatasetReader& plan, engine::KeyRange range, const RecordConsumer& consume) {
   for (auto cursor = plan.open_cursor(rules::kAuditDataset, range); cursor->is_valid(); cursor->advance())
-    consume(deserialize<rules::AuditRecord>(cursor->get_payload()));
+    consume(cursor->get_record());
 }
 
 }  // namespace

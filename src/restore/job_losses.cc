@@ -45,8 +45,7 @@ void JobLosses::add_ancestors(engine::DatasetReader& plan) {
   keys.reserve(children_by_parent_key_.size());
   for (const auto& [key, children] : children_by_parent_key_) keys.push_back(key);
   plan.open_table(plan::kPlannedDirectoriesDataset)
-      ->lookup_keys(keys, [&](uint64_t key, std::string_view payload) {
-        auto parent = deserialize<plan::PlannedDirectory>(payload);
+      ->lookup_records(keys, [&](uint64_t key, plan::PlannedDirectory&& parent) {
         parent.ancestors.insert(parent.ancestors.begin(), parent.inode);
         const auto ancestors = std::make_shared<const std::vector<uint64_t>>(std::move(parent.ancestors));
         for (const uint64_t child : children_by_parent_key_.at(key)) {
@@ -58,7 +57,7 @@ void JobLosses::add_ancestors(engine::DatasetReader& plan) {
       });
   for (auto cursor = plan.open_cursor(plan::kInodeContextsDataset, {}); cursor->is_valid();
        cursor->advance()) {
-    auto context = deserialize<plan::InodeContext>(cursor->get_payload());
+    auto context = cursor->get_record();
     ancestor_modes_.merge(context.ancestor_modes);
     if (const auto lost = inodes_.find(evidence::get_key_inode(cursor->get_key())); lost != inodes_.end())
       lost->second.had_one_name = lost->second.had_one_name.value_or(context.has_one_name);

@@ -7,13 +7,12 @@
 #include <vector>
 
 #include "audit/finding.h"
+#include "base/dataset.h"
 #include "evidence/claim.h"
 #include "evidence/records.h"
 #include "rules/common_names.h"
 
 namespace nsrebuild::rules {
-
-constexpr std::string_view kAuditDataset = "audit";
 
 // Who may be shown a path, according to the owners and modes of its directories: see planner/path_readers.h.
 struct PathReaders {
@@ -75,5 +74,6 @@ struct AuditRecord {
                    detail, likely_ownership, lost_bytes, is_replay, readers, previous_readers, change_seconds,
                    data_location, lost_changes)
 };
+constexpr Dataset<AuditRecord> kAuditDataset{"audit"};
 
 }  // namespace nsrebuild::rules

@@ -18,9 +18,10 @@ constexpr char kPhase[] = "fence";
 constexpr char kFindStage[] = "find_clients";
 constexpr char kListStage[] = "list_journal_objects";
 constexpr char kFindListedStage[] = "find_clients_in_listed_objects";
-constexpr char kClientsDataset[] = "recorded_clients";        // Key: a global id. An address, or empty.
-constexpr char kJournalObjectsDataset[] = "journal_objects";  // Key: a journal's inode. An object index.
-constexpr char kClientNamesDataset[] = "client_names";        // Key: a global id. A ClientInstance.
+constexpr char kClientsDataset[] = "recorded_clients";  // Key: a global id. An address, or empty.
+// Key: a journal's inode. An object index.
+constexpr Dataset<uint64_t> kJournalObjectsDataset{"journal_objects"};
+constexpr Dataset<store::ClientInstance> kClientNamesDataset{"client_names"};  // Key: a global id.
 
 // A journal ends before this many consecutive absent objects.
 constexpr uint64_t kProbeCount = 64;
@@ -74,7 +75,7 @@ class RankSurvey {
       ObjectIndexes indexes;
       for (auto cursor = context_.open_cursor(kJournalObjectsDataset, {inode, inode}); cursor->is_valid();
            cursor->advance()) {
-        const auto index = deserialize<uint64_t>(cursor->get_payload());
+        const auto index = cursor->get_record();
         if (index != 0 && index < UINT64_MAX / object_size / 2) indexes.insert(index);
       }
       read_journal(inode, object_size, indexes, std::nullopt);
@@ -280,7 +281,7 @@ RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Clus
 void add_recorded_names(engine::StageRunner& runner, std::vector<store::ClientInstance>& clients) {
   std::map<std::string, store::ClientInstance> records_by_address;
   for (auto cursor = runner.open_cursor(kClientNamesDataset, {}); cursor->is_valid(); cursor->advance()) {
-    const auto record = deserialize<store::ClientInstance>(cursor->get_payload());
+    const auto record = cursor->get_record();
     records_by_address.try_emplace(record.address, record);
   }
   for (store::ClientInstance& client : clients) {

@@ -15,7 +15,7 @@ struct ContiguousEntries {
 
 // Key: the rank. Each result of find_diverged_entries. A job's writes can raise the versions that
 // contradicted the entries, so the job stores the results for its successors.
-constexpr char kDivergedEntriesDataset[] = "diverged_entries";
+constexpr Dataset<ContiguousEntries> kDivergedEntriesDataset{"diverged_entries"};
 
 // Returns the last contiguous entries that are in `earlier_results`, or that the stored dirfrags contradict.
 // They do if an MDS has stored a change that is later than all of those entries, at a lower version.

@@ -9,12 +9,12 @@
 
 namespace nsrebuild::scan {
 
-// Key: the inode of a file that such an item deletes.
-constexpr std::string_view kExpiredPurgesDataset = "expired_purges";
 struct ExpiredPurge {
   uint32_t queued_seconds = 0;
   NSREBUILD_FIELDS(queued_seconds)
 };
+// Key: the inode of a file that such an item deletes.
+constexpr Dataset<ExpiredPurge> kExpiredPurgesDataset{"expired_purges"};
 
 // Returns the latest `queued_seconds` of `key`, or nullopt if it has no item.
 inline std::optional<uint32_t> read_purge_seconds(engine::GroupReader<ExpiredPurge>& purges, uint64_t key) {

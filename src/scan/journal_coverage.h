@@ -10,9 +10,6 @@
 
 namespace nsrebuild::scan {
 
-// Key: the rank.
-constexpr std::string_view kJournalCoverageDataset = "journal_coverage";
-
 struct JournalCoverage {
   // True for the root of one of the rank's subtrees, and false for a bound, which another rank has.
   std::map<cephfs::DirfragId, bool> boundaries;
@@ -21,6 +18,8 @@ struct JournalCoverage {
   uint32_t last_seconds = 0;  // The newest stamp.
   NSREBUILD_FIELDS(boundaries, complete_seconds, last_seconds)
 };
+// Key: the rank.
+constexpr Dataset<JournalCoverage> kJournalCoverageDataset{"journal_coverage"};
 
 class CoverageTracker {
  public:

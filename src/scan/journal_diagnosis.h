@@ -6,13 +6,11 @@
 #include <string_view>
 #include <utility>
 
+#include "base/dataset.h"
 #include "base/serialize.h"
 #include "cephfs/types.h"
 
 namespace nsrebuild::scan {
-
-// Key: the rank.
-constexpr std::string_view kJournalDiagnosesDataset = "journal_diagnoses";
 
 struct JournalDiagnosis {
   // Only the header excludes the entries that a reset has discarded.
@@ -22,5 +20,7 @@ struct JournalDiagnosis {
   std::optional<cephfs::Rank> foreign_rank;  // See LogReader::read_events.
   NSREBUILD_FIELDS(may_have_discarded_entries, torn_range, foreign_rank)
 };
+// Key: the rank.
+constexpr Dataset<JournalDiagnosis> kJournalDiagnosesDataset{"journal_diagnoses"};
 
 }  // namespace nsrebuild::scan

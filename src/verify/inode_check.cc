@@ -31,8 +31,7 @@ class InodeChecker {
       }
       state_ = {.inode = evidence::get_key_inode(key)};
       for (; cursor->is_valid() && cursor->get_key() == key; cursor->advance()) {
-        std::visit([&](auto&& fact) { add_fact(std::forward<decltype(fact)>(fact)); },
-                   deserialize<Fact>(cursor->get_payload()));
+        std::visit([&](auto&& fact) { add_fact(std::forward<decltype(fact)>(fact)); }, cursor->get_record());
       }
       finish_inode();
     }

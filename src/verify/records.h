@@ -7,15 +7,15 @@
 #include "cephfs/frag.h"
 #include "engine/task.h"
 #include "store/object_store.h"
+#include "verify/verify.h"
 
 namespace nsrebuild::verify {
 
 using cephfs::InodeNumber;
 
-constexpr char kFactsDataset[] = "verify_facts";
 // The name of each table object, under key 0.
 constexpr char kTablesDataset[] = "verify_tables";
-constexpr char kViolationsDataset[] = "verify_violations";
+constexpr Dataset<Violation> kViolationsDataset{"verify_violations"};
 
 // A primary head dentry of the inode. A base inode object has parent 0.
 struct PrimaryLink {
@@ -74,6 +74,7 @@ struct ListedObject {
 
 // An inode's facts sort in this order.
 using Fact = std::variant<PrimaryLink, RemoteLink, SnapshotLink, Fragment, StoredBacktrace, ListedObject>;
+constexpr Dataset<Fact> kFactsDataset{"verify_facts"};
 
 constexpr char kViolationCounterPrefix[] = "violation:";
 

@@ -27,12 +27,12 @@ void add_violation_counts(const engine::StageResult& result, Report& report) {
 void check_base_inodes(engine::DatasetReader& datasets, const evidence::Settings& settings, Report& report) {
   std::vector<InodeNumber> inodes{cephfs::kRootInode};
   for (const cephfs::Rank rank : settings.ranks) inodes.push_back(cephfs::get_mdsdir_inode(rank));
-  const std::unique_ptr<engine::Table> facts = datasets.open_table(kFactsDataset);
+  const auto facts = datasets.open_table(kFactsDataset);
   for (const InodeNumber inode : inodes) {
     const uint64_t key = evidence::get_inode_key(inode);
     bool is_present = false;
-    facts->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-      is_present |= std::holds_alternative<PrimaryLink>(deserialize<Fact>(payload));
+    facts->lookup_records({&key, 1}, [&](uint64_t, const Fact& fact) {
+      is_present |= std::holds_alternative<PrimaryLink>(fact);
     });
     if (is_present) continue;
     report.violations.push_back({"missing_base_inode", inode,
@@ -92,7 +92,7 @@ Report run_verify(engine::StageRunner& runner, store::Cluster& cluster, const ev
   add_violation_counts(check_cycles(runner, checked.record_counts[get_pointer_dataset(0)]), report);
   for (auto cursor = runner.open_cursor(kViolationsDataset, {});
        cursor->is_valid() && report.violations.size() < kMaxListedViolationCount; cursor->advance()) {
-    report.violations.push_back(deserialize<Violation>(cursor->get_payload()));
+    report.violations.push_back(cursor->get_record());
   }
   return report;
 }

@@ -53,8 +53,8 @@ void check_snapshot(cephfs::SnapId id, const DirectorySnapshot& snapshot,
 
 void check_snapshots(engine::TaskContext& context) {
   Emitter emitter(context);
-  engine::GroupReader<DirectorySnapshot> snapshots(context, kDirectorySnapshotsDataset);
-  engine::GroupReader<SnapshotMarkCount> mark_reader(context, kSnapshotMarksDataset);
+  engine::GroupReader snapshots(context, kDirectorySnapshotsDataset);
+  engine::GroupReader mark_reader(context, kSnapshotMarksDataset);
   const auto cloned_ids = context.open_cursor(evidence::kClonedSnapIdsDataset, context.get_range());
   const auto check_ids = [&](std::span<const uint64_t> ids) {
     for (const cephfs::SnapId id : ids) {

@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "engine/task.h"
+#include "planner/ancestry.h"
 #include "rules/snapshots/snapshot_views.h"
 
 namespace nsrebuild::planner {
@@ -40,7 +41,9 @@ class RealmReader {
   cephfs::SnapId max_first_;
   uint64_t cached_bytes_ = 0;
   // They are opened on first use, so a filesystem without snapshots reads none of them.
-  std::unique_ptr<engine::Table> rows_, records_, snapshots_;
+  std::unique_ptr<engine::RecordTable<DirectoryRow>> rows_;
+  std::unique_ptr<engine::RecordTable<rules::RealmRecord>> records_;
+  std::unique_ptr<engine::Table> snapshots_;
   absl::node_hash_map<cephfs::InodeNumber, Node> nodes_;
 };
 

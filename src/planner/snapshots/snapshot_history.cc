@@ -56,7 +56,7 @@ std::vector<evidence::SnapRange> list_forgotten_removals(engine::DatasetReader& 
 
 evidence::SnapTableReport read_table_report(engine::DatasetReader& reader) {
   evidence::SnapTableReport report;
-  engine::GroupReader<evidence::SystemEvidence>(reader, evidence::kSystemEvidenceDataset, {})
+  engine::GroupReader(reader, evidence::kSystemEvidenceDataset, {})
       .read_group(0, [&](evidence::SystemEvidence&& record) {
         if (auto* table = std::get_if<evidence::SnapTableReport>(&record)) report = std::move(*table);
       });
@@ -114,13 +114,14 @@ void plan_snap_table(engine::DatasetReader& reader, const engine::StageResult& r
   summary.released_snap_ids = std::move(table.released_ids);
   for (auto cursor = reader.open_cursor(kSnapshotMarksDataset, {}); cursor->is_valid(); cursor->advance()) {
     const SnapId id = cursor->get_key();
-    if (deserialize<SnapshotMarkCount>(cursor->get_payload()).mark == SnapshotMark::kRemoved)
+    if (cursor->get_record().mark == SnapshotMark::kRemoved)
       evidence::insert_snap_ids(summary.released_snap_ids, {&id, 1});
   }
 }
 
 bool has_snapshot_records(engine::DatasetReader& reader) {
-  const auto datasets = {kDirectorySnapshotsDataset, kSnapshotMarksDataset, evidence::kClonedSnapIdsDataset};
+  const std::initializer_list<std::string_view> datasets = {kDirectorySnapshotsDataset, kSnapshotMarksDataset,
+                                                            evidence::kClonedSnapIdsDataset};
   return absl::c_any_of(
       datasets, [&](std::string_view dataset) { return reader.open_cursor(dataset, {})->is_valid(); });
 }

@@ -166,8 +166,8 @@ std::map<InodeNumber, std::vector<rules::JournaledRemoval>> SnapshotPlacer::read
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   if (!journaled_removals_) journaled_removals_ = context_.open_table(kJournaledRemovalsDataset);
   std::map<InodeNumber, std::vector<rules::JournaledRemoval>> removals;
-  journaled_removals_->lookup_keys(keys, [&](uint64_t key, std::string_view payload) {
-    removals[get_key_inode(key)].push_back(deserialize<rules::JournaledRemoval>(payload));
+  journaled_removals_->lookup_records(keys, [&](uint64_t key, rules::JournaledRemoval&& removal) {
+    removals[get_key_inode(key)].push_back(std::move(removal));
   });
   return removals;
 }

@@ -88,7 +88,8 @@ class SnapshotPlacer {
   const rules::SnapshotHistory& history_;
   RealmReader realms_;
   MarkEmitter marks_;
-  std::unique_ptr<engine::Table> journaled_removals_, snapshots_;
+  std::unique_ptr<engine::RecordTable<rules::JournaledRemoval>> journaled_removals_;
+  std::unique_ptr<engine::Table> snapshots_;
   std::optional<Ancestry> ancestry_;
 };
 

@@ -4,25 +4,24 @@
 
 #include "plan/plan.h"
 #include "rules/snapshots/snapshot_state.h"
+#include "rules/snapshots/snapshot_views.h"
 
 namespace nsrebuild::planner {
 
-// Key: evidence::get_inode_key() of the directory. rules::RealmRecord, unless its DirectoryRow implies it.
-constexpr std::string_view kRealmRecordsDataset = "realm_records";
-// Key: evidence::get_inode_key() of the inode. rules::JournaledRemoval.
-constexpr std::string_view kJournaledRemovalsDataset = "journaled_removals";
+// Key: evidence::get_inode_key() of each directory whose DirectoryRow does not imply the record.
+constexpr Dataset<rules::RealmRecord> kRealmRecordsDataset{"realm_records"};
+// Key: evidence::get_inode_key() of the inode.
+constexpr Dataset<rules::JournaledRemoval> kJournaledRemovalsDataset{"journaled_removals"};
 
-// Key: the snapshot id. DirectorySnapshot, for each snapshot that a directory has or gets back.
-constexpr std::string_view kDirectorySnapshotsDataset = "directory_snapshots";
 struct DirectorySnapshot {
-  InodeNumber directory = 0;
+  cephfs::InodeNumber directory = 0;
   std::string name;
   bool may_be_removed = false;  // The directory's realm predates a removal of an unknown snapshot.
   NSREBUILD_FIELDS(directory, name, may_be_removed)
 };
+// Key: the id of each snapshot that a directory has or gets back.
+constexpr Dataset<DirectorySnapshot> kDirectorySnapshotsDataset{"directory_snapshots"};
 
-// Key: the snapshot id. SnapshotMarkCount; the counts of one mark add up.
-constexpr std::string_view kSnapshotMarksDataset = "snapshot_marks";
 enum class SnapshotMark : uint8_t {
   kIncomplete,
   kUncertain,
@@ -36,6 +35,8 @@ struct SnapshotMarkCount {
   uint64_t inode_count = 0;  // The inodes that are lost in part, or inferred.
   NSREBUILD_FIELDS(mark, inode_count)
 };
+// Key: the snapshot id. The counts of one mark add up.
+constexpr Dataset<SnapshotMarkCount> kSnapshotMarksDataset{"snapshot_marks"};
 
 // The highest snapshot id in any evidence other than a head dentry's `first`.
 constexpr std::string_view kConfirmedSnapIdMaximum = "confirmed_snap_id";

@@ -87,7 +87,7 @@ void emit_encoded_balances(const plan::ObjectChange& change, Emitter& emitter) {
 }
 
 void check_dentry_counts(engine::TaskContext& context) {
-  engine::GroupReader<DentryBalance> balances(context, kDentryBalancesDataset);
+  engine::GroupReader balances(context, kDentryBalancesDataset);
   engine::for_each_key_batch(context, {kDentryBalancesDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       DentryBalance total;

@@ -132,9 +132,9 @@ class PurgedFileChecker {
 
 void list_displaced_files(engine::TaskContext& context) {
   Emitter emitter(context);
-  engine::GroupReader<LinkDecision> decisions(context, kLinkDecisionsDataset);
-  engine::GroupReader<Resolution> resolutions(context, kResolutionsDataset);
-  engine::GroupReader<check::DatalessFile> dataless_files(context, check::kDatalessFilesDataset);
+  engine::GroupReader decisions(context, kLinkDecisionsDataset);
+  engine::GroupReader resolutions(context, kResolutionsDataset);
+  engine::GroupReader dataless_files(context, check::kDatalessFilesDataset);
   engine::for_each_key_batch(context, {kLinkDecisionsDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       std::vector<LinkDecision> collisions;

@@ -10,10 +10,6 @@
 
 namespace nsrebuild::planner {
 
-// Key: the inode that took the name. DisplacedFile.
-constexpr std::string_view kDisplacedFilesDataset = "check_displaced_files";
-// Key: the displaced inode. The DisplacedFile records whose eviction is cancelled.
-constexpr std::string_view kReturnedNamesDataset = "check_returned_names";
 struct DisplacedFile {
   InodeNumber parent = 0;
   std::string name;
@@ -21,6 +17,10 @@ struct DisplacedFile {
   std::optional<evidence::StoredPrimary> dentry;  // As in rules::LinkDecision.
   NSREBUILD_FIELDS(parent, name, inode, dentry)
 };
+// Key: the displaced inode. The records whose eviction is cancelled.
+constexpr Dataset<DisplacedFile> kReturnedNamesDataset{"check_returned_names"};
+// Key: the inode that took the name.
+constexpr Dataset<DisplacedFile> kDisplacedFilesDataset{"check_displaced_files"};
 
 // By inode: writes kDisplacedFilesDataset.
 void list_displaced_files(engine::TaskContext& context);

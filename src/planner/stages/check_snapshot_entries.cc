@@ -79,8 +79,7 @@ class ViolationReporter {
   std::set<Finding> list_findings(InodeNumber inode, std::string_view detail_prefix) {
     std::set<Finding> findings;
     const uint64_t key = get_inode_key(inode);
-    audit_log_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-      const auto record = deserialize<rules::AuditRecord>(payload);
+    audit_log_->lookup_records({&key, 1}, [&](uint64_t, const rules::AuditRecord& record) {
       if (record.detail.starts_with(detail_prefix)) findings.insert(record.finding);
     });
     return findings;
@@ -98,7 +97,7 @@ class ViolationReporter {
   engine::TaskContext& context_;
   Emitter emitter_;
   Ancestry ancestry_;
-  std::unique_ptr<engine::Table> audit_log_;
+  std::unique_ptr<engine::RecordTable<rules::AuditRecord>> audit_log_;
   engine::GroupReader<cephfs::SnapInfo> snapshots_;
   engine::GroupReader<EntryViolation> violations_;
 };
@@ -129,8 +128,8 @@ void check_snapshot_entries(engine::TaskContext& context) {
 }
 
 void release_checked_changes(engine::TaskContext& context) {
-  engine::GroupReader<plan::ObjectChange> changes(context, kUncheckedChangesDataset);
-  engine::GroupReader<check::Correction> correction_reader(context, check::kCorrectionsDataset);
+  engine::GroupReader changes(context, kUncheckedChangesDataset);
+  engine::GroupReader correction_reader(context, check::kCorrectionsDataset);
   engine::for_each_key_batch(context, {kUncheckedChangesDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       std::vector<check::Correction> corrections;

@@ -7,7 +7,7 @@
 namespace nsrebuild::planner {
 
 // The records of plan::kObjectChangesDataset that may get a correction. They enter the plan after the check.
-constexpr std::string_view kUncheckedChangesDataset = "unchecked_changes";
+constexpr Dataset<plan::ObjectChange> kUncheckedChangesDataset{"unchecked_changes"};
 
 // For build_objects: writes `change` to one of those two datasets, and its dentries to those of the check.
 void submit_object_change(const plan::ObjectChange& change, const StageParameters& parameters,

@@ -187,10 +187,10 @@ bool is_in_damaged_pg(const StageParameters& parameters, const cephfs::FileLayou
 
 void check_objects(engine::TaskContext& context) {
   Emitter emitter(context);
-  engine::GroupReader<rules::IncompleteFile> files(context, kIncompleteFilesDataset);
-  engine::GroupReader<rules::Resolution> resolutions(context, kResolutionsDataset);
-  engine::GroupReader<scan::ExpiredPurge> expired_purges(context, scan::kExpiredPurgesDataset);
-  engine::GroupReader<LostObject> lost_objects(context, kLostObjectsDataset);
+  engine::GroupReader files(context, kIncompleteFilesDataset);
+  engine::GroupReader resolutions(context, kResolutionsDataset);
+  engine::GroupReader expired_purges(context, scan::kExpiredPurgesDataset);
+  engine::GroupReader lost_objects(context, kLostObjectsDataset);
   engine::for_each_key_batch(context, {kIncompleteFilesDataset}, [&](std::span<const uint64_t> keys) {
     store::ReadQueue snap_sets(context.get_store());
     for (const uint64_t key : keys) {

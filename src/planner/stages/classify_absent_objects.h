@@ -9,8 +9,8 @@
 
 namespace nsrebuild::planner {
 
-// Key: the inode. rules::IncompleteFile.
-constexpr std::string_view kIncompleteFilesDataset = "incomplete_files";
+// Key: the inode.
+constexpr Dataset<rules::IncompleteFile> kIncompleteFilesDataset{"incomplete_files"};
 // The verdicts of check_objects that give a finding and change no object.
 constexpr std::string_view kReadOnlyVerdictCounter = "read_only_verdicts";
 // The nonempty files whose contents are in their dentries.

@@ -48,8 +48,8 @@ void cut_cycle(const Ancestry& ancestry, InodeNumber member, Emitter& emitter) {
 void cut_cycles(engine::TaskContext& context) {
   Emitter emitter(context);
   Ancestry ancestry(context, context.get_memory_budget());
-  engine::GroupReader<uint32_t> child_depths(context, kChildDepthsDataset);
-  engine::GroupReader<DirectoryRow> rows(context, plan::kDirectoryRowsDataset);
+  engine::GroupReader child_depths(context, kChildDepthsDataset);
+  engine::GroupReader rows(context, kDirectoryRowsDataset);
   engine::for_each_key_batch(context, {kChildDepthsDataset}, [&](std::span<const uint64_t> keys) {
     std::vector<uint64_t> start_keys;
     for (const uint64_t key : keys) {

@@ -57,7 +57,7 @@ class LostFoundBuilder {
 
  private:
   template <class Record>
-  engine::GroupReader<Record> open_key(std::string_view dataset, InodeNumber inode) {
+  engine::GroupReader<Record> open_key(Dataset<Record> dataset, InodeNumber inode) {
     return {context_, dataset, {get_inode_key(inode), get_inode_key(inode)}};
   }
 
@@ -66,18 +66,16 @@ class LostFoundBuilder {
     const std::string omap_key = cephfs::format_dentry_key(name);
     InodeNumber added = 0;
     bool is_removed = false;
-    open_key<EntryChange>(kEntryChangesDataset, parent)
-        .read_group(get_inode_key(parent), [&](EntryChange&& change) {
-          if (const auto* removal = std::get_if<rules::RemoveEntry>(&change))
-            is_removed |= removal->omap_key == omap_key;
-          if (const auto* put = std::get_if<rules::PutPrimary>(&change); put && put->name == name)
-            added = put->inode;
-          if (const auto* put = std::get_if<rules::PutRemote>(&change); put && put->name == name)
-            added = put->inode;
-        });
+    open_key(kEntryChangesDataset, parent).read_group(get_inode_key(parent), [&](EntryChange&& change) {
+      if (const auto* removal = std::get_if<rules::RemoveEntry>(&change))
+        is_removed |= removal->omap_key == omap_key;
+      if (const auto* put = std::get_if<rules::PutPrimary>(&change); put && put->name == name)
+        added = put->inode;
+      if (const auto* put = std::get_if<rules::PutRemote>(&change); put && put->name == name)
+        added = put->inode;
+    });
     if (added != 0) return added;
-    const auto resolution =
-        open_key<rules::Resolution>(kResolutionsDataset, parent).read_last(get_inode_key(parent));
+    const auto resolution = open_key(kResolutionsDataset, parent).read_last(get_inode_key(parent));
     const cephfs::Frag leaf = rules::find_name_leaf(resolution.value().directory, name);
     const store::ReadResult stored = context_.get_store().read_object(
         {.object = get_dirfrag_object(emitter_.get_settings().metadata_pool, {parent, leaf}),
@@ -90,8 +88,7 @@ class LostFoundBuilder {
   // The MDS lets no client remove or rename a directory inside the lost+found of cephfs-data-scan.
   bool is_reusable_directory(InodeNumber inode) {
     if (inode == cephfs::kLostAndFoundInode) return false;
-    const auto row =
-        open_key<DirectoryRow>(plan::kDirectoryRowsDataset, inode).read_last(get_inode_key(inode));
+    const auto row = open_key(kDirectoryRowsDataset, inode).read_last(get_inode_key(inode));
     return row && row->accepts_entries() &&
            (row->has_lost_attributes || row->ownership.value_or(evidence::Ownership{}).uid == 0);
   }
@@ -142,14 +139,14 @@ class LostFoundBuilder {
       lost.row.revision = DirectoryRow::kPlaced;
       lost.row.state = DirectoryRow::kLive;
       lost.row.link = {parent.inode, name, version};
-      emitter_.emit_record(plan::kDirectoryRowsDataset, inode, lost.row);
+      emitter_.emit_record(kDirectoryRowsDataset, inode, lost.row);
     }
     lost.link.findings.record.path = parent.path + "/" + name;
     emitter_.emit_primary_link(inode, parent.inode, name, version, std::move(lost.link), lost.row.ownership);
     ++parent.added_count;
   }
 
-  void fill_reason(Directory& lost_found, engine::Cursor& cursor) {
+  void fill_reason(Directory& lost_found, engine::RecordCursor<LostInode>& cursor) {
     const uint64_t reason = cursor.get_key() >> kLostReasonShift;
     Directory parent =
         open_directory(lost_found, std::string(audit::get_finding_info(static_cast<Finding>(reason)).code));
@@ -159,7 +156,7 @@ class LostFoundBuilder {
         if (parent.added_count == kBucketsPerDirectory) parent = create_bucket(parent);
         bucket = create_bucket(parent);
       }
-      auto lost = deserialize<LostInode>(cursor.get_payload());
+      auto lost = cursor.get_record();
       const std::string name = format_entry_name(lost.link.dentry->inode, lost.link.dentry->name);
       link_inode(bucket, name, std::move(lost));
     }

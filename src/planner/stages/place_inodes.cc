@@ -72,7 +72,7 @@ void emit_placement(const Resolution& resolution, Placement& placement, engine::
   const DirectoryRow row = resolution.is_directory() ? make_directory_row(resolution) : DirectoryRow{};
   if (row.has_lost_attributes && !cephfs::is_private_directory(inode) &&
       emitter.get_parameters().infers_attributes()) {
-    context.get_output(kRebuiltDirectoriesDataset).append_payload(get_inode_key(inode), {});
+    context.get_output(kRebuiltDirectoriesDataset).append_key(get_inode_key(inode));
   }
   if (placement.lost_reason) {
     context.get_output(kLostInodesDataset)
@@ -151,7 +151,7 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
     DirectoryRow row = make_directory_row(resolution);
     row.revision = DirectoryRow::kReparented;
     row.state = DirectoryRow::kLive;
-    emitter.emit_record(plan::kDirectoryRowsDataset, resolution.inode, row);
+    emitter.emit_record(kDirectoryRowsDataset, resolution.inode, row);
   }
   placer.place_inodes(inodes, restrictor);
   uint64_t file_count = 0;
@@ -181,9 +181,9 @@ void place_inodes(engine::TaskContext& context) {
   // Only the reads for snapshots gain from a batch.
   const size_t max_batch_bytes =
       emitter.get_parameters().snapshot_history.has_snapshots ? context.get_memory_budget() / 4 : 0;
-  engine::GroupReader<Resolution> resolutions(context, kResolutionsDataset);
-  engine::GroupReader<LinkDecision> decision_reader(context, kLinkDecisionsDataset);
-  engine::GroupReader<DisplacedFile> returned_names(context, kReturnedNamesDataset);
+  engine::GroupReader resolutions(context, kResolutionsDataset);
+  engine::GroupReader decision_reader(context, kLinkDecisionsDataset);
+  engine::GroupReader returned_names(context, kReturnedNamesDataset);
   engine::for_each_key_batch(
       context, {kResolutionsDataset, kLinkDecisionsDataset}, [&](std::span<const uint64_t> keys) {
         std::vector<PlacedInode> inodes;

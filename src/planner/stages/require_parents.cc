@@ -31,7 +31,7 @@ void require_directory(InodeNumber inode, DirectoryRow row, bool is_journal_only
 void require_parents(engine::TaskContext& context) {
   Emitter emitter(context);
   Ancestry ancestry(context, context.get_memory_budget() / 2, depends_on_descendants);
-  engine::GroupReader<ParentRequirement> requirements(context, kRequiredParentsDataset);
+  engine::GroupReader requirements(context, kRequiredParentsDataset);
   using Visit = std::pair<InodeNumber, bool>;
   absl::flat_hash_set<Visit> visited;
   engine::for_each_key_batch(context, {kRequiredParentsDataset}, [&](std::span<const uint64_t> keys) {

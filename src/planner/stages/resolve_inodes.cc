@@ -76,7 +76,7 @@ class InodeResolver {
   void resolve_range() {
     const auto cursor = context_.open_bulk_cursor(evidence::kEvidenceDataset);
     std::vector<uint64_t> system_keys = list_system_directory_keys(settings_, context_.get_range());
-    engine::GroupReader<LostObject> lost_objects(context_, kLostObjectsDataset);
+    engine::GroupReader lost_objects(context_, kLostObjectsDataset);
     size_t batch_count = 0;
     while (cursor->is_valid() || !system_keys.empty()) {
       const bool is_system =
@@ -101,7 +101,7 @@ class InodeResolver {
     for (const auto cursor = context_.open_cursor(kDisplacedInodesDataset, context_.get_range());
          cursor->is_valid(); cursor->advance()) {
       const InodeNumber former_number = get_key_inode(cursor->get_key());
-      auto displaced = deserialize<rules::DisplacedInode>(cursor->get_payload());
+      auto displaced = cursor->get_record();
       const InodeNumber new_number =
           former_number ^ emitter_.get_parameters().renumbering_masks.at(displaced.index);
       if (displaced.is_directory)
@@ -228,7 +228,7 @@ class InodeResolver {
 
   void record_inode_in_use(InodeNumber inode, bool is_present) {
     if (used_blocks_.insert(inode >> kInodeBlockBits).second) {
-      context_.get_output(kUsedInodeBlocksDataset).append_payload(inode >> kInodeBlockBits, {});
+      context_.get_output(kUsedInodeBlocksDataset).append_key(inode >> kInodeBlockBits);
     }
     InodeNumber& highest = highest_inodes_[cephfs::get_inode_rank(inode)];
     if (is_present) highest = std::max(highest, inode);
@@ -257,7 +257,7 @@ class InodeResolver {
     if (settings_.incomplete_journal_ranks.empty())
       note_removed_duplicates(resolution, link_finder_, emitter_);
     if (settings_.incomplete_journal_ranks.empty() && rules::may_have_lost_entries(resolution))
-      context_.get_output(kIncompleteDirectoriesDataset).append_payload(get_inode_key(resolution.inode), {});
+      context_.get_output(kIncompleteDirectoriesDataset).append_key(get_inode_key(resolution.inode));
     if (evidence.is_parent || resolution.is_directory()) emit_row(resolution);
     if (uses_shortcuts_ && rules::is_intact_file(resolution) && !may_reset_first) {
       ++intact_file_count_;
@@ -279,7 +279,7 @@ class InodeResolver {
     if (row.is_in_tree()) {
       emitter_.emit_linked_row(resolution.inode, row);
     } else {
-      emitter_.emit_record(plan::kDirectoryRowsDataset, resolution.inode, row);
+      emitter_.emit_record(kDirectoryRowsDataset, resolution.inode, row);
     }
     if (absl::c_any_of(resolution.directory.fragments, [&](const evidence::FragmentSummary& fragment) {
           return !row.accepts_entries() || row.is_deleted ||

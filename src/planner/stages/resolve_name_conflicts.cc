@@ -35,7 +35,7 @@ void emit_name_decisions(const NameDecisions& decisions, Emitter& emitter) {
     // The cycle check must not follow the lost link. fill_lost_found revises the row again.
     if (!decision.is_remote && (!decision.dentry || decision.dentry->summary.directory)) {
       emitter.emit_record(
-          plan::kDirectoryRowsDataset, inode,
+          kDirectoryRowsDataset, inode,
           DirectoryRow{.revision = DirectoryRow::kEvicted,
                        .is_deleted = rules::proves_deletion(decision, emitter.get_settings())});
     }
@@ -44,13 +44,13 @@ void emit_name_decisions(const NameDecisions& decisions, Emitter& emitter) {
 
 class NameConflictResolver {
  public:
-  NameConflictResolver(engine::TaskContext& context, std::string_view dataset)
+  NameConflictResolver(engine::TaskContext& context, Dataset<NameRecord> dataset)
       : context_(context),
         dataset_(dataset),
         emitter_(context),
         names_(context.open_cursor(dataset, context.get_range())),
         resolutions_(context, kResolutionsDataset),
-        rows_(context, plan::kDirectoryRowsDataset) {}
+        rows_(context, kDirectoryRowsDataset) {}
 
   void resolve_range() {
     engine::for_each_key_batch(context_, {dataset_}, [&](std::span<const uint64_t> keys) {
@@ -121,7 +121,7 @@ class NameConflictResolver {
     std::vector<NameRecord> records;
     std::vector<Renumbering> renumberings;
     for (; has_record(key); names_->advance()) {
-      auto record = deserialize<NameRecord>(names_->get_payload());
+      auto record = names_->get_record();
       if (!record.name.empty()) break;
       if (const auto* renumbering = std::get_if<Renumbering>(&record.value))
         renumberings.push_back(*renumbering);
@@ -142,7 +142,7 @@ class NameConflictResolver {
     std::vector<NameRecord> unnamed_records = read_unnamed_records(key);
     const auto read_records = [&](const auto& consume) {
       for (NameRecord& record : unnamed_records) consume(std::move(record));
-      for (; has_record(key); names_->advance()) consume(deserialize<NameRecord>(names_->get_payload()));
+      for (; has_record(key); names_->advance()) consume(names_->get_record());
     };
     uint64_t listed_count = 0;
     for (const FragmentSummary& fragment : directory.fragments)
@@ -293,9 +293,9 @@ class NameConflictResolver {
   }
 
   engine::TaskContext& context_;
-  std::string_view dataset_;
+  Dataset<NameRecord> dataset_;
   Emitter emitter_;
-  std::unique_ptr<engine::Cursor> names_;
+  std::unique_ptr<engine::RecordCursor<NameRecord>> names_;
   engine::GroupReader<rules::Resolution> resolutions_;
   engine::GroupReader<DirectoryRow> rows_;
   std::shared_ptr<std::vector<Renumbering>> renumberings_;  // Of the directory that is being collected.
@@ -316,7 +316,7 @@ void resolve_listed_names(engine::TaskContext& context) {
 
 void resolve_deferred_names(engine::TaskContext& context) {
   Emitter emitter(context);
-  engine::GroupReader<rules::NameConflict> conflicts(context, kDeferredNamesDataset);
+  engine::GroupReader conflicts(context, kDeferredNamesDataset);
   engine::for_each_key_batch(context, {kDeferredNamesDataset}, [&](std::span<const uint64_t> keys) {
     for (const uint64_t key : keys) {
       conflicts.read_group(key, [&](rules::NameConflict&& conflict) {

@@ -63,8 +63,8 @@ class ClaimVerifier {
   bool is_recorded_by_mds(const rules::Candidate& candidate) {
     bool is_recorded = false;
     const uint64_t key = get_inode_key(candidate.inode);
-    resolution_table_->lookup_keys({&key, 1}, [&](uint64_t, std::string_view payload) {
-      is_recorded = absl::c_any_of(deserialize<rules::Resolution>(payload).claims, [&](const Claim& claim) {
+    resolution_table_->lookup_records({&key, 1}, [&](uint64_t, const rules::Resolution& resolution) {
+      is_recorded = absl::c_any_of(resolution.claims, [&](const Claim& claim) {
         return rules::is_from_metadata_pool(claim, emitter_.get_settings()) &&
                claim.parent == candidate.claim.parent && claim.name == candidate.claim.name;
       });
@@ -93,8 +93,7 @@ class ClaimVerifier {
       decision.reason = Finding::kBacktraceUntrusted;
       emitter_.emit_record(kLinkDecisionsDataset, candidate.inode, decision);
       // The cycle check must not follow the lost link.
-      emitter_.emit_record(plan::kDirectoryRowsDataset, candidate.inode,
-                           DirectoryRow{DirectoryRow::kEvicted});
+      emitter_.emit_record(kDirectoryRowsDataset, candidate.inode, DirectoryRow{DirectoryRow::kEvicted});
     }
   }
 
@@ -103,7 +102,7 @@ class ClaimVerifier {
   Ancestry ancestry_;
   engine::GroupReader<rules::Candidate> candidates_;
   engine::GroupReader<rules::Resolution> resolutions_;
-  std::unique_ptr<engine::Table> resolution_table_;
+  std::unique_ptr<engine::RecordTable<rules::Resolution>> resolution_table_;
 };
 
 }  // namespace

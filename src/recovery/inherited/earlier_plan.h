@@ -16,9 +16,8 @@ class EarlierPlan {
   const std::vector<publish::Subtree>& get_write_intents();
 
   // Calls `consume` for each readable record in `range`. Damage to its plan is a reason for replacing a job.
-  template <class Record>
-  void read_records(std::string_view dataset, engine::KeyRange range,
-                    const std::function<void(const Record&)>& consume) {
+  template <class Record, class Consumer>
+  void read_records(Dataset<Record> dataset, engine::KeyRange range, Consumer consume) {
     read_payloads(dataset, range, [&](std::string_view payload) { consume(deserialize<Record>(payload)); });
   }
 

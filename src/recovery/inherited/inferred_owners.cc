@@ -35,12 +35,11 @@ class InferredOwnerScanner {
     const auto task = deserialize<OwnerTask>(context_.get_task_parameters());
     std::vector<std::pair<InodeNumber, evidence::Ownership>> owners;
     EarlierPlan(job_, task.job_number)
-        .read_records<rules::AuditRecord>(rules::kAuditDataset, task.range,
-                                          [&](const rules::AuditRecord& record) {
-                                            if (record.finding == task.finding && record.likely_ownership &&
-                                                !cephfs::is_base_inode(record.inode))
-                                              owners.emplace_back(record.inode, *record.likely_ownership);
-                                          });
+        .read_records(rules::kAuditDataset, task.range, [&](const rules::AuditRecord& record) {
+          if (record.finding == task.finding && record.likely_ownership &&
+              !cephfs::is_base_inode(record.inode))
+            owners.emplace_back(record.inode, *record.likely_ownership);
+        });
     for (const auto& [number, bands] : task.successors) {
       EarlierPlan plan(job_, number);
       const publish::CommitTable commits(context_.get_store(), job_.get_counter().get_job_location(number));

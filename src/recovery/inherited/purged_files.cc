@@ -30,16 +30,13 @@ void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job
   const auto task = deserialize<PurgeTask>(context.get_task_parameters());
   std::map<InodeNumber, uint64_t> planned_versions;
   EarlierPlan(job, task.job_number)
-      .read_records<rules::AuditRecord>(rules::kAuditDataset, task.range,
-                                        [&](const rules::AuditRecord& record) {
-                                          if (record.finding != audit::Finding::kDeleted ||
-                                              (record.file_type != DT_REG && task.has_mds_run))
-                                            return;
-                                          uint64_t max_version = 0;
-                                          for (const evidence::Claim& claim : record.claims)
-                                            max_version = std::max(max_version, claim.version);
-                                          planned_versions[record.inode] = max_version + 1;
-                                        });
+      .read_records(rules::kAuditDataset, task.range, [&](const rules::AuditRecord& record) {
+        if (record.finding != audit::Finding::kDeleted || (record.file_type != DT_REG && task.has_mds_run))
+          return;
+        uint64_t max_version = 0;
+        for (const evidence::Claim& claim : record.claims) max_version = std::max(max_version, claim.version);
+        planned_versions[record.inode] = max_version + 1;
+      });
   const std::unique_ptr<engine::Table> table = context.open_table(evidence::kEvidenceDataset);
   const auto write_record = [&](InodeNumber inode, const auto& record) {
     scan::EvidenceWriter(context.get_output(evidence::kEvidenceDataset)).write_record(inode, record);

@@ -27,12 +27,11 @@ void add_uncertain_entry_tasks(const job::RecoveryJob& job, std::vector<engine::
 void scan_uncertain_entries(engine::TaskContext& context, const job::RecoveryJob& job) {
   const auto task = deserialize<UncertainEntryTask>(context.get_task_parameters());
   EarlierPlan(job, task.job_number)
-      .read_records<rules::AuditRecord>(
-          rules::kAuditDataset, task.range, [&](const rules::AuditRecord& record) {
-            if (record.finding != audit::Finding::kEntriesUncertain) return;
-            context.get_output(planner::kUncertainEntriesDataset)
-                .append_record(evidence::get_inode_key(record.inode), planner::parse_entry_count(record));
-          });
+      .read_records(rules::kAuditDataset, task.range, [&](const rules::AuditRecord& record) {
+        if (record.finding != audit::Finding::kEntriesUncertain) return;
+        context.get_output(planner::kUncertainEntriesDataset)
+            .append_record(evidence::get_inode_key(record.inode), planner::parse_entry_count(record));
+      });
 }
 
 }  // namespace nsrebuild::recovery

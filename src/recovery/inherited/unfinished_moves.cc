@@ -92,8 +92,8 @@ bool may_be_written(store::ObjectReader& reader, store::PoolId pool, EarlierPlan
                     const publish::DentryPosition& position) {
   std::string path = "/";
   const uint64_t key = evidence::get_inode_key(position.directory);
-  plan.read_records<plan::PlannedDirectory>(plan::kPlannedDirectoriesDataset, {key, key},
-                                            [&](const auto& directory) { path = directory.path; });
+  plan.read_records(plan::kPlannedDirectoriesDataset, {key, key},
+                    [&](const auto& directory) { path = directory.path; });
   if (publish::has_write_intent(plan.get_write_intents(), path)) return true;
   const plan::ObjectChange change{.object =
                                       planner::get_dirfrag_object(pool, {position.directory, position.frag})};
@@ -103,9 +103,11 @@ bool may_be_written(store::ObjectReader& reader, store::PoolId pool, EarlierPlan
 std::vector<evidence::FragmentSummary> read_scanned_fragments(EarlierPlan& plan, InodeNumber directory) {
   std::vector<evidence::FragmentSummary> fragments;
   const uint64_t key = evidence::get_inode_key(directory);
-  plan.read_records<evidence::Evidence>(evidence::kEvidenceDataset, {key, key}, [&](const auto& record) {
-    if (const auto* scanned = std::get_if<evidence::FragmentSummary>(&record)) fragments.push_back(*scanned);
-  });
+  plan.read_records(Dataset<evidence::Evidence>(evidence::kEvidenceDataset), {key, key},
+                    [&](const auto& record) {
+                      if (const auto* scanned = std::get_if<evidence::FragmentSummary>(&record))
+                        fragments.push_back(*scanned);
+                    });
   return fragments;
 }
 
@@ -113,11 +115,9 @@ std::vector<evidence::FragmentSummary> read_scanned_fragments(EarlierPlan& plan,
 std::vector<cephfs::DirfragId> list_parent_dirfrags(EarlierPlan& plan, InodeNumber directory) {
   InodeNumber parent = 0;
   const uint64_t key = evidence::get_inode_key(directory);
-  plan.read_records<plan::PlannedDirectory>(plan::kPlannedDirectoriesDataset, {key, key},
-                                            [&](const auto& planned) {
-                                              if (!planned.ancestors.empty())
-                                                parent = planned.ancestors.front();
-                                            });
+  plan.read_records(plan::kPlannedDirectoriesDataset, {key, key}, [&](const auto& planned) {
+    if (!planned.ancestors.empty()) parent = planned.ancestors.front();
+  });
   if (parent == 0) return {};
   std::vector<cephfs::DirfragId> dirfrags;
   for (const evidence::FragmentSummary& scanned : read_scanned_fragments(plan, parent))
@@ -135,7 +135,7 @@ bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, Earl
   const uint64_t key = evidence::get_object_key(dirfrag.inode, dirfrag.frag.value);
   bool is_as_planned = false;
   bool is_created = false;
-  plan.read_records<plan::ObjectChange>(plan::kObjectChangesDataset, {key, key}, [&](const auto& change) {
+  plan.read_records(plan::kObjectChangesDataset, {key, key}, [&](const auto& change) {
     if (change.object != object) return;
     const std::optional<plan::ValueChange>& header = change.omap_header;
     const bool has_known_header = header && (header->prior == stored.omap_header ||
@@ -178,11 +178,10 @@ std::optional<publish::DentryPosition> find_planned_position(EarlierPlan& plan, 
   const cephfs::Backpointer& link = links.front();
   publish::DentryPosition position{link.parent, {}, cephfs::format_dentry_key(link.name)};
   const uint64_t parent_key = evidence::get_inode_key(link.parent);
-  plan.read_records<plan::PlannedDirectory>(
-      plan::kPlannedDirectoriesDataset, {parent_key, parent_key}, [&](const auto& directory) {
-        position.frag =
-            directory.frag_tree.find_leaf(cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, link.name));
-      });
+  plan.read_records(plan::kPlannedDirectoriesDataset, {parent_key, parent_key}, [&](const auto& directory) {
+    position.frag =
+        directory.frag_tree.find_leaf(cephfs::hash_dentry_name(cephfs::kJenkinsDirHash, link.name));
+  });
   return position;
 }
 

@@ -8,6 +8,7 @@
 
 #include <bit>
 
+#include "base/dataset.h"
 #include "evidence/inode_evidence.h"
 #include "evidence/settings.h"
 #include "rules/files/purged_files.h"
@@ -15,8 +16,6 @@
 
 namespace nsrebuild::rules {
 
-// One PoolOccupancies, under key 0.
-constexpr std::string_view kPoolOccupanciesDataset = "pool_occupancies";
 struct PoolOccupancy {
   uint32_t pg_count = 0;
   uint64_t object_count = 0;
@@ -24,12 +23,14 @@ struct PoolOccupancy {
   NSREBUILD_FIELDS(pg_count, object_count, empty_pgs)
 };
 using PoolOccupancies = std::map<int64_t, PoolOccupancy>;  // By data pool.
+// One record, under key 0.
+constexpr Dataset<PoolOccupancies> kPoolOccupanciesDataset{"pool_occupancies"};
 
-// One PoolGaps, under key 0.
-constexpr std::string_view kPoolGapsDataset = "pool_gaps";
 // By data pool, the ranges of positions that have no file object and are too long for that to be chance. A
 // lost PG leaves one, whatever pg_num has become since. Each is a first position and a last one.
 using PoolGaps = std::map<int64_t, std::map<uint32_t, uint32_t>>;
+// One record, under key 0.
+constexpr Dataset<PoolGaps> kPoolGapsDataset{"pool_gaps"};
 
 // With n objects per PG, some PG is empty by chance with probability pg_count * e^-n: here below 0.001.
 inline bool expects_no_empty_pg(uint64_t object_count, uint64_t pg_count) {

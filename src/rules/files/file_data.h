@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/dataset.h"
 #include "evidence/inode_evidence.h"
 #include "evidence/settings.h"
 #include "rules/resolution.h"
@@ -33,8 +34,8 @@ void report_unreferenced_data(const InodeEvidence& evidence, const cephfs::FileL
 // Sets `file` from `summary` and the evidence, for which list_needed_stats must return nothing.
 void resolve_file_state(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution);
 
-// Key: the id of an erasure-coded data pool. No payload.
-constexpr std::string_view kErasureCodedPoolsDataset = "erasure_coded_pools";
+// Key: the id of an erasure-coded data pool.
+constexpr Dataset<NoPayload> kErasureCodedPoolsDataset{"erasure_coded_pools"};
 
 // Confirms or cancels the SequenceChange::kSchedulesTruncation of resolve_file_state. An OSD combines a write
 // that has a higher truncate_seq than its object with a truncation, which in an erasure-coded pool can zero

@@ -27,7 +27,7 @@ bool is_from_metadata_pool(const Claim& claim, const Settings& settings);
 
 // Returns the old_pools of the inode's newest attributes.
 using OldPoolReader = std::function<std::vector<int64_t>()>;
-// See planner/superseded_links.h.
+// See rules/location/superseded_links.h.
 using SupersededLinkPredicate = std::function<bool(const evidence::OwnBacktrace&)>;
 
 // Removes from `evidence` the backtraces and claims that its other records disprove.

@@ -78,7 +78,7 @@ TEST_F(ViewTest, NoListingIsMixedAndDamageStaysFencedAfterPublishingAnySubtree) 
   const auto datasets = job.get_engine_job().open_datasets();
   for (auto cursor = datasets->open_cursor(plan::kPlannedDirectoriesDataset, {}); cursor->is_valid();
        cursor->advance()) {
-    const std::string path = deserialize<plan::PlannedDirectory>(cursor->get_payload()).path;
+    const std::string path = cursor->get_record().path;
     if (!path.starts_with('/')) continue;
     SCOPED_TRACE(path);
     store_ = planned;

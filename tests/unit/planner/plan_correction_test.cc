@@ -45,7 +45,7 @@ class PlanCorrectionTest : public SnapshotFixture {
     outcome = {job.read_plan_summary().value()};
     const auto datasets = job.get_engine_job().open_datasets();
     for (auto cursor = datasets->open_cursor(rules::kAuditDataset, {}); cursor->is_valid(); cursor->advance())
-      outcome.audit_log.push_back(deserialize<rules::AuditRecord>(cursor->get_payload()));
+      outcome.audit_log.push_back(cursor->get_record());
   }
 
   // Expects a rejection as in the other tests. Then recovers as an operator does, and expects a usable tree.

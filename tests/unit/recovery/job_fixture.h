@@ -87,11 +87,11 @@ class JobFixture : public ::testing::Test {
   }
 
   template <class Record>
-  static std::vector<Record> read_dataset(const job::RecoveryJob& job, std::string_view dataset) {
+  static std::vector<Record> read_dataset(const job::RecoveryJob& job, Dataset<Record> dataset) {
     std::vector<Record> records;
     const auto reader = job.get_engine_job().open_datasets();
     for (auto cursor = reader->open_cursor(dataset, {}); cursor->is_valid(); cursor->advance()) {
-      records.push_back(deserialize<Record>(cursor->get_payload()));
+      records.push_back(cursor->get_record());
     }
     return records;
   }

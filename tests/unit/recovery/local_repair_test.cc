@@ -55,9 +55,8 @@ TEST_F(LocalRepairTest, PlanAndTreeDoNotDependOnThePlacement) {
   const auto repair_filesystem = [&] {
     const job::RecoveryJob job = start_job();
     run_request(job, RequestKind::kRepair);
-    return std::tuple(serialize(read_dataset<plan::ObjectChange>(job, plan::kObjectChangesDataset)),
-                      serialize(read_dataset<rules::AuditRecord>(job, rules::kAuditDataset)),
-                      dump_filesystem());
+    return std::tuple(serialize(read_dataset(job, plan::kObjectChangesDataset)),
+                      serialize(read_dataset(job, rules::kAuditDataset)), dump_filesystem());
   };
   const auto single_host_result = repair_filesystem();
   EXPECT_FALSE(count_tasks().contains("route_object_changes"));
@@ -106,7 +105,7 @@ TEST_F(LocalRepairTest, OfflineRepairRecordsTheVersionsOfItsObjectsOnTheirHosts)
 
   // An object of each pool that the plan creates, changes or removes.
   std::map<std::tuple<store::PoolId, bool, bool>, plan::ObjectChange> changes;
-  for (const auto& change : read_dataset<plan::ObjectChange>(job, plan::kObjectChangesDataset))
+  for (const auto& change : read_dataset(job, plan::kObjectChangesDataset))
     changes[{change.object.pool, change.prior_version.has_value(), change.removes_object}] = change;
   ASSERT_GE(changes.size(), 3);
   const lab::MemoryStore repaired_store = store_;

@@ -40,7 +40,7 @@ class LostObjectTest : public ReplacementTest {
       const auto datasets = job::RecoveryJob::open(backend, selector_).get_engine_job().open_datasets();
       for (auto cursor = datasets->open_cursor(rules::kAuditDataset, {}); cursor->is_valid();
            cursor->advance()) {
-        const auto record = deserialize<rules::AuditRecord>(cursor->get_payload());
+        const auto record = cursor->get_record();
         if (record.inode != large_) continue;
         EXPECT_NE(record.finding, audit::Finding::kDataMissing);
         if (record.finding != audit::Finding::kDataUncertain) continue;

@@ -80,9 +80,8 @@ class PublicationTest : public JobFixture {
   }
 
   const job::RecoveryJob job_ = make_plan();
-  const std::vector<PlannedDirectory> directories_ =
-      read_dataset<PlannedDirectory>(job_, plan::kPlannedDirectoriesDataset);
-  const std::vector<ObjectChange> changes_ = read_dataset<ObjectChange>(job_, plan::kObjectChangesDataset);
+  const std::vector<PlannedDirectory> directories_ = read_dataset(job_, plan::kPlannedDirectoriesDataset);
+  const std::vector<ObjectChange> changes_ = read_dataset(job_, plan::kObjectChangesDataset);
 };
 
 TEST_F(PublicationTest, IsConsistentAfterEveryWrite) {

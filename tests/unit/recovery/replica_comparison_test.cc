@@ -75,7 +75,7 @@ class ReplicaComparisonTest : public JobFixture {
     const auto datasets = job.get_engine_job().open_datasets();
     for (auto cursor = datasets->open_cursor(rules::kAuditDataset, {}); cursor->is_valid();
          cursor->advance()) {
-      const auto record = deserialize<rules::AuditRecord>(cursor->get_payload());
+      const auto record = cursor->get_record();
       if (record.finding == audit::Finding::kReplicaUnreadable) details.push_back(record.detail);
     }
     return details;

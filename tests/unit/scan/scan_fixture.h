@@ -69,7 +69,7 @@ inline ScanResult scan_store(store::ObjectStore& store, store::Cluster& cluster,
   }
   for (auto cursor = datasets->open_cursor(evidence::kSystemEvidenceDataset, {}); cursor->is_valid();
        cursor->advance()) {
-    result.reports.push_back(deserialize<evidence::SystemEvidence>(cursor->get_payload()));
+    result.reports.push_back(cursor->get_record());
   }
   for (auto cursor = datasets->open_cursor(kSystemObjectsDataset, {}); cursor->is_valid();
        cursor->advance()) {
