@@ -1,7 +1,6 @@
 #include "planner/assessment.h"
 
 #include "planner/stages.h"
-#include "planner/system_tables.h"
 
 namespace nsrebuild::planner {
 namespace {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "planner/stages.h"
-#include "planner/system_tables.h"
 
 namespace nsrebuild::planner {
 

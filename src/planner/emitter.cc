@@ -56,7 +56,7 @@ void Emitter::emit_candidate(rules::Candidate candidate) {
 void Emitter::emit_verified_candidate(rules::Candidate candidate) {
   const InodeNumber parent = candidate.claim.parent;
   std::string name = std::exchange(candidate.claim.name, {});
-  emit_record(kNamesDataset, parent, NameRecord{std::move(name), std::move(candidate)});
+  emit_record(kNamesDataset, parent, rules::NameRecord{std::move(name), std::move(candidate)});
 }
 
 void Emitter::emit_linked_row(InodeNumber inode, const DirectoryRow& row) {

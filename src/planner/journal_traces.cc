@@ -5,7 +5,7 @@
 
 #include "engine/groups.h"
 #include "planner/dirfrag_reader.h"
-#include "planner/system_tables.h"
+#include "planner/stages.h"
 #include "scan/journal_coverage.h"
 
 namespace nsrebuild::planner {

@@ -12,7 +12,7 @@ using evidence::InodeEvidence;
 using rules::Presence;
 using rules::Resolution;
 
-void NameEmitter::emit_name(InodeNumber parent, const NameRecord& record) {
+void NameEmitter::emit_name(InodeNumber parent, const rules::NameRecord& record) {
   emitter_.emit_record(kNamesDataset, parent, record);
 }
 
@@ -26,7 +26,7 @@ void NameEmitter::forward_entry_evidence(InodeNumber directory, const evidence::
   } else if (const auto* corrupt = std::get_if<evidence::CorruptEntry>(&record)) {
     emitter_.emit_entry_change(directory, rules::RemoveEntry{corrupt->frag, corrupt->omap_key});
     if (const auto key = cephfs::parse_dentry_key(corrupt->omap_key); key && key->is_head()) {
-      emit_name(directory, {std::string(key->name), ObsoleteDentry{corrupt->frag, true}});
+      emit_name(directory, {std::string(key->name), rules::ObsoleteDentry{corrupt->frag, true}});
     }
   }
 }
@@ -36,7 +36,7 @@ void NameEmitter::emit_former_dentries(const Resolution& resolution) {
   for (const evidence::Claim& claim : resolution.claims) {
     if (location && claim.source <= evidence::Source::kDentry && claim.parent != 0 &&
         (claim.parent != location->parent || claim.name != location->name)) {
-      emit_name(claim.parent, {claim.name, FormerDentry{claim.version}});
+      emit_name(claim.parent, {claim.name, rules::FormerDentry{claim.version}});
     }
   }
 }
@@ -44,9 +44,10 @@ void NameEmitter::emit_former_dentries(const Resolution& resolution) {
 void NameEmitter::emit_names(const Resolution& resolution, const InodeEvidence& evidence) {
   emit_links(resolution, evidence);
   if (rules::has_unconfirmed_backtrace(evidence, resolution)) {
-    emit_name(resolution.backtrace.parent,
-              {resolution.backtrace.name,
-               UnconfirmedBacktrace{resolution.inode, resolution.summary->uid, gains_data(resolution)}});
+    emit_name(
+        resolution.backtrace.parent,
+        {resolution.backtrace.name,
+         rules::UnconfirmedBacktrace{resolution.inode, resolution.summary->uid, gains_data(resolution)}});
   }
   emit_mtimes_before_renames(resolution, evidence);
 }
@@ -57,7 +58,7 @@ void NameEmitter::emit_mtimes_before_renames(const Resolution& resolution, const
     const auto has_stamp = [&](const auto& link) { return link.rename_stamp == rename.stamp; };
     if (rename.stamp < rename.destination_mtime &&
         (has_stamp(resolution) || absl::c_any_of(resolution.remote_links, has_stamp)))
-      emit_name(rename.parent, {rename.name, MtimeBeforeRename{rename.destination_mtime}});
+      emit_name(rename.parent, {rename.name, rules::MtimeBeforeRename{rename.destination_mtime}});
   }
 }
 
@@ -113,7 +114,7 @@ void NameEmitter::emit_links(const Resolution& resolution, const InodeEvidence& 
     const evidence::DentryAddress& address = link.address;
     if (address.parent != 0 &&
         !stored_candidates.contains({address.parent, address.frag.value, address.name})) {
-      emit_name(address.parent, {address.name, ObsoleteDentry{address.frag, false, resolution.inode}});
+      emit_name(address.parent, {address.name, rules::ObsoleteDentry{address.frag, false, resolution.inode}});
     }
   }
 }

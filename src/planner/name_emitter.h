@@ -12,7 +12,7 @@ class NameEmitter {
   NameEmitter(Emitter& emitter, const EvidenceCorrector& corrector)
       : emitter_(emitter), corrector_(corrector) {}
 
-  void emit_name(InodeNumber parent, const NameRecord& record);
+  void emit_name(InodeNumber parent, const rules::NameRecord& record);
   // Passes `record` on if it is about one of the directory's entries, of which there can be too many to
   // collect.
   void forward_entry_evidence(InodeNumber directory, const evidence::Evidence& record);

@@ -10,8 +10,9 @@ namespace nsrebuild::planner {
 namespace {
 
 // Whether `entry` belongs to the directory of `renumbering`, or to an earlier one.
-bool follows_renumbering(const rules::Candidate& entry, cephfs::SnapId last, const Renumbering& renumbering,
-                         const evidence::Settings& settings, store::ObjectReader& reader) {
+bool follows_renumbering(const rules::Candidate& entry, cephfs::SnapId last,
+                         const rules::Renumbering& renumbering, const evidence::Settings& settings,
+                         store::ObjectReader& reader) {
   const std::optional<evidence::StoredPrimary>& later = renumbering.later_directory;
   if (!later) return true;
   if (last < (later->summary.versions ? later->summary.versions->oldest_snap_id : later->summary.first))
@@ -53,10 +54,10 @@ std::vector<InodeNumber> choose_renumbering_masks(engine::DatasetReader& reader,
 }
 
 InodeNumber find_new_parent(const rules::Candidate& entry, cephfs::SnapId last,
-                            std::span<const Renumbering> renumberings, const evidence::Settings& settings,
-                            store::ObjectReader& reader) {
+                            std::span<const rules::Renumbering> renumberings,
+                            const evidence::Settings& settings, store::ObjectReader& reader) {
   InodeNumber new_parent = 0;
-  for (const Renumbering& renumbering : renumberings) {
+  for (const rules::Renumbering& renumbering : renumberings) {
     if (!follows_renumbering(entry, last, renumbering, settings, reader)) break;
     new_parent = renumbering.new_number;
   }

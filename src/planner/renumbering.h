@@ -19,7 +19,7 @@ std::vector<InodeNumber> choose_renumbering_masks(engine::DatasetReader& reader,
 // Returns the new number of the directory that `entry` belongs to, or 0 if that directory keeps its number.
 // `renumberings` are those of entry.claim.parent, by ascending index. `last` is that of the entry's dentry.
 InodeNumber find_new_parent(const rules::Candidate& entry, cephfs::SnapId last,
-                            std::span<const Renumbering> renumberings, const evidence::Settings& settings,
-                            store::ObjectReader& reader);
+                            std::span<const rules::Renumbering> renumberings,
+                            const evidence::Settings& settings, store::ObjectReader& reader);
 
 }  // namespace nsrebuild::planner

@@ -55,13 +55,13 @@ bool is_conditional_note(const LinkDecision& decision) {
 }
 
 void SharedNumberCheck::add_name(const std::string& name, const rules::NameConflict& conflict,
-                                 std::span<const UnconfirmedBacktrace> files) {
+                                 std::span<const rules::UnconfirmedBacktrace> files) {
   const rules::DirectoryState& state = directory_.directory;
   // An MDS stores the root's inode independently of its dirfrag.
   const bool is_counted = parent_ != cephfs::kRootInode && directory_.summary &&
                           directory_.summary->directory &&
                           rules::find_fragment(state, rules::find_name_leaf(state, name)) == nullptr;
-  for (const UnconfirmedBacktrace& file : files) {
+  for (const rules::UnconfirmedBacktrace& file : files) {
     if (is_counted && !is_entitled(file.uid, directory_) && rules::may_have_lost_entries(directory_)) {
       files_.emplace_back(file, name);
     } else {
@@ -70,15 +70,16 @@ void SharedNumberCheck::add_name(const std::string& name, const rules::NameConfl
   }
   if (!is_counted) return;
   const auto claimed = absl::c_find_if(conflict.candidates, [&](const rules::Candidate& candidate) {
-    return absl::c_none_of(files,
-                           [&](const UnconfirmedBacktrace& file) { return file.inode == candidate.inode; }) &&
+    return absl::c_none_of(
+               files,
+               [&](const rules::UnconfirmedBacktrace& file) { return file.inode == candidate.inode; }) &&
            (!conflict.null_dentry || candidate.claim.version >= conflict.null_dentry->version);
   });
   if (claimed != conflict.candidates.end()) claimed_ += {.entry_files = 1, .files = claimed->file_count};
 }
 
 // Without a count that could show a lost file, the file is restricted only as far as its access would widen.
-void SharedNumberCheck::emit_uncounted_decision(const UnconfirmedBacktrace& file,
+void SharedNumberCheck::emit_uncounted_decision(const rules::UnconfirmedBacktrace& file,
                                                 const std::string& name) const {
   if (!may_have_lost_name(directory_, name)) return;
   const bool is_root_only = file.gains_data && !emitter_.get_settings().incomplete_journal_ranks.empty() &&
@@ -88,8 +89,8 @@ void SharedNumberCheck::emit_uncounted_decision(const UnconfirmedBacktrace& file
   emitter_.emit_record(kLinkDecisionsDataset, file.inode, decision);
 }
 
-LinkDecision SharedNumberCheck::make_decision(const UnconfirmedBacktrace& file, const std::string& name,
-                                              bool is_root_only) const {
+LinkDecision SharedNumberCheck::make_decision(const rules::UnconfirmedBacktrace& file,
+                                              const std::string& name, bool is_root_only) const {
   const std::string detail =
       fmt::format("its data may be that of a lost file '{}' with the same number in directory {:#x}; {}",
                   escape_name(name), parent_,

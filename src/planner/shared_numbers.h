@@ -27,20 +27,20 @@ class SharedNumberCheck {
 
   // `files` are the backtraces with `name`, and `conflict` has the name's candidates.
   void add_name(const std::string& name, const rules::NameConflict& conflict,
-                std::span<const UnconfirmedBacktrace> files);
+                std::span<const rules::UnconfirmedBacktrace> files);
   void emit_decisions() const;
 
  private:
   bool has_unclaimed_file() const;
-  void emit_uncounted_decision(const UnconfirmedBacktrace& file, const std::string& name) const;
-  rules::LinkDecision make_decision(const UnconfirmedBacktrace& file, const std::string& name,
+  void emit_uncounted_decision(const rules::UnconfirmedBacktrace& file, const std::string& name) const;
+  rules::LinkDecision make_decision(const rules::UnconfirmedBacktrace& file, const std::string& name,
                                     bool is_root_only) const;
 
   InodeNumber parent_;
   const rules::Resolution& directory_;
   Emitter& emitter_;
   evidence::Usage claimed_;  // Only entry_files, which counts entries of any type, and files are used.
-  std::vector<std::pair<UnconfirmedBacktrace, std::string>> files_;
+  std::vector<std::pair<rules::UnconfirmedBacktrace, std::string>> files_;
 };
 
 // If a shared inode number makes the file root's, adds its former owner, group and mode to that finding.

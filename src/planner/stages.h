@@ -1,6 +1,7 @@
 // The task functions of the planner, in the order in which they run, and the counters that they report.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "engine/task.h"
@@ -52,6 +53,12 @@ constexpr std::string_view kChangedInodeCounter = "changed_inodes";
 constexpr std::string_view kCustomLayoutMaximum = "has_custom_layouts";
 constexpr std::string_view kUnlistedSnapshotCounter = "unlisted_snapshots";
 constexpr std::string_view kNewestSnapIdMaximum = "newest_snap_id";
+
+// Returns 0 if `name` is absent.
+inline uint64_t get_count(const std::map<std::string, uint64_t>& counts, std::string_view name) {
+  const auto found = counts.find(std::string(name));
+  return found == counts.end() ? 0 : found->second;
+}
 
 inline std::string get_finding_counter(Finding finding) {
   return "finding/" + std::string(audit::get_finding_info(finding).code);

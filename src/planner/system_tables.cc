@@ -93,11 +93,6 @@ cephfs::InodeRange reserve_inodes(cephfs::InodeTable& table, uint64_t count) {
 
 }  // namespace
 
-uint64_t get_count(const std::map<std::string, uint64_t>& counts, std::string_view name) {
-  const auto found = counts.find(std::string(name));
-  return found == counts.end() ? 0 : found->second;
-}
-
 void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult& resolved,
                         plan::PlanSummary& summary, StageParameters& parameters) {
   std::vector<rules::FindingNote>& findings = parameters.system_findings;

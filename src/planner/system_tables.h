@@ -11,7 +11,4 @@ namespace nsrebuild::planner {
 void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult& resolved,
                         plan::PlanSummary& summary, StageParameters& parameters);
 
-// Returns 0 if `name` is absent.
-uint64_t get_count(const std::map<std::string, uint64_t>& counts, std::string_view name);
-
 }  // namespace nsrebuild::planner

@@ -7,7 +7,6 @@
 #include "engine/groups.h"
 #include "planner/snapshots/snapshot_records.h"
 #include "planner/stages.h"
-#include "planner/system_tables.h"
 
 namespace nsrebuild::planner {
 namespace {

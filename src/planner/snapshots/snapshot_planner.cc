@@ -69,7 +69,7 @@ void SnapshotResolver::resolve_snapshots(const evidence::InodeEvidence& evidence
   emit_directory_snapshots(evidence, resolution);
   for (const auto& [location, version] : rules::list_former_locations(resolution)) {
     emitter_.emit_record(kNamesDataset, location.parent,
-                         NameRecord{location.name, JournaledSource{resolution.inode, version}});
+                         rules::NameRecord{location.name, rules::JournaledSource{resolution.inode, version}});
   }
   // place_inodes repairs the old_inodes and the realm, once the snapshots of each directory are known.
   if ((rules::awaits_stray_truncation(resolution) && !rules::list_uncopied_references(resolution).empty()) ||

@@ -6,7 +6,6 @@
 #include "engine/groups.h"
 #include "planner/lost_objects.h"
 #include "planner/stages.h"
-#include "planner/system_tables.h"
 #include "rules/resolve.h"
 #include "scan/expired_purges.h"
 #include "store/placement.h"
@@ -62,7 +61,7 @@ void emit_purged_file(InodeNumber inode, const rules::IncompleteFile& file, rule
                                           .dentry = file.dentry,
                                           .note = std::move(note)});
   for (const rules::EntryLocation& link : file.links) {
-    emitter.emit_record(kNamesDataset, link.parent, NameRecord{link.name, PurgedFile{inode}});
+    emitter.emit_record(kNamesDataset, link.parent, rules::NameRecord{link.name, rules::PurgedFile{inode}});
     emitter.emit_record(kDepartedEntriesDataset, link.parent, link.name);
   }
 }

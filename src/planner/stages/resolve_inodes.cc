@@ -106,7 +106,7 @@ class InodeResolver {
           former_number ^ emitter_.get_parameters().renumbering_masks.at(displaced.index);
       if (displaced.is_directory)
         names_.emit_name(former_number,
-                         {"", Renumbering{new_number, displaced.later_directory, displaced.index}});
+                         {"", rules::Renumbering{new_number, displaced.later_directory, displaced.index}});
       emit_resolution(rules::make_renumbered_evidence(std::move(displaced), former_number, new_number));
     }
     finish_batch();
@@ -285,7 +285,7 @@ class InodeResolver {
           return !row.accepts_entries() || row.is_deleted ||
                  rules::has_misplaced_keys(resolution.directory, fragment);
         })) {
-      names_.emit_name(resolution.inode, {"", InspectFragments{}});
+      names_.emit_name(resolution.inode, {"", rules::InspectFragments{}});
     }
   }
 

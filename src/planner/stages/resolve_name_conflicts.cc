@@ -8,13 +8,13 @@
 #include "planner/backtrace_times.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
-#include "planner/name_state.h"
 #include "planner/renumbering.h"
 #include "planner/shared_numbers.h"
 #include "planner/snapshots/snapshot_records.h"
 #include "planner/stages.h"
 #include "rules/fragments.h"
 #include "rules/location/committed_versions.h"
+#include "rules/location/name_state.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::planner {
@@ -23,6 +23,9 @@ namespace {
 using evidence::FragmentSummary;
 using rules::Candidate;
 using rules::LinkDecision;
+using rules::NameDecisions;
+using rules::NameRecord;
+using rules::NameState;
 
 constexpr size_t kNamesPerRead = 8192;
 // The stored entries of one directory that are sorted in memory. The shuffle sorts more.
@@ -71,7 +74,7 @@ class NameConflictResolver {
     if (!state.renumberings) return state.parent;
     if (cephfs::Dentry dentry; !evidence::try_decode_dentry(value, last, dentry)) return state.parent;
     const InodeNumber new_parent =
-        find_new_parent(make_stored_candidate(state, {.value = value}), last, *state.renumberings,
+        find_new_parent(rules::make_stored_candidate(state, {.value = value}), last, *state.renumberings,
                         emitter_.get_settings(), context_.get_store());
     return new_parent != 0 ? new_parent : state.parent;
   }
@@ -101,7 +104,7 @@ class NameConflictResolver {
         const bool is_well_placed = is_in_leaf && (row.accepts_entries() || !key->is_head());
         if (is_well_placed && !lists_all_names(row)) return;
         NameState state{.parent = parent, .name = std::string(key->name), .renumberings = renumberings_};
-        ListedEntry entry{fragment.frag, rules::get_committed_version(directory, fragment), key->last};
+        rules::ListedEntry entry{fragment.frag, rules::get_committed_version(directory, fragment), key->last};
         if (key->is_head()) {
           if (!is_well_placed) entry.value = std::move(value);
         } else if (cephfs::Dentry dentry;
@@ -119,17 +122,18 @@ class NameConflictResolver {
   // Returns the directory's records with an empty name, which sort first, and sets renumberings_.
   std::vector<NameRecord> read_unnamed_records(uint64_t key) {
     std::vector<NameRecord> records;
-    std::vector<Renumbering> renumberings;
+    std::vector<rules::Renumbering> renumberings;
     for (; has_record(key); names_->advance()) {
       auto record = names_->get_record();
       if (!record.name.empty()) break;
-      if (const auto* renumbering = std::get_if<Renumbering>(&record.value))
+      if (const auto* renumbering = std::get_if<rules::Renumbering>(&record.value))
         renumberings.push_back(*renumbering);
       records.push_back(std::move(record));
     }
-    std::ranges::sort(renumberings, {}, &Renumbering::index);
-    renumberings_ =
-        renumberings.empty() ? nullptr : std::make_shared<std::vector<Renumbering>>(std::move(renumberings));
+    std::ranges::sort(renumberings, {}, &rules::Renumbering::index);
+    renumberings_ = renumberings.empty()
+                        ? nullptr
+                        : std::make_shared<std::vector<rules::Renumbering>>(std::move(renumberings));
     return records;
   }
 
@@ -138,7 +142,7 @@ class NameConflictResolver {
     const DirectoryRow row = rows_.read_last(key).value_or(DirectoryRow{});
     const rules::Resolution resolution = resolutions_.read_last(key).value_or(rules::Resolution{});
     const rules::DirectoryState& directory = resolution.directory;
-    directory_version_ = find_current_version(resolution);
+    directory_version_ = rules::find_current_version(resolution);
     std::vector<NameRecord> unnamed_records = read_unnamed_records(key);
     const auto read_records = [&](const auto& consume) {
       for (NameRecord& record : unnamed_records) consume(std::move(record));
@@ -189,20 +193,20 @@ class NameConflictResolver {
     state.conflict.is_parent_deleted = row.is_deleted;
     const FragmentSummary* leaf =
         rules::find_fragment(directory, rules::find_name_leaf(directory, state.name));
-    if (has_unrecorded_departure(state, leaf))
+    if (rules::has_unrecorded_departure(state, leaf))
       emitter_.emit_record(kDepartedEntriesDataset, state.parent, state.name);
     if (has_snapshots() && leaf != nullptr && leaf->fnode)
-      emit_removals(list_stored_removals(state, rules::get_committed_version(directory, *leaf)));
+      emit_removals(rules::list_stored_removals(state, rules::get_committed_version(directory, *leaf)));
     if (!state.has_conflict() && state.snapshot_dentries.empty()) return;
     state.conflict.is_parent_closed = !row.accepts_entries();
     state.conflict.is_spelling_lost = row.has_character_map() && !state.has_dentry_of_candidate();
     state.directory_version = directory_version_;
-    adopt_leaf_state(directory, leaf, state);
+    rules::adopt_leaf_state(directory, leaf, state);
     if (leaf != nullptr && leaf->key_count > 0 &&
         (leaf->names.may_contain(state.name) || !are_shortcuts_enabled())) {
       state.stored_leaf = leaf->frag;
       std::vector<std::string> keys;
-      if (needs_stored_head(state)) keys.push_back(cephfs::format_dentry_key(state.name));
+      if (rules::needs_stored_head(state)) keys.push_back(cephfs::format_dentry_key(state.name));
       for (const auto& [last, dentry] : state.snapshot_dentries)
         keys.push_back(cephfs::format_dentry_key(state.name, last));
       if (!keys.empty()) {
@@ -226,8 +230,8 @@ class NameConflictResolver {
     for (NameState& state : waiting_) {
       restore_snapshot_dentries(state);
       const std::string* head =
-          needs_stored_head(state) ? find_stored_value(state, cephfs::kHeadSnapId) : nullptr;
-      emit_name_decisions(add_stored_candidates(head, state), emitter_);
+          rules::needs_stored_head(state) ? find_stored_value(state, cephfs::kHeadSnapId) : nullptr;
+      emit_name_decisions(rules::add_stored_candidates(head, state), emitter_);
       conflicts.push_back({&state.conflict, state.leaf_version, state.directory_version});
     }
     mark_outdated_backtraces(conflicts, emitter_.get_settings(), context_.get_store());
@@ -255,8 +259,8 @@ class NameConflictResolver {
 
   void resolve_head(NameState& state) {
     rules::NameConflict& conflict = state.conflict;
-    if (has_snapshots()) emit_removals(list_journaled_removals(state, emitter_.get_settings()));
-    discard_unreliable_leaf_state(state);
+    if (has_snapshots()) emit_removals(rules::list_journaled_removals(state, emitter_.get_settings()));
+    rules::discard_unreliable_leaf_state(state);
     if (state.renumberings) return emit_name_decisions(resolve_renumbered_name(state), emitter_);
     conflict.has_incomplete_journal = !emitter_.get_settings().incomplete_journal_ranks.empty();
     const auto decisions = rules::resolve_name_conflict(conflict);
@@ -270,7 +274,7 @@ class NameConflictResolver {
     }
   }
 
-  void emit_removals(const NameRemovals& removals) {
+  void emit_removals(const rules::NameRemovals& removals) {
     for (const auto& [inode, removal] : removals)
       emitter_.emit_record(kJournaledRemovalsDataset, inode, removal);
   }
@@ -279,7 +283,7 @@ class NameConflictResolver {
     for (auto& [last, candidate] : state.snapshot_dentries) {
       const InodeNumber parent = find_snapshot_parent(state, last, candidate.encoded_dentry);
       const std::string* value = parent == state.parent ? find_stored_value(state, last) : nullptr;
-      if (value != nullptr && is_stored_snapshot_dentry_current(*value, candidate)) continue;
+      if (value != nullptr && rules::is_stored_snapshot_dentry_current(*value, candidate)) continue;
       if (!cephfs::is_valid_dentry_name(state.name)) continue;
       emitter_.emit_entry_change(
           parent, rules::PutSnapshotDentry{state.name, last, std::move(candidate.encoded_dentry)});
@@ -298,8 +302,9 @@ class NameConflictResolver {
   std::unique_ptr<engine::RecordCursor<NameRecord>> names_;
   engine::GroupReader<rules::Resolution> resolutions_;
   engine::GroupReader<DirectoryRow> rows_;
-  std::shared_ptr<std::vector<Renumbering>> renumberings_;  // Of the directory that is being collected.
-  uint64_t directory_version_ = 0;                          // Likewise.
+  std::shared_ptr<std::vector<rules::Renumbering>>
+      renumberings_;                // Of the directory that is being collected.
+  uint64_t directory_version_ = 0;  // Likewise.
   std::deque<NameState> waiting_;
   ReadBatch reads_;
 };

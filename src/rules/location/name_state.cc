@@ -1,4 +1,4 @@
-#include "planner/name_state.h"
+#include "rules/location/name_state.h"
 
 #include <absl/algorithm/container.h>
 
@@ -6,12 +6,10 @@
 #include "rules/fragments.h"
 #include "rules/location/committed_versions.h"
 
-namespace nsrebuild::planner {
+namespace nsrebuild::rules {
 namespace {
 
 using evidence::FragmentSummary;
-using rules::Candidate;
-using rules::LinkDecision;
 
 bool is_obsolete(const NameState& state, cephfs::Frag frag) {
   return absl::c_any_of(state.obsolete, [&](const ObsoleteDentry& stored) { return stored.frag == frag; });
@@ -87,17 +85,16 @@ bool has_unrecorded_departure(const NameState& state, const FragmentSummary* lea
     return claim && claim->version > *state.former_version;
   };
   const bool is_stored_later = state.obsolete.empty() && leaf != nullptr && leaf->fnode &&
-                               leaf->fnode->version >= *state.former_version &&
-                               !rules::lacks_counted_entries(*leaf);
+                               leaf->fnode->version >= *state.former_version && !lacks_counted_entries(*leaf);
   return !is_stored_later && !is_later(state.conflict.null_dentry) && !is_later(state.conflict.replacement);
 }
 
 // The dirstat's mtime is a copy of an fnode's, so no clocks are compared.
-uint64_t find_current_version(const rules::Resolution& resolution) {
+uint64_t find_current_version(const Resolution& resolution) {
   const std::optional<evidence::InodeSummary>& summary = resolution.summary;
   const bool is_current =
       summary && summary->directory &&
-      summary->directory->dirstat.mtime <= rules::find_newest_fragment_mtime(resolution.directory);
+      summary->directory->dirstat.mtime <= find_newest_fragment_mtime(resolution.directory);
   return is_current ? summary->version : 0;
 }
 
@@ -119,20 +116,20 @@ bool needs_stored_head(const NameState& state) {
          !is_obsolete(state, *state.stored_leaf);
 }
 
-void adopt_leaf_state(const rules::DirectoryState& directory, const FragmentSummary* leaf, NameState& state) {
+void adopt_leaf_state(const DirectoryState& directory, const FragmentSummary* leaf, NameState& state) {
   if (leaf != nullptr && leaf->fnode) {
-    state.conflict.stored_fnode_version = rules::get_committed_version(directory, *leaf);
+    state.conflict.stored_fnode_version = get_committed_version(directory, *leaf);
     state.conflict.stored_mtime = leaf->fnode->fragstat.mtime;
     state.leaf_version = leaf->fnode->version;
   }
-  if (const auto journaled = directory.journal_fnodes.find(rules::find_name_leaf(directory, state.name));
+  if (const auto journaled = directory.journal_fnodes.find(find_name_leaf(directory, state.name));
       journaled != directory.journal_fnodes.end())
     state.leaf_version = std::max(state.leaf_version, journaled->second.version);
-  state.is_leaf_incomplete = leaf != nullptr && rules::lacks_counted_entries(*leaf);
+  state.is_leaf_incomplete = leaf != nullptr && lacks_counted_entries(*leaf);
 }
 
 void discard_unreliable_leaf_state(NameState& state) {
-  rules::NameConflict& conflict = state.conflict;
+  NameConflict& conflict = state.conflict;
   if (state.is_leaf_incomplete || absl::c_any_of(state.obsolete, std::mem_fn(&ObsoleteDentry::is_corrupt)))
     conflict.stored_fnode_version = 0;
   for (cephfs::Time* mtime : {&conflict.stored_mtime, &conflict.journaled_mtime}) {
@@ -141,7 +138,7 @@ void discard_unreliable_leaf_state(NameState& state) {
 }
 
 NameDecisions add_stored_candidates(const std::string* head, NameState& state) {
-  rules::NameConflict& conflict = state.conflict;
+  NameConflict& conflict = state.conflict;
   if (head != nullptr) {
     conflict.candidates.push_back(
         make_stored_candidate(state, {*state.stored_leaf, conflict.stored_fnode_version, *head}));
@@ -156,7 +153,7 @@ NameDecisions add_stored_candidates(const std::string* head, NameState& state) {
       continue;
     }
     Candidate candidate = make_stored_candidate(state, stored);
-    decisions.emplace_back(candidate.inode, rules::make_decision(LinkDecision::kMisplaced, candidate));
+    decisions.emplace_back(candidate.inode, make_decision(LinkDecision::kMisplaced, candidate));
     if (!is_obsolete(state, stored.frag)) conflict.candidates.push_back(std::move(candidate));
   }
   return decisions;
@@ -167,15 +164,14 @@ NameRemovals list_stored_removals(const NameState& state, uint64_t committed_ver
   for (const JournaledSource& source : state.journaled_sources) {
     if (source.version > committed_version) continue;
     removals.emplace_back(
-        source.inode,
-        rules::JournaledRemoval{.parent = state.parent, .name = state.name, .is_dirfrag_newer = true});
+        source.inode, JournaledRemoval{.parent = state.parent, .name = state.name, .is_dirfrag_newer = true});
   }
   return removals;
 }
 
-NameRemovals list_journaled_removals(const NameState& state, const evidence::Settings& settings) {
+NameRemovals list_journaled_removals(const NameState& state, const Settings& settings) {
   NameRemovals removals;
-  const rules::NameConflict& conflict = state.conflict;
+  const NameConflict& conflict = state.conflict;
   const auto add_removal = [&](InodeNumber inode, uint64_t stored_version) {
     const auto is_later_event = [&](const evidence::Claim& claim) {
       return claim.source == evidence::Source::kJournal && claim.version > stored_version;
@@ -185,7 +181,7 @@ NameRemovals list_journaled_removals(const NameState& state, const evidence::Set
     });
     const bool is_removed = conflict.null_dentry && is_later_event(*conflict.null_dentry);
     if (inode == 0 || (!is_replaced && !is_removed)) return;
-    rules::JournaledRemoval removal{state.parent, state.name, cephfs::kHeadSnapId};
+    JournaledRemoval removal{state.parent, state.name, cephfs::kHeadSnapId};
     for (const auto& [first, version] : state.journaled_versions) {
       if (version > stored_version) removal.next_first = std::min(removal.next_first, first);
     }
@@ -210,4 +206,4 @@ bool is_stored_snapshot_dentry_current(const std::string& value,
           stored.store.inode.version >= cephfs::decode_dentry(journaled.encoded_dentry).store.inode.version);
 }
 
-}  // namespace nsrebuild::planner
+}  // namespace nsrebuild::rules

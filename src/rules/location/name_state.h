@@ -4,15 +4,14 @@
 #include <map>
 #include <memory>
 
-#include "planner/records.h"
-#include "rules/location/names.h"
+#include "rules/location/name_records.h"
 #include "rules/snapshots/snapshot_views.h"
 
-namespace nsrebuild::planner {
+namespace nsrebuild::rules {
 
 struct StoredHead {
   cephfs::Frag frag;
-  uint64_t fnode_version = 0;  // rules::get_committed_version()
+  uint64_t fnode_version = 0;  // get_committed_version()
   std::string value;
 };
 
@@ -20,7 +19,7 @@ struct StoredHead {
 struct NameState {
   InodeNumber parent = 0;
   std::string name;
-  rules::NameConflict conflict;
+  NameConflict conflict;
   std::vector<ObsoleteDentry> obsolete;
   std::vector<JournaledSource> journaled_sources;
   std::vector<StoredHead> misplaced;
@@ -45,24 +44,24 @@ struct NameState {
   void add_listed_entry(ListedEntry entry);
 };
 
-using NameDecisions = std::vector<std::pair<InodeNumber, rules::LinkDecision>>;
-using NameRemovals = std::vector<std::pair<InodeNumber, rules::JournaledRemoval>>;
+using NameDecisions = std::vector<std::pair<InodeNumber, LinkDecision>>;
+using NameRemovals = std::vector<std::pair<InodeNumber, JournaledRemoval>>;
 
 // Returns LeafConflict::directory_version.
-uint64_t find_current_version(const rules::Resolution& resolution);
+uint64_t find_current_version(const Resolution& resolution);
 
 // Whether an inode has left the name, and neither the directory's journaled dentries nor `leaf` record that.
 bool has_unrecorded_departure(const NameState& state, const evidence::FragmentSummary* leaf);
 
 // Copies the versions and the mtime of the name's `leaf`, which is null if it has no object, to `state`.
-void adopt_leaf_state(const rules::DirectoryState& directory, const evidence::FragmentSummary* leaf,
+void adopt_leaf_state(const DirectoryState& directory, const evidence::FragmentSummary* leaf,
                       NameState& state);
 // Clears those that prove nothing about this name.
 void discard_unreliable_leaf_state(NameState& state);
 
 // Whether the head dentry in `stored_leaf` may be a candidate that no record has.
 bool needs_stored_head(const NameState& state);
-rules::Candidate make_stored_candidate(const NameState& state, const StoredHead& stored);
+Candidate make_stored_candidate(const NameState& state, const StoredHead& stored);
 // Enters `head`, which may be null, and the misplaced dentries. Returns the decisions about the latter.
 NameDecisions add_stored_candidates(const std::string* head, NameState& state);
 
@@ -70,10 +69,10 @@ NameDecisions add_stored_candidates(const std::string* head, NameState& state);
 // change.
 NameRemovals list_stored_removals(const NameState& state, uint64_t committed_version);
 // For the inodes of the name's surviving dentries, if a later journal event removed or replaced them.
-NameRemovals list_journaled_removals(const NameState& state, const evidence::Settings& settings);
+NameRemovals list_journaled_removals(const NameState& state, const Settings& settings);
 
 // Whether `value`, which is stored under the key of `journaled`, is readable and at least as new.
 bool is_stored_snapshot_dentry_current(const std::string& value,
                                        const evidence::JournalSnapshotDentry& journaled);
 
-}  // namespace nsrebuild::planner
+}  // namespace nsrebuild::rules
