@@ -16,7 +16,7 @@ auto require_capability(const std::string& capability, const Action& action) {
   try {
     return action();
   } catch (const store::StoreError& error) {
-    if (error.get_error_number() != EPERM && error.get_error_number() != EACCES) throw;
+    if (!error.is_permission_error()) throw;
     throw Error("this Ceph client lacks the capability " + capability + " (" + error.what() + ")",
                 ExitCode::kRefused);
   }
