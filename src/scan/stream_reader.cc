@@ -1,5 +1,7 @@
 #include "scan/stream_reader.h"
 
+#include <algorithm>
+
 namespace nsrebuild::scan {
 
 cephfs::JournalParser::StreamReader make_stream_reader(store::ObjectReader& reader,
@@ -18,6 +20,23 @@ cephfs::JournalParser::StreamReader make_stream_reader(store::ObjectReader& read
     }
     return bytes;
   };
+}
+
+void parse_stream_objects(store::ObjectReader& reader, store::PoolId metadata_pool, cephfs::InodeNumber inode,
+                          uint64_t object_size, std::span<const uint64_t> indexes, uint64_t memory_budget,
+                          cephfs::JournalParser& parser) {
+  const size_t batch_size = std::clamp<uint64_t>(memory_budget / 2 / object_size, 2, 16);
+  while (!indexes.empty()) {
+    std::vector<store::ReadRequest> requests;
+    for (const uint64_t index : indexes.first(std::min(indexes.size(), batch_size))) {
+      requests.push_back(
+          {{metadata_pool, "", cephfs::format_object_name(inode, index)}, store::ByteRange{0, object_size}});
+    }
+    for (const store::ReadResult& result : reader.read_batch(requests)) {
+      parser.add_chunk(indexes.front() * object_size, result.data);
+      indexes = indexes.subspan(1);
+    }
+  }
 }
 
 }  // namespace nsrebuild::scan
