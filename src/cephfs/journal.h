@@ -106,6 +106,8 @@ class JournalParser {
   // to its last byte, whichever is later. Zeros count too: Ceph never pads a journal object.
   std::vector<ByteRange> finish(uint64_t write_position);
 
+  // Every entry that starts before the returned offset has been delivered or lost.
+  uint64_t get_pending_position() const { return buffer_position_ + cursor_; }
   uint64_t get_entry_count() const { return entry_count_; }
   // Returns the offset after the last valid entry, or start_position.
   uint64_t get_end_position() const { return valid_end_; }

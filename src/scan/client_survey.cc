@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/shortcuts.h"
 #include "cephfs/client_metadata.h"
 #include "cephfs/journal.h"
 #include "scan/pool_walker.h"
@@ -18,19 +19,40 @@ constexpr char kPhase[] = "fence";
 constexpr char kFindStage[] = "find_clients";
 constexpr char kListStage[] = "list_journal_objects";
 constexpr char kFindListedStage[] = "find_clients_in_listed_objects";
+constexpr char kSliceFunction[] = "find_clients_in_slice";
 constexpr char kClientsDataset[] = "recorded_clients";  // Key: a global id. An address, or empty.
 // Key: a journal's inode. An object index.
 constexpr Dataset<uint64_t> kJournalObjectsDataset{"journal_objects"};
 constexpr Dataset<store::ClientInstance> kClientNamesDataset{"client_names"};  // Key: a global id.
+// After the name of a stage, it names the dataset of its JournalSlice records, and their stage.
+constexpr char kSlicesSuffix[] = "_slices";
 
 // A journal ends before this many consecutive absent objects.
 constexpr uint64_t kProbeCount = 64;
 // A header that covers more objects is taken as corrupt.
 constexpr uint64_t kMaxJournalObjectCount = 1 << 18;
+constexpr size_t kObjectsPerSlice = 4;
+constexpr size_t kMinOverlapBytes = 16 << 10;
 // A client chooses its metadata, and the job stores the names of all clients in one value.
 constexpr size_t kMaxNameLength = 255;
 
 using ObjectIndexes = std::set<uint64_t>;
+
+struct SurveyParameters {
+  store::PoolId pool = -1;
+  std::string slice_dataset;
+  NSREBUILD_FIELDS(pool, slice_dataset)
+};
+
+// The entries that start in some consecutive objects of a journal.
+struct JournalSlice {
+  cephfs::Rank rank = 0;
+  cephfs::InodeNumber inode = 0;
+  uint64_t object_size = 0;
+  std::vector<uint64_t> indexes;
+  bool is_last = true;
+  NSREBUILD_FIELDS(rank, inode, object_size, indexes, is_last)
+};
 
 std::array<cephfs::InodeNumber, 2> list_journal_inodes(cephfs::Rank rank) {
   return {cephfs::get_journal_inode(rank), cephfs::get_backup_journal_inode(rank)};
@@ -52,10 +74,10 @@ bool try_decoding(const std::function<void()>& decode) {
 
 class RankSurvey {
  public:
-  explicit RankSurvey(engine::TaskContext& context)
+  RankSurvey(engine::TaskContext& context, cephfs::Rank rank)
       : context_(context),
-        pool_(deserialize<store::PoolId>(context.get_stage_parameters())),
-        rank_(deserialize<cephfs::Rank>(context.get_task_parameters())) {}
+        parameters_(deserialize<SurveyParameters>(context.get_stage_parameters())),
+        rank_(rank) {}
 
   void read_located_objects() {
     read_session_map();
@@ -65,7 +87,7 @@ class RankSurvey {
       if (header) read_journal(inode, header->layout.object_size, probe_journal(inode, *header), header);
       has_header |= header.has_value();
     }
-    if (!has_header || is_restarted_) context_.add_counter(format_listing_counter(rank_), 1);
+    if (!has_header) context_.add_counter(format_listing_counter(rank_), 1);
   }
 
   void read_listed_objects() {
@@ -82,14 +104,46 @@ class RankSurvey {
     }
   }
 
+  // Only the resilient format can be parsed from any position.
+  void read_slice(const JournalSlice& slice, uint64_t begin_position, uint8_t stream_format) {
+    const auto read_stream =
+        make_stream_reader(context_.get_store(), parameters_.pool, slice.inode, slice.object_size);
+    cephfs::JournalParser parser(
+        begin_position,
+        [&](uint64_t position, std::string_view payload) {
+          try_decoding([&] {
+            const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
+            // A reset without the old header starts a new stream in the first objects, far from the old one.
+            if (std::holds_alternative<cephfs::ResetJournalEvent>(event.body) &&
+                position / slice.object_size < kProbeCount)
+              context_.add_counter(format_listing_counter(rank_), 1);
+            add_event(event);
+          });
+        },
+        stream_format, read_stream);
+    parse_stream_objects(context_.get_store(), parameters_.pool, slice.inode, slice.object_size,
+                         slice.indexes, context_.get_memory_budget(), parser);
+    // The last entry can end in any later object.
+    const uint64_t end_position = (slice.indexes.back() + 1) * slice.object_size;
+    for (uint64_t position = end_position; !slice.is_last && parser.get_pending_position() < end_position;) {
+      const std::string bytes = read_stream(
+          position,
+          std::clamp<uint64_t>(position - end_position, kMinOverlapBytes, cephfs::kJournalObjectSize));
+      if (bytes.empty()) break;
+      parser.add_chunk(position, bytes);
+      position += bytes.size();
+    }
+    parser.finish(0);
+  }
+
  private:
   store::ObjectId get_object(cephfs::InodeNumber inode, uint64_t index) const {
-    return {pool_, "", cephfs::format_object_name(inode, index)};
+    return {parameters_.pool, "", cephfs::format_object_name(inode, index)};
   }
 
   void read_session_map() {
     constexpr std::string_view kKeyPrefix = "client.";
-    const store::ObjectId object{pool_, "", cephfs::format_session_map_object_name(rank_)};
+    const store::ObjectId object{parameters_.pool, "", cephfs::format_session_map_object_name(rank_)};
     store::for_each_omap_entry(
         context_.get_store(), object, "", [&](const std::string& key, const std::string& value) {
           uint64_t id = 0;
@@ -133,33 +187,25 @@ class RankSurvey {
     return indexes;
   }
 
+  // Reads the first slice, and leaves the others to tasks of their own.
   void read_journal(cephfs::InodeNumber inode, uint64_t object_size, const ObjectIndexes& indexes,
                     const std::optional<cephfs::JournalHeader>& header) {
-    if (indexes.empty()) return;
-    const uint8_t stream_format = header ? std::min(header->stream_format, cephfs::kResilientStreamFormat)
-                                         : cephfs::kResilientStreamFormat;
     // The legacy format has no sentinels, so it can be parsed only from the start of an entry.
-    const uint64_t begin_position = stream_format == cephfs::kLegacyStreamFormat
-                                        ? header->expire_position
-                                        : *indexes.begin() * object_size;
-    cephfs::JournalParser parser(
-        begin_position,
-        [&](uint64_t position, std::string_view payload) {
-          try_decoding([&] {
-            const cephfs::JournalEvent event = cephfs::decode_journal_event(payload);
-            const bool is_reset = std::holds_alternative<cephfs::ResetJournalEvent>(event.body);
-            // A reset without the old header starts a new stream in the first objects, far from the old one.
-            is_restarted_ |= is_reset && position / object_size < kProbeCount;
-            add_event(event);
-          });
-        },
-        stream_format, make_stream_reader(context_.get_store(), pool_, inode, object_size));
+    const bool is_legacy = header && header->stream_format == cephfs::kLegacyStreamFormat;
+    std::vector<JournalSlice> slices;
     for (const uint64_t index : indexes) {
-      if (index < begin_position / object_size) continue;
-      const store::ReadRequest request{get_object(inode, index), store::ByteRange{0, object_size}};
-      parser.add_chunk(index * object_size, context_.get_store().read_object(request).data);
+      if (is_legacy && index < header->expire_position / object_size) continue;
+      if (slices.empty() ||
+          (slices.back().indexes.size() == kObjectsPerSlice && !is_legacy && are_shortcuts_enabled()))
+        slices.push_back({rank_, inode, object_size, {}, false});
+      slices.back().indexes.push_back(index);
     }
-    parser.finish(header ? header->write_position : 0);
+    if (slices.empty()) return;
+    slices.back().is_last = true;
+    read_slice(slices.front(), is_legacy ? header->expire_position : *indexes.begin() * object_size,
+               is_legacy ? cephfs::kLegacyStreamFormat : cephfs::kResilientStreamFormat);
+    for (const JournalSlice& slice : std::span(slices).subspan(1))
+      context_.get_output(parameters_.slice_dataset).append_record(rank_, slice);
   }
 
   // A closed session counts too: its client may have been evicted with dirty data.
@@ -214,10 +260,9 @@ class RankSurvey {
   }
 
   engine::TaskContext& context_;
-  store::PoolId pool_;
+  SurveyParameters parameters_;
   cephfs::Rank rank_;
   RecordedClients records_;
-  bool is_restarted_ = false;
 };
 
 void list_journal_objects(engine::TaskContext& context) {
@@ -234,41 +279,67 @@ void list_journal_objects(engine::TaskContext& context) {
   });
 }
 
-engine::StageSpec make_rank_stage(const char* name, store::PoolId pool,
-                                  const std::vector<cephfs::Rank>& ranks) {
+// Runs the stage `name` and that of its slices. Returns those of `ranks` whose journal may have further
+// objects.
+std::vector<cephfs::Rank> survey_ranks(engine::StageRunner& runner, const std::string& name,
+                                       store::PoolId pool, std::vector<cephfs::Rank> ranks) {
+  const SurveyParameters parameters{pool, name + kSlicesSuffix};
   engine::StageSpec stage{.name = name,
                           .function = name,
                           .progress_label = kPhase,
-                          .parameters = serialize(pool),
+                          .parameters = serialize(parameters),
                           .side_inputs = {kJournalObjectsDataset}};
   for (const cephfs::Rank rank : ranks)
     stage.tasks.push_back({serialize(rank), {0, 0}, "", fmt::format("sessions of rank {}", rank)});
-  return stage;
+  std::map<std::string, uint64_t> counters = runner.run_stage(stage).counters;
+
+  stage = {.name = parameters.slice_dataset,
+           .function = kSliceFunction,
+           .progress_label = kPhase,
+           .parameters = stage.parameters};
+  for (auto cursor = runner.open_cursor(parameters.slice_dataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    stage.tasks.push_back({std::string(cursor->get_payload()),
+                           {0, 0},
+                           "",
+                           fmt::format("sessions in the journal of rank {}", cursor->get_key())});
+  }
+  if (!stage.tasks.empty()) counters.merge(runner.run_stage(stage).counters);
+  std::erase_if(ranks, [&](cephfs::Rank rank) { return !counters.contains(format_listing_counter(rank)); });
+  return ranks;
+}
+
+RankSurvey make_rank_survey(engine::TaskContext& context) {
+  return {context, deserialize<cephfs::Rank>(context.get_task_parameters())};
 }
 
 }  // namespace
 
 void register_client_survey_tasks(engine::TaskRegistry& registry) {
-  registry[kFindStage] = [](engine::TaskContext& context) { RankSurvey(context).read_located_objects(); };
+  registry[kFindStage] = [](engine::TaskContext& context) {
+    make_rank_survey(context).read_located_objects();
+  };
+  registry[kSliceFunction] = [](engine::TaskContext& context) {
+    const auto slice = deserialize<JournalSlice>(context.get_task_parameters());
+    RankSurvey(context, slice.rank)
+        .read_slice(slice, slice.indexes.front() * slice.object_size, cephfs::kResilientStreamFormat);
+  };
   registry[kListStage] = list_journal_objects;
   registry[kFindListedStage] = [](engine::TaskContext& context) {
-    RankSurvey(context).read_listed_objects();
+    make_rank_survey(context).read_listed_objects();
   };
 }
 
 RecordedClients survey_recorded_clients(engine::StageRunner& runner, store::Cluster& cluster,
                                         const evidence::Settings& settings) {
-  std::vector<cephfs::Rank> ranks = settings.ranks;
-  const engine::StageResult located =
-      runner.run_stage(make_rank_stage(kFindStage, settings.metadata_pool, ranks));
-  std::erase_if(ranks,
-                [&](cephfs::Rank rank) { return !located.counters.contains(format_listing_counter(rank)); });
+  const std::vector<cephfs::Rank> ranks =
+      survey_ranks(runner, kFindStage, settings.metadata_pool, settings.ranks);
   if (!ranks.empty()) {
     runner.run_stage({.name = kListStage,
                       .function = kListStage,
                       .progress_label = kPhase,
                       .tasks = make_pool_tasks(cluster, {.metadata_pool = settings.metadata_pool})});
-    runner.run_stage(make_rank_stage(kFindListedStage, settings.metadata_pool, ranks));
+    survey_ranks(runner, kFindListedStage, settings.metadata_pool, ranks);
   }
   RecordedClients clients;
   for (auto cursor = runner.open_cursor(kClientsDataset, {}); cursor->is_valid(); cursor->advance()) {
