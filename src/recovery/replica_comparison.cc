@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/pool_conditions.h"
+#include "recovery/replica_digests.h"
 #include "recovery/replica_selection.h"
 
 namespace nsrebuild::recovery {
@@ -33,7 +34,9 @@ struct ComparisonParameters {
   std::string input_dataset;
   std::string unread_dataset;
   std::string difference_dataset;
-  NSREBUILD_FIELDS(input_dataset, unread_dataset, difference_dataset)
+  std::map<store::PoolId, uint32_t>
+      copy_counts;  // Of the pools whose objects may be in kReplicaDigestsDataset.
+  NSREBUILD_FIELDS(input_dataset, unread_dataset, difference_dataset, copy_counts)
 };
 
 store::PoolId get_key_pool(uint64_t key) { return static_cast<store::PoolId>(key >> 32); }
@@ -42,19 +45,34 @@ void compare_objects(engine::TaskContext& context, store::ReplicaComparator& com
   const auto parameters = deserialize<ComparisonParameters>(context.get_stage_parameters());
   bool waits_for_recovery = true;
   const auto cursor = context.open_cursor(parameters.input_dataset, context.get_range());
+  std::optional<engine::GroupReader<NamedDigest>> digest_reader;
+  if (!parameters.copy_counts.empty()) digest_reader.emplace(context, kReplicaDigestsDataset);
   while (cursor->is_valid()) {
     std::vector<uint64_t> keys;
     std::vector<store::ReplicaRequest> requests;
     const store::PoolId pool = get_key_pool(cursor->get_key());
-    for (; cursor->is_valid() && get_key_pool(cursor->get_key()) == pool &&
-           (keys.size() < kBatchSize || cursor->get_key() == keys.back());
-         cursor->advance()) {
-      keys.push_back(cursor->get_key());
-      std::string_view payload = cursor->get_payload();
-      consume_serialized(payload, requests.emplace_back());
+    const auto copy_count = parameters.copy_counts.find(pool);
+    for (size_t key_count = 0;
+         cursor->is_valid() && get_key_pool(cursor->get_key()) == pool && key_count < kBatchSize;
+         ++key_count) {
+      const uint64_t key = cursor->get_key();
+      std::vector<NamedDigest> digests;
+      if (digest_reader)
+        digest_reader->read_group(key, [&](NamedDigest&& digest) { digests.push_back(std::move(digest)); });
+      for (; cursor->is_valid() && cursor->get_key() == key; cursor->advance()) {
+        std::string_view payload = cursor->get_payload();
+        store::ReplicaRequest request;
+        consume_serialized(payload, request);
+        if (copy_count != parameters.copy_counts.end() &&
+            has_equal_copies(digests, request.name, copy_count->second))
+          continue;
+        keys.push_back(key);
+        requests.push_back(std::move(request));
+      }
     }
     const std::vector<store::ReplicaResult> results =
-        comparator.compare_copies(pool, requests, waits_for_recovery);
+        requests.empty() ? std::vector<store::ReplicaResult>()
+                         : comparator.compare_copies(pool, requests, waits_for_recovery);
     // The engine does not see the operations of the comparator's client.
     context.add_counter(kComparedObjectsCounter, results.size());
     for (size_t index = 0; index < results.size(); ++index) {
@@ -135,13 +153,17 @@ bool has_undersized_pg(store::Cluster& cluster, const std::set<store::PoolId>& p
 // Returns whether a copy could not be read.
 bool run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                     const std::string& stage_name, const std::string& progress_label,
-                    const std::string& input_dataset, const std::string& unread_dataset) {
-  const ComparisonParameters parameters{input_dataset, unread_dataset, stage_name + ".differences"};
+                    const std::string& input_dataset, const std::string& unread_dataset,
+                    const std::map<store::PoolId, uint32_t>& copy_counts = {}) {
+  const ComparisonParameters parameters{input_dataset, unread_dataset, stage_name + ".differences",
+                                        copy_counts};
   coordinator.run_stage({.name = stage_name,
                          .function = kCompareFunction,
                          .progress_label = progress_label,
                          .parameters = serialize(parameters),
                          .inputs = {input_dataset},
+                         .joined_inputs = copy_counts.empty() ? engine::DatasetNames()
+                                                              : engine::DatasetNames{kReplicaDigestsDataset},
                          .record_cost_us = 300});
   require_no_difference(coordinator, job, parameters.difference_dataset);
   std::vector<std::string> pg_ids;
@@ -158,6 +180,7 @@ bool run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& jo
 
 void register_replica_tasks(engine::TaskRegistry& registry, const job::RecoveryJob& job) {
   register_replica_selection_task(registry);
+  register_replica_digest_task(registry, job.get_backend().cluster);
   registry[kCompareFunction] = [&cluster = job.get_backend().cluster](engine::TaskContext& context) {
     compare_objects(context, *cluster.get_replica_comparator());
   };
@@ -212,11 +235,17 @@ bool ReplicaComparison::wait_for_down_osds() const {
 
 void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) const {
   if (pools_.empty()) return;
-  select_replica_requests(coordinator_, job_.get_parameters().settings, pools_);
+  const evidence::Settings& settings = job_.get_parameters().settings;
+  const uint64_t request_count = select_replica_requests(coordinator_, settings, pools_);
   const std::string has_earlier_failure =
       coordinator_.memoize_value("has_earlier_osd_failure", [&] { return serialize(wait_for_down_osds()); });
-  if (!run_comparison(coordinator_, job_, kCompareFunction, "plan", kReplicaRequestsDataset,
-                      kUnreadReplicasDataset)) {
+  std::map<store::PoolId, uint32_t> copy_counts;
+  if (const store::PoolId pool = settings.metadata_pool; pools_.contains(pool)) {
+    digest_replicas(coordinator_, *comparator_, pool, request_count);
+    copy_counts[pool] = job_.get_backend().cluster.get_pool(pool).size;
+  }
+  if (!run_comparison(coordinator_, job_, kCompareFunction, "plan", std::string(kReplicaRequestsDataset),
+                      kUnreadReplicasDataset, copy_counts)) {
     return;
   }
   engine::StageResult result = coordinator_.run_stage({.name = kReportFunction,

@@ -115,9 +115,9 @@ void register_replica_selection_task(engine::TaskRegistry& registry) {
   registry[kStageName] = select_objects;
 }
 
-void select_replica_requests(engine::StageRunner& runner, const evidence::Settings& settings,
-                             const std::set<store::PoolId>& pools) {
-  runner.run_stage(
+uint64_t select_replica_requests(engine::StageRunner& runner, const evidence::Settings& settings,
+                                 const std::set<store::PoolId>& pools) {
+  engine::StageResult result = runner.run_stage(
       {.name = kStageName,
        .function = kStageName,
        .progress_label = "plan",
@@ -125,6 +125,7 @@ void select_replica_requests(engine::StageRunner& runner, const evidence::Settin
        .inputs = {std::string(plan::kObjectChangesDataset), std::string(evidence::kSystemEvidenceDataset)},
        .side_inputs = {scan::kSystemObjectsDataset},
        .record_cost_us = 2});
+  return result.record_counts[std::string(kReplicaRequestsDataset)];
 }
 
 }  // namespace nsrebuild::recovery

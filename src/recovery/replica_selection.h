@@ -9,13 +9,14 @@
 
 namespace nsrebuild::recovery {
 
-// store::ReplicaRequest, under scan::get_manifest_key of the object, so that those of a PG are adjacent.
-constexpr char kReplicaRequestsDataset[] = "replica_requests";
+// Under scan::get_manifest_key of the object, so that those of a PG are adjacent.
+constexpr Dataset<store::ReplicaRequest> kReplicaRequestsDataset{"replica_requests"};
 
 void register_replica_selection_task(engine::TaskRegistry& registry);
 
-// Writes kReplicaRequestsDataset for the objects in `pools`. Runs after planner::build_plan.
-void select_replica_requests(engine::StageRunner& runner, const evidence::Settings& settings,
-                             const std::set<store::PoolId>& pools);
+// Writes kReplicaRequestsDataset for the objects in `pools`. Runs after planner::build_plan. Returns its
+// record count.
+uint64_t select_replica_requests(engine::StageRunner& runner, const evidence::Settings& settings,
+                                 const std::set<store::PoolId>& pools);
 
 }  // namespace nsrebuild::recovery

@@ -2,6 +2,8 @@
 // decides only how many reads that takes.
 #include "store/rados_replica_comparator.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <numeric>
 #include <thread>
@@ -79,6 +81,50 @@ class RadosReplicaComparator : public ReplicaComparator {
       info = cluster_.get_pool(pool);
       resume_objects(objects, info);
     }
+  }
+
+  std::vector<PgCopies> list_pg_copies(PoolId pool) override {
+    std::map<int32_t, std::string> hosts;
+    const nlohmann::json tree = client_.run_monitor_query({{"prefix", "osd tree"}});
+    for (const nlohmann::json& node : tree.at("nodes")) {
+      if (node.at("type") != "host") continue;
+      for (const nlohmann::json& osd : node.at("children")) hosts[osd] = node.at("name");
+    }
+    std::vector<PgCopies> pgs;
+    for (const PgPlacement& placement : cluster_.list_recent_pg_placements(pool)) {
+      pgs.push_back({placement.pg_id, placement.range, {placement.host}});
+      for (const int32_t osd : placement.replica_osds) pgs.back().hosts.push_back(hosts[osd]);
+    }
+    return pgs;
+  }
+
+  std::vector<std::optional<CopyDigest>> digest_copies(PoolId pool, std::span<const ReplicaRequest> requests,
+                                                       uint32_t copy_index) override {
+    std::vector<std::optional<CopyDigest>> digests(requests.size(), CopyDigest{});
+    std::vector<ObjectComparison> objects;  // With one copy, each only steps through the pages.
+    for (const ReplicaRequest& request : requests) objects.emplace_back(pool, request, 1);
+    std::vector<size_t> indexes(requests.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    while (!indexes.empty()) {
+      std::vector<CopyRequest> reads;
+      reads.reserve(indexes.size());
+      for (const size_t index : indexes) reads.push_back({objects[index].get_page_request(), copy_index});
+      std::vector<std::optional<PageSummary>> pages(reads.size());
+      const std::vector<std::optional<int32_t>> osds = get_reader().read_objects(
+          reads, [&](size_t index, const ReadResult& result) { pages[index] = summarize_page(result); });
+      for (size_t read_index = 0; read_index < reads.size(); ++read_index) {
+        std::optional<CopyDigest>& copy = digests[indexes[read_index]];
+        const std::optional<int32_t> osd = osds[read_index];
+        if (!osd || !pages[read_index] || (copy->osd >= 0 && copy->osd != *osd)) {
+          copy.reset();
+          continue;
+        }
+        copy = {*osd, XXH3_64bits_withSeed(&pages[read_index]->digest, sizeof(uint64_t), copy->digest)};
+        objects[indexes[read_index]].add_page(*osd, std::move(*pages[read_index]));
+      }
+      std::erase_if(indexes, [&](size_t index) { return !digests[index] || objects[index].is_complete(); });
+    }
+    return digests;
   }
 
  private:

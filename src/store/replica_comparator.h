@@ -28,6 +28,18 @@ struct ReplicaResult {
   NSREBUILD_FIELDS(pg_id, difference, is_undersized, unread_osds)
 };
 
+struct CopyDigest {
+  int32_t osd = -1;
+  uint64_t digest = 0;  // Of all that compare_copies compares.
+  NSREBUILD_FIELDS(osd, digest)
+};
+
+struct PgCopies {
+  std::string pg_id;
+  HashRange range;
+  std::vector<std::string> hosts;  // Of the acting OSDs, by copy index. An unknown one is empty.
+};
+
 // Every method is thread-safe, and throws StoreError with ETIMEDOUT while a PG does not answer.
 class ReplicaComparator {
  public:
@@ -44,6 +56,14 @@ class ReplicaComparator {
   // PG whose replica refuses a read. With `waits_for_recovery`, it waits about 30 s for such a replica.
   virtual std::vector<ReplicaResult> compare_copies(PoolId pool, std::span<const ReplicaRequest> requests,
                                                     bool waits_for_recovery) = 0;
+
+  virtual std::vector<PgCopies> list_pg_copies(PoolId pool) = 0;
+
+  // Reads one copy of each object, without any repetition. `copy_index` is only a hint, so each result names
+  // its OSD. A result is nullopt unless one known OSD has returned all of the object.
+  virtual std::vector<std::optional<CopyDigest>> digest_copies(PoolId pool,
+                                                               std::span<const ReplicaRequest> requests,
+                                                               uint32_t copy_index) = 0;
 };
 
 }  // namespace nsrebuild::store

@@ -218,3 +218,22 @@ def test_osd_that_is_out_and_replaced_is_no_earlier_failure(start_cluster):
     faults.resume_until_exit(command)
     assert cluster.query_nsrebuild("status")["unread_replica_pgs"] == [pg_id]
     assert "replica-unreadable" not in list_finding_codes(cluster)
+
+
+def test_digests_on_several_hosts_leave_only_a_differing_object_to_the_comparison(start_cluster):
+    conf = {"crush_location": "root=default host=host$id"}
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=conf)
+    with cluster.mount_client() as client:
+        client.make_directories("/large")
+        for index in range(600):  # A page has 512 keys.
+            client.write_file(f"/large/{index:03}", b"data")
+        name = format_object_name(client.snapshot_tree()["/large"].inode)
+    cluster.fail_flushed_filesystem()
+    stages = {stage["name"]: stage for stage in cluster.query_nsrebuild("plan")["stages"]}
+    assert stages["digest_replicas"]["task_count"] == 2 and stages["digest_replicas"]["written_records"] > 0
+
+    _, (primary, _) = locate_object(cluster, name)
+    restart_after_edits(cluster, primary, [(name, "rm-omap", "599_head")])
+    refusal = cluster.run_nsrebuild("plan", "--restart", expected_code=EXIT_REFUSED).stderr
+    assert f"the copies of 1 objects differ (of {name} " in refusal
+    assert "digest_replicas" in [stage["name"] for stage in cluster.query_nsrebuild("status")["stages"]]

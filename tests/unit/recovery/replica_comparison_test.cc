@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "admin/pool_conditions.h"
+#include "base/shortcuts.h"
 #include "cephfs/journal.h"
 #include "job_fixture.h"
 #include "plan/plan.h"
@@ -31,8 +32,27 @@ class ReplicatedCluster : public lab::MemoryCluster, store::ReplicaComparator {
   std::map<std::string, store::ReplicaResult>
       results;  // By object name. The other objects' copies are equal.
   std::map<std::pair<store::PoolId, std::string>, bool> requests;  // ReplicaRequest::compares_data
+  std::vector<std::string> hosts = {"a", "a", "a"};  // Of the three OSDs, which have the only PG.
+  // By object name, the result for the last copy. The other objects' digests are equal.
+  std::map<std::string, std::optional<store::CopyDigest>> last_digests;
 
  private:
+  std::vector<store::PgCopies> list_pg_copies(store::PoolId /*pool*/) override {
+    return {{"1.0", {}, hosts}};
+  }
+
+  std::vector<std::optional<store::CopyDigest>> digest_copies(store::PoolId /*pool*/,
+                                                              std::span<const store::ReplicaRequest> batch,
+                                                              uint32_t copy_index) override {
+    std::vector<std::optional<store::CopyDigest>> digests;
+    for (const store::ReplicaRequest& request : batch) {
+      digests.push_back(copy_index == 2 && last_digests.contains(request.name)
+                            ? last_digests.at(request.name)
+                            : store::CopyDigest{static_cast<int32_t>(copy_index), 7});
+    }
+    return digests;
+  }
+
   std::map<int32_t, uint32_t> query_down_osds() override { return {}; }
   void enable_replica_reads(store::PoolId /*pool*/) override {}
 
@@ -122,6 +142,24 @@ TEST_F(ReplicaComparisonTest, ComparesEachLostObjectOfALogAndTheDataOfDamagedLog
   for (uint64_t index = 100; index < 200; ++index)
     EXPECT_THAT(replicated_.requests,
                 Contains(Pair(Pair(pool, cephfs::format_object_name(0x500, index)), true)));
+}
+
+TEST_F(ReplicaComparisonTest, SeveralHostsCompareOnlyTheObjectsWithoutEqualDigestsFromAllOsds) {
+  if (!are_shortcuts_enabled()) GTEST_SKIP() << "the digests are a shortcut";
+  replicated_.hosts = {"a", "b", "c"};
+  replicated_.last_digests = {{"mds_snaptable", store::CopyDigest{2, 8}},
+                              {"mds0_inotable", store::CopyDigest{1, 7}},
+                              {"mds0_sessionmap", std::nullopt}};
+  replicated_.results["mds0_sessionmap"] = {.pg_id = "1.0", .unread_osds = {2}};
+  const job::RecoveryJob job = plan_job();
+  std::vector<std::string> names;
+  for (const auto& [object, compares_data] : replicated_.requests) {
+    if (object.first == parameters_.metadata_pool) names.push_back(object.second);
+  }
+  EXPECT_THAT(names, ::testing::UnorderedElementsAre("mds_snaptable", "mds0_inotable", "mds0_sessionmap"));
+
+  replicated_.results["mds0_sessionmap"] = {"1.0", "osd.0 has no copy, osd.2 has version 7"};
+  expect_error(ExitCode::kRefused, "osd.0 has no copy", [&] { run_request(job, RequestKind::kRecover); });
 }
 
 TEST_F(ReplicaComparisonTest, DifferenceLeavesNoPlanAndRefusesUntilARestart) {
