@@ -168,7 +168,7 @@ class Operator:
             for index, name in zip(range(count), itertools.cycle(("SIGKILL", "SIGSTOP")))
         }
         return {
-            "job": self._query_nsrebuild("status")["job"] + 1,
+            "job": recovery["job"] + 1,
             "failed_host": failed_host,
             "agents": agents,
             "successor_delay": recovery["seconds"] / 4,
@@ -278,6 +278,11 @@ class Operator:
 
     def _run_undo(self) -> Result:
         self._store_stage_times(self._query_nsrebuild("undo", "--yes"))
+        return {}
+
+    def _run_cleanup(self) -> Result:
+        """Deletes the latest job, which the next recovery would otherwise compare its listing with."""
+        self._query_nsrebuild("cleanup", "--discard-audit-log")
         return {}
 
     def _run_faults(self) -> Result:

@@ -12,7 +12,7 @@ FILESYSTEM_NAME = "cephfs"
 RANK_COUNT = 4
 REPLICA_COUNT = 2
 DEFAULT_STEPS = "place generate recover verify check undo faults verify reopen scrub".split()
-STEPS = sorted({*DEFAULT_STEPS, "drop_caches"})
+STEPS = sorted({*DEFAULT_STEPS, "drop_caches", "cleanup"})
 RECOVERY_STEPS = ("recover", "faults")
 
 
