@@ -57,15 +57,15 @@ Outcome drive_verification(engine::Coordinator& coordinator, const job::Backend&
   if (scan::list_changed_pgs(baseline.states, states).empty()) return outcome;
   const scan::PoolComparison comparison(coordinator, backend.cluster, add_clone_traces(backend, settings),
                                         "verify", states);
-  outcome.change =
-      scan::read_first_change(coordinator, comparison.list_changed_objects(baseline, baseline.states));
+  outcome.change = scan::read_first_change(
+      coordinator, comparison.list_changed_objects(baseline, baseline.states, scan_options));
   return outcome;
 }
 
 engine::Program make_verification_program(const job::Backend& backend, const engine::Job& job) {
   engine::Program program;
   verify::register_tasks(program.functions, backend.devices);
-  scan::register_comparison_tasks(program.functions);
+  scan::register_comparison_tasks(program.functions, backend.devices);
   program.driver = [&backend, parameters = deserialize<std::pair<evidence::Settings, scan::ScanOptions>>(
                                   job.get_parameters())](engine::Coordinator& coordinator,
                                                          std::string_view /*request*/) {
