@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "cephfs/inode_table.h"
 #include "cephfs/journal.h"
@@ -97,9 +98,11 @@ void plan_replacements(engine::TaskContext& context) {
     const store::ObjectId object{pool, "", name};
     store::ReadResult stored = plan::read_whole_object(context.get_store(), object);
     publish::remove_replay_block(object, stored.data);
-    for (const plan::ObjectChange& part : plan::make_replacement(object, std::move(stored), contents)) {
-      context.get_output(publish::kSystemChangesDataset)
-          .append_record(evidence::get_system_object_key(name), part);
+    for (plan::ObjectChange& part : plan::make_replacement(object, std::move(stored), contents)) {
+      // A journal object has 4 MiB. append_record would keep two more copies of it during a spill.
+      const std::string payload = serialize(std::exchange(part, {}));
+      context.get_output(std::string_view(publish::kSystemChangesDataset))
+          .append_payload(evidence::get_system_object_key(name), payload);
     }
   }
 }

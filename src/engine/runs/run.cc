@@ -133,6 +133,7 @@ void RunWriter::finish_block() {
     run_data_.reserve(std::min(buffer_bytes_, kMaxRunBytes) / 16 * 17);
   const size_t raw_bytes = std::exchange(block_bytes_, 0);
   const size_t stored_bytes = append_compressed({block_.data(), raw_bytes}, run_data_);
+  if (raw_bytes > kMaxColumnBlockBytes) std::string().swap(block_);  // It has grown for one large record.
   run_index_.push_back({block_keys_, static_cast<uint32_t>(run_offset_ + offset),
                         static_cast<uint32_t>(stored_bytes), static_cast<uint32_t>(raw_bytes),
                         compute_checksum(std::string_view(run_data_).substr(offset))});

@@ -36,6 +36,7 @@ class MergeCursor final : public Cursor {
     for (const auto& scanner : scanners_) scanner->advance();
     losers_.resize(scanners_.size());
     winner_ = build_tree(1);
+    winner_.scanner->load_payload();
   }
 
   bool is_valid() const override { return winner_.scanner->is_valid(); }
@@ -43,6 +44,24 @@ class MergeCursor final : public Cursor {
   std::string_view get_payload() const override { return winner_.scanner->get_payload(); }
 
   void advance() override {
+    advance_winner();
+    winner_.scanner->load_payload();
+  }
+
+  void seek_forward(uint64_t key) override {
+    state_.selection.range.first = std::max(state_.selection.range.first, key);
+    while (is_valid() && winner_.key < key) advance_winner();
+    winner_.scanner->load_payload();
+  }
+
+ private:
+  struct Entry {
+    uint64_t key = 0;
+    SequenceScanner* scanner = nullptr;
+    size_t leaf = 0;
+  };
+
+  void advance_winner() {
     Entry winner = winner_;
     winner.scanner->advance();
     winner.key = winner.scanner->get_key();
@@ -55,22 +74,13 @@ class MergeCursor final : public Cursor {
     winner_ = winner;
   }
 
-  void seek_forward(uint64_t key) override {
-    state_.selection.range.first = std::max(state_.selection.range.first, key);
-    while (is_valid() && winner_.key < key) advance();
-  }
-
- private:
-  struct Entry {
-    uint64_t key = 0;
-    SequenceScanner* scanner = nullptr;
-    size_t leaf = 0;
-  };
-
-  static bool is_before(const Entry& left, const Entry& right) {
+  bool is_before(const Entry& left, const Entry& right) {
     if (left.key != right.key) [[likely]]
       return left.key < right.key;
     if (!left.scanner->is_valid() || !right.scanner->is_valid()) return left.scanner->is_valid();
+    if (left.key < state_.selection.range.first) return false;  // seek_forward skips both.
+    left.scanner->load_payload();
+    right.scanner->load_payload();
     return left.scanner->get_payload() < right.scanner->get_payload();
   }
 

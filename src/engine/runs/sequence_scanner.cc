@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <queue>
+#include <utility>
 
 #include "engine/range_set.h"
 
 namespace nsrebuild::engine {
 namespace {
+
+bool is_large_block(const BlockInfo& info) { return info.raw_bytes > 1 << 20; }
 
 // Joins consecutive runs of one sequence that share their boundary key. Only the ids give their order.
 std::vector<RunSequence> join_continued_runs(std::vector<const RunInfo*> runs) {
@@ -65,11 +68,29 @@ std::span<const BlockInfo> select_blocks(std::span<const BlockInfo> index, KeyRa
 void SequenceScanner::invalidate() {
   is_valid_ = false;
   key_ = UINT64_MAX;
+  records_ = {};
+  block_.reset();
+}
+
+void SequenceScanner::load_deferred_payload() {
+  needs_first_block_ = true;
+  advance();
 }
 
 bool SequenceScanner::decode_next_block() {
+  block_.reset();
+  is_payload_deferred_ = false;
   for (skip_unselected_blocks(); fetched_count_ == 0; skip_unselected_blocks()) {
-    if (blocks_.empty() && next_run_index_ == sequence_.size()) return false;
+    if (blocks_.empty() && next_run_index_ == sequence_.size()) {
+      invalidate();
+      return false;
+    }
+    if (!blocks_.empty() && is_large_block(blocks_.front().info) && !needs_first_block_) {
+      key_ = blocks_.front().info.keys.first;
+      is_payload_deferred_ = key_ >= state_.selection.range.first;
+      if (is_payload_deferred_) return false;
+      needs_first_block_ = true;
+    }
     state_.fetch_blocks();
   }
   const Block& next = blocks_.front();
@@ -105,7 +126,8 @@ void SequenceScanner::plan_reads(std::vector<RunRead>& reads) {
   skip_unselected_blocks();
   if (fetched_bytes_ > state_.readahead_bytes / 2) return;
   for (plan_block_reads(reads);
-       fetched_bytes_ <= state_.readahead_bytes && next_run_index_ < sequence_.size();
+       fetched_count_ == blocks_.size() && fetched_bytes_ <= state_.readahead_bytes &&
+       next_run_index_ < sequence_.size();
        plan_block_reads(reads)) {
     const RunInfo& run = *sequence_[next_run_index_++];
     if (!run.has_stored_index()) {
@@ -132,6 +154,7 @@ void SequenceScanner::plan_block_reads(std::vector<RunRead>& reads) {
   const size_t first_read_index = reads.size();
   size_t read_begin = 0;
   while (fetched_count_ < blocks_.size() && fetched_bytes_ <= state_.readahead_bytes) {
+    if (!std::exchange(needs_first_block_, false) && is_large_block(blocks_[fetched_count_].info)) return;
     Block& block = blocks_[fetched_count_++];
     BlockCache::Value cached = state_.cache.find_value({block.run->id, block.info.offset});
     block.decoded = std::move(cached.block);

@@ -1,7 +1,8 @@
 // Reads one sequence: runs whose concatenation is sorted.
 //
 // A scanner does no I/O. It describes the reads that it needs, so that a cursor can issue those of all its
-// scanners as one batch.
+// scanners as one batch. A large block is read only once its first record is needed, because a cursor may
+// have hundreds of scanners.
 #pragma once
 
 #include <deque>
@@ -51,14 +52,20 @@ class SequenceScanner {
   SequenceScanner(RunSequence sequence, ScanState& state) : sequence_(std::move(sequence)), state_(state) {}
 
   bool is_valid() const { return is_valid_; }
-  uint64_t get_key() const { return key_; }  // UINT64_MAX if the scanner is not valid.
-  std::string_view get_payload() const { return payload_; }
+  uint64_t get_key() const { return key_; }                  // UINT64_MAX if the scanner is not valid.
+  std::string_view get_payload() const { return payload_; }  // After load_payload.
+
+  // The key must be in the selection's range.
+  void load_payload() {
+    if (is_payload_deferred_) [[unlikely]]
+      load_deferred_payload();
+  }
 
   // Moves to the next record in the selection's range.
   void advance() {
     if (block_last_key_ < state_.selection.range.first) records_ = {};
     do {
-      if (records_.empty() && !decode_next_block()) return invalidate();
+      if (records_.empty() && !decode_next_block()) return;
       key_ += consume_varint(records_);
       const size_t payload_bytes = consume_varint(records_);
       payload_ = {records_.data(), payload_bytes};
@@ -84,6 +91,8 @@ class SequenceScanner {
   };
 
   void invalidate();
+  void load_deferred_payload();
+  // Returns false if the scanner has become invalid, or has deferred the payload of the block's first record.
   bool decode_next_block();
   void pop_block();
   void skip_unselected_blocks();
@@ -106,6 +115,8 @@ class SequenceScanner {
   uint64_t key_ = 0;
   std::string_view payload_;
   bool is_valid_ = true;
+  bool is_payload_deferred_ = false;
+  bool needs_first_block_ = false;  // The next reads include blocks_.front(), even if it is large.
 };
 
 }  // namespace nsrebuild::engine
