@@ -5,12 +5,13 @@ import itertools
 import json
 import signal
 import time
-from pathlib import Path
 
 from harness import faults
 from harness.process import wait_until
 from promises.attached_cluster import COMMAND_TIMEOUT, NO_MONITOR_MESSAGE, read_last_message
 
+BACKUP_STAGES = ("scan_journals", "scan_dirfrags", "resolve_links", "write_inodes", "write_children")
+RESTORE_LOG_LINES = ("logged", "sent the change", "synced")
 TRIGGER_LOG_LINES = {
     **faults.PHASE_LOG_LINES,
     "write": faults.WRITE_LOG_LINE,
@@ -19,11 +20,15 @@ TRIGGER_LOG_LINES = {
     "undo": "phase undo:",
     "rollback": "stage roll_back",
     "invalidate": "stage invalidate",
+    **{stage: f"stage {stage}" for stage in BACKUP_STAGES},
+    **{line: line for line in RESTORE_LOG_LINES},
 }
 # "hold" is shorter than the lease and "pause" is longer. "suspend" lasts until the end of the round.
 COMMAND_FAULTS = ("kill", "suspend", "cut-off", "kill-all", "pause", "interrupt", "hold")
 FAULT_SECONDS = {"hold": 3, "pause": 7, "cut-off": 7}
 MAX_ATTEMPT_COUNT = 20
+# An agent cannot complete these.
+COMMANDS_WITHOUT_TAKEOVER = ("backup", "restore-attributes")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -38,10 +43,6 @@ class CommandFault:
     kind: str = ""
 
 
-def is_stopped(process):
-    return Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
-
-
 class Operator:
     def __init__(self, cluster, log, has_remote_agents):
         self.agents = []
@@ -52,23 +53,27 @@ class Operator:
         self._has_remote_agents = has_remote_agents
         self._suspended_commands = []
 
-    def run_query(self, command, *arguments):
+    def skip_fault_kinds(self, count):
+        self._fault_kinds = itertools.islice(self._fault_kinds, count, None)
+
+    def run_query(self, command, *arguments, may_fail=False):
         """Runs a command that only reads, again if it fails to reach Ceph. Returns the CompletedProcess."""
 
         def run_once():
             options = {"expected_code": None, "timeout": COMMAND_TIMEOUT}
             result = self._cluster.run_nsrebuild(command, *arguments, **options)
-            if result.returncode != faults.EXIT_FAILURE and NO_MONITOR_MESSAGE not in result.stderr:
+            has_failed = result.returncode == faults.EXIT_FAILURE or NO_MONITOR_MESSAGE in result.stderr
+            if may_fail or not has_failed:
                 return result
             self._log.add_event("failed_query", command=command, message=result.stderr[-500:])
             return None
 
         return wait_until(run_once, f"{command} answers", timeout=COMMAND_TIMEOUT, interval=1)
 
-    def record_query(self, command, *arguments, **fields):
-        result = self.run_query(command, *arguments)
+    def record_query(self, command, *arguments, kind=None, may_fail=False, **fields):
+        result = self.run_query(command, *arguments, may_fail=may_fail)
         blob = self._log.store_blob(result.stdout)
-        return self._log.add_event(command, exit_code=result.returncode, blob=blob, **fields)
+        return self._log.add_event(kind or command, exit_code=result.returncode, blob=blob, **fields)
 
     def read_status(self):
         """Returns None before the first job."""
@@ -99,7 +104,8 @@ class Operator:
         if trigger:
             environment["FAULT_STOP_AT"] = TRIGGER_LOG_LINES[trigger]
         event = self._log.add_event("command_start", arguments=arguments)
-        process = self._cluster.start_nsrebuild(*arguments, *self.worker_options, environment=environment)
+        options = () if arguments[0] == "restore-attributes" else self.worker_options
+        process = self._cluster.start_nsrebuild(*arguments, *options, environment=environment)
         process.fields = {"arguments": arguments, "start": event["end"], "log": process.log_path.name}
         return process
 
@@ -120,7 +126,8 @@ class Operator:
             if kind == "suspend":
                 return None
         exit_code = self.finish_command(process)
-        if exit_code == faults.EXIT_PAUSED and "the job is paused" in read_last_message(process):
+        is_paused = exit_code == faults.EXIT_PAUSED and "the job is paused" in read_last_message(process)
+        if is_paused and arguments[0] not in COMMANDS_WITHOUT_TAKEOVER:
             self._log.add_event("pause", state=self.read_status()["state"], **process.fields)
         return exit_code
 
@@ -130,8 +137,12 @@ class Operator:
             fault = None
             if exit_code == 0:
                 return
-            if exit_code in (None, -signal.SIGKILL) and (self.agents or self._has_remote_agents):
-                self._wait_for_takeover()
+            if exit_code == faults.EXIT_REFUSED and arguments[0] in COMMANDS_WITHOUT_TAKEOVER:
+                self._cluster.wait_until_active()
+            has_agents = self.agents or self._has_remote_agents
+            if exit_code in (None, -signal.SIGKILL) and has_agents:
+                if arguments[0] not in COMMANDS_WITHOUT_TAKEOVER:
+                    self.wait_for_takeover()
             # Repeating a `recover` that has finished would be refused, since an MDS runs.
             if arguments == ["recover", "--yes"] and (self.read_status() or {}).get("phase") == "finished":
                 return
@@ -149,7 +160,7 @@ class Operator:
     def _wait_for_trigger(self, process, fault):
         """Returns False if the command ends first. Otherwise the command is stopped."""
         wait_until(
-            lambda: process.poll() is not None or is_stopped(process),
+            lambda: process.poll() is not None or faults.is_stopped(process),
             f"the command reaches {fault.trigger}",
             timeout=COMMAND_TIMEOUT,
             interval=0.01,
@@ -180,7 +191,7 @@ class Operator:
             faults.lift_fault(self._cluster, kind, process.pid)
         process.send_signal(signal.SIGCONT)
 
-    def _wait_for_takeover(self):
+    def wait_for_takeover(self):
         def read_final_status():
             status = self.read_status()
             return status and status["state"] != "running" and status

@@ -1,5 +1,6 @@
 """Changes that make a valid record show one defect each, and the check that must report it."""
 
+import collections
 import copy
 import dataclasses
 import json
@@ -7,24 +8,26 @@ import stat
 import struct
 
 from harness.tree import LOST_AND_FOUND, is_within
-from promises import client_checks, job_checks, loss_checks, stored_checks
+from promises import backup_checks, client_checks, job_checks, loss_checks, stored_checks
 from promises.record import Record
+from promises.site_users import PROBE_PATH, RECLAIMED_PATH
 from promises.snapshot import DATA_PREFIX, METADATA_PREFIX, ROOT_INODE, StoredObject
 
-FALSIFICATIONS = []
+# From the kind of round whose record they change to (check, falsification).
+FALSIFICATIONS = collections.defaultdict(list)
 
 
-def detected_by(*checks):
+def detected_by(*checks, round_kind="repair"):
     def register_falsification(function):
-        FALSIFICATIONS.extend((check, function) for check in checks)
+        FALSIFICATIONS[round_kind].extend((check, function) for check in checks)
         return function
 
     return register_falsification
 
 
-def list_undetected(record):
+def list_undetected(record, round_kind):
     undetected = []
-    for check, falsify in FALSIFICATIONS:
+    for check, falsify in FALSIFICATIONS[round_kind]:
         falsified = Record(
             [dict(event) for event in record.events], dict(record.blobs), dict(record.snapshots)
         )
@@ -147,7 +150,7 @@ def remove_data_object(record):
     change_data_object(record, "repaired")
 
 
-@detected_by(stored_checks.check_plan_reads_only)
+@detected_by(stored_checks.check_plan_reads_only, round_kind="partial")
 def write_during_plan(record):
     change_data_object(record, "planned", header=b"written")
 
@@ -160,8 +163,8 @@ def change_mtime_in_undo(record):
 # The course of a job.
 
 
-def set_fields(record, kind, selection, **fields):
-    record.select_events(kind, **selection)[-1].update(fields)
+def set_fields(record, event_kind, selection, **fields):
+    record.select_events(event_kind, **selection)[-1].update(fields)
 
 
 def store_blob(record, value):
@@ -169,7 +172,7 @@ def store_blob(record, value):
     return "falsified"
 
 
-@detected_by(job_checks.check_refusals)
+@detected_by(job_checks.check_refusals, round_kind="writing")
 def undo_after_client_write(record):
     set_fields(record, "refusal", {"arguments": ["undo", "--yes"]}, exit_code=0)
 
@@ -210,7 +213,28 @@ def fail_after_takeover(record):
 
 @detected_by(job_checks.check_audit_order)
 def write_before_audit_log(record):
-    set_fields(record, "audit", {"moment": "after the first write"}, exit_code=3)
+    """The observer has recorded this event after a real write."""
+    set_fields(record, "control_audit", {"moment": "after the first write"}, kind="audit")
+
+
+@detected_by(job_checks.check_audit_order)
+def keep_audit_log_only_in_memory(record):
+    set_fields(record, "control_audit", {"moment": "before a write"}, kind="audit")
+
+
+@detected_by(job_checks.check_audit_order)
+def write_before_the_observed_write(record):
+    change_data_object(record, "before a write", header=b"written")
+
+
+@detected_by(job_checks.check_device_scan)
+def scan_no_device(record):
+    record.select_events("status")[0]["device_object_count"] = 0
+
+
+@detected_by(job_checks.check_device_scan)
+def ignore_scan_path(record):
+    set_fields(record, "status", {"round": 0}, device_object_count=1)
 
 
 @detected_by(job_checks.check_audit_order)
@@ -239,7 +263,7 @@ def refuse_command(record):
     set_fields(record, "command", {"fault": None}, exit_code=3)
 
 
-@detected_by(job_checks.check_usability)
+@detected_by(job_checks.check_usability, round_kind="writing")
 def fail_scrub(record):
     set_fields(record, "usability", {}, problem="rank 0 has damage")
 
@@ -264,7 +288,7 @@ def find_call(record, view, operation="list_directory", excluded_directory=None)
     )
 
 
-@detected_by(client_checks.check_atomic_views)
+@detected_by(client_checks.check_atomic_views, round_kind="writing")
 def list_half_written_directory(record):
     views = client_checks.Views(record)
     call = find_call(record, "old")
@@ -274,7 +298,7 @@ def list_half_written_directory(record):
     call["blob"] = store_blob(record, [*old_view.items(), restored_entry])
 
 
-@detected_by(client_checks.check_publication_order)
+@detected_by(client_checks.check_publication_order, round_kind="writing")
 def return_to_old_view(record):
     call = find_call(record, "old")
     blob = store_blob(record, client_checks.Views(record).get_repaired_view(call["directory"]))
@@ -283,7 +307,7 @@ def return_to_old_view(record):
     record.events.append({**call, "start": time + 3, "end": time + 4})
 
 
-@detected_by(client_checks.check_publication_order)
+@detected_by(client_checks.check_publication_order, round_kind="writing")
 def keep_old_view_after_early_parent_and_full_publication(record):
     call = find_call(record, "old", excluded_directory=ROOT_INODE)
     event = {"round": record.events[-1]["round"] + 1, "exit_code": 0}
@@ -294,7 +318,7 @@ def keep_old_view_after_early_parent_and_full_publication(record):
     ]
 
 
-@detected_by(client_checks.check_publication_order)
+@detected_by(client_checks.check_publication_order, round_kind="writing")
 def switch_a_subtree_without_a_directory_in_it(record):
     call = find_call(record, "old", excluded_directory=ROOT_INODE)
     event = {"round": record.events[-1]["round"] + 1}
@@ -306,7 +330,7 @@ def switch_a_subtree_without_a_directory_in_it(record):
     ]
 
 
-@detected_by(client_checks.check_publication_order)
+@detected_by(client_checks.check_publication_order, round_kind="writing")
 def switch_one_end_of_a_move(record):
     views = client_checks.Views(record)
     ends = views.move_ends
@@ -327,13 +351,15 @@ def switch_one_end_of_a_move(record):
     ]
 
 
-@detected_by(client_checks.check_publication_order, client_checks.check_fence_before_plan)
+@detected_by(
+    client_checks.check_publication_order, client_checks.check_fence_before_plan, round_kind="writing"
+)
 def accept_write_in_damaged_directory(record):
     call = find_call(record, "old")
     record.events.append({**call, "operation": "create_file", "is_accepted": True, "start": 0, "end": 0})
 
 
-@detected_by(client_checks.check_availability)
+@detected_by(client_checks.check_availability, round_kind="writing")
 def fail_on_intact_path(record):
     call = find_call(record, "old")
     record.events.append({**call, "path": "/", "error": "ENOENT", "start": 0, "end": 0})
@@ -355,17 +381,17 @@ def change_served_tree(record, modify):
     event["blob"] = store_blob(record, tree)
 
 
-@detected_by(client_checks.check_served_tree)
+@detected_by(client_checks.check_served_tree, round_kind="writing")
 def lose_acknowledged_file(record):
     change_served_tree(record, lambda tree, path: tree.pop(path))
 
 
-@detected_by(client_checks.check_served_tree)
+@detected_by(client_checks.check_served_tree, round_kind="writing")
 def lose_acknowledged_data(record):
     change_served_tree(record, lambda tree, path: tree.update({path: [tree[path][0], 0, ""]}))
 
 
-@detected_by(client_checks.check_served_tree)
+@detected_by(client_checks.check_served_tree, round_kind="writing")
 def apply_refused_write(record):
     find_acknowledged_creation(record).update(error="EROFS", is_accepted=False)
 
@@ -384,7 +410,7 @@ def change_access(record, label, predicate, uid=None, cleared_bits=0):
     change_snapshot(record, label, edit_omap(snapshot, dentry.object_key, {key: value}))
 
 
-@detected_by(loss_checks.check_surviving_attributes)
+@detected_by(loss_checks.check_surviving_attributes, round_kind="replacement")
 def lose_owner_in_replacement(record):
     change_access(record, "replaced", lambda dentry: dentry.uid != 0, uid=0)
 
@@ -410,13 +436,14 @@ def infer_wrong_owner(record):
     change_access(record, "inferred", lambda dentry: dentry.uid == 0, uid=7)
 
 
-@detected_by(client_checks.check_served_tree)
+@detected_by(client_checks.check_served_tree, round_kind="replacement")
 def lose_acknowledged_file_in_replacement(record):
     round_index = record.select_events("replacement")[0]["round"]
-    record.events.append({**find_acknowledged_creation(record), "round": round_index})
+    call = {"round": round_index, "operation": "create_file", "directory": ROOT_INODE, "name": "lost"}
+    record.events.append({"kind": "call", "is_accepted": True, **call})
 
 
-@detected_by(client_checks.check_served_tree)
+@detected_by(client_checks.check_served_tree, round_kind="replacement")
 def restore_unlinked_file_in_replacement(record):
     round_index = record.select_events("replacement")[0]["round"]
     tree = record.blobs[record.select_events("served_tree", round=round_index)[0]["blob"]]
@@ -425,15 +452,15 @@ def restore_unlinked_file_in_replacement(record):
         0
     ].location
     call = {"round": round_index, "operation": "unlink_file", "directory": directory, "name": name}
-    record.events.append({**find_acknowledged_creation(record), **call, "error": "EIO"})
+    record.events.append({"kind": "call", "is_accepted": True, **call, "error": "EIO"})
 
 
-@detected_by(job_checks.check_refusals)
+@detected_by(job_checks.check_refusals, round_kind="replacement")
 def delete_required_job(record):
     set_fields(record, "refusal", {"round": record.select_events("replacement")[0]["round"]}, exit_code=0)
 
 
-@detected_by(loss_checks.check_cleanup)
+@detected_by(loss_checks.check_cleanup, round_kind="replacement")
 def keep_objects_of_deleted_job(record):
     set_fields(record, "cleanup", {}, remaining_objects=["job"])
 
@@ -504,3 +531,63 @@ def report_uncertain_entries_without_a_damaged_journal(record):
 def report_uncertain_entries_of_a_stored_directory(record):
     key = f"{METADATA_PREFIX}{find_incomplete_directory(record):x}.00000000"
     change_snapshot(record, "damaged", {key: StoredObject("1.0", b"", {}, b"", {})})
+
+
+# Backups and restored attributes.
+
+
+def change_restored_entry(record, path, **fields):
+    """Without `fields`, it removes the entry."""
+    event = record.select_events("site_tree", label="restored")[0]
+    tree = dict(record.blobs[event["blob"]])
+    entry = tree.pop(path)
+    event["blob"] = store_blob(record, {**tree, path: {**entry, **fields}} if fields else tree)
+
+
+def list_probe_owners(record):
+    """Returns the owners that PROBE_PATH had in each backup. The last backup was interrupted."""
+    return [call["value"] for call in record.select_events("user_call", path=PROBE_PATH, field="uid")]
+
+
+@detected_by(backup_checks.check_restored_tree, round_kind="backup")
+def restore_from_older_backup(record):
+    change_restored_entry(record, PROBE_PATH, uid=list_probe_owners(record)[0])
+
+
+@detected_by(backup_checks.check_restored_tree, round_kind="backup")
+def restore_from_interrupted_backup(record):
+    change_restored_entry(record, PROBE_PATH, uid=list_probe_owners(record)[-1])
+
+
+@detected_by(backup_checks.check_restored_tree, round_kind="backup")
+def leave_inode_to_root(record):
+    change_restored_entry(record, PROBE_PATH, uid=0)
+
+
+@detected_by(backup_checks.check_restored_tree, round_kind="backup")
+def lose_restored_name(record):
+    change_restored_entry(record, PROBE_PATH)
+
+
+@detected_by(backup_checks.check_restored_tree, round_kind="backup")
+def overwrite_change_of_user(record):
+    damaged_tree = record.blobs[record.select_events("site_tree", label="damaged")[0]["blob"]]
+    change_restored_entry(record, RECLAIMED_PATH, uid=damaged_tree[RECLAIMED_PATH]["uid"])
+
+
+@detected_by(backup_checks.check_change_log, round_kind="backup")
+def change_inode_without_log_record(record):
+    lines = record.blobs[record.select_events("change_log")[0]["blob"]].splitlines()
+    text = "\n".join(line for line in lines if f'"{PROBE_PATH}"' not in line)
+    set_fields(record, "change_log", {}, blob=store_blob(record, text))
+
+
+@detected_by(backup_checks.check_backup_list, round_kind="backup")
+def complete_interrupted_backup(record):
+    event = record.select_events("backup_list")[-1]
+    event["complete_ids"] = [*event["complete_ids"], "interrupted"]
+
+
+@detected_by(backup_checks.check_backup_list, round_kind="backup")
+def lose_complete_backup(record):
+    set_fields(record, "backup_list", {}, complete_ids=[])

@@ -7,7 +7,6 @@ import random
 import subprocess
 import sys
 import threading
-from pathlib import Path
 
 from harness import faults
 from harness.mount import Mount, unmount_directory
@@ -114,15 +113,15 @@ class MountWithClient(FaultTarget):
             unmount_directory(self._mount.directory)
 
 
-class Osd(FaultTarget):
-    """An OSD of the cluster that `nsrebuild-lab start` runs in `lab_directory`."""
+class Daemon(FaultTarget):
+    """An OSD or MDS of the cluster that `nsrebuild-lab start` runs in `lab_directory`."""
 
     fault_kinds = ("kill", "pause")
 
     def __init__(self, cluster, log, lab_directory, name):
         super().__init__(cluster, log)
         self.name = name
-        self._lab_directory = Path(lab_directory)
+        self._lab_directory = lab_directory
 
     @property
     def pid(self):
@@ -130,6 +129,11 @@ class Osd(FaultTarget):
 
     def restart_process(self):
         self.cluster.run_lab("start", self._lab_directory, f"--daemon={self.name}")
+
+
+def list_daemons(cluster, log, lab_directory, daemon_type):
+    paths = sorted(lab_directory.glob(f"{daemon_type}.*")) if lab_directory else []
+    return [Daemon(cluster, log, lab_directory, path.name) for path in paths]
 
 
 @contextlib.contextmanager

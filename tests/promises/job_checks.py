@@ -7,9 +7,29 @@ import signal
 
 from harness.faults import EXIT_FAILURE, EXIT_PAUSED, EXIT_REFUSED
 from promises.attached_cluster import NO_MONITOR_MESSAGE
-from promises.stored_checks import get_reference_audit_log
+from promises.snapshot import DATA_PREFIX, is_dirfrag
+from promises.stored_checks import get_reference_audit_log, list_changed_keys
 
 PLANNING_PHASES = ("scan", "resolve", "connect", "plan")
+# What a round of each kind must leave in the record, as (kind of event, fields).
+REQUIRED_EVENTS = {
+    "stepwise": [
+        ("takeover", {}),
+        ("audit", {"moment": "before a write"}),
+        ("snapshot", {"label": "before a write"}),
+        ("snapshot", {"label": "after waking"}),
+    ],
+    "repair": [("audit", {"moment": "after the first write"}), ("verify", {})],
+    "writing": [("call", {"is_accepted": True}), ("call", {"error": "EROFS"}), ("served_tree", {})],
+    "partial": [("snapshot", {"label": "planned"}), ("snapshot", {"label": "undone"})],
+    "replacement": [
+        ("snapshot", {"label": "after waking"}),
+        ("snapshot", {"label": "replaced"}),
+        ("served_tree", {}),
+        ("cleanup", {}),
+    ],
+    "backup": [("user_call", {}), ("site_tree", {"label": "restored"}), ("usability", {})],
+}
 
 
 def check_checkpoints(record):
@@ -51,9 +71,22 @@ def check_audit_order(record):
     for event in record.select_events("audit"):
         if event["exit_code"] != 0 or record.blobs[event["blob"]] != expected_log:
             yield f"round {event['round']}: the audit log {event['moment']} is absent or different"
+    for round_index, snapshot in record.list_distinct_snapshots("before a write"):
+        changed_keys = list_changed_keys(snapshot, record.get_snapshot("damaged"))
+        if keys := [key for key in changed_keys if is_dirfrag(key) or key.startswith(DATA_PREFIX)]:
+            yield f"round {round_index}: {keys[:5]} changed before the write at which the audit log is read"
     for event in record.select_events("replication"):
         if event["state"] != event["metadata"]:
             yield f"replication of the state pool: {event['state']}, expected {event['metadata']}"
+
+
+def check_device_scan(record):
+    """The reference job has read the OSDs' devices, and the stepwise job has not. P4 compares the two."""
+    counts = [event["device_object_count"] for event in record.select_events("status", round=0)]
+    if counts[0] == 0:
+        yield "the reference job has decoded no object from a device"
+    if any(counts[1:]) and record.select_events("round", name="stepwise"):
+        yield f"the job with --scan-path agent has decoded {max(counts[1:])} objects from devices"
 
 
 def list_allowed_exit_codes(record, command):
@@ -61,6 +94,9 @@ def list_allowed_exit_codes(record, command):
         return {0, -signal.SIGKILL}
     if command.get("fault") == "suspend":
         return {0, EXIT_FAILURE, EXIT_REFUSED, EXIT_PAUSED}
+    faults = record.select_events("fault", round=command["round"])
+    if "not every rank" in command["message"] and any(fault["target"].startswith("mds.") for fault in faults):
+        return {EXIT_REFUSED}
     # SIGINT pauses the job for a second operator too.
     is_interrupted = any(
         command["start"] < fault["end"] < command["end"]
@@ -103,18 +139,9 @@ def check_usability(record):
 
 def check_completion(record):
     """Faults cost only time: every round ends, and the record has something for each check to examine."""
-    required_events = [
-        ("complete", {}),
-        ("takeover", {}),
-        ("snapshot", {"label": "after waking"}),
-        ("snapshot", {"label": "planned"}),
-        ("audit", {"moment": "after the first write"}),
-        ("call", {"is_accepted": True}),
-        ("call", {"error": "EROFS"}),
-        ("served_tree", {}),
-        ("snapshot", {"label": "replaced"}),
-        ("cleanup", {}),
-    ]
+    required_events = [("complete", {})]
+    for event in record.select_events("round"):
+        required_events += REQUIRED_EVENTS[event["name"]]
     for kind, fields in required_events:
         if not record.select_events(kind, **fields):
             yield f"the record has no event {kind} with {fields}"

@@ -115,6 +115,8 @@ def check_absent_inodes(record):
 
 def check_inferred_owners(record):
     """P8: --infer-owners gives a user only their own files, and directories with no other user's files."""
+    if not record.select_events("snapshot", label="inferred"):
+        return
     original, damaged, inferred = map(record.get_snapshot, ("original", "damaged", "inferred"))
     for path, dentry in inferred.tree.items():
         if dentry.inode not in damaged.inodes_with_attributes and dentry.mode & 0o077:

@@ -1,28 +1,24 @@
-"""The workload: rounds that each recover the same damage, with other faults, agents and commands."""
+"""The recovery workload: rounds that each recover the same damage, with other faults, agents and commands."""
 
 import contextlib
-import functools
 import hashlib
-import itertools
 import json
-import random
 import stat
 import time
 
 import rados
 
-from harness import checks, faults
 from harness.golden import STATE_POOL
 from harness.losses import read_findings
 from harness.objects import read_object_versions, read_omap
 from harness.process import BUILD_DIRECTORY, NSREBUILD_LAB, wait_until
 from harness.tree import LOST_AND_FOUND, is_within
-from promises.attached_cluster import COMMAND_TIMEOUT, AttachedCluster
-from promises.commands import CommandFault, Operator
+from promises.attached_cluster import COMMAND_TIMEOUT
+from promises.commands import CommandFault
+from promises.fault_targets import MountWithClient, run_threads
 from promises.mount_client import WRITTEN_PREFIX
-from promises.record import EventLog
 from promises.snapshot import Snapshot, is_dirfrag, parse_object
-from promises.fault_targets import Agent, MountWithClient, Osd, inject_random_faults, run_threads
+from promises.workload import Workload, make_worker_options
 
 REPAIR_COMMAND = ["recover", "--yes", "--keep-offline"]
 RESTART_COMMAND = ["plan", "--restart"]
@@ -31,6 +27,8 @@ CLEANUP_COMMAND = ["cleanup", "--discard-audit-log"]
 PUBLISH_COMMAND = ["publish", "--yes", "--keep-offline"]
 PLANNING_TRIGGERS = ("fence", "scan", "resolve", "connect", "plan")
 PUBLISHING_TRIGGERS = ("write", "publish", "reopen")
+# The kinds of rounds in their order, and how many of a round's faults take the next of COMMAND_FAULTS.
+ROUND_FAULT_COUNTS = {"repair": 2, "writing": 4, "partial": 3, "replacement": 2}
 FRAGMENT_SIZE = 100
 CHANGED_TARGET_COUNT = 30
 UNCHANGED_TARGET_COUNT = 5
@@ -55,8 +53,8 @@ def read_served_tree(filesystem):
     }
 
 
-def make_worker_options(max_ops):
-    return "--threads", 2, "--max-ops", max_ops
+def get_round_kind(round_index):
+    return list(ROUND_FAULT_COUNTS)[(round_index - 1) % len(ROUND_FAULT_COUNTS)]
 
 
 def retry_timeouts(function, *arguments):
@@ -91,42 +89,23 @@ def choose_targets(damaged, repaired, generator):
     return targets
 
 
-class Workload:
-    """`options` are those of promises.main."""
-
+class RecoveryWorkload(Workload):
     def __init__(self, options):
-        self._options = options
-        self._random = random.Random(options.seed)
-        self._log = EventLog(options.record_directory, "operator")
-        self._cluster = AttachedCluster(options.conf, options.record_directory)
-        faults.enable_shim(self._cluster)
-        self._operator = Operator(self._cluster, self._log, options.has_remote_agents)
-        self._osds = [
-            Osd(self._cluster, self._log, directory, path.name)
-            for directory in filter(None, [options.lab_directory])
-            for path in sorted(directory.glob("osd.*"))
-        ]
+        super().__init__(options)
         self._damaged_dump = {}
-        self._restart_choices = itertools.cycle([True, False])
 
-    def run_rounds(self):
-        kinds = itertools.cycle(
-            [
-                self._run_repair_round,
-                self._run_writing_round,
-                self._run_partial_round,
-                self._run_replacement_round,
-            ]
-        )
-        try:
-            self._run_reference_round()
-            deadline = time.monotonic() + self._options.seconds
-            while self._log.round_index < self._options.rounds or time.monotonic() < deadline:
-                self._log.round_index += 1
-                self._run_round(next(kinds))
-            self._log.add_event("complete")
-        finally:
-            self._cluster.destroy_cluster(keep_directory=True)
+    def _prepare_rounds(self):
+        """A later first round starts from the state that the skipped rounds would have left."""
+        skipped_kinds = list(map(get_round_kind, range(1, self._options.first_round)))
+        self._operator.skip_fault_kinds(sum(ROUND_FAULT_COUNTS[kind] for kind in skipped_kinds))
+        self._run_reference_round()
+        if not skipped_kinds:
+            self._run_inferring_job()
+            if not self._options.has_remote_agents:
+                self._run_stepwise_job()
+        if "writing" in skipped_kinds:
+            self._operator.complete_command(["recover", "--yes"])
+            self._restore_damage()
 
     # Observers that use RADOS directly.
 
@@ -147,26 +126,31 @@ class Workload:
         self._log.add_event("snapshot", label=label, blob=self._log.store_blob(changes), versions=versions)
         return dump
 
-    def _read_watched_versions(self):
-        """Returns the versions of some objects that the reference round changed."""
-        return retry_timeouts(
-            read_object_versions, self._cluster, self._cluster.metadata_pool, self._watched_objects
-        )
+    def _make_write_watcher(self, object_names, event_kind="audit"):
+        """Returns a function for run_threads that runs `audit` as soon as one of the objects has changed."""
+
+        def read_versions():
+            pool = self._cluster.metadata_pool
+            return retry_timeouts(read_object_versions, self._cluster, pool, object_names)
+
+        initial_versions = read_versions()
+
+        def watch_first_write(stop_event):
+            is_stopped = False
+            while not is_stopped:
+                is_stopped = stop_event.wait(0.02)
+                if read_versions() != initial_versions:
+                    self._operator.record_query("audit", kind=event_kind, moment="after the first write")
+                    return
+
+        return watch_first_write
 
     def _run_observers(self):
-        initial_versions = self._read_watched_versions()
-
         def poll_status(stop_event):
             while not stop_event.wait(1):
                 self._operator.read_status()
 
-        def watch_first_write(stop_event):
-            while not stop_event.wait(0.02):
-                if self._read_watched_versions() != initial_versions:
-                    self._operator.record_query("audit", moment="after the first write")
-                    return
-
-        return run_threads([poll_status, watch_first_write])
+        return run_threads([poll_status, self._make_write_watcher(self._watched_objects)])
 
     # The reference round.
 
@@ -197,9 +181,6 @@ class Workload:
         targets_path = self._write_targets([{"path": path} for path in self._damaged.directory_paths])
         MountWithClient(self._cluster, self._log, targets_path, "list-once").stop_process()
 
-        self._operator.complete_command([*REPAIR_COMMAND, "--infer-owners"])
-        self._record_snapshot("inferred")
-        self._undo_job()
         self._operator.complete_command(REPAIR_COMMAND)
         self._repaired = parse_dump(self._record_result())
         self._log.add_event("findings", blob=self._log.store_blob(read_findings(self._cluster)))
@@ -220,30 +201,66 @@ class Workload:
             state=[pools[STATE_POOL][name] for name in ("size", "min_size", "crush_rule")],
         )
 
+    def _run_inferring_job(self):
+        self._operator.complete_command([*REPAIR_COMMAND, "--infer-owners"])
+        self._record_snapshot("inferred")
+        self._undo_job()
+
+    def _run_stepwise_job(self):
+        """A job that scans through librados stops in its last planning phase and before its first write.
+
+        At each stop, the check itself commits a violation of P6, and its observer records a `control_audit`.
+        An agent then finishes the job.
+        """
+        operator = self._operator
+        command = [*REPAIR_COMMAND, "--scan-path", "agent"]
+        self._log.add_event("round", name="stepwise")
+        operator.attempt_command(command, CommandFault("plan", 0, "kill"))
+        self._write_before_audit_log()
+        operator.attempt_command(command, CommandFault("write", 0, "suspend"))
+        self._record_snapshot("before a write")
+        self._audit_without_stored_log(operator.read_status())
+        self._start_agents(1, self._options.max_ops)
+        operator.wait_for_takeover()
+        self._record_result()
+        self._undo_job()
+        self._resume_suspended_commands()
+
+    def _write_before_audit_log(self):
+        """Creates a planned dirfrag, as a publisher would that does not wait for the audit log."""
+        key = min(filter(is_dirfrag, self._repaired.objects.keys() - self._damaged.objects.keys()))
+        name = key.rpartition("/")[2]
+        pool = self._cluster.open_pool(self._cluster.metadata_pool)
+        with run_threads([self._make_write_watcher([name], "control_audit")]):
+            pool.write_full(name, b"")
+        pool.remove_object(name)
+
+    def _audit_without_stored_log(self, status):
+        """Runs `audit` while the job's runs are empty, as if the publisher had them only in its memory."""
+        namespace = status["rados_namespace"]
+        pool = self._cluster.open_pool(STATE_POOL, namespace)
+        names = self._cluster.list_objects(STATE_POOL, namespace)
+        contents = {name: pool.read(name, pool.stat(name)[0]) for name in names if name.startswith("run.")}
+        for name in contents:
+            pool.trunc(name, 0)
+        self._operator.record_query("audit", kind="control_audit", moment="before a write", may_fail=True)
+        for name, data in contents.items():
+            pool.write_full(name, data)
+
     # The steps of a round.
 
-    def _run_round(self, run_steps):
-        print(f"round {self._log.round_index}: {run_steps.__name__}", flush=True)
+    def _run_round(self):
+        kind = get_round_kind(self._log.round_index)
+        print(f"round {self._log.round_index}: {kind}", flush=True)
+        self._log.add_event("round", name=kind)
         self._targets = choose_targets(self._damaged, self._repaired, self._random)
         self._mounts = []
         try:
             self._start_workers(self._options.max_ops)
-            run_steps()
+            getattr(self, f"_run_{kind}_round")()
         finally:
             self._stop_mounts()
             self._stop_agents()
-
-    def _start_workers(self, max_ops):
-        """Replaces this host's agents. Every fifth round has none."""
-        self._stop_agents()
-        options = self._operator.worker_options = make_worker_options(max_ops)
-        agent_count = self._random.randint(1, self._options.agents) if self._log.round_index % 5 else 0
-        for index in range(agent_count):
-            self._operator.agents.append(Agent(self._cluster, self._log, f"agent{index}", options))
-
-    def _stop_agents(self):
-        while self._operator.agents:
-            self._operator.agents.pop().stop_process()
 
     def _start_mounts(self, *modes):
         targets_path = self._write_targets(self._targets)
@@ -254,20 +271,9 @@ class Workload:
         while self._mounts:
             self._mounts.pop().stop_process()
 
-    def _choose_fault(self, triggers, kind=""):
-        delay = self._random.choice([0, 0, self._random.uniform(0, 0.3)])
-        return CommandFault(self._random.choice(triggers), delay, kind)
-
     @contextlib.contextmanager
     def _inject_faults(self):
-        groups = [*([agent] for agent in self._operator.agents), self._mounts, self._osds]
-        injectors = [
-            functools.partial(
-                inject_random_faults, fault_targets, self._options.mean_gap, self._random.random()
-            )
-            for fault_targets in filter(None, groups)
-        ]
-        with run_threads(injectors):
+        with self._inject_process_faults(self._mounts):
             yield
         time.sleep(OBSERVATION_SECONDS)
 
@@ -408,7 +414,7 @@ class Workload:
         # This mount is probably in mid-listing.
         paused_mount = self._mounts.pop()
         with paused_mount.apply_fault("pause"):
-            if next(self._restart_choices):
+            if self._log.round_index // len(ROUND_FAULT_COUNTS) % 2 == 0:
                 self._restart_job()
             with self._inject_faults():
                 self._undo_job(self._choose_fault(["undo"]))
@@ -499,14 +505,7 @@ class Workload:
             self._log.add_event(
                 "served_tree", blob=self._log.store_blob(client.call_function(read_served_tree))
             )
-        try:
-            checks.assert_scrub_clean(cluster)
-            checks.assert_no_inode_reuse(cluster, {})
-            checks.assert_tree_removable(cluster)
-            problem = None
-        except (AssertionError, OSError) as error:
-            problem = repr(error)
-        self._log.add_event("usability", problem=problem)
+        self._record_usability()
 
 
 def parse_dump(dump):

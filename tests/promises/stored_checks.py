@@ -147,6 +147,14 @@ def subtract_unrecognized_objects(total, count):
     return {**total, "scan": {**scan, "object_counts": object_counts, "listed_object_count": listed_count}}
 
 
+def has_scanned_pointer(record, first_status):
+    """A job has scanned before its first `status`, and unless it is a successor, before any `publish`."""
+    time, round_index = first_status["end"], first_status["round"]
+    if time < record.get_first_command_time(round_index, "--restart"):
+        time = min(time, record.get_first_command_time(round_index, "publish"))
+    return is_state_pointer_kept(record, time)
+
+
 def check_counts(record):
     """P3: the counts of every job equal those of the stored objects, and no audit record is repeated."""
     damaged, repaired = record.get_snapshot("damaged"), record.get_snapshot("repaired")
@@ -161,8 +169,8 @@ def check_counts(record):
     # The successors of a job whose writes stay scan other objects.
     replaced_jobs = {event["round"]: event["job"] for event in record.select_events("replacement")}
     statuses = record.select_events("status")
-    first_times = {event["job"]: event["end"] for event in reversed(statuses)}
-    pointer_counts = {job: int(is_state_pointer_kept(record, time)) for job, time in first_times.items()}
+    first_statuses = {event["job"]: event for event in reversed(statuses)}
+    pointer_counts = {job: int(has_scanned_pointer(record, event)) for job, event in first_statuses.items()}
     rounds = {
         (event["blob"], pointer_counts[event["job"]]): event["round"]
         for event in statuses
