@@ -2,7 +2,7 @@
 
 A model that wrote none of the product listed its promises, wrote `tests/promises`, and ran it.
 [Testing](../docs/testing.md#the-promise-check) has the command. [Rounds](#rounds) and [Checks](#checks) describe the present check, which has
-27 checks. One section is about 0.2.0; the rest is about 0.1.0, which had 23.
+32 checks. One section is about 0.2.0 and [one about 0.4.0](#backups-devices-and-the-order-of-p6-for-040); the rest is about 0.1.0, which had 23.
 
 ## Method
 
@@ -187,15 +187,68 @@ The last two also fail `completion`, which requires the other rounds.
 | `CatchesUnguardedPublication` uses directed cases | Right, and stricter. Only 2 of 500 random seeds caught the defect, so any change of timing could make that none. Each directed seed must catch it, and the same cases must pass without it. The 500 seeds still run on the product. |
 | `test_publisher_wakes_after_undo` met the blocklist, and so no longer reached the version guard | Closed. A second case clears the blocklist before the publisher wakes. |
 
+## Backups, devices and the order of P6, for 0.4.0
+
+A model that wrote none of the product compared the check with the promises of 0.4.0.
+
+| Promise | Before | Now |
+|---|---|---|
+| P4 holds for every scan path | Every job used the devices, and the test asserted that one had | The reference job must read devices. The stepwise job must not, and must give the same bytes |
+| The check of P6's order can fail | A recorded exit code was edited, which says nothing about the observer. `audit` ran before a write only if the command, and not an agent, made that write | The stepwise job always stops there, and a dump shows that no dirfrag or data object has changed yet. The check twice violates P6 on the cluster, and those observations must be reported |
+| `backup` and `restore-attributes` | Not covered | The backup workload |
+
+The first violation creates a planned dirfrag before the plan is sealed. The second empties the job's runs while the publisher is stopped before its first write.
+A build with such a defect would be better evidence, but publishers read the plan and the audit log from the same seal, so no small change produces one.
+
+A backup is no snapshot, so the expected value of a lost attribute is a set: the last value that was acknowledged before the successful command started, and each
+that overlaps it. No owner or xattr value is used twice. One file changes between the backups, which shows the use of an older or an interrupted one.
+The workload does not compare mtimes or ACLs, and uses no listing, inference or export. `tests/e2e/test_restore_*.py` cover those.
+
+### Splitting the test
+
+One test ran four rounds, and took 750 to 880 s of its 1,200 s in CI. Each round now has its own cluster and reference job. Rounds 3 and 4 first finish a job,
+as round 2 would have.
+
+| Option | Result |
+|---|---|
+| A generator for each round, seeded by its index | Simpler, but another workload: no command failed while reopening, and three faults of `publish --subtree` were never reached |
+| One generator, which skips the bits of the earlier rounds | Chosen. The test has three constants for that. If one becomes outdated, only its round's choices change |
+
+### What it found
+
+The first option killed every process at the first write of the writing round. That round then did not end in 650 s, nor in 590 s in a second run.
+The check for outside writes made a checkpoint only after each listing page. At `--max-ops 80` and two threads, a PG of 600 objects takes 15 s, and
+each process fails every 8 s on average, so most attempts were lost. One comparison of 5,361 objects took 111 s and the next 277 s. No answer was wrong, but a failure
+lost more than the documented 7 s.
+
+The check was wrong twice. It took a job's first `status` for the time of its scan, and so expected the state pointer in a scan that preceded it. And it waited
+for `ceph tell ... flush journal` from an MDS that it had killed.
+
+### Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| `test_device_reader.py` uses `wpq` on Ceph 18, 0a1ccd81 | As strict. It changes only the OSD's scheduling of backfill. The scans, faults and assertions are the same |
+| `test_replica_copies.py` waits for peering, 7a63d3ff and 5783d962 | As strict. The wait precedes the product's run, and no assertion changed |
+| `stop_unflushed` syncs before it reads the tree, 362573c1 | As strict. A sync writes the journal and no dirfrag, and one already followed |
+| The kill tests of `test_restore_interruption.py` | Unchanged since c66abe7f added them. Each asserts that the command has stopped at its log line before it is killed |
+| `test_reused_pool.py` waits for a later second, 954df13e | The same assertions. It no longer meets, by chance, a filesystem that is replaced within the second of its last write |
+| `test_preflight.py` delays one OSD, 760899ec | The same assertions, on a larger slowdown. It does not test the threshold |
+| `flow_control_test.cc` allows 50 and 10,000 samples instead of 20 and 1,000, dc28145d | As strict. The new window needs 42 and about 8,200, and the old one needed 7 and 254 |
+| `EveryDecodedObjectCountsForTheRateLimit` was deleted, dc28145d | Weaker. Restored, with an exact count |
+| The harness waits for peering, ceph-mgr and a later second, 3438b033; pidfd, 3ae405f0; two setup timeouts, 40882f8e | As strict. Only preconditions changed. No test now mounts within the second of `fs fail` |
+
 ## Rounds
 
 | Round | Steps |
 |---|---|
-| Reference | A mount lists every damaged directory. One process recovers and undoes, with and without `--infer-owners`, and with no fault. |
+| Reference | A mount lists every damaged directory. One process recovers from the devices and undoes, with no fault. Before round 1, it does so with `--infer-owners` too. |
+| Stepwise | Before round 1, a job that scans through librados stops before its seal and before its first write. The check violates P6 at both stops. An agent finishes the job. |
 | Repair | Two mounts read during `recover --keep-offline`, which two operators sometimes start, and during `undo`. |
 | Writing | One mount reads and one writes during `plan`, `publish --subtree` and `recover`. A second writer replaces a paused one. A stock MDS then serves the tree. |
 | Partial | Publication is interrupted, and rolled back by `undo` or `plan --restart`. |
 | Replacement | A writing mount is paused in a transaction, and `plan --restart` in its replay. A second one is killed. The next job is killed between the two writes of a move, and an MDS starts. A third job repairs the rest, the paused processes wake, and `cleanup` is killed and repeated. A stock MDS then serves the tree. |
+| Backup | A workload of its own. A stock client changes owners, modes and xattrs on two ranks during two backups, and a third backup stays suspended. Two dirfrags and both journals are lost. After `recover`, the client renames lost files and changes others during `restore-attributes`. With `--fails-mds`, MDS daemons fail too. |
 
 Each command is killed, paused, cut off or interrupted at a random phase. Some stay paused until the job is undone or
 an MDS has run. Agents, mounts and OSDs fail at random times.
@@ -210,6 +263,7 @@ an MDS has run. Agents, mounts and OSDs fail at random times.
 | P4: the same bytes, whatever the agents and faults | `same_result` | Every object's data, xattrs, omap and mtime |
 | P5: the old or the repaired view, never a mix; damaged subtrees refuse writes | `atomic_views`, `publication_order`, `fence_before_plan` | Each system call on the mounts |
 | P6: the audit log is complete and durable before the first write | `audit_order`, `audit_coverage` | `audit` just before a write, and as soon as an object changes |
+| P4: the reference job reads the devices, and the stepwise job does not | `device_scan` | The counter of `status` |
 | P7: surviving attributes stay, also across replaced jobs | `surviving_attributes`, `data_kept`, `tree_shape` | The pools' bytes |
 | P7: acknowledged writes reach the MDS, and refused ones do not | `served_tree` | A stock client's walk |
 | P7: a process that wakes late writes nothing | `late_processes` | Every object's version |
@@ -217,6 +271,9 @@ an MDS has run. Agents, mounts and OSDs fail at random times.
 | P8: each changed or lost+found inode has a finding of that severity at its path | `losses_reported` | The pools' bytes before the damage; `audit` |
 | P8: an absent inode has no surviving record, and a finding of its directory counts it | `absent_inodes` | The same |
 | P8: no guess gives a user another user's files | `no_exposure`, `inferred_owners` | The pools' bytes |
+| P7, P8: lost attributes and names return from the newest complete backup, and no change by a user is reversed | `restored_tree` | A stock client's calls and walks |
+| Each restored inode has one record in the change log | `change_log` | `--show-log` |
+| Only a successful `backup` is complete, and `--keep` spares the newest | `backup_list` | Exit codes; `--list` |
 | A mount serves intact paths, and takes writes in published subtrees | `availability` | Each system call |
 | The scrub is clean, no inode number is reused, and `rm -r` works | `usability` | A stock MDS and client |
 | `plan` writes nothing; `undo` and `--restart` restore every byte | `plan_reads_only`, `undo` | The pools' bytes |
