@@ -126,6 +126,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 - [ci-time](ci-time.md): The time of CI, and tests that depend on the host's speed
 - [fault-tests](fault-tests.md): Scripted faults on real Ceph
+- [flaky-tests](flaky-tests.md): Tests that fail at random, by kind
 - [ground-truth](ground-truth.md): Ground truth without stored state
 - [lab-cluster](lab-cluster.md): One real cluster per test
 - [lab-cost](lab-cost.md): A cheaper lab that survives host failures
