@@ -15,3 +15,29 @@ an unset `oldest_snap`, and two clean replicas with different times of which the
 **Cost.** One more read for each such inode, and journaled copies are decoded when they are compared.
 
 **Tests.** `ReplicaSnapshotTest`, `ReplicaTest`.
+
+## One event has a dentry twice
+
+**Found.** By a model, in feature seed 91022 on Ceph 16. Without damage, a snapshot had a file that replay omits, with the bytes of a
+write that followed the snapshot, and no finding said so.
+
+**Verdict.** Two faults. Before the crash, the file's directory tree was renamed out of the snapshot's directory, and the file was then
+overwritten. The [MDS](stock-defects.md) raised its `first` from 5 to 15 with no copy for snapshot 7, and the write made no clone. So the
+snapshot had lost the file, and no object has its bytes. Why the MDS omitted the copy is not established. That the file returned is nsrebuild's fault.
+
+**Cause.** The event that opens a file for writing has the dentry twice, as `[5,head]` and `[15,head]`, both with version 150. Replay applies
+them in order. They tied in every field of the order above, so the record that was read first won. The open file's later mtime then made the
+plan copy that dentry for the snapshot.
+
+**Fix.** Within one event, the higher `first` wins. The check of the plan already preferred it.
+
+| Option | Verdict |
+|---|---|
+| Accept the entry in the oracle, since the client had recorded the name | Its contents are wrong. |
+| Keep the entry, with a finding | It shows later writes to the snapshot's readers, and infers a copy although no evidence is lost. |
+| Compare `first` before the rank and the dirty flag | No history needs it, and it would also reorder the records of different ranks. |
+| Compare `first` last (chosen) | It decides only what was a tie. |
+
+**Cost.** None.
+
+**Tests.** `HighestFirstOfOneEventWinsInAnyRecordOrder`, `FileThatTheMdsDidNotCopyDoesNotShowLaterWritesInTheSnapshot`, and the crash image by hand.

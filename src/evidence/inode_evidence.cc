@@ -59,11 +59,12 @@ void insert_in_sort_order(std::vector<Record>& records, Record record) {
 // An MDS creates the old_inode of a rename after it has encoded the inode. Of the records of that version,
 // only the other rank's or a later, clean one has it. Their oldest_snap can differ too, and the lower one
 // protects more snapshots. A replica gets the version with the state of any one lock, so its times may be
-// older.
+// older. The event that opens a file for writing has its dentry twice, before and after `first` is raised.
 auto get_journal_order(const JournalPrimary& record) {
   const cephfs::InodeStore store = cephfs::decode_dentry(record.encoded_dentry).store;
   return std::tuple(record.summary.version, get_last_old_inode_id(record.summary), ~store.oldest_snap,
-                    record.is_dirty, store.inode.ctime, record.rank, record.journal_offset);
+                    record.is_dirty, store.inode.ctime, record.rank, record.journal_offset,
+                    record.summary.first);
 }
 
 auto get_old_inode_order(const JournalPrimary& record) {

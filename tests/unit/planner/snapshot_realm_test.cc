@@ -146,6 +146,25 @@ TEST_F(SnapshotRealmTest, InvalidValuesInAnOldInodeAreCorrected) {
   EXPECT_EQ(old_inodes.at(2).inode.dir_hash, get_inode("/a/b").dir_hash);
 }
 
+// An MDS journals a file that is opened for writing before and after it raises `first`, in one event. If the
+// realm lacks the snapshot, it makes no copy, and the client's writes make no clone.
+TEST_F(SnapshotRealmTest, FileThatTheMdsDidNotCopyDoesNotShowLaterWritesInTheSnapshot) {
+  cephfs::FullBit bit = make_full_bit(directory_a, "file", "file", 500);
+  bit.store.inode.client_ranges[1] = {0, 1 << 22};
+  cephfs::MetaBlob metablob;
+  cephfs::Dirlump& lump = metablob.add_lump({directory_a});
+  lump.fnode = cephfs::decode_fnode(fs.read_object(get_dirfrag(directory_a)).omap_header);
+  lump.fnode.version = 501;
+  lump.full_bits = {bit, bit};
+  lump.full_bits.back().first = 3;
+  write_intact_journal(metablob);
+  fs.write_object(
+      {.object = get_data_object(file), .replace_data = "changed", .mtime_ns = 2000 * std::nano::den});
+  recover_and_verify();
+  EXPECT_EQ(tree.at("/a/file").first, 3);
+  EXPECT_THAT(fs.read_object(get_dirfrag(directory_a)).omap, Not(Contains(Key("file_2"))));
+}
+
 // /c/linked had the hard link /a/link in the snapshot.
 class RemovedLinkTest : public SnapshotRealmTest {
  protected:
