@@ -24,7 +24,7 @@ looked like one of nsrebuild. `tests/e2e/harness/stock_defects.py` has the corre
 | After replay, `.snap` can lack an ancestor's snapshot until the next restart | the reference is also read after a restart, and either result is accepted |
 | A renamed directory gets no realm for the snapshots that precede it, so an older directory that was moved below it loses their `old_inodes` and dentries | a stock copy shows the same in later use, if replay has kept that directory's snapshot dentry |
 | In rejoin, a rank other than 0 can fetch a dirfrag for its open file table before it has the root's realm, and discards the dentries and `old_inodes` that only the root's snapshots need | a stock copy shows the same after a failover, if it has stored them; `recover` removes the open file tables |
-| After a directory is renamed out of a snapshot's directory, a write can remove a file below it from that snapshot, with no copy and no clone (seen once) | `recover` [omits it too](bug-replica-discards-old-inodes.md#one-event-has-a-dentry-twice) |
+| After a directory is moved to another rank's directory that then gets a snapshot, a write can remove a file below it from that snapshot, with no copy and no clone | without damage, `recover` [omits it too](bug-replica-discards-old-inodes.md#one-event-has-a-dentry-twice); after a journal loss it keeps the entry with a finding, and the seed fails |
 | Unlinking a hard link on another rank can remove it from an old snapshot | a stock copy shows the same in later use |
 | The journal event of a rename or an unlink on one rank lacks the `old_inode`, so a failover alters a snapshot | likewise; `recover` stores an `old_inode` where replay does |
 | A rename across ranks can leak a write lock, so that `flush journal` never ends | likewise |
