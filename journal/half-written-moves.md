@@ -157,6 +157,9 @@ now counts as having written the target.
 distrusted every absent target. Five tests of `ReplacementTest` then lost owners after an MDS that had written nothing, because a killed publisher often has not created a bucket of lost+found
 yet. Now the dirfrags of the parent decide, since the MDS stores a changed directory's statistics there. If they are lost or reverted as well, nothing shows the change.
 
+The root has no parent, so its absent dirfrag always cost the owner, as in seed 232 of `operator-sequence`, the only failure in 4,000. The object of its inode has those statistics, and now decides.
+**Wrong guess:** that the rule for a successor's lost revocation had caused it. The history has no third job.
+
 **A successor that overwrites the evidence.** Seed 3554 of `operator-sequence` (dcc673dd). A client changed a file's mode at the source of a move that job 1 had not begun, and the dentry
 was lost. The fnode's version rose from 20 to 21. Job 2 revoked the owner, wrote the source and was killed. Its header had version 21 and was equal to the one that job 1 had planned, so job 3
 concluded that no MDS had written the source, although the mtime had changed. **Wrong guess:** that the two passes or the faster takeover had caused it.

@@ -126,6 +126,23 @@ std::vector<cephfs::DirfragId> list_parent_dirfrags(EarlierPlan& plan, InodeNumb
   return dirfrags;
 }
 
+// Whether no MDS has written the object of the base inode `inode` since `plan` was made.
+bool is_base_inode_as_planned(store::ObjectReader& reader, store::PoolId pool, EarlierPlan& plan,
+                              InodeNumber inode) {
+  const store::ObjectId object{pool, "", cephfs::format_base_inode_object_name(inode)};
+  const store::ReadResult stored = reader.read_object({.object = object, .data = store::ByteRange{}});
+  const std::optional<cephfs::InodeStore> decoded = evidence::try_decode_base_inode(inode, stored.data);
+  if (!decoded) return false;
+  const uint64_t key = evidence::get_object_key(inode, 0);
+  std::optional<uint64_t> prior_mtime_ns;
+  plan.read_records(plan::kObjectChangesDataset, {key, key}, [&](const auto& change) {
+    if (change.object == object) prior_mtime_ns = change.prior_mtime_ns;
+  });
+  if (prior_mtime_ns) return stored.mtime_ns == *prior_mtime_ns;
+  return has_evidence<evidence::StoredPrimary>(
+      plan, inode, [&](const auto& scanned) { return scanned.summary.version == decoded->inode.version; });
+}
+
 // Whether no MDS has written `dirfrag` since `plan` was made. An MDS sets the mtime and raises the fnode's
 // version. A publisher keeps the mtime. A successor may have written the planned header over that of an MDS.
 bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, EarlierPlan& plan,
@@ -146,6 +163,8 @@ bool is_dirfrag_as_planned(store::ObjectReader& reader, store::PoolId pool, Earl
   });
   if (is_created && !stored.exists) {
     // It may have been created, served and lost again. The MDS has then updated its statistics in the parent.
+    if (cephfs::is_base_inode(dirfrag.inode))
+      return is_base_inode_as_planned(reader, pool, plan, dirfrag.inode);
     const std::vector<cephfs::DirfragId> parents = list_parent_dirfrags(plan, dirfrag.inode);
     return !parents.empty() && std::ranges::all_of(parents, [&](cephfs::DirfragId parent) {
       return is_dirfrag_as_planned(reader, pool, plan, parent, has_successor);

@@ -67,8 +67,10 @@ class OutdatedMoveTest : public ReplacementTest {
     }
   }
 
-  void expect_file_restricted_to_root() {
-    const cephfs::Inode inode = filesystem_.read_dentry(target_, "file").store.inode;
+  void expect_file_restricted_to_root() { expect_file_restricted_to_root(target_); }
+
+  void expect_file_restricted_to_root(InodeNumber parent) {
+    const cephfs::Inode inode = filesystem_.read_dentry(parent, "file").store.inode;
     EXPECT_EQ(std::tuple(inode.number, inode.uid, inode.gid, inode.mode),
               std::tuple(file_, 0, 0, S_IFREG | 0600));
     std::vector<std::optional<evidence::Ownership>> hints;
@@ -103,6 +105,28 @@ TEST_F(OutdatedMoveTest, AbsentTargetMayHaveBeenServedIfAnMdsHasWrittenItsParent
   serve_and_lose_created_target();
   recover_filesystem();
   expect_file_restricted_to_root();
+}
+
+// The root has no parent: an MDS stores its statistics in the object of its inode.
+TEST_F(OutdatedMoveTest, AbsentRootDirfragMayHaveBeenServedOnlyIfAnMdsHasWrittenTheRootInode) {
+  filesystem_.write_backtrace(kDataPool, file_, {{kRootInode, "file", 500}});
+  remove_object(get_dirfrag(kRootInode));
+  interrupt_publication([](const store::ObjectId& object) { return object == get_dirfrag(kRootInode); });
+  ASSERT_FALSE(has_dentry(source_, "file"));
+  start_and_stop_mds();
+  const State unserved = save_state();
+  recover_filesystem();
+  const cephfs::Inode inode = filesystem_.read_dentry(kRootInode, "file").store.inode;
+  EXPECT_EQ(std::tuple(inode.uid, inode.gid, inode.mode), std::tuple(1001, 2002, S_IFREG | 0640));
+
+  restore_state(unserved);
+  const store::ObjectId object{kMetadataPool, "", cephfs::format_base_inode_object_name(kRootInode)};
+  cephfs::InodeStore root =
+      cephfs::decode_base_inode(store_.read_object({.object = object, .data = store::ByteRange{}}).data);
+  ++root.inode.version;
+  store_.write_object({.object = object, .replace_data = cephfs::encode_base_inode(root)});
+  recover_filesystem();
+  expect_file_restricted_to_root(kRootInode);
 }
 
 TEST_F(OutdatedMoveTest, OwnerStaysRevokedAfterASuccessorHasRecreatedTheTarget) {
