@@ -30,6 +30,14 @@ cephfs::Dentry read_stored_primary(store::ObjectReader& reader, int64_t metadata
 cephfs::Dentry read_dentry_source(store::ObjectReader& reader, int64_t metadata_pool,
                                   cephfs::InodeNumber inode, const rules::DentrySource& source);
 
+// Returns a function that converts to a rules::DentryReader for `inode`.
+inline auto make_dentry_reader(store::ObjectReader& reader, int64_t metadata_pool,
+                               cephfs::InodeNumber inode) {
+  return [&reader, metadata_pool, inode](const rules::DentrySource& source) {
+    return read_dentry_source(reader, metadata_pool, inode, source);
+  };
+}
+
 // Combines what several callers need from the same object into one read.
 class ReadBatch {
  public:

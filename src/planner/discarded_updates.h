@@ -1,5 +1,4 @@
-// Without its header, a journal may consist of entries that a reset has discarded. They apply, since each
-// was acknowledged and a lost header does not show a reset, but they widen no access.
+// Applies rules/discarded_updates.h to the inodes whose journal has lost its header.
 #pragma once
 
 #include <optional>
@@ -18,8 +17,6 @@ class DiscardedUpdateRestrictor {
   DiscardedUpdateRestrictor(engine::TaskContext& context, const evidence::Settings& settings)
       : context_(context), settings_(settings) {}
 
-  // If such a journal replaces the stored owner, mode or ACL, keeps only the access that both copies grant,
-  // and adds kAttributesUncertain.
   void restrict_access(const evidence::InodeEvidence& evidence, rules::Resolution& resolution);
 
  private:

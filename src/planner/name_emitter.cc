@@ -3,8 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "planner/shared_numbers.h"
 #include "rules/location/number_use.h"
+#include "rules/location/shared_numbers.h"
 
 namespace nsrebuild::planner {
 
@@ -46,8 +46,8 @@ void NameEmitter::emit_names(const Resolution& resolution, const InodeEvidence& 
   if (rules::has_unconfirmed_backtrace(evidence, resolution)) {
     emit_name(
         resolution.backtrace.parent,
-        {resolution.backtrace.name,
-         rules::UnconfirmedBacktrace{resolution.inode, resolution.summary->uid, gains_data(resolution)}});
+        {resolution.backtrace.name, rules::UnconfirmedBacktrace{resolution.inode, resolution.summary->uid,
+                                                                rules::gains_data(resolution)}});
   }
   emit_mtimes_before_renames(resolution, evidence);
 }
@@ -91,7 +91,7 @@ void NameEmitter::emit_links(const Resolution& resolution, const InodeEvidence& 
                  .is_journal_only = resolution.presence == Presence::kJournalOnly,
                  .absence_proof = resolution.absence_proof,
                  .rename_stamp = resolution.rename_stamp,
-                 .file_count = count_recursive_files(resolution)});
+                 .file_count = rules::count_recursive_files(resolution)});
     if (rules::count_stored_links(resolution, *resolution.location, true) == 0) {
       emitter_.emit_record(kRequiredParentsDataset, resolution.location->parent,
                            ParentRequirement{resolution.presence == Presence::kJournalOnly});

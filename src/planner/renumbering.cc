@@ -4,35 +4,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "cephfs/backtrace.h"
-#include "evidence/plausibility.h"
+#include "rules/location/renumbered_entries.h"
 
 namespace nsrebuild::planner {
-namespace {
-
-// Whether `entry` belongs to the directory of `renumbering`, or to an earlier one.
-bool follows_renumbering(const rules::Candidate& entry, cephfs::SnapId last,
-                         const rules::Renumbering& renumbering, const evidence::Settings& settings,
-                         store::ObjectReader& reader) {
-  const std::optional<evidence::StoredPrimary>& later = renumbering.later_directory;
-  if (!later) return true;
-  if (last < (later->summary.versions ? later->summary.versions->oldest_snap_id : later->summary.first))
-    return true;
-  if (!entry.dentry) return false;
-  const evidence::InodeSummary& summary = entry.dentry->summary;
-  if (summary.birth_seconds >= later->summary.birth_seconds) return false;
-  if (summary.ctime_ceiling <= later->summary.birth_seconds) return true;
-  // It has changed since the later directory was created, perhaps by a rename into that directory.
-  const store::PoolId pool = summary.directory ? settings.metadata_pool : summary.layout.pool;
-  if (!summary.directory && !absl::c_linear_search(settings.data_pools, pool)) return true;
-  store::ReadResult object =
-      reader.read_object({.object = {pool, "", cephfs::format_object_name(entry.inode, 0)}, .xattrs = true});
-  cephfs::BacktraceView backtrace;
-  return !evidence::try_decode_backtrace(object.xattrs[cephfs::kBacktraceXattr], entry.inode, backtrace) ||
-         backtrace.ancestors.size() < 2 || backtrace.ancestors[1].parent != later->address.parent ||
-         backtrace.ancestors[1].name != later->address.name;
-}
-
-}  // namespace
 
 std::vector<InodeNumber> choose_renumbering_masks(engine::DatasetReader& reader, size_t mask_count) {
   constexpr uint64_t kBlocksPerRank = cephfs::kFirstRegularInode >> kInodeBlockBits;
@@ -56,12 +30,11 @@ std::vector<InodeNumber> choose_renumbering_masks(engine::DatasetReader& reader,
 InodeNumber find_new_parent(const rules::Candidate& entry, cephfs::SnapId last,
                             std::span<const rules::Renumbering> renumberings,
                             const evidence::Settings& settings, store::ObjectReader& reader) {
-  InodeNumber new_parent = 0;
-  for (const rules::Renumbering& renumbering : renumberings) {
-    if (!follows_renumbering(entry, last, renumbering, settings, reader)) break;
-    new_parent = renumbering.new_number;
-  }
-  return new_parent;
+  return rules::find_new_parent(entry, last, renumberings, settings, [&](int64_t pool) {
+    store::ReadResult object = reader.read_object(
+        {.object = {pool, "", cephfs::format_object_name(entry.inode, 0)}, .xattrs = true});
+    return std::move(object.xattrs[cephfs::kBacktraceXattr]);
+  });
 }
 
 }  // namespace nsrebuild::planner

@@ -16,8 +16,7 @@ constexpr std::string_view kDisplacedInodeMaximum = "displaced_inodes_per_number
 // Returns masks whose XORs with the inode numbers in use are distinct, unused numbers of the same ranks.
 std::vector<InodeNumber> choose_renumbering_masks(engine::DatasetReader& reader, size_t mask_count);
 
-// Returns the new number of the directory that `entry` belongs to, or 0 if that directory keeps its number.
-// `renumberings` are those of entry.claim.parent, by ascending index. `last` is that of the entry's dentry.
+// See rules::find_new_parent.
 InodeNumber find_new_parent(const rules::Candidate& entry, cephfs::SnapId last,
                             std::span<const rules::Renumbering> renumberings,
                             const evidence::Settings& settings, store::ObjectReader& reader);

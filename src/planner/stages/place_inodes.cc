@@ -10,13 +10,13 @@
 #include "planner/emitter.h"
 #include "planner/moved_file_access.h"
 #include "planner/sequence_reader.h"
-#include "planner/shared_numbers.h"
 #include "planner/snapshots/snapshot_planner.h"
 #include "planner/stages.h"
 #include "planner/stages/check_dentry_counts.h"
 #include "planner/stages/check_purged_files.h"
 #include "rules/files/file_data.h"
 #include "rules/location/reused_numbers.h"
+#include "rules/location/shared_numbers.h"
 #include "rules/location/untrusted_backtraces.h"
 #include "rules/resolve.h"
 
@@ -146,7 +146,9 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
   for (auto& [resolution, decisions, placement] : inodes) {
     rules::apply_purge_verdict(resolution, decisions, emitter.get_settings());
     restrictor.extract_conditional_note(resolution.inode, decisions);
-    describe_former_ownership(resolution, decisions, context.get_store(), emitter.get_settings());
+    rules::describe_former_ownership(
+        resolution, decisions,
+        make_dentry_reader(context.get_store(), emitter.get_settings().metadata_pool, resolution.inode));
     if (!rules::apply_new_parents(resolution, decisions) || !resolution.is_directory()) continue;
     DirectoryRow row = make_directory_row(resolution);
     row.revision = DirectoryRow::kReparented;

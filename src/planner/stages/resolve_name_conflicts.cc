@@ -9,12 +9,12 @@
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
 #include "planner/renumbering.h"
-#include "planner/shared_numbers.h"
 #include "planner/snapshots/snapshot_records.h"
 #include "planner/stages.h"
 #include "rules/fragments.h"
 #include "rules/location/committed_versions.h"
 #include "rules/location/name_state.h"
+#include "rules/location/shared_numbers.h"
 #include "store/omap_paging.h"
 
 namespace nsrebuild::planner {
@@ -165,7 +165,10 @@ class NameConflictResolver {
           .first->second.add_record(std::move(record));
     });
     std::optional<NameState> current;
-    SharedNumberCheck shared_numbers(parent, resolution, emitter_);
+    rules::SharedNumberCheck shared_numbers(parent, resolution, emitter_.get_settings(),
+                                            [this](InodeNumber inode, const LinkDecision& decision) {
+                                              emitter_.emit_record(kLinkDecisionsDataset, inode, decision);
+                                            });
     const auto finish_name = [&](NameState state) {
       if (!row.is_deleted) shared_numbers.add_name(state.name, state.conflict, state.unconfirmed_files);
       enqueue_name(std::move(state), directory, row);

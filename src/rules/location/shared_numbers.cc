@@ -1,51 +1,48 @@
-#include "planner/shared_numbers.h"
+#include "rules/location/shared_numbers.h"
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
 #include "base/text.h"
-#include "planner/dirfrag_reader.h"
 #include "rules/fragments.h"
 
-namespace nsrebuild::planner {
+namespace nsrebuild::rules {
 namespace {
 
-using rules::LinkDecision;
-
 // Returns what the directory's inode counts for its stored leaves.
-evidence::Usage sum_stored_leaves(const rules::DirectoryState& directory) {
+evidence::Usage sum_stored_leaves(const DirectoryState& directory) {
   evidence::Usage usage;
   for (const evidence::FragmentSummary& fragment : directory.fragments) {
-    if (fragment.fnode && rules::is_leaf(directory.frag_tree, fragment.frag))
-      usage += rules::make_usage(fragment.fnode->accounted_fragstat, fragment.fnode->accounted_rstat);
+    if (fragment.fnode && is_leaf(directory.frag_tree, fragment.frag))
+      usage += make_usage(fragment.fnode->accounted_fragstat, fragment.fnode->accounted_rstat);
   }
   return usage;
 }
 
 // Root reads every file. The directory's owner has either moved the file, or written the lost one.
-bool is_entitled(uint32_t uid, const rules::Resolution& directory) {
+bool is_entitled(uint32_t uid, const Resolution& directory) {
   return uid == 0 || (directory.summary && directory.summary->directory &&
                       uid == directory.summary->directory->ownership.uid);
 }
 
-// Unlike rules::may_have_lost_entries(), this includes a directory without a dentry or without any record.
-bool may_have_lost_name(const rules::Resolution& directory, const std::string& name) {
+// Unlike may_have_lost_entries(), this includes a directory without a dentry or without any record.
+bool may_have_lost_name(const Resolution& directory, const std::string& name) {
   if (!directory.is_directory()) return !directory.summary;
   const evidence::FragmentSummary* leaf =
-      rules::find_fragment(directory.directory, rules::find_name_leaf(directory.directory, name));
+      find_fragment(directory.directory, find_name_leaf(directory.directory, name));
   return directory.snapshots.has_lost_entries || (leaf != nullptr && !leaf->fnode && leaf->key_count > 0);
 }
 
 }  // namespace
 
-int64_t count_recursive_files(const rules::Resolution& resolution) {
+int64_t count_recursive_files(const Resolution& resolution) {
   if (!resolution.is_directory()) return 1;
   return resolution.summary ? evidence::get_summary_usage(*resolution.summary).files
                             : sum_stored_leaves(resolution.directory).files;
 }
 
-bool gains_data(const rules::Resolution& resolution) {
+bool gains_data(const Resolution& resolution) {
   const evidence::InodeSummary& summary = resolution.summary.value();
   return resolution.file.size > summary.size || resolution.file.layout != summary.layout;
 }
@@ -54,43 +51,42 @@ bool is_conditional_note(const LinkDecision& decision) {
   return decision.kind == LinkDecision::kNoted && decision.reason == Finding::kInodeReused;
 }
 
-void SharedNumberCheck::add_name(const std::string& name, const rules::NameConflict& conflict,
-                                 std::span<const rules::UnconfirmedBacktrace> files) {
-  const rules::DirectoryState& state = directory_.directory;
+void SharedNumberCheck::add_name(const std::string& name, const NameConflict& conflict,
+                                 std::span<const UnconfirmedBacktrace> files) {
+  const DirectoryState& state = directory_.directory;
   // An MDS stores the root's inode independently of its dirfrag.
   const bool is_counted = parent_ != cephfs::kRootInode && directory_.summary &&
                           directory_.summary->directory &&
-                          rules::find_fragment(state, rules::find_name_leaf(state, name)) == nullptr;
-  for (const rules::UnconfirmedBacktrace& file : files) {
-    if (is_counted && !is_entitled(file.uid, directory_) && rules::may_have_lost_entries(directory_)) {
+                          find_fragment(state, find_name_leaf(state, name)) == nullptr;
+  for (const UnconfirmedBacktrace& file : files) {
+    if (is_counted && !is_entitled(file.uid, directory_) && may_have_lost_entries(directory_)) {
       files_.emplace_back(file, name);
     } else {
       emit_uncounted_decision(file, name);
     }
   }
   if (!is_counted) return;
-  const auto claimed = absl::c_find_if(conflict.candidates, [&](const rules::Candidate& candidate) {
-    return absl::c_none_of(
-               files,
-               [&](const rules::UnconfirmedBacktrace& file) { return file.inode == candidate.inode; }) &&
+  const auto claimed = absl::c_find_if(conflict.candidates, [&](const Candidate& candidate) {
+    return absl::c_none_of(files,
+                           [&](const UnconfirmedBacktrace& file) { return file.inode == candidate.inode; }) &&
            (!conflict.null_dentry || candidate.claim.version >= conflict.null_dentry->version);
   });
   if (claimed != conflict.candidates.end()) claimed_ += {.entry_files = 1, .files = claimed->file_count};
 }
 
 // Without a count that could show a lost file, the file is restricted only as far as its access would widen.
-void SharedNumberCheck::emit_uncounted_decision(const rules::UnconfirmedBacktrace& file,
+void SharedNumberCheck::emit_uncounted_decision(const UnconfirmedBacktrace& file,
                                                 const std::string& name) const {
   if (!may_have_lost_name(directory_, name)) return;
-  const bool is_root_only = file.gains_data && !emitter_.get_settings().incomplete_journal_ranks.empty() &&
-                            !is_entitled(file.uid, directory_);
+  const bool is_root_only =
+      file.gains_data && !settings_.incomplete_journal_ranks.empty() && !is_entitled(file.uid, directory_);
   LinkDecision decision = make_decision(file, name, is_root_only);
   decision.reason = Finding::kInodeReused;
-  emitter_.emit_record(kLinkDecisionsDataset, file.inode, decision);
+  emit_decision_(file.inode, decision);
 }
 
-LinkDecision SharedNumberCheck::make_decision(const rules::UnconfirmedBacktrace& file,
-                                              const std::string& name, bool is_root_only) const {
+LinkDecision SharedNumberCheck::make_decision(const UnconfirmedBacktrace& file, const std::string& name,
+                                              bool is_root_only) const {
   const std::string detail =
       fmt::format("its data may be that of a lost file '{}' with the same number in directory {:#x}; {}",
                   escape_name(name), parent_,
@@ -104,7 +100,7 @@ LinkDecision SharedNumberCheck::make_decision(const rules::UnconfirmedBacktrace&
 // hard link has no other record either, but it is an entry that the recursive statistics do not count.
 bool SharedNumberCheck::has_unclaimed_file() const {
   const evidence::DirectorySummary& recorded = *directory_.summary->directory;
-  evidence::Usage unclaimed = rules::make_usage(recorded.dirstat, recorded.rstat);
+  evidence::Usage unclaimed = make_usage(recorded.dirstat, recorded.rstat);
   unclaimed -= sum_stored_leaves(directory_.directory);
   unclaimed -= claimed_;
   return unclaimed.entry_files + unclaimed.entry_directories > 0 && unclaimed.files != 0;
@@ -112,29 +108,28 @@ bool SharedNumberCheck::has_unclaimed_file() const {
 
 void SharedNumberCheck::emit_decisions() const {
   if (files_.empty()) return;
-  const bool are_counts_current = emitter_.get_settings().incomplete_journal_ranks.empty();
+  const bool are_counts_current = settings_.incomplete_journal_ranks.empty();
   const bool is_shared = are_counts_current && has_unclaimed_file();
   for (const auto& [file, name] : files_) {
-    // An undecided file keeps the access that its dentry grants. See also planner/moved_file_access.h.
+    // An undecided file keeps the access that its dentry grants. See also rules/moved_inode_access.h.
     const bool is_root_only = is_shared || (!are_counts_current && file.gains_data);
-    emitter_.emit_record(kLinkDecisionsDataset, file.inode, make_decision(file, name, is_root_only));
+    emit_decision_(file.inode, make_decision(file, name, is_root_only));
   }
 }
 
-void describe_former_ownership(rules::Resolution& resolution, std::span<LinkDecision> decisions,
-                               store::ObjectReader& reader, const evidence::Settings& settings) {
-  const auto append_ownership = [&](rules::FindingNote& note) {
-    const cephfs::Inode inode =
-        read_dentry_source(reader, settings.metadata_pool, resolution.inode, resolution.source).store.inode;
+void describe_former_ownership(Resolution& resolution, std::span<LinkDecision> decisions,
+                               DentryReader read_dentry) {
+  const auto append_ownership = [&](FindingNote& note) {
+    const cephfs::Inode inode = read_dentry(resolution.source).store.inode;
     note.detail +=
         fmt::format("; it had uid {}, gid {} and mode {:04o}", inode.uid, inode.gid, inode.mode & ALLPERMS);
   };
   for (LinkDecision& decision : decisions) {
     if (decision.kind == LinkDecision::kRootOnly) append_ownership(decision.note);
   }
-  for (rules::FindingNote& note : resolution.findings) {
+  for (FindingNote& note : resolution.findings) {
     if (resolution.file.is_root_only && note.finding == Finding::kInodeReused) append_ownership(note);
   }
 }
 
-}  // namespace nsrebuild::planner
+}  // namespace nsrebuild::rules

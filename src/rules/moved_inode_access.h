@@ -1,0 +1,46 @@
+// A file follows its backtrace even if that may be a snapshot's, or another file's (see
+// rules/location/shared_numbers.h). A directory follows its descendants' backtraces even if its own backtrace
+// confirms its dentry. Neither such a move nor a larger size may let further users read any data. Nor
+// may the snapshot copy of the dentry that it leaves, since the move may have preceded that snapshot.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <span>
+
+#include "rules/dentry_reader.h"
+#include "rules/placement.h"
+#include "rules/snapshots/snapshot_views.h"
+
+namespace nsrebuild::rules {
+
+// By inode. nullopt if the attributes are lost.
+using Ownerships = absl::flat_hash_map<InodeNumber, std::optional<evidence::Ownership>>;
+
+// Whether a user who cannot reach the source directory may reach `target`. `sources` and `targets` have the
+// two directories and their ancestors.
+bool exposes_inode(const Ownerships& sources, const Ownerships& targets, InodeNumber target,
+                   uint32_t inode_uid, bool may_share_number);
+
+// Returns the result of exposes_inode for the directories `source` and `target`.
+using ExposurePredicate = absl::FunctionRef<bool(InodeNumber source, InodeNumber target, uint32_t inode_uid,
+                                                 bool may_share_number)>;
+
+// Returns the change that clears the group and other bits of such an inode if its new directory is reachable
+// for users who could not reach its dentry, or if it may have grown into another file's data. Adds its former
+// mode to the finding in `placement`. `conditional_note` is that of a decision for which
+// is_conditional_note() holds, or null.
+std::optional<SetAttributes> restrict_moved_mode(const Resolution& resolution,
+                                                 std::span<const LinkDecision> decisions,
+                                                 const FindingNote* conditional_note,
+                                                 const Settings& settings, ExposurePredicate is_exposed,
+                                                 DentryReader read_dentry, Placement& placement);
+
+// Likewise for the copies of a former primary dentry in `views`, if further users can reach its directory
+// than the inode's present one. Adds the mode to their finding. Returns false if that needs an old_inode
+// and `placement` does not write the primary dentry. `views` is then invalid.
+bool restrict_snapshot_copies(const Resolution& resolution, ExposurePredicate is_exposed,
+                              DentryReader read_dentry, Placement& placement, SnapshotViews& views);
+
+}  // namespace nsrebuild::rules
