@@ -48,11 +48,6 @@ Duration choose_checkpoint_interval(size_t thread_count, Duration stage_age) {
   return std::clamp(stage_age / 16, min_interval, 10 * min_interval);
 }
 
-std::string describe_task(const Stage& stage, uint32_t task_index) {
-  const std::string& description = stage.definition.tasks[task_index].description;
-  return description.empty() ? fmt::format("task {} of {}", task_index, stage.definition.name) : description;
-}
-
 }  // namespace
 
 StageScheduler::StageScheduler(Runtime& runtime, WorkerTable& table, const Stage& stage, StageLaunch launch,
@@ -205,7 +200,7 @@ void StageScheduler::handle_failure(const RunningAttempt& attempt, const Failure
   if (failure.kind == FailureKind::kFatal || failure.kind == FailureKind::kPoolFull)
     throw Error(failure.message, failure.exit_code);
   const std::string reason =
-      fmt::format("{} on {}: {}", describe_task(stage_, task_index), worker.info.host, failure.message);
+      fmt::format("{} on {}: {}", describe_task(task_index), worker.info.host, failure.message);
   if (task_errors_.insert_or_assign(task_index, reason).second) spdlog::warn("retrying {}", reason);
   queue_.mark_failed(task_index);
   if (failure.kind == FailureKind::kTransient) worker.health.record_timeout(now);
@@ -454,84 +449,6 @@ void StageScheduler::record_assignment(WorkerId worker_id, uint64_t sequence) {
   share->second.first_assignment_sequence = std::min(share->second.first_assignment_sequence, sequence);
   for (const AttemptId id : share->second.attempt_ids)
     attempts_[id].first_assignment_sequence = std::min(attempts_[id].first_assignment_sequence, sequence);
-}
-
-StageOperations StageScheduler::summarize_stage() const {
-  const Duration now = runtime_.get_monotonic_time();
-  std::vector<WorkerActivity> activities;
-  for (const auto& [worker_id, share] : shares_) {
-    if (!share.operations) continue;
-    Duration busy_time = share.busy_time;
-    for (const AttemptId id : share.attempt_ids) busy_time += now - attempts_.at(id).start_time;
-    const Duration end_time = share.attempt_ids.empty() ? share.end_time : now;
-    activities.push_back({table_.workers.at(worker_id).info.host, static_cast<uint64_t>(busy_time.count()),
-                          &*share.operations, static_cast<uint64_t>((end_time - start_time_).count()),
-                          share.committed_task_count});
-  }
-  return summarize_operations(activities);
-}
-
-void StageScheduler::describe_device_access(Progress& progress) const {
-  if (!reads_devices()) return;
-  std::set<std::string_view> hosts;
-  for (const auto& [id, worker] : table_.workers) {
-    const WorkerInfo& info = worker.info;
-    if (worker.is_live && info.is_agent && info.device_reader_count == 0 &&
-        queue_.has_preferred_host(info.host))
-      hosts.insert(info.host);
-  }
-  progress.deviceless_host_count = hosts.size();
-  progress.deviceless_hosts.assign(hosts.begin(),
-                                   std::next(hosts.begin(), std::min(hosts.size(), kMaxListedCount)));
-}
-
-void StageScheduler::describe_attempts(Progress& progress, Duration worker_timeout) const {
-  describe_device_access(progress);
-  const Duration now = runtime_.get_monotonic_time();
-  double done_tasks = stage_.covered_tasks;
-  std::vector<const RunningAttempt*> oldest;
-  for (const auto& [id, attempt] : attempts_) {
-    oldest.push_back(&attempt);
-    if (attempt.is_stalled) continue;
-    const size_t first_index = attempt.ordered_task_ranges.size() - attempt.task_ranges.size();
-    for (size_t index = first_index;
-         index <= attempt.task_range_index && index < attempt.ordered_task_ranges.size(); ++index) {
-      const TaskRange& task_range = attempt.task_ranges[index - first_index];
-      const uint64_t last = index < attempt.task_range_index
-                                ? task_range.range.last
-                                : std::clamp(attempt.next_key, task_range.range.first, task_range.range.last);
-      done_tasks += static_cast<double>(last - task_range.range.first) /
-                    count_keys(stage_.definition.tasks[task_range.task_index].range);
-    }
-  }
-  progress.stages[stage_.index].progress_ppm =
-      static_cast<uint64_t>(1e6 * done_tasks / static_cast<double>(stage_.task_count));
-
-  std::stable_sort(oldest.begin(), oldest.end(), [](const auto* left, const auto* right) {
-    return std::tie(left->progress_time, left->start_time) <
-           std::tie(right->progress_time, right->start_time);
-  });
-  const auto stalled_count = std::count_if(oldest.begin(), oldest.end(), [&](const auto* attempt) {
-    return now - attempt->progress_time >= worker_timeout;
-  });
-  oldest.resize(std::min(oldest.size(), kMaxListedCount));
-  const size_t first_listed_index = progress.slowest_tasks.size();
-  for (const RunningAttempt* attempt : oldest) {
-    progress.slowest_tasks.push_back(
-        {table_.workers.at(attempt->worker_id).info.host,
-         describe_task(stage_, attempt->ordered_task_ranges[attempt->task_range_index].task_index),
-         static_cast<uint64_t>((now - attempt->start_time).count())});
-  }
-  if (stalled_count > 0) {
-    const SlowTask& task = progress.slowest_tasks[first_listed_index];
-    progress.wait_reasons.push_back(
-        fmt::format("{} on {}: no progress for {} s{}", task.description, task.host,
-                    (now - oldest.front()->progress_time) / std::chrono::seconds(1),
-                    stalled_count > 1 ? fmt::format(", nor in {} other tasks", stalled_count - 1) : ""));
-  }
-  for (const auto& [task_index, reason] : task_errors_) {
-    if (progress.wait_reasons.size() < 2 * kMaxListedCount) progress.wait_reasons.push_back(reason);
-  }
 }
 
 }  // namespace nsrebuild::engine

@@ -124,6 +124,7 @@ class StageScheduler {
   // The preferred host of the task range that `attempt` is working on.
   std::string_view get_data_host(const RunningAttempt& attempt) const;
   HostLoad measure_host_load() const;
+  std::string describe_task(uint32_t task_index) const;
   void describe_device_access(Progress& progress) const;
   uint64_t get_descriptor_id(WorkerId worker_id) const {
     return launch_.descriptor_ids[worker_id % launch_.descriptor_ids.size()];
