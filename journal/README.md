@@ -140,6 +140,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 
 - [assumptions-review](assumptions-review.md): Review of the assumptions about Ceph and FUSE
 - [design-review](design-review.md): Design review
+- [source-structure](source-structure.md): Rules apart from I/O, and typed datasets
 - [new-user-trial](new-user-trial.md): New-user trial
 - [oracle-review](oracle-review.md): Findings that excused real losses
 
