@@ -221,7 +221,8 @@ The check for outside writes made a checkpoint only after each listing page. At 
 each process fails every 8 s on average, so most attempts were lost. One comparison of 5,361 objects took 111 s and the next 277 s. No answer was wrong, but a failure
 lost more than the documented 7 s.
 
-The check was wrong twice. It took a job's first `status` for the time of its scan, and so expected the state pointer in a scan that preceded it. And it waited
+The check was wrong three times. Seed 41 loses the root's dirfrag, so no mount could list any old view before the first job, and the check called 4,947 correct reads mixed.
+Such a directory's old view is now its stored dentries, and the same record has no violation. It took a job's first `status` for the time of its scan, and so expected the state pointer in a scan that preceded it. And it waited
 for `ceph tell ... flush journal` from an MDS that it had killed.
 
 ### Review of changed tests

@@ -1,7 +1,8 @@
 """The promises to the clients of a mount: P5, and the durability of acknowledged writes.
 
-A directory's old view is what a mount listed before the first job. Its repaired view is decoded from the
-objects of the reference round. Each check takes a Record and yields a description of each violation.
+A directory's old view is what a mount listed before the first job, or its stored dentries if no path led to
+it. Its repaired view is decoded from the objects of the reference round. Each check takes a Record and yields
+a description of each violation.
 """
 
 import collections
@@ -39,6 +40,9 @@ class Views:
             for call in record.select_events("call", round=0)
             if "blob" in call
         }
+        for inode in self.damaged.directories.keys() - self.damaged.paths.keys():
+            entries = self.damaged.directories[inode]
+            self._old_views[inode] = {name: dentry.inode for name, dentry in entries.items()}
         # An fnode has a fixed length, so these have a dirfrag that is lost or whose header is truncated.
         self._damaged_directories = {
             get_object_inode(key)
