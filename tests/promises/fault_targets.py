@@ -39,7 +39,8 @@ class FaultTarget:
             yield
         finally:
             with self._lock:
-                if pid is not None and pid == self.pid:
+                # A cut-off outlives a restart, and would apply to the next process that gets `pid`.
+                if pid is not None and (pid == self.pid or fault == "cut-off"):
                     faults.lift_fault(self.cluster, fault, pid)
                     if fault == "kill":
                         self.restart_process()
