@@ -54,6 +54,7 @@ struct ObjectSpan {
   uint64_t last_size = 0;
   std::pair<uint64_t, uint64_t> last_written_object;  // The index and size of the last nonempty one.
   uint64_t written_mtime_ns = 0;                      // The newest of the nonempty ones.
+  ObjectStat minima{UINT64_MAX, UINT64_MAX, UINT32_MAX};
 
   uint64_t get_last_index() const { return indexes.back().first + indexes.back().second - 1; }
 };

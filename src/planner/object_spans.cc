@@ -38,6 +38,21 @@ void add_objects(const ObjectSpan& span, uint64_t first_single_count, uint64_t s
   add_span(std::move(middle), std::nullopt, evidence.data_objects, evidence);
 }
 
+// Adds the two halves of `span`, without their stats.
+void bisect_span(const ObjectSpan& span, InodeEvidence& evidence) {
+  ObjectSpan lower{span.pool, span.rados_namespace};
+  ObjectSpan upper = lower;
+  uint64_t missing_count = evidence::count_indexes_below(span.indexes) / 2;
+  for (const auto& [first, length] : span.indexes) {
+    const uint64_t lower_length = std::min(length, missing_count);
+    missing_count -= lower_length;
+    if (lower_length > 0) lower.indexes.emplace_back(first, lower_length);
+    if (lower_length < length) upper.indexes.emplace_back(first + lower_length, length - lower_length);
+  }
+  add_span(std::move(lower), std::nullopt, evidence.data_objects, evidence);
+  add_span(std::move(upper), std::nullopt, evidence.data_objects, evidence);
+}
+
 // Objects must be added in ascending order.
 void add_stat(const DataObject& object, ObjectSpan& span, evidence::ObjectStat& maxima) {
   const evidence::ObjectStat& stat = object.stat.value();
@@ -54,6 +69,8 @@ void add_stat(const DataObject& object, ObjectSpan& span, evidence::ObjectStat& 
     span.last_written_object = {object.index, stat.size};
     span.written_mtime_ns = std::max(span.written_mtime_ns, stat.mtime_ns);
   }
+  span.minima = {std::min(span.minima.size, stat.size), std::min(span.minima.mtime_ns, stat.mtime_ns),
+                 std::min(span.minima.truncate_sequence, stat.truncate_sequence)};
   maxima.size = std::max(maxima.size, stat.size);
   maxima.mtime_ns = std::max(maxima.mtime_ns, stat.mtime_ns);
   maxima.truncate_sequence = std::max(maxima.truncate_sequence, stat.truncate_sequence);
@@ -117,11 +134,14 @@ bool ObjectSpanBuilder::try_refine_span(InodeEvidence& evidence, std::span<const
   const ObjectSpan span = std::move(*stored);
   evidence.object_spans.erase(stored);
   objects.erase(objects.begin() + static_cast<ptrdiff_t>(*position));
-  if (has_stat) {
-    // Doubling the single objects keeps the number of rounds logarithmic.
-    add_objects(span, 0, std::max(objects.size(), max_object_count_), evidence);
-  } else {
+  // With a limit that grows with the single objects, the number of rounds stays small for any file.
+  const uint64_t max_single_count = std::max(objects.size(), max_object_count_);
+  if (!has_stat) {
     read_span(span, read_stats, evidence);
+  } else if (evidence::count_indexes_below(span.indexes) > max_single_count) {
+    bisect_span(span, evidence);
+  } else {
+    add_objects(span, 0, max_single_count, evidence);
   }
   return true;
 }

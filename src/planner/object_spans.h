@@ -31,7 +31,8 @@ class ObjectSpanBuilder {
   void finish_inode(evidence::InodeEvidence& evidence);
 
   // `positions` are from rules::list_needed_stats. If a span is among them, reads its stat. If it has one,
-  // the rules need single objects, so its last ones become that. Returns whether `evidence` has changed.
+  // its objects differ for the rules, so it is bisected, or dissolved if it is small. Returns whether
+  // `evidence` has changed.
   bool try_refine_span(evidence::InodeEvidence& evidence, std::span<const size_t> positions,
                        StatFunction read_stats) const;
 

@@ -18,6 +18,7 @@ namespace {
 
 // A whiteout that was not read may have a higher truncate_seq than the objects.
 constexpr uint32_t kTruncateSequenceStep = 1U << 20;
+constexpr size_t kMaxListedObjectCount = 3;  // A finding names this many unreferenced objects.
 constexpr uint32_t kTruncating = InodeSummary::kTruncatePending | InodeSummary::kTruncateUntrimmed;
 
 // The objects of the layout from the last one down to the last object set that holds data, and object 0.
@@ -54,6 +55,7 @@ class DataEndFinder {
     uint64_t object_set = UINT64_MAX;
     size_t known_count = 0;
     bool is_complete = false;
+    std::vector<size_t> span_positions;
     for (size_t position = objects_.size(); position-- > 0;) {
       const evidence::DataObject& object = objects_[position];
       if (!is_in_layout(object, layout_)) continue;
@@ -63,25 +65,74 @@ class DataEndFinder {
         object_set = object.index / layout_.stripe_count;
       }
       if (is_complete && object.index > 0) continue;
-      if (!object.stat || needs_single_objects(object)) {
+      if (!object.stat || needs_single_objects(object, end)) {
         end.needed_stats.push_back(position);
         continue;
       }
       ++known_count;
       add_object(position, end);
+      if (evidence_.find_span(object) != nullptr) span_positions.push_back(position);
     }
+    if (end.needed_stats.empty() && !span_positions.empty())
+      end.needed_stats = list_boundary_spans(end, span_positions);
     return end;
   }
 
  private:
-  // The maxima of a span suffice only if a truncation hides all of its objects.
-  bool needs_single_objects(const evidence::DataObject& object) const {
+  // The maxima of a span suffice only if none of its objects holds data of the file, and all or none are
+  // foreign.
+  bool needs_single_objects(const evidence::DataObject& object, const DataEnd& end) const {
     const evidence::ObjectSpan* span = evidence_.find_span(object);
-    return span != nullptr &&
-           (summary_ == nullptr || !starts_beyond_size({.index = span->indexes.front().first}) ||
-            std::max(object.stat->truncate_sequence, 1U) >= summary_->truncate_sequence ||
-            cephfs::get_object_end_offset(layout_, object.index + layout_.stripe_count, object.stat->size) >
-                max_offset_);
+    if (span == nullptr) return false;
+    if (end.offset > 0) return true;  // Only those in the last object set count.
+    const evidence::ObjectStat& maxima = *object.stat;
+    if (maxima.size == 0) return false;
+    const bool has_empty_object = span->minima.size == 0;
+    const uint64_t first_index = span->indexes.front().first;
+    if (cephfs::get_object_end_offset(layout_, first_index, 1) > max_offset_) return has_empty_object;
+    if (summary_ == nullptr || !starts_beyond_size({.index = first_index}) ||
+        cephfs::get_object_end_offset(layout_, object.index + layout_.stripe_count, maxima.size) >
+            max_offset_)
+      return true;
+    if (has_larger_file_) return has_empty_object;
+    if (get_truncate_sequence(maxima) < summary_->truncate_sequence) return false;
+    const auto is_foreign = [&](const evidence::ObjectStat& stat) {
+      return get_truncate_sequence(stat) == summary_->truncate_sequence && has_recorded_mtime(stat);
+    };
+    return has_empty_object || !is_size_final_ || !is_foreign(span->minima) || !is_foreign(maxima);
+  }
+
+  // Returns those of `span_positions` that have objects which other rules need singly: those that a finding
+  // names, and those in the last object set of the file or of all written objects.
+  std::vector<size_t> list_boundary_spans(const DataEnd& end, std::vector<size_t> span_positions) const {
+    const uint64_t size = std::max(end.offset, summary_ != nullptr ? summary_->size : 0);
+    const auto named_positions =
+        std::span(end.foreign_objects).last(std::min(end.foreign_objects.size(), kMaxListedObjectCount));
+    const auto get_set_index = [&](uint64_t index) { return index - index % layout_.stripe_count; };
+    uint64_t last_written_index = 0;
+    for (const evidence::DataObject& object : objects_) {
+      if (!is_in_layout(object, layout_) || !object.stat || object.stat->size == 0) continue;
+      const evidence::ObjectSpan* span = evidence_.find_span(object);
+      last_written_index = span != nullptr ? span->last_written_object.first : object.index;
+    }
+    std::erase_if(span_positions, [&](size_t position) {
+      if (objects_[position].stat->size == 0) return true;
+      const evidence::ObjectSpan& span = *evidence_.find_span(objects_[position]);
+      return cephfs::get_object_end_offset(layout_, get_set_index(span.indexes.front().first), 1) > size &&
+             span.last_written_object.first < get_set_index(last_written_index) &&
+             !absl::c_linear_search(named_positions, position);
+    });
+    return span_positions;
+  }
+
+  static uint32_t get_truncate_sequence(const evidence::ObjectStat& stat) {
+    return std::max(stat.truncate_sequence, 1U);
+  }
+
+  // A write need not set an mtime.
+  bool has_recorded_mtime(const evidence::ObjectStat& stat) const {
+    const cephfs::Time mtime = evidence::make_time(stat.mtime_ns);
+    return mtime.seconds != 0 && evidence::round_up_seconds(mtime) <= write_ceiling_;
   }
 
   void add_object(size_t position, DataEnd& end) const {
@@ -92,7 +143,7 @@ class DataEndFinder {
       return;
     }
     if (summary_ != nullptr && offset > summary_->size) {
-      const uint32_t truncate_sequence = std::max(object.stat->truncate_sequence, 1U);
+      const uint32_t truncate_sequence = get_truncate_sequence(*object.stat);
       // A write that races with a truncation can leave bytes beyond the size, which the OSD hides.
       const bool is_hidden = truncate_sequence < summary_->truncate_sequence;
       const bool is_foreign =
@@ -114,9 +165,7 @@ class DataEndFinder {
   // none is newer than the record.
   bool is_written_after_record(size_t position, std::vector<size_t>& needed_stats) const {
     const evidence::DataObject& object = objects_[position];
-    const cephfs::Time mtime = evidence::make_time(object.stat->mtime_ns);
-    // A write need not set an mtime.
-    if (mtime.seconds != 0 && evidence::round_up_seconds(mtime) <= write_ceiling_) return false;
+    if (has_recorded_mtime(*object.stat)) return false;
     if (!can_hold_backtrace(object)) return true;
     if (!object.stat->writer_id) needed_stats.push_back(position);
     // A repair tool or a rolled-back job hides who has set the mtime.
@@ -371,7 +420,6 @@ bool has_file_data(const InodeEvidence& evidence) {
 
 void report_unreferenced_data(const InodeEvidence& evidence, const cephfs::FileLayout* layout,
                               std::span<const size_t> foreign_objects, Resolution& resolution) {
-  constexpr size_t kMaxListedObjectCount = 3;
   std::vector<std::string> descriptions;
   size_t object_count = 0;
   for (size_t position = 0; position < evidence.data_objects.size(); ++position) {

@@ -22,6 +22,7 @@ constexpr uint64_t kSecond = 1'000'000'000;
 struct File {
   evidence::Settings settings{.metadata_pool = 1, .data_pools = {kPool, kPool + 1}};
   std::optional<evidence::StoredPrimary> dentry;
+  bool has_larger_file = false;                                // See evidence::NumberReuse.
   std::map<std::pair<int64_t, uint64_t>, ObjectStat> objects;  // By pool and index.
 };
 
@@ -47,6 +48,10 @@ File make_random_file(uint64_t seed) {
     }
   }
   if (generator() % 4 == 0) return file;
+  if (generator() % 8 == 0) file.objects.at({kPool, 0}).size = 0;
+  for (auto& [id, stat] : file.objects) stat.mtime_ns *= generator() % 200 == 0 ? 0 : 1;
+  if (generator() % 8 == 0) file.settings.max_file_size = (1 + generator() % end_index) * kObjectSize;
+  file.has_larger_file = generator() % 8 == 0;
   evidence::InodeSummary summary{
       .version = 5,
       .file_type = DT_REG,
@@ -55,6 +60,12 @@ File make_random_file(uint64_t seed) {
       .truncate_sequence = static_cast<uint32_t>(choose_value({1, 2, 4})),
       .layout = {kPool},
       .ctime_ceiling = static_cast<uint32_t>(choose_value({60, 100, 200}))};
+  if (generator() % 4 == 0) {
+    summary.layout = evidence::compact_layout({.stripe_unit = 1 << 20,
+                                               .stripe_count = static_cast<uint32_t>(choose_value({2, 13})),
+                                               .object_size = kObjectSize,
+                                               .pool = kPool});
+  }
   if (generator() % 3 == 0) {
     summary.flags = evidence::InodeSummary::kOpenForWriting;
     summary.open_file = {70 * kSecond, summary.ctime_ceiling * kSecond, generator() % 2 == 0};
@@ -74,6 +85,7 @@ Outcome resolve_file(const File& file, size_t max_object_count, bool knows_white
   evidence::InodeEvidence evidence{.inode = cephfs::kFirstRegularInode};
   ObjectSpanBuilder builder(max_object_count);
   if (file.dentry) evidence.add_record(*file.dentry);
+  if (file.has_larger_file) evidence.reuse = {.shared_number = evidence.inode, .has_larger_file = true};
   for (const auto& [id, stat] : file.objects) {
     if (knows_whiteouts && stat.size == kWhiteoutSize) continue;
     evidence.add_record(
@@ -130,6 +142,49 @@ TEST(ObjectSpanTest, RecordCountDoesNotFollowTheFileSize) {
   file.dentry.reset();
   for (auto& [id, stat] : file.objects) stat.size = id.second == 0 ? 0 : kWhiteoutSize;
   EXPECT_LT(resolve_file(file, 8, false).max_record_count, 20) << "whiteouts";
+}
+
+// The first third of the objects has the file's data.
+TEST(ObjectSpanTest, RecordCountDoesNotFollowTheObjectsAfterTheData) {
+  constexpr uint64_t kObjectCount = 100'000;
+  constexpr uint64_t kDataCount = kObjectCount / 3;
+  const auto expect_few_records = [&](uint64_t later_size, uint32_t truncate_sequence,
+                                      const auto& modify_file) {
+    File file;
+    for (uint64_t index = 0; index < kObjectCount; ++index)
+      file.objects[{kPool, index}] = {index < kDataCount ? kObjectSize : later_size, kSecond, 1, 0};
+    file.dentry = {{cephfs::kRootInode, {}, "file"},
+                   {.file_type = DT_REG,
+                    .link_count = 1,
+                    .size = kDataCount * kObjectSize,
+                    .truncate_sequence = truncate_sequence,
+                    .layout = {kPool},
+                    .ctime_ceiling = 2}};
+    modify_file(file);
+    const Outcome outcome = resolve_file(file, 8, false);
+    EXPECT_EQ(outcome.resolution, resolve_file(file, SIZE_MAX, false).resolution);
+    EXPECT_LT(outcome.max_record_count, kObjectCount / 100);
+  };
+  {
+    SCOPED_TRACE("empty objects of a file without attributes");
+    expect_few_records(0, 1, [](File& file) { file.dentry.reset(); });
+  }
+  {
+    SCOPED_TRACE("a truncation that has emptied half of the later objects");
+    expect_few_records(kObjectSize, 2, [&](File& file) {
+      for (uint64_t index = kDataCount; index < 2 * kDataCount; ++index)
+        file.objects[{kPool, index}] = {0, kSecond, 2};
+    });
+  }
+  {
+    SCOPED_TRACE("objects of an earlier file with the same inode number");
+    expect_few_records(kObjectSize, 1, [](File&) {});
+  }
+  {
+    SCOPED_TRACE("objects beyond max_file_size");
+    expect_few_records(kObjectSize, 1,
+                       [&](File& file) { file.settings.max_file_size = kDataCount * kObjectSize; });
+  }
 }
 
 }  // namespace
