@@ -99,7 +99,7 @@ The job then published an outdated size. A successor also took such a lost objec
 
 The version costs its varint per later object, and only if the filesystem may have clones. Test: `test_change_of_a_last_object_is_named_despite_snapshot_trimming`.
 
-The comparison of changed PGs stays on librados. It needs to know whether an object was trimmed since its last write, which a device's listing did not give.
+The comparison of changed PGs needs to know whether an object was trimmed since its last write, so it has [a batch format of its own](outside-writers.md#the-cost-of-a-comparison).
 
 ## Access is off by default
 

@@ -120,6 +120,25 @@ The stage cannot end before the OSD is marked down, so any order of the work can
 writes its PGs in turn, and waits at the first one with a replica on the dead OSD. Hedging the registration was rejected on paper: the entry that loses
 may still be stored, and would get a healthy agent blocklisted.
 
+**So repairs in healthy PGs do wait for a dead OSD.** Measured on real Ceph 16 with 8 OSDs, 2 replicas, 32 PGs, 40,000 objects and one process of 2 threads. One OSD was paused under `nodown` for 15 s,
+and the writes were counted by the versions of the PGs that it does not hold.
+
+| Paused at the first log line of | OSD | Writes during the pause | Writes until the repair's end |
+|---|---|---|---|
+| `remove_former_primaries.write_objects` | 1 | 0 | 718 |
+| The same | 3 | 215 | 795 |
+| `write_objects` | 2 | 3 | 553 |
+| The same | 4 | 0 | 299 |
+
+| What waits, by the code | Why it stays |
+|---|---|
+| No dentry is inserted until all former primary dentries are removed | An MDS that starts in between must find no inode with two primary dentries |
+| No directory is committed until all are written | A mount must not see half of a move |
+| Each batch registers its writer and reads the control object, which may be on that OSD | That is the guard against a writer that wakes late |
+| A thread ends its batch before it starts the next | It could go on with other PGs, but only up to the first of the waits above |
+
+Only an order for each move, instead of these barriers, would remove the wait. It was not built: the job still could not end before the OSD is marked down, so it would save at most the duration of the writes.
+
 ## Wrong guesses
 
 - **"A worker that reports is reachable."** Its reports ended each probe before the second mailbox was tried, although they did not acknowledge its assignment.

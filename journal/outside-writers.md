@@ -138,6 +138,31 @@ comparison on each of its peers. For the data pools that would cost as much as b
 
 Tests: `test_unfound_during_reopening.py`, `OutsideWriteTest.DriverThatRestartsDuringPublicationListsNoPool` and `PartialFailureTest.OnlyAPromptTakeoverKeepsTheContinuityValue`.
 
+## The cost of a comparison
+
+**Problem.** In [the rehearsal](rehearsal.md#the-stand-in-again), one replaced OSD made the reopening take 70 s instead of 6, with 64 s in `compare_objects`.
+
+**Wrong guess:** that the stage had too few tasks. It has one for each PG, on the host of its primary. But a backfill raises the `up_thru` of each peer, which selects all PGs of that peer, and on 31 hosts
+nearly every OSD is one. Each object then cost a read through librados. On more hosts only the peers are compared, but each takes as long.
+
+| Option | Outcome |
+|---|---|
+| Split the PGs' ranges over all agents | The engine does that already. The primary OSD's core still serves every read |
+| Select only the PGs that have peered | Rejected: a PG's own interval needs `pg query` or ceph-mgr. Those PGs would still be read through librados |
+| Compare the manifests of the scan's own batches | Rejected: they lack the epoch of a later data object's last write, and decode every dentry |
+| **A batch format with only the versions, on the job's scan path** | Chosen. It reads no omap. The same code judges an object on every path |
+
+Measured on real Ceph 16 with 4 OSDs on one overloaded host: 105,000 objects in 32 PGs, and one OSD marked down before each run. The two programs alternated on one job.
+
+| | Seconds of the stage | RADOS operations |
+|---|---|---|
+| librados | 2.54, 2.60, 2.86 | 105,263 to 105,277 |
+| Devices | 0.74, 0.65, 0.64 | 32, and a probe for each PG |
+
+Without device access or the class, the cost is unchanged. That path now checkpoints after 128 objects instead of 1,024: under `--max-ops 80`, a page outlasted the time between two faults of the promise check.
+
+Test: `test_comparison_paths.py`.
+
 ## Another program writes during `verify`
 
 `verify` noticed only an MDS, and the progress of jobs and mounts. Comparing the PG versions alone would refuse every result in a pool that another application uses, or after any peering.

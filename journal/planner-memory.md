@@ -19,7 +19,19 @@ The builder and the rules alone, with 25 million objects (105 TB) and no store, 
 
 **Cost.** The stats that a scan has given for such a file are dropped, and read again if a rule needs them. Each hole takes 16 bytes.
 
-**Open.** Objects after the end of the data stay single, unless they are whiteouts or a truncation hides the whole span: the known issue `trailing-object-memory`.
+**Objects after the end of the data** stayed single at first, because the rule doubled the single objects until it reached that end. An interrupted truncation of many terabytes leaves millions.
+
+| Option | Result |
+|---|---|
+| Accept a span whose objects are all empty | Not enough: one span has the data and the objects after it |
+| Cut the span into runs of equal stats while it is read | Not built. What counts as equal depends on the recorded size and times, which only the rule knows |
+| Bisect a span until the rule treats all objects of each part alike (chosen) | 140,000 empty objects add 13 MiB under a limit of 16 MiB, where the test had allowed 24 and failed |
+
+A part stays a span if its objects are all empty, all hidden by a truncation, or all foreign. The last needs the minima of their stats too. Each bisection reads a half again, so a boundary costs up to twice the span's reads more.
+Objects that alternate between these kinds still become single.
+
+Wrong guess: that only the search for the end looks at objects after it. Striped layouts in the random test found two other rules: one examines the file's last object set (seed 2,766), and one the last
+written set (seed 846,607). Both sets now stay single, and 3 million seeds passed once.
 
 **Tests.** `ObjectSpanTest` compares 20,000 random files with and without spans. `test_large_file_memory.py`.
 
@@ -38,5 +50,27 @@ Only a directory with more than 2,048 such entries goes to `settle-listed-names`
 
 ## A long journal
 
-The undo images copy whole journal objects. 440 MiB of journal took 310 MiB under a limit of 64 MiB. With the present engine it takes 120 MiB, and 2,152 MiB of journal take 173 MiB.
-That is up to 29 MiB for each thread, which holds several copies of a 4 MiB object whatever its share is. A cap on those threads was not built. `test_journal_image_memory.py` has the smaller case.
+The undo images copy whole journal objects, so one record has 4 MiB. `plan` took 120 MiB under a limit of 64 MiB for 440 MiB of journal, and 173 MiB for 2,152 MiB.
+
+**Wrong guess:** that this was all, at up to 29 MiB for each thread. Only `plan` had been measured. The later stages read those records, and a cursor held a decoded block of each of its
+sequences, so their memory grew with the journal.
+
+| Option | Result |
+|---|---|
+| Fewer threads for these stages | Not built. One cursor alone exceeded the limit |
+| Consecutive keys for a journal's objects | Not built. It changes a stored key, and large dirfrags have the same cause |
+| A cursor takes the key of a block above 1 MiB from the index, and reads the block when it returns it (chosen) | Nearly all of the gain in the first two rows below. Such blocks have no readahead |
+| The writer frees each copy of a record as soon as it has the next (chosen) | About 6 MiB for each thread: with the first change alone, the third row had 199 MiB |
+
+Peaks of `recover --keep-offline` on real Ceph 16 with incompressible journal objects, from one run each. An empty filesystem takes about 60 MiB.
+
+| Journal, MiB | Limit, MiB | Threads | Before, MiB | With both changes, MiB |
+|---|---|---|---|---|
+| 400 | 64 | 2 | 579 | 108 |
+| 600 | 44 | 2 | 821 | 116 |
+| 400 | 128 | 6 | 202 | 161 |
+| 2,000 | 256 | 12 | 339 | 248 |
+
+With 16 MiB for each thread, which is the least, the journal adds less than the limit in the last two rows, and 57 MiB under the limit of 44 MiB.
+
+**Tests.** `test_journal_image_memory.py`, and `RunTest.CursorReadsALargeRecordOnlyWhenItReturnsIt`.

@@ -71,6 +71,20 @@ the last stage, which copies the journals in large allocations on top of the ret
 long attempt lowered the peak to 759 MiB, for 1% of the CPU time. It cost much more on real Ceph, so it now runs
 once per stage: see [baseline.md](baseline.md).
 
+## Ten times the size, with production's features
+
+`nsrebuild-lab synthetic --objects-per-file 2 --directory-percent 24 --snapshots 30 --hard-link-percent 1 --second-pool --threads 2`, with seeds 81 to 83 and the two sizes alternating.
+The damage grows with the size. The host was overloaded, so the time is CPU time, without the generator's. No run had a mismatch.
+
+| `--files` | Objects | CPU µs per object | State bytes per inode | Of those, from the scanners |
+|---|---|---|---|---|
+| 300,000 | 0.99 million | 15.3, 15.7, 14.8 | 208, 217, 210 | 93, 93, 93 |
+| 3,000,000 | 9.93 million | 15.8, 14.9, 14.0 | 204, 203, 202 | 117, 115, 115 |
+
+Time and state grow linearly: per object, their medians fall by 3%. The scanners' share grows by a quarter.
+
+The first run never ended. The scan lists a whiteout again at the position of its name, and this store has another order. It now lists the whole page again if the names do not give its positions: `test_synthetic_store.py`.
+
 ## What is left
 
 The profile is flat. Shares at 30 million objects, with an agent:
