@@ -117,6 +117,7 @@ the time at which they were written, and the [manual](../README.md) describes th
 - [host-simulation](host-simulation.md): Measuring and simulating many hosts
 - [many-hosts](many-hosts.md): From 12 hosts to 1,000
 - [rehearsal](rehearsal.md): Rehearsing the run on 1,000 hosts
+- [thousand-hosts](thousand-hosts.md): 200 million objects on 496 hosts, where the time goes, and the projection
 - [stock-comparison](stock-comparison.md): A fair time for the stock procedure
 - [synthetic-benchmarks](synthetic-benchmarks.md): 200 million objects and 3.2 billion files on the synthetic store
 - [synthetic-costs](synthetic-costs.md): Our own CPU, bytes and memory per object

@@ -64,7 +64,7 @@ process had 32 reads in flight at a latency of about 30 ms, and the hosts were 4
 
 | Option | Outcome |
 |---|---|
-| Localized reads on each replica's host | Not built. They cannot tell the OSDs of one host apart, and need an agent there. From memory of Ceph, librados then searches the CRUSH map's buckets for each OSD of each read, which grows with the cluster |
+| Localized reads on each replica's host | Not built; [balanced ones](#digests-on-several-hosts) were, later. They cannot tell the OSDs of one host apart, and need an agent there. From memory of Ceph, librados then searches the CRUSH map's buckets for each OSD of each read, which grows with the cluster |
 | Compare only the keys that a change touches, with the plan's prior values | Not built. It saves the primary's read, but copies that differ elsewhere in a changed dirfrag would no longer be refused |
 | Run each task on the host of its PG's primary | Not built. It makes one read in three local, and needs the requests under other keys |
 | **Select each copy in turn** | Chosen. librados takes the acting OSD `rand() % count` in the submitting thread, so `srand` before each read selects it. The log still proves the sender: if a later librados chooses otherwise, only the number of reads rises |
@@ -75,6 +75,15 @@ The selection alone, on real Ceph 16 with 3 OSDs, 300,000 objects and a load of 
 show the ratio.
 
 In one run, the replicas of new PGs refused all reads for 3.5 s, also of absent objects. The likely cause is the read lease, which a replica gets only with a renewal.
+
+## Digests on several hosts
+
+On 496 hosts the comparison took 92 s, and overloaded the slowest. So where the metadata pool is on several hosts, and has at least 32 requests per PG, a task on each copy's host first digests that copy.
+An object whose digests are equal and come from as many OSDs as the pool's size needs nothing more. Every other object is compared as before, so a refusal, a moved PG or a wrong host costs only time.
+That halved the median host's time, and ended the timeouts, but [did not shorten the tail](thousand-hosts.md#the-changes).
+
+An OSD that is down when a job starts counts as an earlier failure only if a PG of the filesystem lacks a copy. One that was out and replaced made each job wait for 30 s, and a second
+OSD's failure then changed the audit log. Skipping all OSDs that are out would miss a cluster that has no spare one.
 
 ## A write between the reads
 

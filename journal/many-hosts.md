@@ -1,7 +1,7 @@
 # From 12 hosts to 1,000
 
 The target was 120 s for 200 million objects on 1,000 one-core hosts. The one run took 424 s, and was not checked
-against the ground truth. [docs/scale.md](../docs/scale.md) has the hardware and the phase times. All figures are single runs on real Ceph.
+against the ground truth. The hosts were like those of [the later run](thousand-hosts.md), and the product was 0.1.0. All figures are single runs on real Ceph.
 
 ## What the smaller runs changed
 

@@ -280,7 +280,7 @@ The digests were equal, but **that trial failed,** for two reasons:
 
 - One agent's fault was due after the recovery's end, because it was timed by the slower first recovery. A fault now comes at the latest when the
   host fails. The trial on 12 hosts has that change, and passed.
-- **The audit logs differed, which is an open bug of the product.** The first log was lost with the operator's host, so the cause is inferred, and was
+- **The audit logs differed, which was a bug of the product,** [since fixed](bad-primary-copies.md#digests-on-several-hosts). The first log was lost with the operator's host, so the cause is inferred, and was
   then reproduced by itself. `ReplicaComparison` counts an OSD that is down when the job begins as an earlier failure, even if it is out and has no PG.
   Another OSD that fails during the job then leaves `replica-unreadable` findings: 26 in the reproduction. Such an OSD also makes each job wait until it is 30 s old.
 
