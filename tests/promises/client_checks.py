@@ -88,6 +88,17 @@ class Views:
                 ends[parent] |= parents - {parent}
         return ends
 
+    def list_removed_duplicates(self, parent):
+        """Returns the directories that lose their dentry in `parent`, and keep another stored one."""
+        return [
+            dentry.inode
+            for dentry in self.damaged.directories.get(parent, {}).values()
+            if dentry.inode in self.repaired.directories
+            and self.repaired.get_locations(dentry.inode)
+            and self.repaired.get_locations(dentry.inode)
+            <= self.damaged.get_locations(dentry.inode) - {dentry.location}
+        ]
+
     def list_switched_directories(self, path):
         """Those whose view `publish --subtree path` may change: its own, ancestors, and ends of moves."""
         pending = [inode for other, inode in self.repaired.directory_paths.items() if is_within(other, path)]
@@ -96,6 +107,7 @@ class Views:
             if inode not in directories:
                 directories.add(inode)
                 pending += [*self.repaired.list_ancestors(inode), *self.move_ends.get(inode, ())]
+                pending += self.list_removed_duplicates(inode)
         return directories
 
     def is_interrupted(self, call):
