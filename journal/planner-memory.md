@@ -46,6 +46,10 @@ written set (seed 846,607). Both sets now stay single, and 3 million seeds passe
 
 Only a directory with more than 2,048 such entries goes to `settle-listed-names`, so most jobs skip that stage. With the shortcuts disabled, all do, which lets the random histories compare the two.
 
+One run on the synthetic store rebuilt a directory of 10 million entries, with `--files 13400000 --objects-per-file 1 --directory-percent 1 --largest-directory 10000000 --lose-metadata-pool --seed 84`,
+and had no mismatch. Its agent had 2 threads and a limit of 256 MiB. It had peaked at 186 MiB when the names were settled, and at **295 MiB, above the limit,** during `trace-paths`. That includes the program
+and the generator's tables. The cause was not examined.
+
 **Test.** `test_large_directory_memory.py`.
 
 ## A long journal

@@ -39,6 +39,9 @@ partition, SIGINT, and a corrupt read of a run. Each seed must show that:
 | `--defect double-counting`: a resumed listing repeats an object | 500 | 126 |
 | `--defect volatile-audit`: the audit log is acknowledged before it is durable | 500 | 500 |
 
+Before release 0.4.0, seeds 1 to 10,000 of `recovery`, `sequence` and `histogram` passed on 517b5b20 with the change of a8874745. Seed 232 of `operator-sequence` failed there: a link
+that had moved to the root became root's, which is the symptom that 8d11e92a fixes. On 79be5261, which has that fix, seeds 1 to 8,000 of that workload passed.
+
 The unit tests run the first 500 seeds of each case except unguarded publication, which few seeds reach. For that defect and for the product,
 two directed cases run on each of the 8 filesystems. One freezes the publisher before its first dentry write, until the MDS is serving.
 The other applies every write again after the MDS has started, for seeds 0 to 4, of which only 0 is fault-free.
