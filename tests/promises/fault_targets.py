@@ -129,7 +129,9 @@ class Daemon(FaultTarget):
         return int((self._lab_directory / "run" / f"{self.name}.pid").read_text())
 
     def restart_process(self):
-        self.cluster.run_lab("start", self._lab_directory, f"--daemon={self.name}")
+        # `start` skips a killed daemon that has not exited yet, whose pid a later fault would then signal.
+        for command in ("stop", "start"):
+            self.cluster.run_lab(command, self._lab_directory, f"--daemon={self.name}")
 
 
 def list_daemons(cluster, log, lab_directory, daemon_type):
