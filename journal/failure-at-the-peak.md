@@ -139,6 +139,8 @@ and the writes were counted by the versions of the PGs that it does not hold.
 
 Only an order for each move, instead of these barriers, would remove the wait. It was not built: the job still could not end before the OSD is marked down, so it would save at most the duration of the writes.
 
+`test_publication_with_paused_osd.py` is the expected failure. It pauses the OSD before the first repair, and none of 66 objects in healthy PGs was written in 20 s. Without the pause, it passes.
+
 ## Wrong guesses
 
 - **"A worker that reports is reachable."** Its reports ended each probe before the second mailbox was tried, although they did not acknowledge its assignment.

@@ -48,7 +48,13 @@ Only a directory with more than 2,048 such entries goes to `settle-listed-names`
 
 One run on the synthetic store rebuilt a directory of 10 million entries, with `--files 13400000 --objects-per-file 1 --directory-percent 1 --largest-directory 10000000 --lose-metadata-pool --seed 84`,
 and had no mismatch. Its agent had 2 threads and a limit of 256 MiB. It had peaked at 186 MiB when the names were settled, and at **295 MiB, above the limit,** during `trace-paths`. That includes the program
-and the generator's tables. The cause was not examined.
+and the generator's tables.
+
+**Cause, from reading the code.** One task totals all entry changes of a directory, and `EntryTotals::new_entry_hashes` in `trace_paths.cc` keeps a 4-byte hash of each new entry for `split_rebuilt_leaves`.
+No share of the limit covers that vector. It holds 38 MiB for 10 million entries, and 64 MiB while it is reallocated at 8.4 million. That exceeds the excess of 39 MiB, but no heap profile confirms it.
+A count for each leaf would do instead, because the function only counts the hashes by leaf. That is not built.
+
+There is no expected failure. The memory tests allow a growth of 24 MiB under their lowest limit. By calculation, the vector exceeds that widely only from 8.4 million rebuilt entries, which is 60 times their largest case.
 
 **Test.** `test_large_directory_memory.py`.
 
