@@ -27,6 +27,18 @@ bool is_repeated(const LostInode& lost, const Attributes& planned) {
           }));
 }
 
+void send_changes(std::span<LostInode* const> inodes, const ParallelMds& mds) {
+  mds.for_each_index(inodes.size(), [&](size_t index) {
+    LostInode& lost = *inodes[index];
+    const std::optional<Reason> reason = apply_change(lost, mds.client);
+    lost.change.value().outcome = reason ? ChangeRecord::kSkipped : ChangeRecord::kApplied;
+    spdlog::debug("{} the change of inode {:#x}", reason ? "skipped" : "sent", lost.inode);
+    if (!reason) return;
+    lost.state = LostInode::kExcluded;
+    lost.reason = *reason;
+  });
+}
+
 void apply_batch(std::span<LostInode* const> batch, const ChangeLog& log, const ParallelMds& mds) {
   std::vector<ChangeRecord> records;
   for (LostInode* lost : batch) {
@@ -36,15 +48,10 @@ void apply_batch(std::span<LostInode* const> batch, const ChangeLog& log, const 
   }
   log.append_records(records);
   spdlog::debug("logged {} changes", records.size());
-  mds.for_each_index(batch.size(), [&](size_t index) {
-    LostInode& lost = *batch[index];
-    const std::optional<Reason> reason = apply_change(lost, mds.client);
-    lost.change.value().outcome = reason ? ChangeRecord::kSkipped : ChangeRecord::kApplied;
-    spdlog::debug("{} the change of inode {:#x}", reason ? "skipped" : "sent", lost.inode);
-    if (!reason) return;
-    lost.state = LostInode::kExcluded;
-    lost.reason = *reason;
-  });
+  // The replacement of a file by a symlink saves and resets its directory's mtime, so directories follow.
+  const auto first_directory = std::ranges::find_if(batch, &LostInode::is_directory);
+  send_changes({batch.begin(), first_directory}, mds);
+  send_changes({first_directory, batch.end()}, mds);
   mds.client.sync_changes();
   spdlog::debug("synced {} changes", batch.size());
   records.clear();

@@ -172,6 +172,22 @@ def test_lost_dirfrags(cluster):
     assert "/top/work/linked" not in assert_usable(cluster)
 
 
+def test_directory_gets_its_mtime_although_its_symlinks_are_replaced(start_cluster):
+    cluster = start_cluster(conf={"mds_symlink_recovery": "false"})
+    with cluster.mount_client() as client:
+        client.call_function(create_entries, [("/top/", 0, 0, 0o755), ("/top/d/", ALICE, GROUP, 0o755)])
+        for index in range(40):
+            client.symlink("target", f"/top/d/{index}")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.utime("/top/d", (1000, 2000))
+    cluster.flush_journals()
+    cluster.run_nsrebuild("backup")
+    expected = lose_dirfrags(cluster, ["/top", "/top/d"])
+    restore_backup(cluster, *LATEST, "--threads", 8)
+    assert_trees_equal(omit_paths(cluster.snapshot_tree(), []), omit_paths(expected, []), FIELDS)
+
+
 def test_empty_directory_that_its_parent_still_counts(cluster):
     entries = [(f"/{path}/", ALICE, GROUP, 0o750) for path in ("a", "a/empty", "b", "b/empty", "b/deleted")]
     with cluster.mount_client() as client:
