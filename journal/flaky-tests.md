@@ -33,6 +33,10 @@ The first guess was that `nsrebuild` leaves a stopped reader behind. It sends SI
 no stopped reader existed after the failure recurred. The product signals only children that it has not reaped, whose
 ids cannot be reused.
 
+One pytest worker died without a message. A script outside the repository had sent SIGTERM at that second to a process that
+had already exited. The search for the sender found that the promise check could restart a daemon before its exit,
+which `nsrebuild-lab start` skips. It now waits for the exit.
+
 ## Seconds
 
 The planner rounds ctimes and btimes to seconds, and treats two events of one second as unordered. Nearly all of these rules compare
@@ -46,6 +50,14 @@ an event before a failure with one after it. Tests relied on the duration of the
 | A wait in the next mount or replay | Chosen: the steps in between usually take that time anyway |
 
 A test that orders two events without a failure between them calls `wait_for_later_second` itself.
+
+## A race of the product
+
+`test_lost_dirfrags` failed in CI, and then in 2 of 24 runs, with a directory's mtime one second late. That looked like
+another pair of events in one second. In fact `restore-attributes` changed the directories and files of a batch
+concurrently. Replacing a file by a symlink saves and resets its directory's mtime, and so could revert the restored one.
+Now a batch's directories follow its files, and 40 of 40 runs passed. A new test with 40 symlinks failed in 2 of 4 runs
+before the fix, and in 0 of 40 after it.
 
 ## What failed
 
