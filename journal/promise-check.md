@@ -225,6 +225,38 @@ The check was wrong three times. Seed 41 loses the root's dirfrag, so no mount c
 Such a directory's old view is now its stored dentries, and the same record has no violation. It took a job's first `status` for the time of its scan, and so expected the state pointer in a scan that preceded it. And it waited
 for `ceph tell ... flush journal` from an MDS that it had killed.
 
+### Later changes of the check
+
+Each was reviewed by a model that did not write it.
+
+| Commit | Change | Why |
+|---|---|---|
+| b2a09ab9 | A directory that no path leads to has its stored dentries as its old view | Seed 41, above |
+| 0384d547 | A cut-off ends even if its target has restarted | A later process with the same id stayed cut off |
+| b647899c | A subtree that removes a directory's second dentry may also switch that directory and its ancestors | Seed 42 reported one such switch as out of order. Every view was whole, and the same record now has no violation |
+
+### Results for 0.4.0
+
+Measured on real Ceph: one 32-core host under a load average of 60 to 190, with 3 OSDs, 3 replicas and 2 ranks, and a new cluster for each row. The backup workload had `--fails-mds`.
+97cdec50 is the frozen product. 627c1130 has one later change, to the order in which `restore-attributes` sends a batch, so only that workload was repeated.
+
+| Product | Ceph | Workload | Seed | Rounds | Seconds | Faults | Client calls | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 97cdec50 | 16.2.15 | Recovery | 4016 | 5 | 802 | 241 | 26,737 | 0 |
+| 97cdec50 | 18.2.7 | Recovery | 4018 | 6 | 1,128 | 353 | 40,687 | 0 |
+| 97cdec50 | 16.2.15 | Backup | 4116 | 5 | 247 | 72 | 1,630 | 0 |
+| 97cdec50 | 18.2.7 | Backup | 4118 | 4 | 204 | 80 | 931 | 2 of `change_log`, below |
+| 627c1130 | 16.2.15 | Backup | 4216 | 4 | 198 | 56 | 1,315 | 0 |
+| 627c1130 | 18.2.7 | Backup | 4218 | 2 | 160 | 63 | 542 | 0 |
+
+All 15 jobs that `status` showed in the recovery rounds had read devices.
+
+In seed 4118, two symlinks have two applied records each, and the right attributes. A command was suspended between its changes and the log of their outcomes.
+These symlinks belonged to root, as they do after a repair, so the next command could not see that change, and logged one that changed nothing. The first then woke and stored its outcome.
+Both records are true, and the manual does not promise a single one. The check is too strict for such an inode, and **is not corrected**: another seed can report this again.
+
+The five tests of `make test` took 275 to 343, 177 to 211, 178 to 190, 121 to 171 and 37 to 77 s in three runs on Ceph 16, and at most 353 s in one run on Ceph 18.
+
 ### Review of changed tests
 
 | Change | Verdict |
@@ -238,6 +270,7 @@ for `ceph tell ... flush journal` from an MDS that it had killed.
 | `flow_control_test.cc` allows 50 and 10,000 samples instead of 20 and 1,000, dc28145d | As strict. The new window needs 42 and about 8,200, and the old one needed 7 and 254 |
 | `EveryDecodedObjectCountsForTheRateLimit` was deleted, dc28145d | Weaker. Restored, with an exact count |
 | The harness waits for peering, ceph-mgr and a later second, 3438b033; pidfd, 3ae405f0; two setup timeouts, 40882f8e | As strict. Only preconditions changed. No test now mounts within the second of `fs fail` |
+| The check waits for a killed daemon's exit before it restarts it, f4c584b0 | As strict. The faults and assertions are the same |
 
 ## Rounds
 
