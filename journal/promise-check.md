@@ -253,7 +253,7 @@ All 15 jobs that `status` showed in the recovery rounds had read devices.
 
 In seed 4118, two symlinks have two applied records each, and the right attributes. A command was suspended between its changes and the log of their outcomes.
 These symlinks belonged to root, as they do after a repair, so the next command could not see that change, and logged one that changed nothing. The first then woke and stored its outcome.
-Both records are true, and the manual does not promise a single one. The check is too strict for such an inode, and **is not corrected**: another seed can report this again.
+Both records are true, and the manual does not promise a single one. The check now allows further records whose planned values all equal their prior ones, and that record then has no violation. A second record that changes a value is still one.
 
 The five tests of `make test` took 275 to 343, 177 to 211, 178 to 190, 121 to 171 and 37 to 77 s in three runs on Ceph 16, and at most 353 s in one run on Ceph 18.
 

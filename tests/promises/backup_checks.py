@@ -69,14 +69,19 @@ def check_restored_tree(record):
 
 
 def check_change_log(record):
-    """Each lost inode that the command has changed has one applied record, and no other inode has one."""
+    """Each lost inode that the command has changed has one applied record, and no other inode has one.
+
+    A command cannot tell whether a suspended one has restored values that equal the repaired ones. So it may
+    add a record whose planned values all equal its prior ones.
+    """
     for round_index in list_restored_rounds(record):
         text = record.blobs[record.select_events("change_log", round=round_index)[0]["blob"]]
-        actual = collections.Counter(
-            entry["path"].removesuffix(RENAMED_SUFFIX)
-            for entry in map(json.loads, text.splitlines())
-            if entry["outcome"] == "applied" and "action" not in entry
-        )
+        change_counts = collections.Counter()
+        for entry in map(json.loads, text.splitlines()):
+            if entry["outcome"] == "applied" and "action" not in entry:
+                is_change = any(entry["prior"].get(name) != value for name, value in entry["planned"].items())
+                change_counts[entry["path"].removesuffix(RENAMED_SUFFIX)] += is_change
+        actual = collections.Counter({path: max(1, count) for path, count in change_counts.items()})
         lost_paths = set(filter(has_lost_attributes, get_tree(record, round_index, "initial")))
         expected = collections.Counter(lost_paths - {RECLAIMED_PATH})
         for path in sorted((actual - expected) + (expected - actual)):

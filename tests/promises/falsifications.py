@@ -582,6 +582,14 @@ def change_inode_without_log_record(record):
     set_fields(record, "change_log", {}, blob=store_blob(record, text))
 
 
+@detected_by(backup_checks.check_change_log, round_kind="backup")
+def change_inode_twice(record):
+    lines = record.blobs[record.select_events("change_log")[0]["blob"]].splitlines()
+    entry = {"path": PROBE_PATH, "outcome": "applied", "prior": {}, "planned": {"ownership": "1:1 0600"}}
+    text = "\n".join([*lines, json.dumps(entry), json.dumps(entry)])
+    set_fields(record, "change_log", {}, blob=store_blob(record, text))
+
+
 @detected_by(backup_checks.check_backup_list, round_kind="backup")
 def complete_interrupted_backup(record):
     event = record.select_events("backup_list")[-1]
