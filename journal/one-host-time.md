@@ -14,6 +14,36 @@ Each series has a new seed and alternated with `ba40c83`. Every tree was checked
 The targets are 4 and 3, and the goals 6 and 4.5. In the run of 7.03 s, every stage was about 1.4 times as slow, and the last interval, in which the ranks start,
 took 1.3 s instead of 0.3. The run of 30.3 s came just before it, and its CPUs waited 799 s for the hypervisor, against 5 and 11 s in the other two.
 
+## The release's code
+
+`c7a8b344` (seed 81505) ran on a contended host: in each round, the CPUs waited 880 to 3,760 s for the hypervisor, and the builds took up to 1.8 times as long.
+The series' time limit ended it after two of three rounds, and the first run of `ba40c83` with full WALs timed out. Every finished run's tree was checked.
+
+| Case | `ba40c83`, s | `c7a8b344`, s | Speedup |
+|---|---|---|---|
+| Compacted | 35.7, 33.3 | 7.30, 7.23 | 4.9, 4.6 |
+| Full WALs | 28.6 in the second round | 13.84, 7.39 | **2.1**, 3.9 |
+| `--mds-files 64000`, seed 81606 | 4.11, 4.37 | 2.89 in the first round | 1.5 |
+
+The 2.1 compares different rounds, and the CPUs waited longer in the first. The CPU time on compacted OSDs was 87 s, against 69 to 83 s at `a62c90b1`; that of `ba40c83` was 499 s,
+against 456 to 495 s. So this series cannot exclude a small regression. The MDS-written tree had 1,920 hard links, 32 snapshots and 19 lost dirfrags; 2.2 of its 2.9 s lay outside any stage.
+
+The stock procedure was not run again. Its 564, 617 and 636 s alternated with `45179ce`.
+
+## 10 million objects
+
+One run each, with full WALs and seed 81404, on an idle host. `79be5261` has the product code of `c7a8b344`.
+
+| Commit | Wall s | Fence | Scan | Resolve, connect | Plan | Publish | Reopen | Other | Client + OSD CPU s | Peak MiB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `ba40c83` | 122.6 | 0.8 | 92.1 | 17.9 | 3.5 | 3.9 | 2.3 | 2.2 | 615 + 2,237 | 951 |
+| `79be5261` | **17.4** | 0.5 | 3.6 | 2.7 | 3.0 | 4.4 | 1.9 | 1.4 | 196 + 212 | 612 |
+
+The limit is 13.3 s. Planning and writing the repair are now half of the time, and no faster than before.
+
+**Failed.** A first series kept the disks and their copy on tmpfs, and each of its three finished runs timed out after 15 minutes with no output. The likely cause is memory:
+each copy takes 41 to 56 GiB of the host's 128. `--saved-directory` puts the copy elsewhere. Compacted OSDs were therefore not measured at this size.
+
 ## The limit
 
 The least time is the CPU time of the clients and OSDs divided by 32, plus the time in which no stage can run. The cheapest run used
