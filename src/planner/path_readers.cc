@@ -23,7 +23,7 @@ Ownerships list_ownerships(const Ancestry& ancestry, InodeNumber directory) {
   Ownerships ownerships;
   // Former links can form a cycle.
   for (const DirectoryRow* row = nullptr;
-       ownerships.size() < kMaxDirectoryDepth && (row = ancestry.find_row(directory)) != nullptr;) {
+       ownerships.size() < ancestry.get_row_count() && (row = ancestry.find_row(directory)) != nullptr;) {
     ownerships.push_back(row->ownership.value_or(Ownership{}));
     if (row->has_lost_attributes) ownerships.back().permissions = 0;
     if (directory == cephfs::kRootInode) return ownerships;

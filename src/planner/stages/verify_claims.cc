@@ -35,12 +35,10 @@ class ClaimVerifier {
   // Returns the pool of a new file in the directory, or nullopt if lost attributes may have set another.
   std::optional<int64_t> find_file_pool(uint64_t key) {
     ancestry_.load_ancestors({&key, 1});
-    const DirectoryRow* row = ancestry_.find_row(get_key_inode(key));
-    // The cycles are not cut yet.
-    for (size_t depth = 0; row != nullptr && depth < kMaxDirectoryDepth; ++depth) {
+    for (const auto& [inode, row] : ancestry_.list_chain(get_key_inode(key))) {
+      if (row == nullptr) break;
       if (row->layout.pool >= 0) return row->layout.pool;
       if (row->has_lost_attributes) break;
-      row = ancestry_.find_row(row->link.parent);
     }
     return std::nullopt;
   }
