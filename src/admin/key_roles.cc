@@ -111,7 +111,8 @@ std::vector<KeyRole> list_key_roles(const RoleScope& scope) {
       write + Grants{"allow rw pool=" + backup_pool, "allow rw pool=" + quote_name(scratch_pool_name)} +
       grant_filesystem(scope, "class nsrebuild scan_batch");
   const Grants inspect = grant_pools(scope, "r") + Grants{"allow r pool=" + backup_pool};
-  const Grants restore = {"allow rw fsname=" + quote_name(scope.filesystem.name)};
+  // `p` permits quotas, layouts and pins.
+  const Grants restore = {"allow rwp fsname=" + quote_name(scope.filesystem.name)};
   const Grants back_up =
       grant_filesystem(scope, "r", PoolSelection::kMetadata) +
       Grants{"allow rw pool=" + quote_name(scope.state_pool_name), "allow rw pool=" + backup_pool};

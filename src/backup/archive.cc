@@ -45,13 +45,13 @@ class ArchiveReader {
     return bytes;
   }
 
-  Manifest read_manifest() const {
-    require_condition(read_bytes(kSignature.size()) == kSignature, "is no export of `nsrebuild backup`");
+  bool read_signature() const { return read_bytes(kSignature.size()) == kSignature; }
+
+  // It follows the signature. Returns nullopt if it is damaged.
+  std::optional<Manifest> read_manifest() const {
     uint64_t length = 0;
     read_bytes(sizeof(length)).copy(reinterpret_cast<char*>(&length), sizeof(length));
-    std::optional<Manifest> manifest = decode_manifest(read_bytes(length));
-    require_condition(manifest.has_value(), "has a damaged manifest");
-    return std::move(manifest).value();
+    return length <= kMaxObjectBytes ? decode_manifest(read_bytes(length)) : std::nullopt;
   }
 
  private:
@@ -101,10 +101,28 @@ void export_backup(const BackupPool& pool, const Manifest& manifest, const std::
   sync_parent_directory(path);
 }
 
+std::optional<Manifest> read_exported_manifest(const std::string& path) {
+  if (!is_regular_file(std::filesystem::symlink_status(path))) return std::nullopt;
+  const ArchiveReader reader(path);
+  return reader.read_signature() ? reader.read_manifest() : std::nullopt;
+}
+
+std::string link_export(const std::string& path, const Manifest& manifest) {
+  std::string link_path = path + "." + manifest.get_id();
+  check_call(link(path.c_str(), link_path.c_str()) == 0 ||
+                 (errno == EEXIST && std::filesystem::equivalent(path, link_path)),
+             "create", link_path);
+  sync_parent_directory(link_path);
+  return link_path;
+}
+
 Manifest import_backup(const BackupPool& pool, const FilesystemIdentity& filesystem,
                        const std::string& path) {
   const ArchiveReader reader(path);
-  Manifest manifest = reader.read_manifest();
+  reader.require_condition(reader.read_signature(), "is no export of `nsrebuild backup`");
+  std::optional<Manifest> decoded = reader.read_manifest();
+  reader.require_condition(decoded.has_value(), "has a damaged manifest");
+  Manifest manifest = std::move(decoded).value();
   reader.require_condition(
       manifest.filesystem.matches(filesystem),
       fmt::format("is a backup of another filesystem, named '{}'", escape_name(manifest.filesystem_name)));

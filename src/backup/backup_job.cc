@@ -9,6 +9,7 @@
 #include "backup/selection.h"
 #include "backup/stages.h"
 #include "job/backup_pool_name.h"
+#include "job/start_time.h"
 
 namespace nsrebuild::backup {
 namespace {
@@ -37,11 +38,16 @@ engine::Program make_program(const job::Backend& backend, const engine::Job& job
 
 store::FilesystemInfo require_active_filesystem(store::Cluster& cluster, const std::string& name) {
   store::FilesystemInfo filesystem = cluster.get_filesystem(name);
-  if (filesystem.are_all_ranks_active()) return filesystem;
-  throw Error(fmt::format("not every rank of filesystem '{}' is active, so its metadata may be damaged; no "
-                          "backup is stored or deleted",
-                          name),
-              ExitCode::kRefused);
+  // Without a standby, the rank of a dead daemon stays up:active.
+  const auto is_laggy = [](const auto& entry) { return entry.second.is_laggy; };
+  if (filesystem.are_all_ranks_active() && std::ranges::none_of(filesystem.up_ranks, is_laggy))
+    return filesystem;
+  throw Error(
+      fmt::format(
+          "not every rank of filesystem '{}' is active and responsive, so its metadata may be damaged; no "
+          "backup is stored or deleted",
+          name),
+      ExitCode::kRefused);
 }
 
 Manifest create_backup(const job::Backend& backend, const job::JobCounter& counter, const BackupPool& pool,
@@ -57,6 +63,10 @@ Manifest create_backup(const job::Backend& backend, const job::JobCounter& count
                     .start_time_ns = get_time_ns(),
                     .job_series = counter.get_series(),
                     .job_number = counter.read_number()};
+  for (const BackupListing& listing : pool.list_backups()) manifest.order_after(listing.manifest);
+  for (const job::RecoveryJob& recovery : job::RecoveryJob::list_jobs(backend, counter)) {
+    if (const auto time_ns = job::read_start_time_ns(recovery)) manifest.job_start_times_ns.insert(*time_ns);
+  }
   const uint64_t manifest_version = pool.begin_backup(manifest.get_id());
   const std::string parameters =
       serialize(BackupParameters{{.metadata_pool = filesystem.metadata_pool,
@@ -86,6 +96,7 @@ Manifest create_backup(const job::Backend& backend, const job::JobCounter& count
   manifest.end_time_ns = get_time_ns();
   manifest.inode_count = contents.inode_count;
   manifest.corrupt_dentry_count = contents.corrupt_dentry_count;
+  manifest.damaged_directory_count = contents.damaged_directory_count;
   manifest.segments = std::move(contents.segments);
   require_active_filesystem(backend.cluster, filesystem.name);
   if (counter.read_number() != manifest.job_number)

@@ -8,12 +8,18 @@ namespace nsrebuild::backup {
 namespace {
 
 constexpr char kIdFormat[] = "%Y-%m-%d_%H-%M-%E3S";
+constexpr int64_t kIdResolutionNs = 1'000'000;
 
 std::string format_id(absl::Time time) { return absl::FormatTime(kIdFormat, time, absl::UTCTimeZone()); }
 
 }  // namespace
 
-std::string Manifest::get_id() const { return format_id(absl::FromUnixNanos(start_time_ns)); }
+std::string Manifest::get_id() const { return format_id(absl::FromUnixNanos(start_time_ns + id_offset_ns)); }
+
+void Manifest::order_after(const Manifest& earlier) {
+  id_offset_ns =
+      std::max(id_offset_ns, earlier.start_time_ns + earlier.id_offset_ns + kIdResolutionNs - start_time_ns);
+}
 
 std::vector<SegmentInfo> Manifest::list_segments() const {
   std::vector<SegmentInfo> all;
@@ -35,9 +41,11 @@ bool is_valid_id(std::string_view text) {
 std::optional<Manifest> decode_manifest(std::string_view stored) {
   const std::optional<std::string> contents = engine::unwrap_envelope(stored);
   if (!contents) return std::nullopt;
-  if (!contents->starts_with(serialize(kFormatVersion)))
+  if (std::string_view fields = *contents; consume_varint(fields) > kFormatVersion)
     throw Error("a newer release of nsrebuild has written the backup", ExitCode::kRefused);
-  return deserialize<Manifest>(*contents);
+  auto manifest = deserialize<Manifest>(*contents);
+  manifest.version = kFormatVersion;
+  return manifest;
 }
 
 }  // namespace nsrebuild::backup

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,7 @@ namespace nsrebuild::backup {
 
 using cephfs::InodeNumber;
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 struct DentryName {
   InodeNumber parent = 0;
@@ -96,10 +97,21 @@ struct Manifest {
   uint64_t inode_count = 0;
   uint64_t corrupt_dentry_count = 0;
   std::map<Table, std::vector<SegmentInfo>> segments;  // In key order.
+  // Version 1 lacks the following fields.
+  uint64_t damaged_directory_count = 0;  // A dirfrag of each is absent, or has no readable fnode.
+  // Added to the start time in the id, so that it follows the ids of the earlier backups whatever the clocks.
+  int64_t id_offset_ns = 0;
+  // Of the jobs that existed at the start. They identify a job, whose number is reused after a lost counter.
+  std::set<int64_t> job_start_times_ns;
+  static constexpr size_t kRequiredFieldCount = 10;
   NSREBUILD_FIELDS(version, filesystem_name, filesystem, start_time_ns, end_time_ns, job_series, job_number,
-                   inode_count, corrupt_dentry_count, segments)
+                   inode_count, corrupt_dentry_count, segments, damaged_directory_count, id_offset_ns,
+                   job_start_times_ns)
 
-  std::string get_id() const;  // The start time in UTC, so ids sort by age.
+  std::string get_id() const;  // A time in UTC. Ids sort in the order in which the backups were made.
+  void order_after(const Manifest& earlier);
+  // Whether damage has kept entries out of it.
+  bool is_partial() const { return corrupt_dentry_count > 0 || damaged_directory_count > 0; }
   std::vector<SegmentInfo> list_segments() const;
   uint64_t count_bytes() const;
 };

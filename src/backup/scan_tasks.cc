@@ -6,6 +6,7 @@
 #include "scan/encoding_refusal.h"
 #include "scan/pool_walker.h"
 #include "scan/scan.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::backup {
 namespace {
@@ -22,8 +23,7 @@ class BackupVisitor : public scan::ObjectVisitor {
   std::unique_ptr<scan::DirfragVisitor> begin_dirfrag(cephfs::DirfragId dirfrag,
                                                       const scan::ObjectAttributes& /*attributes*/,
                                                       std::string_view header) override {
-    const std::optional<cephfs::Fnode> fnode = evidence::try_decode_fnode(header);
-    return std::make_unique<EntryVisitor>(*this, dirfrag.inode, fnode ? fnode->version : 0);
+    return std::make_unique<EntryVisitor>(*this, dirfrag, evidence::try_decode_fnode(header));
   }
 
   void visit_base_inode(InodeNumber inode, std::string_view data) override {
@@ -42,8 +42,10 @@ class BackupVisitor : public scan::ObjectVisitor {
  private:
   class EntryVisitor : public scan::DirfragVisitor {
    public:
-    EntryVisitor(BackupVisitor& owner, InodeNumber directory, uint64_t fnode_version)
-        : owner_(owner), directory_(directory), fnode_version_(fnode_version) {}
+    EntryVisitor(BackupVisitor& owner, cephfs::DirfragId dirfrag, const std::optional<cephfs::Fnode>& fnode)
+        : owner_(owner), directory_(dirfrag.inode), fnode_version_(fnode ? fnode->version : 0) {
+      if (fnode && dirfrag.frag.is_valid()) covered_frag_ = dirfrag.frag;
+    }
 
     void visit_entry(std::string_view omap_key, std::string_view value) override {
       const std::optional<cephfs::DentryKey> key = cephfs::parse_dentry_key(omap_key);
@@ -60,16 +62,24 @@ class BackupVisitor : public scan::ObjectVisitor {
                            StoredLink{std::string(key->name), dentry.remote_inode, fnode_version_});
       }
     }
-    void finish_dirfrag() override {}
+    void finish_dirfrag() override {
+      if (covered_frag_) owner_.write_coverage(directory_, *covered_frag_);
+    }
 
    private:
     BackupVisitor& owner_;
     InodeNumber directory_;
     uint64_t fnode_version_;
+    std::optional<cephfs::Frag> covered_frag_;
   };
+
+  void write_coverage(InodeNumber directory, const Coverage& coverage) {
+    context_.get_output(kCoverageDataset).append_record(get_inode_key(directory), coverage);
+  }
 
   void write_primary(DentryName location, const cephfs::Dentry& dentry) {
     const cephfs::Inode& inode = dentry.store.inode;
+    if (inode.is_directory()) write_coverage(inode.number, DirectoryDentry{location, inode.version});
     observations_.append_record(
         get_inode_key(inode.number),
         Observation{StoredInode{inode.version, make_inode_record(std::move(location), dentry)}});
@@ -82,6 +92,35 @@ class BackupVisitor : public scan::ObjectVisitor {
 
 }  // namespace
 
+engine::StageSpec make_repeated_stage(const char* function, uint32_t index) {
+  return {.name = index == 0 ? function : fmt::format("{}_{}", function, index + 1),
+          .function = function,
+          .progress_label = "scan"};
+}
+
+std::string format_expire_counter(cephfs::Rank rank) { return fmt::format("expire_position_{}", rank); }
+
+void refuse_damaged_journal(cephfs::Rank rank, std::string_view location) {
+  throw Error(
+      fmt::format("{} of the journal of rank {} is damaged, so no backup is stored or deleted; run `ceph "
+                  "tell mds.FS:{} flush journal` before that MDS restarts",
+                  location, rank, rank),
+      ExitCode::kRefused);
+}
+
+bool read_dirfrag(engine::TaskContext& context, store::PoolId pool, cephfs::DirfragId dirfrag,
+                  std::string_view header) {
+  const store::ObjectId object{pool, "", cephfs::format_object_name(dirfrag.inode, dirfrag.frag.value)};
+  BackupVisitor visitor(context);
+  const std::unique_ptr<scan::DirfragVisitor> entries = visitor.begin_dirfrag(dirfrag, {}, header);
+  store::for_each_omap_entry(context.get_store(), object, "",
+                             [&](std::string& key, std::string& value) { entries->visit_entry(key, value); });
+  if (context.get_store().read_object({.object = object, .omap_header = true}).omap_header.empty())
+    return false;
+  entries->finish_dirfrag();
+  return true;
+}
+
 // A listing of the pool would take as long as the scan, while the journal moves on.
 void list_journal_objects(engine::TaskContext& context) {
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
@@ -93,13 +132,8 @@ void list_journal_objects(engine::TaskContext& context) {
     const store::ObjectId object = get_object(inode, 0);
     const std::string data = context.get_store().read_object({object, store::ByteRange{}}).data;
     decltype(decode(data)) value;
-    if (!scan::try_decode_object(object, [&] { value = decode(data); })) {
-      throw Error(
-          fmt::format("object {} of the journal of rank {} is damaged; run `ceph tell mds.FS:{} flush "
-                      "journal` before that MDS restarts",
-                      object.name, rank, rank),
-          ExitCode::kRefused);
-    }
+    if (!scan::try_decode_object(object, [&] { value = decode(data); }))
+      refuse_damaged_journal(rank, "object " + object.name);
     return value;
   };
   const InodeNumber inode =
@@ -108,6 +142,7 @@ void list_journal_objects(engine::TaskContext& context) {
           .inode;
   const cephfs::JournalHeader header = decode_first_object(inode, cephfs::decode_journal_header);
   const uint64_t object_size = header.layout.object_size;
+  context.add_counter(format_expire_counter(rank), header.expire_position);
   // The header's write position lags.
   for (uint64_t index = header.expire_position / object_size;; ++index) {
     const store::ObjectId object = get_object(inode, index);

@@ -64,28 +64,44 @@ FilesystemIdentity read_identity(const job::RecoveryJob& job) {
 }
 
 bool is_before_job(const Manifest& manifest, const job::RecoveryJob& job) {
-  // The numbers of one series of jobs need no clock.
-  if (manifest.job_series == job.get_counter().get_series()) return manifest.job_number < job.get_number();
+  // The numbers of one series of jobs need no clock, but they restart if its counter is lost.
+  const bool is_same_series = manifest.job_series == job.get_counter().get_series();
+  if (is_same_series && manifest.job_number < job.get_number()) return true;
+  const std::optional<int64_t> start_time_ns = job::read_start_time_ns(job);
   // No backup ends while a job that has not run a stage yet keeps the filesystem stopped.
-  return manifest.end_time_ns < job::read_start_time_ns(job).value_or(INT64_MAX);
+  if (!start_time_ns) return !is_same_series;
+  return !manifest.job_start_times_ns.contains(*start_time_ns) && manifest.end_time_ns < *start_time_ns;
 }
 
-std::optional<Manifest> select_latest_backup(const std::vector<BackupListing>& listings,
-                                             const job::RecoveryJob& job) {
+std::vector<Manifest> select_latest_backups(const std::vector<BackupListing>& listings,
+                                            const job::RecoveryJob& job) {
   const FilesystemIdentity identity = read_identity(job);
+  std::vector<Manifest> selected;
   for (const BackupListing& listing : boost::adaptors::reverse(listings)) {
     const Manifest& manifest = listing.manifest;
-    if (listing.state == BackupListing::kComplete && manifest.filesystem.matches(identity) &&
-        is_before_job(manifest, job))
-      return manifest;
+    if (listing.state != BackupListing::kComplete || !manifest.filesystem.matches(identity) ||
+        !is_before_job(manifest, job))
+      continue;
+    selected.push_back(manifest);
+    if (!manifest.is_partial()) break;
   }
-  return std::nullopt;
+  return selected;
+}
+
+std::set<std::string> list_required_ids(const std::vector<BackupListing>& listings,
+                                        std::span<const job::RecoveryJob> jobs) {
+  std::set<std::string> ids;
+  for (const job::RecoveryJob& job : jobs) {
+    for (const Manifest& manifest : select_latest_backups(listings, job)) ids.insert(manifest.get_id());
+  }
+  return ids;
 }
 
 std::string describe_backup(const Manifest& manifest) {
   return fmt::format(
-      "backup {} (UTC), {:.1f} days old", manifest.get_id(),
-      absl::FDivDuration(absl::Now() - absl::FromUnixNanos(manifest.start_time_ns), absl::Hours(24)));
+      "backup {} (UTC), {:.1f} days old{}", manifest.get_id(),
+      absl::FDivDuration(absl::Now() - absl::FromUnixNanos(manifest.start_time_ns), absl::Hours(24)),
+      manifest.is_partial() ? ", partial" : "");
 }
 
 std::optional<std::string> describe_latest_backup(const job::RecoveryJob& job) {
@@ -96,8 +112,10 @@ std::optional<std::string> describe_latest_backup(const job::RecoveryJob& job) {
     if (std::ranges::any_of(backend.cluster.list_pg_placements(pool->get_pool()),
                             &store::PgPlacement::is_inactive))
       throw Error("their pool has an inactive PG");
-    if (const std::optional<Manifest> latest = select_latest_backup(pool->list_backups(), job))
-      return describe_backup(*latest);
+    const std::vector<Manifest> latest = select_latest_backups(pool->list_backups(), job);
+    if (latest.empty()) return std::nullopt;
+    return describe_backup(latest.back()) +
+           (latest.size() > 1 ? fmt::format(", and {} later partial ones", latest.size() - 1) : "");
   } catch (const Error& error) {
     spdlog::warn("cannot read the backups: {}", error.what());
   }
@@ -107,15 +125,11 @@ std::optional<std::string> describe_latest_backup(const job::RecoveryJob& job) {
 std::vector<std::string> delete_old_backups(const BackupPool& pool, uint64_t count,
                                             std::span<const job::RecoveryJob> jobs) {
   const std::vector<BackupListing> listings = pool.list_backups();
-  std::set<std::string> required_ids;
-  for (const job::RecoveryJob& job : jobs) {
-    if (const std::optional<Manifest> latest = select_latest_backup(listings, job))
-      required_ids.insert(latest->get_id());
-  }
+  const std::set<std::string> required_ids = list_required_ids(listings, jobs);
   std::vector<std::string> deleted_ids;
   for (const BackupListing& listing : boost::adaptors::reverse(listings)) {
     if (count > 0) {
-      count -= listing.state == BackupListing::kComplete ? 1 : 0;
+      count -= listing.state == BackupListing::kComplete && !listing.manifest.is_partial() ? 1 : 0;
     } else if (listing.state != BackupListing::kNewerFormat && !required_ids.contains(listing.id) &&
                pool.delete_backup(listing)) {
       deleted_ids.push_back(listing.id);

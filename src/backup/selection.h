@@ -19,16 +19,21 @@ FilesystemIdentity read_identity(const job::RecoveryJob& job);
 
 // Whether the backup ended before the job began. A later one has the repair's attributes.
 bool is_before_job(const Manifest& manifest, const job::RecoveryJob& job);
-// Returns the newest such backup of the job's filesystem.
-std::optional<Manifest> select_latest_backup(const std::vector<BackupListing>& listings,
-                                             const job::RecoveryJob& job);
+// Returns what `latest` means for `job`, newest first: of such backups of its filesystem, the newest whole
+// one and the partial ones after it.
+std::vector<Manifest> select_latest_backups(const std::vector<BackupListing>& listings,
+                                            const job::RecoveryJob& job);
+// Returns the ids of those backups for all of `jobs`.
+std::set<std::string> list_required_ids(const std::vector<BackupListing>& listings,
+                                        std::span<const job::RecoveryJob> jobs);
 
 // For example "backup 2026-01-31_02-00-00.123 (UTC), 0.5 days old".
 std::string describe_backup(const Manifest& manifest);
 // Returns nullopt if `job` has no such backup, or if the backup pool is forbidden or has an inactive PG.
 std::optional<std::string> describe_latest_backup(const job::RecoveryJob& job);
 
-// Keeps the newest `count` complete backups, and the latest one of each of `jobs`. Returns the deleted ids.
+// Keeps the newest `count` whole backups, the partial ones among them, and what `jobs` need. Returns the
+// deleted ids.
 std::vector<std::string> delete_old_backups(const BackupPool& pool, uint64_t count,
                                             std::span<const job::RecoveryJob> jobs);
 

@@ -1,23 +1,37 @@
 #include "backup/stages.h"
 
-#include <fmt/format.h>
-
+#include "backup/journal_passes.h"
 #include "backup/tasks.h"
-#include "scan/diverged_journal.h"
+#include "evidence/records.h"
 #include "scan/pool_walker.h"
-#include "scan/scan.h"
 #include "scan/system_scan.h"
 
 namespace nsrebuild::backup {
 namespace {
 
-constexpr char kListJournalsStage[] = "list_journals";
-constexpr char kScanJournalsStage[] = "scan_journals";
 constexpr char kScanDirfragsStage[] = "scan_dirfrags";
+constexpr char kCheckCoverageStage[] = "check_coverage";
 constexpr char kResolveLinksStage[] = "resolve_links";
 constexpr char kWriteInodesStage[] = "write_inodes";
 constexpr char kWriteChildrenStage[] = "write_children";
 constexpr char kWriteJournaledStage[] = "write_journaled";
+
+// A round can find directories that the next one checks, and a busy filesystem never runs out of new ones.
+constexpr uint32_t kMaxCoverageRoundCount = 4;
+
+void complete_directories(engine::StageRunner& runner, const evidence::Settings& settings,
+                          JournalPasses& journals, Manifest& manifest) {
+  for (uint32_t index = 0; index < kMaxCoverageRoundCount; ++index) {
+    if (index > 0) journals.read_journals();
+    engine::StageSpec stage = make_repeated_stage(kCheckCoverageStage, index);
+    stage.parameters = serialize(settings.metadata_pool);
+    stage.inputs = {kCoverageDataset, evidence::kEvidenceDataset};
+    std::map<std::string, uint64_t> counters = runner.run_stage(stage).counters;
+    manifest.corrupt_dentry_count += counters[kCorruptDentriesCounter];
+    manifest.damaged_directory_count = counters[kDamagedDirectoriesCounter];
+    if (counters[kRereadDirectoriesCounter] == 0) return;
+  }
+}
 
 }  // namespace
 
@@ -25,6 +39,7 @@ void register_tasks(engine::TaskRegistry& registry, const job::Backend& backend)
   registry[kListJournalsStage] = list_journal_objects;
   registry[kScanJournalsStage] = scan::run_system_task;
   registry[kScanDirfragsStage] = scan_dirfrags;
+  registry[kCheckCoverageStage] = check_coverage;
   registry[kResolveLinksStage] = resolve_links;
   registry[kWriteInodesStage] = [backend](engine::TaskContext& context) { write_inodes(context, backend); };
   registry[kWriteChildrenStage] = [backend](engine::TaskContext& context) {
@@ -44,20 +59,13 @@ Manifest run_stages(engine::StageRunner& runner, store::Cluster& cluster,
     stage.progress_label = label;
     return runner.run_stage(stage);
   };
-  std::vector<engine::TaskSpec> rank_tasks;
-  rank_tasks.reserve(settings.ranks.size());
-  for (const uint32_t rank : settings.ranks)
-    rank_tasks.push_back({.range = {rank, rank}, .description = fmt::format("journal of rank {}", rank)});
-  run_stage("scan", kListJournalsStage,
-            {.parameters = serialize(settings.metadata_pool), .tasks = rank_tasks});
-  run_stage("scan", kScanJournalsStage,
-            {.parameters = serialize(settings),
-             .side_inputs = {scan::kSystemObjectsDataset, scan::kDivergedEntriesDataset},
-             .tasks = scan::make_system_tasks(settings, {}, {})});
+  JournalPasses journals(runner, settings);
+  journals.read_journals();
   Manifest manifest;
   manifest.corrupt_dentry_count =
       run_stage("scan", kScanDirfragsStage, {.tasks = scan::make_pool_tasks(cluster, settings)})
           .counters[kCorruptDentriesCounter];
+  complete_directories(runner, settings, journals, manifest);
   run_stage("write", kResolveLinksStage, {.inputs = {kStoredLinksDataset, journal_evidence}});
   const auto write_table = [&](const char* name, engine::DatasetNames inputs) {
     return run_stage("write", name, {.parameters = serialize(parameters), .inputs = std::move(inputs)});

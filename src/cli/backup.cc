@@ -33,15 +33,17 @@ struct BackupOptions {
 
 Json make_manifest_json(const backup::Manifest& manifest) {
   return {{"id", manifest.get_id()},
-          {"state", "complete"},
+          {"state", manifest.is_partial() ? "partial" : "complete"},
           {"inode_count", manifest.inode_count},
           {"bytes", manifest.count_bytes()},
           {"seconds", static_cast<double>(manifest.end_time_ns - manifest.start_time_ns) / 1e9},
-          {"corrupt_dentry_count", manifest.corrupt_dentry_count}};
+          {"corrupt_dentry_count", manifest.corrupt_dentry_count},
+          {"damaged_directory_count", manifest.damaged_directory_count}};
 }
 
 std::string format_size(const backup::Manifest& manifest) {
-  return fmt::format("{} inodes in {}", manifest.inode_count, format_bytes(manifest.count_bytes()));
+  return fmt::format("{} inodes in {}{}", manifest.inode_count, format_bytes(manifest.count_bytes()),
+                     manifest.is_partial() ? ", partial" : "");
 }
 
 void list_backups(const CommonOptions& options, const job::Backend& backend) {
@@ -82,7 +84,7 @@ std::vector<job::RecoveryJob> list_jobs(const job::Backend& backend, const job::
 
 std::vector<std::string> delete_old_backups(const job::Backend& backend, const job::JobCounter& counter,
                                             const backup::Manifest& newest, uint64_t keep_count) {
-  if (newest.corrupt_dentry_count > 0 || backend.cluster.query_health_checks().contains("MDS_DAMAGE")) {
+  if (newest.is_partial() || backend.cluster.query_health_checks().contains("MDS_DAMAGE")) {
     spdlog::warn(
         "no backup is deleted, because the metadata is damaged and only an earlier backup may have it");
     return {};
@@ -105,11 +107,32 @@ backup::Manifest create_backup(const CommonOptions& options, const BackupOptions
       backup::create_backup(backend, counter, pool, make_interruptible_worker(options),
                             [&](const engine::JobStatus& status) { printer.print_progress(status); });
   printer.clear_display();
-  if (manifest.corrupt_dentry_count > 0)
-    spdlog::warn("{} dentries are corrupt, and are not in the backup", manifest.corrupt_dentry_count);
   if (backup_options.keep_count > 0)
     deleted_ids = delete_old_backups(backend, counter, manifest, backup_options.keep_count);
   return manifest;
+}
+
+// The file at `path` may be the only copy of its backup. Returns false if `manifest` must not replace it.
+bool prepare_export(const job::Backend& backend, const job::JobSelector& selector,
+                    const backup::BackupPool& pool, const backup::Manifest& manifest,
+                    const std::string& path) {
+  const std::optional<backup::Manifest> earlier = backup::read_exported_manifest(path);
+  if (!earlier || earlier->get_id() == manifest.get_id()) return true;
+  if (manifest.is_partial()) return false;
+  const auto counter =
+      job::JobCounter::find(backend, {selector.filesystem_name, selector.get_state_pool_name()});
+  if (!counter) return true;
+  const std::string id = earlier->get_id();
+  std::vector<BackupListing> listings = pool.list_backups();
+  std::erase_if(listings, [&](const BackupListing& listing) { return listing.id == id; });
+  listings.push_back({id, BackupListing::kComplete, *earlier});
+  std::ranges::sort(listings, {}, &BackupListing::id);
+  if (!backup::list_required_ids(listings, list_jobs(backend, *counter)).contains(id)) return true;
+  if (pool.read_listing(id).state != BackupListing::kComplete)
+    backup::import_backup(pool, earlier->filesystem, path);
+  spdlog::warn("a job needs backup {}, so it is in the pool, and its export stays as {}", id,
+               escape_name(backup::link_export(path, *earlier)));
+  return true;
 }
 
 void run_backup(const CommonOptions& options, const BackupOptions& backup_options) {
@@ -120,6 +143,7 @@ void run_backup(const CommonOptions& options, const BackupOptions& backup_option
   backup::Manifest manifest;
   std::vector<std::string> deleted_ids;
   std::string text;
+  std::vector<std::string> problems;
   if (!backup_options.import_path.empty()) {
     const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(filesystem_name);
     const std::optional<job::RecoveryJob> job = job::RecoveryJob::find(backend, options.selector);
@@ -133,18 +157,28 @@ void run_backup(const CommonOptions& options, const BackupOptions& backup_option
   } else {
     manifest = create_backup(options, backup_options, backend, deleted_ids);
     text = fmt::format("Stored backup {}: {}.\n", manifest.get_id(), format_size(manifest));
+    if (manifest.is_partial()) {
+      problems.push_back(
+          fmt::format("the metadata is damaged: the backup lacks {} corrupt dentries, and entries of {} "
+                      "directories with an absent or corrupt dirfrag",
+                      manifest.corrupt_dentry_count, manifest.damaged_directory_count));
+    }
   }
   for (const std::string& id : deleted_ids) text += fmt::format("Deleted backup {}.\n", id);
   if (!options.is_json()) fmt::print("{}", text);
-  if (!backup_options.export_path.empty()) {
-    backup::export_backup(backup::open_backup_pool(backend, filesystem_name), manifest,
-                          backup_options.export_path);
-    if (!options.is_json())
-      fmt::print("Exported backup {} to {}.\n", manifest.get_id(), escape_name(backup_options.export_path));
+  if (const std::string& path = backup_options.export_path; !path.empty()) {
+    const backup::BackupPool pool = backup::open_backup_pool(backend, filesystem_name);
+    if (prepare_export(backend, options.selector, pool, manifest, path)) {
+      backup::export_backup(pool, manifest, path);
+      if (!options.is_json()) fmt::print("Exported backup {} to {}.\n", manifest.get_id(), escape_name(path));
+    } else {
+      problems.push_back(fmt::format("a partial backup does not replace the export {}", escape_name(path)));
+    }
   }
   Json document = make_manifest_json(manifest);
   document["deleted_ids"] = deleted_ids;
   if (options.is_json()) print_json(document);
+  if (!problems.empty()) throw Error(fmt::to_string(fmt::join(problems, "; ")), ExitCode::kInconsistent);
 }
 
 }  // namespace

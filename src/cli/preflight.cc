@@ -39,7 +39,8 @@ std::optional<backup::Manifest> find_newest_backup(const job::Backend& backend,
   std::optional<backup::Manifest> newest;
   if (const auto pool = backup::find_backup_pool(backend, filesystem_name)) {
     for (backup::BackupListing& listing : pool->list_backups()) {
-      if (listing.state == backup::BackupListing::kComplete) newest = std::move(listing.manifest);
+      if (listing.state == backup::BackupListing::kComplete && !listing.manifest.is_partial())
+        newest = std::move(listing.manifest);
     }
   }
   return newest;

@@ -34,13 +34,15 @@ struct RestoreOptions {
 };
 
 // An earlier source takes precedence, and is evidence for a later one.
-std::vector<std::unique_ptr<restore::AttributeSource>> make_sources(RestoreOptions options,
-                                                                    restore::BackupEvidence* backup,
-                                                                    restore::RepairedState repaired) {
+std::vector<std::unique_ptr<restore::AttributeSource>> make_sources(
+    RestoreOptions options, std::span<restore::BackupEvidence> backups, restore::RepairedState repaired) {
   std::vector<std::unique_ptr<restore::AttributeSource>> sources;
   if (!options.listing_time.empty()) options.listing.time_ns = restore::parse_time(options.listing_time);
-  if (!options.listing.path.empty()) sources.push_back(restore::make_listing_source(options.listing, backup));
-  if (backup != nullptr) sources.push_back(restore::make_backup_source(*backup));
+  options.listing.job_start_time_ns = repaired.job_start_time_ns;
+  if (!options.listing.path.empty())
+    sources.push_back(
+        restore::make_listing_source(options.listing, backups.empty() ? nullptr : &backups.front()));
+  if (!backups.empty()) sources.push_back(restore::make_backup_source(backups));
   if (options.infers) sources.push_back(restore::make_inference_source(std::move(repaired)));
   return sources;
 }
@@ -98,7 +100,7 @@ std::unique_ptr<store::MdsClient> mount_filesystem(const CommonOptions& options,
     if (has_returned) return;
     fmt::print(
         stderr,
-        "nsrebuild: no MDS has opened a session within {} s; the key needs the MDS capability 'allow rw'\n",
+        "nsrebuild: no MDS has opened a session within {} s; the key needs the MDS capability 'allow rwp'\n",
         timeout.count());
     std::_Exit(static_cast<int>(ExitCode::kRefused));
   });
@@ -126,11 +128,11 @@ void run_restore_attributes(const CommonOptions& options, const RestoreOptions& 
   require_served_repair(plan.job, options.selector.filesystem_name);
   restore::JobLosses losses = read_losses(plan);
   restore::LostInodes inodes = losses.take_inodes();
-  const auto backup = restore_options.backup_id.empty()
-                          ? nullptr
-                          : std::make_unique<restore::BackupEvidence>(plan.job, restore_options.backup_id);
+  auto backups = restore_options.backup_id.empty()
+                     ? std::vector<restore::BackupEvidence>()
+                     : restore::BackupEvidence::open_backups(plan.job, restore_options.backup_id);
   const auto sources =
-      make_sources(restore_options, backup.get(),
+      make_sources(restore_options, backups,
                    {losses.take_ancestor_modes(), job::read_start_time_ns(plan.job).value_or(0)});
   if (inodes.empty())
     spdlog::warn("job {} has reported no lost attributes; --job selects an earlier one",
@@ -147,7 +149,9 @@ void run_restore_attributes(const CommonOptions& options, const RestoreOptions& 
     restore::plan_changes(inodes, *source, mds);
   }
   restore::LostEntries entries;
-  if (backup) entries = restore::plan_entries(*backup, plan.job, *plan.datasets, inodes, log, mds);
+  // A partial backup lacks the names of the damaged dirfrags.
+  if (!backups.empty())
+    entries = restore::plan_entries(backups.back(), plan.job, *plan.datasets, inodes, log, mds);
   fmt::print(stderr, "{}{}", restore::format_plan(inodes),
              restore::format_entries(entries, /*lists_creations=*/false));
   if (!restore_options.is_dry_run) {

@@ -3,19 +3,21 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <variant>
 
+#include "restore/backup_evidence.h"
 #include "restore/lost_inode.h"
 #include "restore/parallel_mds.h"
 #include "restore/repaired_state.h"
 
 namespace nsrebuild::restore {
 
-class BackupEvidence;
-
 struct Proposal {
   Attributes attributes;
   std::string detail;  // Valid UTF-8, for example "line 12".
+  std::string origin;  // For the log. Default: AttributeSource::describe_origin().
+  std::map<std::string, std::string> replaced_xattrs;  // The repair's guesses, as the MDS returns them.
 };
 
 using Decisions = std::map<uint64_t, std::variant<Reason, Proposal>>;
@@ -28,8 +30,6 @@ class AttributeSource {
   virtual std::string describe_origin() const = 0;
   // A guess replaces only the repair's attributes, and is never evidence for another guess.
   virtual bool is_guess() const = 0;
-  // Otherwise the repair's own values in it show nothing.
-  virtual bool predates_job() const { return false; }
   // Decides for those of `inodes` that accept its proposal. It changes nothing.
   virtual Decisions decide_attributes(const LostInodes& inodes, const ParallelMds& mds) const = 0;
 };
@@ -38,11 +38,13 @@ struct ListingOptions {
   std::string path;
   std::string prefix = "/";        // Where the listed paths have the filesystem's root.
   std::optional<int64_t> time_ns;  // When the listing was begun. Default: the file's mtime.
+  int64_t job_start_time_ns = 0;
 };
 
 // Throws Error(kUsage) if the listing has no time. `backup`, which may be null, shows the ACLs that it lacks.
 std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options, BackupEvidence* backup);
-std::unique_ptr<AttributeSource> make_backup_source(BackupEvidence& backup);
+// `backups` are newest first. Each has only the inodes that the ones before it lack.
+std::unique_ptr<AttributeSource> make_backup_source(std::span<BackupEvidence> backups);
 std::unique_ptr<AttributeSource> make_inference_source(RepairedState repaired);
 
 }  // namespace nsrebuild::restore

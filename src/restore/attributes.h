@@ -10,6 +10,8 @@
 
 namespace nsrebuild::restore {
 
+constexpr char kLayoutXattr[] = "ceph.dir.layout";
+
 // Stored in the change log.
 struct Attributes {
   uint32_t uid = 0;

@@ -12,12 +12,11 @@
 namespace nsrebuild::restore {
 namespace {
 
-backup::BackupReader open_backup(const job::RecoveryJob& job, const std::string& id) {
+std::vector<backup::Manifest> select_manifests(const backup::BackupPool& pool, const job::RecoveryJob& job,
+                                               const std::string& id) {
   const std::string& filesystem_name = job.get_counter().get_filesystem_name();
-  const backup::BackupPool pool = backup::open_backup_pool(job.get_backend(), filesystem_name);
   if (id == backup::kLatestId) {
-    if (std::optional<backup::Manifest> latest = backup::select_latest_backup(pool.list_backups(), job))
-      return {pool, std::move(*latest)};
+    if (auto latest = backup::select_latest_backups(pool.list_backups(), job); !latest.empty()) return latest;
     throw Error(fmt::format("filesystem '{}' has no complete backup from before job {}", filesystem_name,
                             job.get_number()),
                 ExitCode::kRefused);
@@ -31,12 +30,14 @@ backup::BackupReader open_backup(const job::RecoveryJob& job, const std::string&
                     id, job.get_number()),
         ExitCode::kRefused);
   }
-  return {pool, std::move(manifest)};
+  return {std::move(manifest)};
 }
 
 // A deleted job may have been one.
 bool has_repair_between(const backup::Manifest& manifest, const job::RecoveryJob& job) {
-  const bool is_same_series = manifest.job_series == job.get_counter().get_series();
+  // The numbers restart if the counter is lost.
+  const bool is_same_series =
+      manifest.job_series == job.get_counter().get_series() && manifest.job_number < job.get_number();
   for (uint64_t number = is_same_series ? manifest.job_number + 1 : 1; number < job.get_number(); ++number) {
     const auto earlier = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
     if (!earlier || earlier->get_control_object().read_control().has_ended_incident()) return true;
@@ -63,10 +64,19 @@ Attributes get_attributes(const backup::InodeRecord& record) {
   return attributes;
 }
 
-BackupEvidence::BackupEvidence(const job::RecoveryJob& job, const std::string& id)
+std::vector<BackupEvidence> BackupEvidence::open_backups(const job::RecoveryJob& job, const std::string& id) {
+  const backup::BackupPool pool =
+      backup::open_backup_pool(job.get_backend(), job.get_counter().get_filesystem_name());
+  std::vector<BackupEvidence> backups;
+  for (backup::Manifest& manifest : select_manifests(pool, job, id))
+    backups.emplace_back(job, backup::BackupReader(pool, std::move(manifest)));
+  return backups;
+}
+
+BackupEvidence::BackupEvidence(const job::RecoveryJob& job, backup::BackupReader reader)
     : store_(job.get_backend().store),
       data_pools_(job.get_parameters().settings.data_pools),
-      reader_(open_backup(job, id)),
+      reader_(std::move(reader)),
       journals_(job.read_plan_summary().value().journals),
       has_earlier_repair_(has_repair_between(reader_.get_manifest(), job)) {
   std::erase_if(journals_, [](const evidence::JournalReport& report) {

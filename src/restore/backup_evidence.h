@@ -12,9 +12,11 @@ namespace nsrebuild::restore {
 
 class BackupEvidence {
  public:
-  // `id` may be "latest". Throws Error(kRefused) if the backup is damaged, is another filesystem's or is from
-  // after the job began.
-  BackupEvidence(const job::RecoveryJob& job, const std::string& id);
+  // Returns the backup `id`, or those that "latest" means, newest first. Throws Error(kRefused) if the backup
+  // is damaged, is another filesystem's or is from after the job began.
+  static std::vector<BackupEvidence> open_backups(const job::RecoveryJob& job, const std::string& id);
+
+  BackupEvidence(const job::RecoveryJob& job, backup::BackupReader reader);
 
   const backup::BackupReader& get_reader() const { return reader_; }
   std::string describe_origin() const;

@@ -21,6 +21,14 @@ std::optional<ChangeRecord> decode_change(std::string_view stored) {
 
 }  // namespace
 
+Precedence Precedence::parse(std::string_view origin, bool is_guess) {
+  constexpr std::string_view kBackupPrefix = "backup ";
+  if (is_guess) return {kInference};
+  if (!origin.starts_with(kBackupPrefix)) return {kListing};
+  origin.remove_prefix(kBackupPrefix.size());
+  return {kBackup, std::string(origin.substr(0, origin.find(' ')))};
+}
+
 store::ObjectId ChangeLog::get_shard_object(uint64_t inode) const {
   return {pool_, rados_namespace_, fmt::format("attribute_log.{}", inode % kShardCount)};
 }

@@ -12,6 +12,18 @@ namespace nsrebuild::restore {
 
 constexpr uint32_t kChangeLogVersion = 1;
 
+// Orders the sources, the weakest first.
+struct Precedence {
+  enum Kind : uint8_t { kInference, kBackup, kListing };
+
+  // `origin` is a ChangeRecord::source.
+  static Precedence parse(std::string_view origin, bool is_guess);
+
+  Kind kind = kInference;
+  std::string backup_id;
+  auto operator<=>(const Precedence&) const = default;
+};
+
 // Gives an inode of a backup a name back.
 struct EntryChange {
   enum Kind : uint8_t {
@@ -40,17 +52,19 @@ struct ChangeRecord {
   uint64_t inode = 0;
   uint32_t sequence = 0;  // Counts the inode's records, from 0.
   std::string path;       // In the repaired tree.
-  std::string source;     // AttributeSource::describe_origin()
+  std::string source;     // Proposal::origin. That of a backup starts with "backup <id> ".
   bool is_guess = false;
   std::string detail;
   int64_t time_ns = 0;
-  Attributes prior;
+  Attributes prior;  // Its xattrs are the repair's, which the change removes.
   Attributes planned;
   Outcome outcome = kPending;
   int64_t prior_ctime_ns = 0;
   std::optional<EntryChange> entry;  // Its `sequence` is 0, and its `path` is the backup's.
   NSREBUILD_FIELDS(version, inode, sequence, path, source, is_guess, detail, time_ns, prior, planned, outcome,
                    prior_ctime_ns, entry)
+
+  Precedence get_precedence() const { return Precedence::parse(source, is_guess); }
 };
 
 class ChangeLog {

@@ -7,7 +7,7 @@
 
 #include "evidence/plausibility.h"
 #include "restore/name_losses.h"
-#include "restore/restoration.h"
+#include "restore/precedence.h"
 
 namespace nsrebuild::restore {
 namespace {
@@ -253,6 +253,7 @@ class EntryPlanner {
           .source = backup_.describe_origin(),
           .detail = std::move(proposal.detail),
           .planned = kind == EntryChange::kCreate ? std::move(proposal.attributes) : Attributes{},
+          .prior_ctime_ns = statuses_.at(inode).ctime_ns,
           .entry = EntryChange{
               .kind = kind,
               .parent = name.parent,

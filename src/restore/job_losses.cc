@@ -27,10 +27,7 @@ void JobLosses::add_record(const rules::AuditRecord& record, Origin origin) {
     lost.may_be_revoked = origin == kReplacedJob;
   }
   lost.is_link_promoted |= record.finding == Finding::kLinkPromoted;
-  if (record.finding == Finding::kInodeReused) {
-    lost.state = LostInode::kExcluded;
-    lost.reason = Reason::kInodeReused;
-  }
+  if (record.finding == Finding::kInodeReused) lost.exclude(Reason::kInodeReused);
   if (!is_loss) return;
   lost.inode = record.inode;
   lost.file_type = DTTOIF(record.file_type);

@@ -149,8 +149,12 @@ class MatchChecker {
     Proposal proposal{match.attributes, fmt::format("line {}", match.line_number)};
     Attributes& attributes = proposal.attributes;
     // Both times are 0 for a directory whose fnode records no change of its entries.
-    if (lost.status.btime_ns > listing_time_ns_ || lost.status.mtime_ns != lost.status.btime_ns)
-      attributes.mtime_ns.reset();
+    const bool is_mtime_replaceable =
+        lost.status.mtime_ns == lost.status.btime_ns ||
+        std::ranges::any_of(lost.list_effective_records(), [&](const ChangeRecord* record) {
+          return record->planned.mtime_ns == lost.status.mtime_ns;
+        });
+    if (lost.status.btime_ns > listing_time_ns_ || !is_mtime_replaceable) attributes.mtime_ns.reset();
     if (S_ISLNK(match.mode.file_type) && !attributes.symlink_target.empty() && lost.can_become_symlink())
       return proposal;
     if (match.mode.file_type != 0 && match.mode.file_type != lost.file_type) return Reason::kOtherType;
@@ -200,6 +204,15 @@ class MatchChecker {
   int64_t listing_time_ns_;
 };
 
+bool is_locked(const Match& match) { return match.lost->are_repair_defaults(match.attributes); }
+
+// The few lines that an operator writes, or a copy of an older listing, may close an inode on purpose.
+bool are_mostly_locked(const std::vector<Match>& matches) {
+  constexpr size_t kMinLockedCount = 10;
+  return std::cmp_greater_equal(std::ranges::count_if(matches, is_locked),
+                                std::max(kMinLockedCount, matches.size() / 2));
+}
+
 int64_t read_file_mtime(const std::string& path) {
   struct stat status = {};
   if (stat(path.c_str(), &status) != 0) {
@@ -237,14 +250,21 @@ class ListingSource : public AttributeSource {
       matcher.add_entry(entry);
     });
     std::vector<Match> matches = matcher.take_matches();
-    std::erase_if(matches,
-                  [](const Match& match) { return !match.lost->accepts_proposal(/*is_guess=*/false); });
+    const bool shows_repair = time_ns_ > options_.job_start_time_ns && are_mostly_locked(matches);
+    std::erase_if(matches, [&](const Match& match) {
+      if (!match.lost->accepts_proposal(/*is_guess=*/false)) return true;
+      if (!shows_repair || !is_locked(match)) return false;
+      decisions[match.lost->inode] = Reason::kListedAsLocked;
+      return true;
+    });
     std::vector<uint64_t> numbers;
     for (const Match& match : matches) decisions[numbers.emplace_back(match.lost->inode)];
     if (backup_ != nullptr) backup_->load_records(std::move(numbers));
     const MatchChecker checker(inodes, backup_, mds.client, time_ns_);
     mds.for_each_index(matches.size(), [&](size_t index) {
-      decisions.at(matches[index].lost->inode) = checker.check_match(matches[index]);
+      const Match& match = matches[index];
+      Decisions::mapped_type& decision = decisions.at(match.lost->inode) = Reason::kMdsError;
+      try_mds_calls(match.lost->path, [&] { decision = checker.check_match(match); });
     });
     return decisions;
   }

@@ -63,8 +63,10 @@ std::optional<MdsInode> open_lost_found_directory(const std::string& path, std::
   return directory;
 }
 
-// A rename would replace a name, and cannot enter a quota.
-bool link_inode(const MdsInode& parent, const ChangeRecord& change, const store::MdsClient& client) {
+// A rename would replace a name.
+std::optional<Reason> link_inode(const MdsInode& parent, const LostEntry& lost,
+                                 const store::MdsClient& client) {
+  const ChangeRecord& change = lost.change.value();
   const EntryChange& entry = change.entry.value();
   const auto has_name = [&](const MdsInode& directory, const std::string& name) {
     return directory.find_entry(name).value_or(InodeStatus{}).inode == change.inode;
@@ -74,33 +76,51 @@ bool link_inode(const MdsInode& parent, const ChangeRecord& change, const store:
   if (entry.kind == EntryChange::kMove)
     source = open_lost_found_directory(entry.lost_found_path, source_name, client);
   const bool has_source = source && has_name(*source, source_name);
-  const std::optional<MdsInode> inode = client.open_inode(change.inode);
-  if (inode && inode->read_status(StatusFields::kOwnership).link_count > 0 &&
-      (has_source || entry.kind == EntryChange::kLink))
-    parent.link_entry(entry.name, *inode);
-  if (!has_name(parent, entry.name)) return false;
+  if (!has_name(parent, entry.name)) {
+    const std::optional<MdsInode> inode = client.open_inode(change.inode);
+    const InodeStatus status = inode ? inode->read_status(StatusFields::kAll) : InodeStatus{};
+    // An interrupted command may have made the link, and a user may have moved or removed it since.
+    if (entry.kind == EntryChange::kLink && lost.is_logged && status.ctime_ns != change.prior_ctime_ns)
+      return Reason::kLinkUncounted;
+    if (!inode || status.link_count == 0 ||
+        (entry.kind == EntryChange::kMove && (!has_source || status.link_count > 1)) ||
+        !parent.link_entry(entry.name, *inode))
+      return Reason::kNameTaken;
+  }
   if (has_source) source->unlink_entry(source_name);
-  return true;
+  return std::nullopt;
 }
 
-void apply_entry(LostEntry& lost, const std::map<uint64_t, uint64_t>& created_inodes,
+std::optional<Reason> send_entry(LostEntry& lost, uint64_t parent_inode, const store::MdsClient& client) {
+  const EntryChange& entry = lost.change.value().entry.value();
+  const std::optional<MdsInode> parent = client.open_inode(parent_inode);
+  if (!parent || parent->read_status(StatusFields::kOwnership).link_count == 0) return Reason::kParentMissing;
+  std::optional<Reason> reason;
+  change_directory(*parent, entry.parent_mtime_ns, [&] {
+    if (entry.kind != EntryChange::kCreate) {
+      reason = link_inode(*parent, lost, client);
+    } else if (!create_inode(*parent, lost, client)) {
+      reason = Reason::kNameTaken;
+    }
+  });
+  return reason;
+}
+
+// `creations` are by their numbers in the backup.
+void apply_entry(LostEntry& lost, const std::map<uint64_t, const LostEntry*>& creations,
                  const store::MdsClient& client) {
   ChangeRecord& change = lost.change.value();
-  const EntryChange& entry = change.entry.value();
-  const auto created = created_inodes.find(entry.parent);
-  const std::optional<MdsInode> parent =
-      client.open_inode(created != created_inodes.end() ? created->second : entry.parent);
-  bool is_applied = false;
-  lost.reason = Reason::kParentMissing;
-  if (parent && parent->read_status(StatusFields::kOwnership).link_count > 0) {
-    lost.reason = Reason::kNameTaken;
-    change_directory(*parent, entry.parent_mtime_ns, [&] {
-      is_applied = entry.kind == EntryChange::kCreate ? create_inode(*parent, lost, client)
-                                                      : link_inode(*parent, change, client);
-    });
+  uint64_t parent_inode = change.entry.value().parent;
+  std::optional<Reason> reason = Reason::kMdsError;
+  if (const auto creation = creations.find(parent_inode); creation != creations.end()) {
+    parent_inode = creation->second->change.value().entry.value().created_inode;
+    lost.has_failed = creation->second->has_failed;
   }
-  change.outcome = is_applied ? ChangeRecord::kApplied : ChangeRecord::kSkipped;
-  spdlog::debug("{} the entry of inode {:#x}", is_applied ? "sent" : "skipped", lost.inode);
+  lost.has_failed =
+      lost.has_failed || !try_mds_calls(lost.path, [&] { reason = send_entry(lost, parent_inode, client); });
+  if (!lost.has_failed) change.outcome = reason ? ChangeRecord::kSkipped : ChangeRecord::kApplied;
+  if (reason) lost.reason = *reason;
+  spdlog::debug("{} the entry of inode {:#x}", reason ? "skipped" : "sent", lost.inode);
 }
 
 std::vector<ChangeRecord> copy_records(std::span<LostEntry* const> entries) {
@@ -114,15 +134,10 @@ std::vector<ChangeRecord> copy_records(std::span<LostEntry* const> entries) {
 void apply_entries(LostEntries& entries, const ChangeLog& log, const ParallelMds& mds) {
   std::vector<LostEntry*> unlogged;
   std::vector<LostEntry*> pending;
-  std::map<uint64_t, uint64_t>
-      created_inodes;  // By their numbers in the backup. 0 if the creation is skipped.
-  const auto note_creation = [&](const ChangeRecord& change) {
-    if (change.entry.value().kind == EntryChange::kCreate)
-      created_inodes[change.inode] = change.entry.value().created_inode;
-  };
+  std::map<uint64_t, const LostEntry*> creations;
   for (LostEntry& entry : entries) {
     if (!entry.change) continue;
-    note_creation(*entry.change);
+    if (entry.change->entry.value().kind == EntryChange::kCreate) creations[entry.inode] = &entry;
     if (entry.change->outcome == ChangeRecord::kPending) pending.push_back(&entry);
     if (entry.is_logged) continue;
     entry.change->time_ns = absl::GetCurrentTimeNanos();
@@ -141,11 +156,9 @@ void apply_entries(LostEntries& entries, const ChangeLog& log, const ParallelMds
   for (std::span rest(pending); !rest.empty();) {
     size_t count = 1;
     while (count < std::min(kBatchSize, rest.size()) && rest[count]->depth == rest.front()->depth) ++count;
-    mds.for_each_index(count, [&](size_t index) { apply_entry(*rest[index], created_inodes, mds.client); });
+    mds.for_each_index(count, [&](size_t index) { apply_entry(*rest[index], creations, mds.client); });
     mds.client.sync_changes();
-    const std::vector<ChangeRecord> records = copy_records(rest.first(count));
-    log.store_outcomes(records);
-    std::ranges::for_each(records, note_creation);
+    log.store_outcomes(copy_records(rest.first(count)));
     rest = rest.subspan(count);
   }
 }

@@ -1,14 +1,14 @@
 #include "restore/live_inode.h"
 
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include <boost/range/adaptor/reversed.hpp>
 #include <mutex>
 
 #include "base/text.h"
 #include "restore/acl.h"
+#include "restore/inode_state.h"
+#include "restore/symlink_replacement.h"
 
 namespace nsrebuild::restore {
 namespace {
@@ -17,37 +17,11 @@ using store::InodeStatus;
 using store::MdsInode;
 using store::StatusFields;
 
-constexpr uint32_t kNonOwnerBits = S_IRWXG | S_IRWXO;
+constexpr char kNamespaceXattr[] = "ceph.dir.layout.pool_namespace";
 
 Attributes read_attributes(const MdsInode& inode, const InodeStatus& status) {
   return {status.uid, status.gid, status.mode & ALLPERMS, inode.read_xattr(kAccessAclXattr),
           S_ISDIR(status.mode) ? inode.read_xattr(kDefaultAclXattr) : ""};
-}
-
-bool has_repair_defaults(const LostInode& lost) {
-  const bool is_directory = lost.is_directory();
-  const uint32_t permissions = is_directory              ? S_IRWXU
-                               : S_ISLNK(lost.file_type) ? ACCESSPERMS
-                                                         : S_IRUSR | S_IWUSR;
-  // cephfs-data-scan sets no btime, and the repair keeps its modes.
-  const uint32_t injected_permissions = is_directory ? 0755 : 0500;
-  return lost.current.has_same_access({0, 0, permissions}) ||
-         (lost.status.btime_ns == 0 && lost.current.has_same_access({0, 0, injected_permissions}));
-}
-
-// Whether `current` is one of the states that set_attributes passes through, the last included.
-bool is_step_of_change(const Attributes& current, const ChangeRecord& change) {
-  const Attributes& planned = change.planned;
-  if (current.has_same_access(planned)) return true;
-  Attributes closed = change.prior;
-  // An owner other than root gets the same state with a chmod.
-  if (closed.uid == 0) closed.permissions &= ~kNonOwnerBits;
-  return planned.has_acl() &&
-         (current.has_same_ownership(change.prior) || current.has_same_ownership(closed) ||
-          current.has_same_ownership(planned)) &&
-         (current.default_acl.empty() || current.default_acl == planned.default_acl) &&
-         (current.access_acl.empty() ||
-          apply_permissions(current.access_acl, 0) == apply_permissions(planned.access_acl, 0));
 }
 
 // The MDS has no XATTR_CREATE for these.
@@ -57,107 +31,64 @@ bool is_virtual_xattr_set(const MdsInode& inode, const std::string& name) {
   return !value.empty() && value != (name == "ceph.dir.pin" ? "-1" : "0");
 }
 
-void add_xattrs(const MdsInode& inode, const std::map<std::string, std::string>& xattrs) {
-  for (const auto& [name, value] : xattrs) {
-    try {
-      if (!name.starts_with("ceph.")) {
-        inode.create_xattr(name.c_str(), value);
-      } else if (!is_virtual_xattr_set(inode, name)) {
-        inode.write_xattr(name.c_str(), value);
+void add_xattr(const MdsInode& inode, const std::string& name, const std::string& value) {
+  if (!name.starts_with("ceph.")) return inode.create_xattr(name.c_str(), value);
+  if (is_virtual_xattr_set(inode, name)) return;
+  inode.write_xattr(name.c_str(), value);
+  // The fields that a new layout omits are inherited.
+  if (name == kLayoutXattr && value.find("pool_namespace=") == std::string::npos &&
+      !inode.read_xattr(kNamespaceXattr).empty())
+    inode.remove_xattr(kNamespaceXattr);
+}
+
+void change_xattrs(const MdsInode& inode, const Attributes& prior, const Attributes& planned) {
+  try {
+    for (const auto& [name, value] : prior.xattrs) {
+      if (inode.read_xattr(name.c_str()) == value) inode.remove_xattr(name.c_str());
+    }
+    for (const auto& [name, value] : planned.xattrs) {
+      try {
+        add_xattr(inode, name, value);
+      } catch (const store::StoreError& error) {
+        // For example, the pool of a layout is deleted, or the limit on xattrs is lower.
+        const int number = error.get_error_number();
+        if (number != EINVAL && number != ENOSPC && number != EOPNOTSUPP) throw;
+        spdlog::warn("xattr {} is not restored: {}", escape_name(name), error.what());
       }
-    } catch (const store::StoreError& error) {
-      // For example, the pool of a layout is deleted, or the limit on xattrs is lower.
-      const int number = error.get_error_number();
-      if (number != EINVAL && number != ENOSPC && number != EOPNOTSUPP) throw;
-      spdlog::warn("xattr {} is not restored: {}", escape_name(name), error.what());
     }
+  } catch (const store::StoreError& error) {
+    // A key that may not set quotas, layouts and pins still restores the other inodes.
+    if (error.is_permission_error()) throw store::StoreError(error.what(), EOPNOTSUPP);
+    throw;
   }
 }
 
-void set_attributes(const MdsInode& inode, const Attributes& current, const Attributes& planned) {
-  add_xattrs(inode, planned.xattrs);
-  if (current.default_acl != planned.default_acl) inode.write_xattr(kDefaultAclXattr, planned.default_acl);
-  // libcephfs sets an ACL's mode before the ACL. So the ACL first admits only the owner, and the mode opens
-  // it.
-  if (current.access_acl.empty() && !planned.access_acl.empty())
-    inode.write_xattr(kAccessAclXattr, apply_permissions(planned.access_acl, current.permissions & S_IRWXU));
+void replace_acl(const MdsInode& inode, const char* name, const std::string& current,
+                 const std::string& planned) {
+  if (planned == current) return;
+  if (planned.empty()) return inode.remove_xattr(name);
+  inode.write_xattr(name, planned);
+}
+
+// libcephfs sets an ACL's mode before the ACL. So the ACLs change while only root has access, and the mode
+// then opens them.
+void set_access(const MdsInode& inode, const Attributes& current, const Attributes& planned) {
+  if (have_different_acls(current, planned)) {
+    const uint32_t owner_bits = current.permissions & S_IRWXU;
+    if (!is_root_only(current)) inode.set_attributes(0, 0, owner_bits, std::nullopt);
+    replace_acl(inode, kDefaultAclXattr, current.default_acl, planned.default_acl);
+    replace_acl(inode, kAccessAclXattr, apply_permissions(current.access_acl, owner_bits),
+                apply_permissions(planned.access_acl, owner_bits));
+    spdlog::debug("replaced the ACLs of inode {:#x}", inode.get_number());
+  }
   inode.set_attributes(planned.uid, planned.gid, planned.permissions, planned.mtime_ns);
-}
-
-std::string get_temporary_name(const LostInode& lost) { return fmt::format(".nsrebuild-{:x}", lost.inode); }
-
-std::optional<MdsInode> open_parent(const LostInode& lost, const store::MdsClient& client) {
-  return lost.ancestors ? client.open_inode(lost.ancestors->front()) : std::nullopt;
-}
-
-bool has_temporary_name(const LostInode& lost, const store::MdsClient& client) {
-  const std::optional<MdsInode> parent = open_parent(lost, client);
-  return parent && parent->find_entry(get_temporary_name(lost));
-}
-
-// CephFS cannot unlink a name on the condition of its inode. So the name is moved aside and checked there,
-// and an entry that a user has just put in its place is moved back.
-bool replace_entry(const MdsInode& parent, const LostInode& lost, const Attributes& planned) {
-  const std::string name = lost.get_name();
-  const std::string temporary_name = get_temporary_name(lost);
-  if (!parent.find_entry(temporary_name)) {
-    if (parent.find_entry(name).value_or(InodeStatus{}).inode != lost.inode) return false;
-    parent.rename_entry(name, temporary_name);
-  }
-  const std::optional<InodeStatus> moved = parent.find_entry(temporary_name);
-  if (!moved || moved->inode != lost.inode) {
-    if (moved && !parent.find_entry(name)) parent.rename_entry(temporary_name, name);
-    return false;
-  }
-  if (const auto symlink = parent.create_symlink(name, planned.symlink_target, planned.uid, planned.gid))
-    set_attributes(*symlink, {}, planned);
-  parent.unlink_entry(temporary_name);
-  return true;
-}
-
-bool replace_with_symlink(const LostInode& lost, const Attributes& planned, const store::MdsClient& client) {
-  bool is_replaced = false;
-  if (const std::optional<MdsInode> parent = open_parent(lost, client))
-    change_directory(*parent, 0, [&] { is_replaced = replace_entry(*parent, lost, planned); });
-  return is_replaced;
-}
-
-void exclude_inode(LostInode& lost, Reason reason) {
-  lost.state = LostInode::kExcluded;
-  lost.reason = reason;
-}
-
-// Returns nullopt if somebody else has changed the inode.
-std::optional<LostInode::State> classify_attributes(const LostInode& lost) {
-  for (const ChangeRecord& record : boost::adaptors::reverse(lost.records)) {
-    if (record.outcome == ChangeRecord::kApplied) {
-      if (!lost.current.has_same_access(record.planned)) return std::nullopt;
-      return record.is_guess ? LostInode::kGuessed : LostInode::kRestored;
-    }
-    if (&record != &lost.records.back() || record.outcome != ChangeRecord::kPending) continue;
-    if (!lost.current.has_same_access(record.prior)) {
-      if (is_step_of_change(lost.current, record)) return LostInode::kInterrupted;
-    } else if (!record.planned.has_same_access(record.prior) && record.prior.uid != 0 &&
-               lost.status.ctime_ns != record.prior_ctime_ns) {
-      return std::nullopt;  // The change may have been applied, and reverted by the owner.
-    }
-  }
-  if (lost.planner_guess) {
-    Attributes guess = *lost.planner_guess;
-    if (S_ISLNK(lost.file_type)) guess.permissions = ACCESSPERMS;
-    if (lost.current.has_same_access(guess)) return LostInode::kGuessed;
-    if (!lost.may_be_revoked) return std::nullopt;
-  }
-  return has_repair_defaults(lost) ? std::optional(LostInode::kLocked) : std::nullopt;
 }
 
 }  // namespace
 
 void initialize_inode(const MdsInode& inode, const InodeStatus& status, const Attributes& planned) {
-  Attributes current = read_attributes(inode, status);
-  if (!std::exchange(current.access_acl, {}).empty()) inode.remove_xattr(kAccessAclXattr);
-  if (!std::exchange(current.default_acl, {}).empty()) inode.remove_xattr(kDefaultAclXattr);
-  set_attributes(inode, current, planned);
+  change_xattrs(inode, {}, planned);
+  set_access(inode, read_attributes(inode, status), planned);
 }
 
 void change_directory(const MdsInode& directory, int64_t min_mtime_ns,
@@ -185,9 +116,9 @@ void inspect_inode(LostInode& lost, const store::MdsClient& client) {
     lost.state = latest->outcome == ChangeRecord::kPending ? LostInode::kInterrupted : LostInode::kRestored;
     return;
   }
-  if (!exists) return exclude_inode(lost, Reason::kDeleted);
+  if (!exists) return lost.exclude(Reason::kDeleted);
   const std::optional<LostInode::State> state = classify_attributes(lost);
-  if (!state) return exclude_inode(lost, Reason::kChanged);
+  if (!state) return lost.exclude(Reason::kChanged);
   lost.state = *state;
 }
 
@@ -195,8 +126,7 @@ std::optional<Reason> apply_change(const LostInode& lost, const store::MdsClient
   const ChangeRecord& change = lost.change.value();
   const bool is_symlink = !change.planned.symlink_target.empty();
   if (is_symlink && has_temporary_name(lost, client))
-    return replace_with_symlink(lost, change.planned, client) ? std::nullopt
-                                                              : std::optional(Reason::kChanged);
+    return replace_with_symlink(lost, change.planned, client);
   const std::optional<MdsInode> inode = client.open_inode(lost.inode);
   const InodeStatus status =
       inode ? inode->read_status(is_symlink || change.planned.mtime_ns ? StatusFields::kAll
@@ -204,22 +134,26 @@ std::optional<Reason> apply_change(const LostInode& lost, const store::MdsClient
             : InodeStatus{};
   if (!inode || status.link_count == 0) {
     // The file's removal is the last step of its replacement.
-    const std::optional<MdsInode> parent = is_symlink ? open_parent(lost, client) : std::nullopt;
-    if (parent && lost.state == LostInode::kInterrupted &&
-        S_ISLNK(parent->find_entry(lost.get_name()).value_or(InodeStatus{}).mode))
+    if (is_symlink && lost.state == LostInode::kInterrupted && has_symlink_name(lost, client))
       return std::nullopt;
     return Reason::kDeleted;
   }
   const Attributes current = read_attributes(*inode, status);
   if (!current.has_same_access(lost.current)) return Reason::kChanged;
   if (is_symlink) {
-    const bool is_replaced =
-        status.size == 0 && status.link_count == 1 && replace_with_symlink(lost, change.planned, client);
-    return is_replaced ? std::nullopt : std::optional(Reason::kChanged);
+    if (status.size != 0 || status.link_count != 1) return Reason::kChanged;
+    return replace_with_symlink(lost, change.planned, client);
   }
   Attributes planned = change.planned;
   if (status.mtime_ns != change.prior.mtime_ns) planned.mtime_ns.reset();
-  set_attributes(*inode, current, planned);
+  spdlog::debug("inode {:#x} is unchanged", lost.inode);
+  change_xattrs(*inode, change.prior, planned);
+  // A change of only the xattrs must not overwrite a concurrent chmod.
+  if (!planned.has_same_access(current)) {
+    set_access(*inode, current, planned);
+  } else if (planned.mtime_ns) {
+    inode->set_mtime(*planned.mtime_ns);
+  }
   return std::nullopt;
 }
 

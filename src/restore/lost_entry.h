@@ -16,6 +16,7 @@ struct LostEntry {
   std::optional<ChangeRecord> change;        // It has an `entry`.
   bool is_logged = false;                    // An earlier command has logged `change`.
   bool is_finished = false;                  // An earlier command has applied it.
+  bool has_failed = false;                   // `change` stays pending for the next command.
   Reason reason = Reason::kPossiblyDeleted;  // Without a change, or if that is skipped.
 };
 

@@ -42,13 +42,24 @@ struct LostInode {
 
   // What this command does. `change` is pending until it is applied.
   std::optional<ChangeRecord> change;
+  std::optional<ChangeRecord>
+      unfinished_change;               // The interrupted one, if `change` is another that follows it.
   Reason reason = Reason::kNotListed;  // For kExcluded, and for kLocked without a change.
 
+  void exclude(Reason cause) {
+    state = kExcluded;
+    reason = cause;
+  }
   bool is_directory() const;
   bool is_in_lost_found() const;
   // Before Ceph 17, the repair cannot tell a symlink from an empty file.
   bool can_become_symlink() const;
   std::string get_name() const { return path.substr(path.rfind('/') + 1); }
+  bool are_repair_defaults(const Attributes& attributes) const;
+  // Whether a listing has given it the repair's own values, which no other kind of source then replaces.
+  bool is_listed_as_locked() const;
+  // Returns the applied records, and those that this command applies.
+  std::vector<const ChangeRecord*> list_effective_records() const;
   // Whether a source with or without guesses may propose attributes.
   bool accepts_proposal(bool is_guess) const;
   // Returns its attributes after this command, unless those are the repair's or may go back to a guess.

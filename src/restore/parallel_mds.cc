@@ -1,5 +1,8 @@
 #include "restore/parallel_mds.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/text.h"
 #include "engine/concurrency.h"
 
 namespace nsrebuild::restore {
@@ -13,6 +16,20 @@ void ParallelMds::for_each_index(size_t count, const std::function<void(size_t)>
     check_interruption();
     action(index);
   });
+}
+
+bool try_mds_calls(std::string_view path, const std::function<void()>& calls) {
+  try {
+    calls();
+    return true;
+  } catch (const store::StoreError& error) {
+    const int number = error.get_error_number();
+    if (error.is_permission_error() || number == EROFS || number == ESHUTDOWN || number == ENOTCONN ||
+        number == ETIMEDOUT)
+      throw;
+    spdlog::warn("{} is not restored: {}", escape_name(path), error.what());
+    return false;
+  }
 }
 
 }  // namespace nsrebuild::restore

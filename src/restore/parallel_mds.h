@@ -18,4 +18,8 @@ struct ParallelMds {
   void for_each_index(size_t count, const std::function<void(size_t)>& action) const;
 };
 
+// Returns false, with a warning that names `path`, if the MDS refuses one of `calls` for its inode. An error
+// of the session or the key is rethrown.
+bool try_mds_calls(std::string_view path, const std::function<void()>& calls);
+
 }  // namespace nsrebuild::restore

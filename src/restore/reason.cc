@@ -57,6 +57,10 @@ ReasonInfo get_reason_info(Reason reason) {
       return {"encoded-name", "Its name is encrypted or case-folded."};
     case Reason::kUpdateLost:
       return {"update-lost", "The backup has a change of it or of an ancestor that only a lost journal had."};
+    case Reason::kMdsError:
+      return {"mds-error", "The MDS has refused it, as a warning says. A repetition tries again."};
+    case Reason::kMovedAside:
+      return {"moved-aside", "A user saved it twice just then. The first version is .nsrebuild-<inode>."};
   }
   return {};
 }

@@ -33,6 +33,8 @@ enum class Reason : uint8_t {
   kNameTaken,
   kEncodedName,
   kUpdateLost,
+  kMdsError,
+  kMovedAside,
 };
 
 struct ReasonInfo {

@@ -8,9 +8,6 @@ namespace nsrebuild::restore {
 // Each batch waits for two writes of the log and one flush of the MDS journals.
 constexpr size_t kBatchSize = 4096;
 
-// Removes what no source may restore to an inode of `file_type`.
-void sanitize_attributes(uint32_t file_type, Proposal& proposal);
-
 // Reads each inode's records and its state in the filesystem. An interrupted change is planned again.
 void inspect_inodes(LostInodes& inodes, const ChangeLog& log, const ParallelMds& mds);
 // Sets `change` or `reason` of each inode that accepts a proposal of `source`. It changes nothing.

@@ -21,18 +21,25 @@ using InodeList = std::vector<const LostInode*>;
 constexpr size_t kMaxShownInodeCount = 10;
 
 bool has_change(const LostInode& lost) {
-  return lost.change && lost.change->outcome != ChangeRecord::kSkipped;
+  return lost.change && lost.state != LostInode::kExcluded &&
+         !(lost.is_listed_as_locked() && lost.change->planned.has_same_access(lost.change->prior));
+}
+
+ReasonInfo describe_reason(const LostInode& lost) {
+  return get_reason_info(lost.is_listed_as_locked() ? Reason::kListedAsLocked : lost.reason);
 }
 
 // Somebody else has decided about such an inode.
 bool is_left_alone(const LostInode& lost) {
   return lost.state == LostInode::kExcluded &&
-         (lost.reason == Reason::kChanged || lost.reason == Reason::kDeleted);
+         (lost.reason == Reason::kChanged || lost.reason == Reason::kDeleted ||
+          lost.reason == Reason::kMovedAside);
 }
 
 bool is_closed(const LostInode& lost) {
   return !has_change(lost) && !is_left_alone(lost) &&
-         (lost.state == LostInode::kLocked || lost.state == LostInode::kExcluded);
+         (lost.state == LostInode::kLocked || lost.state == LostInode::kExcluded ||
+          lost.is_listed_as_locked());
 }
 
 InodeList list_inodes(const LostInodes& inodes, bool (*predicate)(const LostInode&)) {
@@ -84,20 +91,21 @@ std::string format_rows(const InodeList& list) {
   for (const LostInode* lost : std::span(list).first(std::min(list.size(), kMaxShownInodeCount))) {
     text += fmt::format("  {:>10}  {:<18}  {}\n", lost->file_count,
                         has_change(*lost) ? format_ownership(lost->change.value().planned)
-                                          : std::string(get_reason_info(lost->reason).code),
+                                          : std::string(describe_reason(*lost).code),
                         escape_name(lost->path));
   }
   return text;
 }
 
 std::string format_reasons(const InodeList& list) {
-  std::map<Reason, uint64_t> counts;
-  for (const LostInode* lost : list) ++counts[lost->reason];
-  std::string text;
-  for (const auto& [reason, count] : counts) {
-    const ReasonInfo info = get_reason_info(reason);
-    text += fmt::format("  {:>10}  {:<18}  {}\n", count, info.code, info.description);
+  std::map<std::pair<std::string_view, std::string_view>, uint64_t> counts;
+  for (const LostInode* lost : list) {
+    const ReasonInfo info = describe_reason(*lost);
+    ++counts[{info.code, info.description}];
   }
+  std::string text;
+  for (const auto& [info, count] : counts)
+    text += fmt::format("  {:>10}  {:<18}  {}\n", count, info.first, info.second);
   return text;
 }
 
@@ -119,7 +127,7 @@ ReasonInfo describe_action(EntryChange::Kind kind) {
 }
 
 bool has_action(const LostEntry& entry) {
-  return entry.change && entry.change->outcome != ChangeRecord::kSkipped;
+  return entry.change && entry.change->outcome != ChangeRecord::kSkipped && !entry.has_failed;
 }
 
 ReasonInfo describe_entry(const LostEntry& entry) {
@@ -150,7 +158,7 @@ Json make_list_json(const InodeList& list) {
       row.update(make_attributes_json(lost->change.value().planned));
       row["detail"] = lost->change.value().detail;
     } else {
-      row["reason"] = get_reason_info(lost->reason).code;
+      row["reason"] = describe_reason(*lost).code;
     }
   }
   return rows;
@@ -165,8 +173,8 @@ void print_csv(const LostInodes& inodes, const LostEntries& entries) {
        list_inodes(inodes, [](const LostInode& other) { return has_change(other) || is_closed(other); })) {
     std::vector<std::string> row = {report::format_inode(lost->inode), escape_name(lost->path),
                                     get_type_name(*lost), std::to_string(lost->file_count)};
-    if (lost->change) {
-      const Attributes& planned = lost->change->planned;
+    if (has_change(*lost)) {
+      const Attributes& planned = lost->change.value().planned;
       row.insert(
           row.end(),
           {std::to_string(planned.uid), std::to_string(planned.gid),
@@ -174,7 +182,7 @@ void print_csv(const LostInodes& inodes, const LostEntries& entries) {
            escape_link_target(planned.symlink_target), format_acl(planned), lost->change->detail, ""});
     } else {
       row.insert(row.end(),
-                 {"", "", "", "", "", "", std::string(get_reason_info(lost->reason).code),
+                 {"", "", "", "", "", "", std::string(describe_reason(*lost).code),
                   lost->hint ? report::format_likely_owner(lost->hint->uid, lost->hint->gid) : ""});
     }
     print_row(row);

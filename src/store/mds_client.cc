@@ -45,11 +45,13 @@ InodeStatus convert_status(const struct ceph_statx& status) {
 }
 
 [[noreturn]] void throw_mds_error(int result, std::string_view action) {
-  const char* advice = result == -ESHUTDOWN ? "; a later command or the MDS has evicted this client"
-                       : result == -EDQUOT  ? "; raise the quota above it, and repeat the command"
-                       : result == -EACCES || result == -EPERM || result == -EROFS
-                           ? "; the key needs the MDS capability 'allow rw', without root_squash"
-                           : "";
+  const char* advice =
+      result == -ESHUTDOWN ? "; a later command or the MDS has evicted this client"
+      : result == -EDQUOT  ? "; raise the quota above it, and repeat the command"
+      : result == -EXDEV   ? "; no link or rename enters a subvolume, so copy the file"
+      : result == -EACCES || result == -EPERM || result == -EROFS
+          ? "; the key needs the MDS capability 'allow rwp' of `nsrebuild create-keys`, without root_squash"
+          : "";
   throw StoreError(fmt::format("cannot {}: {}{}", action, std::generic_category().message(-result), advice),
                    -result);
 }
@@ -154,10 +156,10 @@ std::optional<InodeStatus> MdsInode::find_entry(const std::string& name) const {
   return convert_status(status);
 }
 
-void MdsInode::rename_entry(const std::string& name, const std::string& new_name) const {
-  check_result(ceph_ll_rename(mount_, handle_.get(), name.c_str(), handle_.get(), new_name.c_str(),
-                              ceph_mount_perms(mount_)),
-               "rename an entry of", ENOENT);
+bool MdsInode::rename_entry(const std::string& name, const std::string& new_name) const {
+  return check_result(ceph_ll_rename(mount_, handle_.get(), name.c_str(), handle_.get(), new_name.c_str(),
+                                     ceph_mount_perms(mount_)),
+                      "rename an entry of", ENOENT) >= 0;
 }
 
 void MdsInode::unlink_entry(const std::string& name) const {
@@ -178,10 +180,10 @@ std::optional<MdsInode> MdsInode::create_entry(const std::string& name, uint32_t
   return MdsInode(mount_, child, status.stx_ino);
 }
 
-void MdsInode::link_entry(const std::string& name, const MdsInode& target) const {
-  check_result(
-      ceph_ll_link(mount_, target.handle_.get(), handle_.get(), name.c_str(), ceph_mount_perms(mount_)),
-      "create a hard link in", EEXIST);
+bool MdsInode::link_entry(const std::string& name, const MdsInode& target) const {
+  return check_result(ceph_ll_link(mount_, target.handle_.get(), handle_.get(), name.c_str(),
+                                   ceph_mount_perms(mount_)),
+                      "create a hard link in", EEXIST) >= 0;
 }
 
 std::optional<MdsInode> MdsInode::create_symlink(const std::string& name, const std::string& target,
@@ -207,6 +209,8 @@ MdsClient::MdsClient(const ConnectionOptions& options, const std::string& filesy
   mount_.reset(mount, shut_down_mount);
   check_step(ceph_conf_set(mount, "client_mount_timeout", std::to_string(mount_timeout.count()).c_str()),
              "set client_mount_timeout");
+  // Only clients enforce quotas, and what returns was within them. Early releases lack the option.
+  ceph_conf_set(mount, "client_quota", "false");
   check_step(ceph_init(mount), "start a CephFS client");
   if (!session_name.empty()) {
     const std::string uuid = session_name + "-" + rados_->get_name();
@@ -217,7 +221,7 @@ MdsClient::MdsClient(const ConnectionOptions& options, const std::string& filesy
   }
   if (const int result = ceph_mount(mount, "/"); result < 0) {
     throw Error(fmt::format("cannot mount filesystem '{}' as {}: {}; every rank must be active, and the key "
-                            "needs the MDS capability 'allow rw'",
+                            "needs the MDS capability 'allow rwp'",
                             filesystem_name, rados_->get_name(), std::generic_category().message(-result)),
                 ExitCode::kRefused);
   }
@@ -229,7 +233,8 @@ std::optional<MdsInode> MdsClient::open_inode(uint64_t number) const {
   if (number == 0) return std::nullopt;
   ::Inode* handle = nullptr;
   const int result = ceph_ll_lookup_inode(mount_.get(), {number}, &handle);
-  if (result == -ESTALE || result == -ENOENT) return std::nullopt;
+  // An inode that is being purged can give EINVAL.
+  if (result == -ESTALE || result == -ENOENT || result == -EINVAL) return std::nullopt;
   if (result < 0) throw_mds_error(result, fmt::format("look up inode {:#x}", number));
   return MdsInode(mount_.get(), handle, number);
 }

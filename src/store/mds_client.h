@@ -56,14 +56,15 @@ class MdsInode {
   // The others are for a directory.
   void for_each_entry(StatusFields fields, const EntryConsumer& consume) const;
   std::optional<InodeStatus> find_entry(const std::string& name) const;
-  // These two do nothing if `name` is absent.
-  void rename_entry(const std::string& name, const std::string& new_name) const;
+  // These two do nothing if `name` is absent. The first then returns false, and libcephfs 16 blocks forever
+  // on a lookup of `new_name`.
+  bool rename_entry(const std::string& name, const std::string& new_name) const;
   void unlink_entry(const std::string& name) const;
   // These three do nothing if `name` exists. `mode` has any file type but that of a symlink.
   std::optional<MdsInode> create_entry(const std::string& name, uint32_t mode, uint32_t device) const;
   std::optional<MdsInode> create_symlink(const std::string& name, const std::string& target, uint32_t uid,
                                          uint32_t gid) const;
-  void link_entry(const std::string& name, const MdsInode& target) const;
+  bool link_entry(const std::string& name, const MdsInode& target) const;
 
  private:
   friend class MdsClient;
@@ -77,9 +78,9 @@ class MdsInode {
 
 class MdsClient {
  public:
-  // Acts as root. Unless `session_name` is empty, it first ends this key's earlier session of that name,
-  // whose caps would block other clients until the session timeout. Throws Error(kRefused) if the MDS rejects
-  // the key.
+  // Acts as root, and ignores quotas. Unless `session_name` is empty, it first ends this key's earlier
+  // session of that name, whose caps would block other clients until the session timeout. Throws
+  // Error(kRefused) if the MDS rejects the key.
   MdsClient(const ConnectionOptions& options, const std::string& filesystem_name,
             const std::string& session_name, std::chrono::seconds mount_timeout);
   ~MdsClient();

@@ -34,7 +34,8 @@ FilesystemInfo parse_filesystem(const Json& filesystem) {
   // A standby-replay daemon caches the metadata of its rank, and outlives the holder unless `fs fail` is
   // used.
   for (const Json& daemon : map.at("info")) {
-    const RankHolder holder{daemon.at("name"), daemon.at("gid"), daemon.at("state")};
+    const RankHolder holder{daemon.at("name"), daemon.at("gid"), daemon.at("state"),
+                            daemon.contains("laggy_since")};
     if (holder.state != "up:standby-replay" || !info.up_ranks.contains(daemon.at("rank"))) {
       info.up_ranks[daemon.at("rank")] = holder;
     }

@@ -214,10 +214,13 @@ def test_find_listing_gives_no_group_the_mask_of_an_acl_that_left_a_trace(cluste
 
 
 def test_listing_from_after_the_repair_settles_nothing(cluster):
+    paths = [f"/d/f{index}" for index in range(10)]
     with cluster.mount_client() as client:
-        client.call_function(create_entries, [("/d/", ALICE, GROUP, 0o700), ("/d/f", ALICE, GROUP, 0o600)])
+        client.call_function(
+            create_entries, [("/d/", ALICE, GROUP, 0o700), *((path, ALICE, GROUP, 0o600) for path in paths)]
+        )
     lose_dirfrags(cluster, ["/d"])
     listing_path = write_listing(cluster.directory / "listing.csv", cluster.snapshot_tree())
-    result = restore_attributes(cluster, "--listing", listing_path, "--infer")
-    assert result == (set(), {"/d/f": "listed-as-locked"})
-    assert restore_attributes(cluster, "--infer") == ({"/d/f"}, {})
+    result = restore_attributes(cluster, "--listing", listing_path)
+    assert result == (set(), dict.fromkeys(paths, "listed-as-locked"))
+    assert restore_attributes(cluster, "--infer") == (set(paths), {})

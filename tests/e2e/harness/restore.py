@@ -42,6 +42,15 @@ def lose_dirfrags(cluster, paths, *recover_options):
     return tree
 
 
+def lose_journal(cluster, *directory_inodes):
+    """Crashes the MDS daemons, destroys the journal of rank 0 and the directories' dirfrags, and recovers."""
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.overwrite_journal(cluster, 0)
+    damage.delete_dirfrags(cluster, *directory_inodes)
+    cluster.recover_filesystem()
+
+
 def restore_attributes(cluster, *arguments):
     """Returns the paths that the command has changed, and the reason for each other path that it lists."""
     result = cluster.query_nsrebuild(COMMAND, "--yes", *arguments)

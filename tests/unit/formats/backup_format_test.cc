@@ -1,4 +1,4 @@
-// The golden bytes of backup format 1.
+// The golden bytes of backup formats 1 and 2.
 #include <gmock/gmock.h>
 
 #include <numeric>
@@ -37,7 +37,8 @@ TEST(BackupFormatTest, InodeRecord) {
 
 TEST(BackupFormatTest, Manifest) {
   expect_golden_bytes(
-      Manifest{.filesystem_name = "f",
+      Manifest{.version = 1,
+               .filesystem_name = "f",
                .filesystem = {2, 3, cephfs::Time{4, 5}},
                .start_time_ns = 6,
                .end_time_ns = 7,
@@ -49,7 +50,24 @@ TEST(BackupFormatTest, Manifest) {
       join_bytes(1, 1, "f", 4, 6, 1, 4, 5, 12, 14, 16, 18, 10, 11, 12, 3, 0, 1, 13, 14, 15, 1, "c", 1, 0, 2,
                  0));
   EXPECT_EQ(Manifest{.start_time_ns = 86'401'002'000'000}.get_id(), "1970-01-02_00-00-01.002");
-  EXPECT_THROW(decode_manifest(engine::encode_record(Manifest{.version = 2})), Error);
+  EXPECT_THROW(decode_manifest(engine::encode_record(Manifest{.version = 3})), Error);
+}
+
+TEST(BackupFormatTest, ManifestOfVersion2) {
+  expect_golden_bytes(Manifest{.filesystem = {2, 3},
+                               .job_series = {4, 5},
+                               .damaged_directory_count = 6,
+                               .id_offset_ns = 7,
+                               .job_start_times_ns = {8}},
+                      join_bytes(2, 0, 4, 6, 0, 0, 0, 8, 10, 0, 0, 0, 0, 6, 14, 1, 16));
+}
+
+TEST(BackupFormatTest, IdFollowsThatOfAnEarlierBackupWithALaterTime) {
+  Manifest manifest{.start_time_ns = 5'000'000'000};
+  manifest.order_after({.start_time_ns = 4'000'000'000});
+  EXPECT_EQ(manifest.get_id(), "1970-01-01_00-00-05.000");
+  manifest.order_after({.start_time_ns = 6'000'000'000, .id_offset_ns = 1'000'000'000});
+  EXPECT_EQ(manifest.get_id(), "1970-01-01_00-00-07.001");
 }
 
 TEST(BackupFormatTest, QuotasPinsAndLayoutsAreXattrs) {

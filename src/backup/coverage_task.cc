@@ -1,0 +1,147 @@
+// Checks that the dirfrags which a backup has read cover each directory. A split or a merge replaces objects
+// while the pool is listed, so a directory with a gap is read again by name.
+#include <dirent.h>
+
+#include "backup/tasks.h"
+#include "engine/groups.h"
+#include "evidence/plausibility.h"
+#include "evidence/records.h"
+
+namespace nsrebuild::backup {
+namespace {
+
+using cephfs::Frag;
+
+constexpr uint32_t kHashCount = uint32_t{1} << cephfs::kFragHashBits;
+// The reads of one search are not atomic, so they can miss both the old and the new object of a split.
+constexpr uint32_t kMaxAttemptCount = 3;
+
+struct DirectoryState {
+  std::vector<Frag> frags;  // Those that have been read.
+  std::vector<DirectoryDentry> dentries;
+  bool was_uncovered = false;
+  bool needs_no_dirfrag = false;  // It is deleted, or a journal has all its entries.
+
+  // Returns the lowest hash that `frags` lack, or kHashCount.
+  uint32_t find_gap() {
+    std::ranges::sort(frags);
+    uint32_t hash = 0;
+    for (const Frag frag : frags) {
+      if (frag.get_prefix() <= hash)
+        hash = std::max(hash, frag.get_prefix() + (kHashCount >> frag.get_bits()));
+    }
+    return hash;
+  }
+};
+
+class CoverageChecker {
+ public:
+  explicit CoverageChecker(engine::TaskContext& context)
+      : context_(context),
+        pool_(deserialize<store::PoolId>(context.get_stage_parameters())),
+        coverage_(context, kCoverageDataset),
+        journals_(context, Dataset<evidence::Evidence>(evidence::kEvidenceDataset)) {}
+
+  void check_directory(uint64_t key) {
+    const InodeNumber inode = evidence::get_key_inode(key);
+    DirectoryState state = read_state(key);
+    if (state.dentries.empty() || state.needs_no_dirfrag || state.find_gap() == kHashCount) return;
+    const InodeNumber parent = std::ranges::max(state.dentries, {}, &DirectoryDentry::version).name.parent;
+    if (cephfs::is_private_directory(inode) || cephfs::is_private_directory(parent)) return;
+    const bool is_covered = read_missing_dirfrags(inode, state);
+    if (is_covered || !state.was_uncovered) {
+      // It may be newer than the journals' last pass, or deleted since. The next round decides that.
+      if (!is_covered) context_.get_output(kCoverageDataset).append_record(key, Coverage{UncoveredMark{}});
+      context_.add_counter(kRereadDirectoriesCounter, 1);
+    } else if (std::ranges::any_of(state.dentries, [&](const DirectoryDentry& dentry) {
+                 return is_stored(dentry.name, inode);
+               })) {
+      context_.add_counter(kDamagedDirectoriesCounter, 1);
+    }
+  }
+
+ private:
+  DirectoryState read_state(uint64_t key) {
+    DirectoryState state;
+    coverage_.read_group(key, [&](Coverage&& record) {
+      if (const auto* frag = std::get_if<Frag>(&record)) state.frags.push_back(*frag);
+      if (auto* dentry = std::get_if<DirectoryDentry>(&record)) state.dentries.push_back(std::move(*dentry));
+      state.was_uncovered |= std::holds_alternative<UncoveredMark>(record);
+    });
+    journals_.read_group(key, [&](evidence::Evidence&& record) {
+      const auto* reference = std::get_if<evidence::ParentReference>(&record);
+      state.needs_no_dirfrag |= std::holds_alternative<evidence::Deletion>(record) ||
+                                (reference != nullptr && reference->is_complete);
+      if (const auto* primary = std::get_if<evidence::JournalPrimary>(&record);
+          primary != nullptr && primary->is_dirty && primary->summary.file_type == DT_DIR)
+        state.dentries.push_back({{primary->parent, primary->name}, primary->summary.version});
+    });
+    return state;
+  }
+
+  // Reads each object that a dirfrag with `hash` can have. The index of a result is its frag's bit count.
+  std::vector<store::ReadResult> read_candidates(InodeNumber directory, uint32_t hash,
+                                                 store::ReadRequest request) const {
+    std::vector<store::ReadRequest> requests;
+    for (uint32_t bits = 0; bits <= cephfs::kFragHashBits; ++bits) {
+      request.object = {pool_, "", cephfs::format_object_name(directory, get_frag(hash, bits).value)};
+      requests.push_back(request);
+    }
+    return context_.get_store().read_batch(requests);
+  }
+
+  static Frag get_frag(uint32_t hash, uint32_t bits) {
+    return Frag{}.get_child(hash & cephfs::kFragHashMask, cephfs::kFragHashBits).get_ancestor(bits);
+  }
+
+  // Returns false at the first hash that no readable dirfrag has.
+  bool read_missing_dirfrags(InodeNumber directory, DirectoryState& state) const {
+    for (uint32_t failure_count = 0; failure_count < kMaxAttemptCount;) {
+      const uint32_t hash = state.find_gap();
+      if (hash == kHashCount) return true;
+      const std::vector<store::ReadResult> results = read_candidates(directory, hash, {.omap_header = true});
+      for (uint32_t bits = 0; bits < results.size(); ++bits) {
+        const cephfs::DirfragId dirfrag{directory, get_frag(hash, bits)};
+        const std::string& header = results[bits].omap_header;
+        if (evidence::try_decode_fnode(header) && read_dirfrag(context_, pool_, dirfrag, header))
+          state.frags.push_back(dirfrag.frag);
+      }
+      failure_count = state.find_gap() == hash ? failure_count + 1 : 0;
+    }
+    return false;
+  }
+
+  // Whether a dirfrag still links `inode` at `name`. Otherwise it was deleted, and the journal trimmed.
+  bool is_stored(const DentryName& name, InodeNumber inode) const {
+    if (inode == cephfs::kRootInode) return true;
+    for (const uint8_t dir_hash : {cephfs::kJenkinsDirHash, cephfs::kLinuxDirHash}) {
+      for (const store::ReadResult& result :
+           read_candidates(name.parent, cephfs::hash_dentry_name(dir_hash, name.name),
+                           {.omap_keys = {cephfs::format_dentry_key(name.name)}})) {
+        cephfs::Dentry dentry;
+        if (!result.omap.empty() &&
+            evidence::try_decode_dentry(result.omap.front().second, cephfs::kHeadSnapId, dentry) &&
+            dentry.get_inode_number() == inode)
+          return true;
+      }
+    }
+    return false;
+  }
+
+  engine::TaskContext& context_;
+  store::PoolId pool_;
+  engine::GroupReader<Coverage> coverage_;
+  engine::GroupReader<evidence::Evidence> journals_;
+};
+
+}  // namespace
+
+void check_coverage(engine::TaskContext& context) {
+  CoverageChecker checker(context);
+  engine::for_each_key_batch(context, {kCoverageDataset, evidence::kEvidenceDataset},
+                             [&](std::span<const uint64_t> keys) {
+                               for (const uint64_t key : keys) checker.check_directory(key);
+                             });
+}
+
+}  // namespace nsrebuild::backup
