@@ -31,10 +31,18 @@ void write_file_extents(const job::FilesystemWriter& writer, const cephfs::Inode
 void discard_hidden_data(const job::FilesystemWriter& writer, const cephfs::Inode& inode,
                          uint64_t end_offset);
 
+// The truncate_seq of a file that was never truncated, while a flush extends it. That flush restores the
+// former value, so it must differ from the one that a truncation would give.
+constexpr uint32_t kExtensionTruncateSequence = 1U << 30;
+
 // Whether the file may have been truncated between two states of its inode. In an erasure-coded pool, a mount
 // raises time_warp_seq instead of truncate_seq.
 inline bool may_be_truncated(const cephfs::Inode& earlier, const cephfs::Inode& later) {
-  return earlier.truncate_seq != later.truncate_seq || earlier.time_warp_seq != later.time_warp_seq;
+  const auto get_sequence = [](const cephfs::Inode& inode) {
+    return inode.truncate_seq == kExtensionTruncateSequence ? cephfs::Inode{}.truncate_seq
+                                                            : inode.truncate_seq;
+  };
+  return get_sequence(earlier) != get_sequence(later) || earlier.time_warp_seq != later.time_warp_seq;
 }
 
 struct Truncation {

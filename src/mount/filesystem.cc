@@ -188,13 +188,14 @@ bool Filesystem::keep_cached_pages(InodeNumber inode) {
 }
 
 std::shared_ptr<OpenFile> Filesystem::share_open_file(const Entry& entry) {
-  return nodes_.share_open_file(entry.node->inode, [&] {
-    return std::make_shared<OpenFile>(tree_, writer_, total_dirty_bytes_, entry);
+  return nodes_.share_open_file(entry.node->inode, [&](std::shared_ptr<WriteErrors> errors) {
+    return std::make_shared<OpenFile>(tree_, writer_, total_dirty_bytes_, entry, std::move(errors));
   });
 }
 
 std::unique_ptr<FileHandle> Filesystem::make_file_handle(const Entry& entry, bool is_old_name) {
-  return std::make_unique<FileHandle>(share_open_file(entry), read_ahead_pool_, is_old_name);
+  return std::make_unique<FileHandle>(entry.node->inode, share_open_file(entry), read_ahead_pool_,
+                                      is_old_name);
 }
 
 FileSlice Filesystem::read_file(FileHandle& handle, uint64_t offset, uint64_t length, bool fills_page_cache) {
@@ -245,7 +246,15 @@ Entry Filesystem::create_inode(InodeNumber directory, const std::string& name, u
 
 void Filesystem::write_file(FileHandle& handle, uint64_t offset, std::string_view bytes, bool is_append) {
   monitor_.get_plan();  // Throws if the mount is closed.
-  handle.file->write_range(offset, bytes, is_append, handle.refusal_count);
+  handle.file->write_range(offset, bytes, is_append, handle.error_cursor);
+  write_back_.add_file(handle.inode);
+}
+
+void Filesystem::finish_write_back() {
+  const std::vector<InodeNumber> inodes = write_back_.flush_all_files();
+  if (inodes.empty()) return;
+  throw Error(fmt::format("the buffered writes to these open files could not be stored: inodes {:#x}",
+                          fmt::join(inodes, ", ")));
 }
 
 Entry Filesystem::set_attributes(InodeNumber inode, const AttributeChange& change) {

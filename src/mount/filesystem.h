@@ -12,6 +12,7 @@
 #include "mount/removed_data.h"
 #include "mount/suspension_detector.h"
 #include "mount/truncated_files.h"
+#include "mount/write_back.h"
 
 namespace nsrebuild::mount {
 
@@ -33,14 +34,28 @@ struct AttributeChange {
 };
 
 struct FileHandle {
-  FileHandle(std::shared_ptr<OpenFile> open_file, ReadAheadPool& pool, bool is_old_name)
-      : file(std::move(open_file)), read_ahead(pool, is_old_name), refusal_count(file->get_refusal_count()) {}
+  FileHandle(InodeNumber inode_number, std::shared_ptr<OpenFile> open_file, ReadAheadPool& pool,
+             bool is_old_name)
+      : inode(inode_number),
+        file(std::move(open_file)),
+        read_ahead(pool, is_old_name),
+        error_cursor(file->get_errors().make_cursor()) {}
 
-  void flush_writes() { file->flush_and_report(refusal_count); }
+  // For fsync and synchronous writes.
+  void flush_writes() {
+    file->store_or_drop_writes();
+    file->get_errors().report_to_sync(error_cursor);
+  }
 
+  void flush_for_close() const {
+    file->store_or_drop_writes();
+    file->get_errors().report_to_close(error_cursor);
+  }
+
+  InodeNumber inode;
   std::shared_ptr<OpenFile> file;
   ReadAhead read_ahead;
-  uint64_t refusal_count;  // Guarded by the mutex of `file`.
+  WriteErrors::Cursor error_cursor;
 };
 
 struct NamedEntry : Entry {
@@ -59,6 +74,10 @@ class Filesystem {
   void finish_truncations() { truncated_files_.finish_expired_truncations(); }
   void renew_lease() { writer_.renew_lease(); }
   void record_tick() { suspensions_.record_tick(); }
+  // Call it every kWriteBackInterval.
+  void start_write_back() { write_back_.start_expired_flushes(); }
+  // Call it after the last request and start_write_back. Throws Error if buffered writes are lost.
+  void finish_write_back();
 
   // Repeats `read` if it times out after the process was suspended meanwhile.
   void run_read(absl::FunctionRef<void()> read);
@@ -126,7 +145,10 @@ class Filesystem {
   std::atomic<uint64_t> cache_generation_ = 1;
   std::mutex logged_reasons_mutex_;
   std::set<std::string_view> logged_reasons_;
-  ReadAheadPool read_ahead_pool_;  // Last, because its threads use the other members.
+  // These are last, because their threads use the other members.
+  WriteBack write_back_{nodes_, monitor_.get_runtime(),
+                        [this](const std::exception& error) { handle_exception(error, true); }};
+  ReadAheadPool read_ahead_pool_;
 };
 
 }  // namespace nsrebuild::mount

@@ -59,7 +59,9 @@ cephfs::Time to_ceph_time(const timespec& time) {
 fuse_entry_param make_entry_reply(const Entry& entry, bool is_final = true) {
   const cephfs::Inode& inode = entry.store.inode;
   fuse_entry_param reply{.ino = inode.number};
-  reply.attr_timeout = entry.is_current ? kCacheTimeout.count() : 0;
+  // With the writer's buffer and this mount's own cache, a write is then visible after twice kCacheTimeout.
+  constexpr std::chrono::duration<double> kAttributeTimeout = kCacheTimeout - 2 * kWriteBackInterval;
+  reply.attr_timeout = entry.is_current ? kAttributeTimeout.count() : 0;
   reply.entry_timeout = is_final && entry.is_current ? kCacheTimeout.count() : 0;
   struct stat& attributes = reply.attr;
   attributes.st_ino = inode.number;
@@ -242,6 +244,13 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* bytes, size_t leng
 
 void handle_flush(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   run_operation(request, kWrite, [&](Filesystem&) {
+    get_handle<FileHandle>(info).flush_for_close();
+    fuse_reply_err(request, 0);
+  });
+}
+
+void handle_fsync(fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
+  run_operation(request, kWrite, [&](Filesystem&) {
     get_handle<FileHandle>(info).flush_writes();
     fuse_reply_err(request, 0);
   });
@@ -251,7 +260,7 @@ void handle_flush(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
 void handle_release(fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   const std::unique_ptr<FileHandle> handle(&get_handle<FileHandle>(info));
   run_operation(request, kWrite, [&](Filesystem&) {
-    handle->flush_writes();
+    handle->flush_for_close();
     fuse_reply_err(request, 0);
   });
 }
@@ -365,9 +374,7 @@ fuse_lowlevel_ops make_fuse_operations() {
   operations.read = handle_read;
   operations.write = handle_write;
   operations.flush = handle_flush;
-  operations.fsync = [](fuse_req_t request, fuse_ino_t node_id, int, fuse_file_info* info) {
-    handle_flush(request, node_id, info);
-  };
+  operations.fsync = handle_fsync;
   operations.release = handle_release;
   operations.opendir = handle_opendir;
   operations.readdir = handle_readdir;

@@ -39,11 +39,20 @@ void NodeTable::release_references(InodeNumber inode, uint64_t reference_count) 
 }
 
 std::shared_ptr<OpenFile> NodeTable::share_open_file(
-    InodeNumber inode, const std::function<std::shared_ptr<OpenFile>()>& create) {
+    InodeNumber inode, const std::function<std::shared_ptr<OpenFile>(std::shared_ptr<WriteErrors>)>& create) {
   const std::lock_guard lock(mutex_);
-  std::weak_ptr<OpenFile>& shared = slots_.at(inode).open_file;
-  std::shared_ptr<OpenFile> open_file = shared.lock();
-  if (!open_file) shared = open_file = create();
+  Slot& slot = slots_.at(inode);
+  if (!slot.write_errors) slot.write_errors = std::make_shared<WriteErrors>();
+  std::shared_ptr<OpenFile> open_file = slot.open_file.lock();
+  if (!open_file) slot.open_file = open_file = create(slot.write_errors);
+  return open_file;
+}
+
+std::shared_ptr<OpenFile> NodeTable::reference_open_file(InodeNumber inode) {
+  const std::lock_guard lock(mutex_);
+  const auto found = slots_.find(inode);
+  std::shared_ptr<OpenFile> open_file = found == slots_.end() ? nullptr : found->second.open_file.lock();
+  if (open_file) ++found->second.reference_count;
   return open_file;
 }
 

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "mount/node.h"
+#include "mount/write_errors.h"
 
 namespace nsrebuild::mount {
 
@@ -26,8 +27,11 @@ class NodeTable {
   std::shared_ptr<OpenFile> update_node(const NodePtr& node, uint64_t reference_count);
   void release_references(InodeNumber inode, uint64_t reference_count);
   // Returns the inode's open file, which `create` makes if there is none.
-  std::shared_ptr<OpenFile> share_open_file(InodeNumber inode,
-                                            const std::function<std::shared_ptr<OpenFile>()>& create);
+  std::shared_ptr<OpenFile> share_open_file(
+      InodeNumber inode,
+      const std::function<std::shared_ptr<OpenFile>(std::shared_ptr<WriteErrors>)>& create);
+  // Returns the inode's open file and adds a reference, or returns null.
+  std::shared_ptr<OpenFile> reference_open_file(InodeNumber inode);
   // These store a property of the kernel's copy of a referenced inode, and return its former value.
   bool mark_seen_under_lease(InodeNumber inode);
   uint64_t exchange_cache_generation(InodeNumber inode, uint64_t generation);
@@ -36,6 +40,7 @@ class NodeTable {
   struct Slot {
     NodePtr node;
     std::weak_ptr<OpenFile> open_file;
+    std::shared_ptr<WriteErrors> write_errors;  // They outlive the open file. Null until the first open.
     uint64_t reference_count = 0;
     uint64_t cache_generation = 0;
     bool is_seen_under_lease = false;

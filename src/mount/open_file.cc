@@ -11,11 +11,39 @@ constexpr size_t kMaxDirtyBytes = 32 << 20;
 constexpr size_t kMaxTotalDirtyBytes = 256 << 20;
 constexpr size_t kMaxDirtyExtentCount = 256;
 
+// librados cannot give an object the inode's truncate_seq. An OSD resizes such an object in a client's first
+// write but keeps its data digest, so an append can make it unreadable. The MDS therefore sends the
+// truncation after reopening, for which truncate_from marks the inode: see recovery/truncations.h.
+void set_truncate_size(cephfs::Inode& inode, uint64_t size) {
+  inode.truncate_size = size;
+  inode.truncate_from = size + 1;
+}
+
+bool has_unfinished_truncation(const cephfs::Inode& inode) {
+  return inode.truncate_from != 0 && (inode.truncate_pending != 0 || inode.truncate_size != inode.size ||
+                                      inode.truncate_from != inode.size + 1);
+}
+
+bool is_never_truncated(const cephfs::Inode& inode) {
+  return inode.truncate_seq == cephfs::Inode{}.truncate_seq && inode.truncate_size == UINT64_MAX;
+}
+
+void mark_never_truncated(cephfs::Inode& inode) {
+  inode.truncate_seq = cephfs::Inode{}.truncate_seq;
+  inode.truncate_size = UINT64_MAX;
+  inode.truncate_from = 0;
+}
+
+cephfs::Time subtract_nanosecond(cephfs::Time time) {
+  return time.nanoseconds > 0 ? cephfs::Time{time.seconds, time.nanoseconds - 1}
+                              : cephfs::Time{time.seconds - 1, 999'999'999};
+}
+
 // An OSD hides and cuts the data beyond truncate_size in objects that have not seen truncate_seq, which
 // includes those that the mount creates. So the data that it hides below `size` must have been discarded.
 void set_size(cephfs::Inode& inode, uint64_t size) {
   inode.size = size;
-  if (inode.truncate_size != UINT64_MAX) inode.truncate_size = size;
+  if (inode.truncate_size != UINT64_MAX) set_truncate_size(inode, size);
 }
 
 // As after an MDS's truncation, no client sees the data in [size, end_offset) that the objects have now, or
@@ -23,7 +51,8 @@ void set_size(cephfs::Inode& inode, uint64_t size) {
 void hide_data_beyond(cephfs::Inode& inode, uint64_t size, uint64_t end_offset) {
   ++inode.truncate_seq;
   inode.max_size_ever = std::max(inode.max_size_ever, end_offset);
-  inode.size = inode.truncate_size = size;
+  inode.size = size;
+  set_truncate_size(inode, size);
 }
 
 Truncation make_truncation(const cephfs::Inode& inode, uint64_t old_size, uint64_t size) {
@@ -34,9 +63,15 @@ Truncation make_truncation(const cephfs::Inode& inode, uint64_t old_size, uint64
 
 }  // namespace
 
-OpenFile::OpenFile(MountedTree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry)
-    : tree_(tree), writer_(writer), total_dirty_bytes_(total_dirty_bytes) {
+OpenFile::OpenFile(MountedTree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry,
+                   std::shared_ptr<WriteErrors> errors)
+    : tree_(tree), writer_(writer), total_dirty_bytes_(total_dirty_bytes), errors_(std::move(errors)) {
   set_entry(std::move(entry), true);
+}
+
+OpenFile::~OpenFile() {
+  if (!dirty_extents_.empty()) errors_->record_loss(std::make_exception_ptr(ErrnoError(EIO)));
+  drop_dirty_extents();
 }
 
 Entry OpenFile::reload_entry() {
@@ -72,13 +107,14 @@ void OpenFile::finish_truncation(engine::Duration latest_time) {
   writer_.get_log().cut_file_objects(entry_.node->inode);
 }
 
-void OpenFile::write_range(uint64_t offset, std::string_view bytes, bool is_append, uint64_t& refusal_count) {
+void OpenFile::write_range(uint64_t offset, std::string_view bytes, bool is_append,
+                           WriteErrors::Cursor& cursor) {
   const std::lock_guard lock(mutex_);
   if (dirty_bytes_ >= kMaxDirtyBytes || dirty_extents_.size() >= kMaxDirtyExtentCount ||
       total_dirty_bytes_ >= kMaxTotalDirtyBytes) {
     flush_locked();
   }
-  report_refusal(refusal_count);
+  errors_->report_to_write(cursor);
   untruncated_snapshot_ = nullptr;
   if (is_append && has_failed_resize_) reload_locked();
   // The kernel's size may include writes that were dropped, or lack those of the lease's previous holder.
@@ -99,24 +135,20 @@ void OpenFile::write_range(uint64_t offset, std::string_view bytes, bool is_appe
   written_at_ = get_current_time(writer_.get_runtime());
 }
 
-uint64_t OpenFile::get_refusal_count() {
-  const std::lock_guard lock(mutex_);
-  return refusal_count_;
-}
-
-void OpenFile::flush_and_report(uint64_t& refusal_count) {
+void OpenFile::store_or_drop_writes() {
   const std::lock_guard lock(mutex_);
   flush_locked();
-  report_refusal(refusal_count);
+}
+
+bool OpenFile::try_store_writes() {
+  const std::lock_guard lock(mutex_);
+  return try_store_dirty_extents(false);
 }
 
 void OpenFile::flush_writes() {
-  uint64_t refusal_count = get_refusal_count();
-  flush_and_report(refusal_count);
-}
-
-void OpenFile::report_refusal(uint64_t& refusal_count) {
-  if (std::exchange(refusal_count, refusal_count_) != refusal_count_) std::rethrow_exception(last_refusal_);
+  const WriteErrors::Cursor cursor = errors_->make_cursor();
+  store_or_drop_writes();
+  errors_->report_to_close(cursor);
 }
 
 Entry OpenFile::update_inode(std::optional<uint64_t> size,
@@ -155,6 +187,7 @@ Entry OpenFile::update_inode(std::optional<uint64_t> size,
     has_failed_resize_ |= size.has_value();
     throw;
   }
+  if (size == 0) errors_->forget_losses();
   if (truncation) {
     untruncated_snapshot_ = prior_snapshot;
     truncated_at_ = writer_.get_runtime().get_monotonic_time();
@@ -163,20 +196,24 @@ Entry OpenFile::update_inode(std::optional<uint64_t> size,
   return entry_;
 }
 
-void OpenFile::flush_locked() {
-  if (dirty_extents_.empty()) return;
+void OpenFile::flush_locked() { try_store_dirty_extents(true); }
+
+bool OpenFile::try_store_dirty_extents(bool drops_refused_extents) {
+  if (dirty_extents_.empty()) return true;
   try {
     store_dirty_extents();
   } catch (const store::StoreError& error) {
     if (!is_refused_write(error)) throw;
-    ++refusal_count_;
-    last_refusal_ = std::current_exception();
-    drop_dirty_extents();
+    if (drops_refused_extents) {
+      errors_->record_loss(std::current_exception());
+      drop_dirty_extents();
+    }
     set_entry(entry_, true);  // A part of an overwrite may be stored.
     writer_.get_log().cut_file_objects(entry_.node->inode);
-    return;
+    return false;
   }
   drop_dirty_extents();
+  return true;
 }
 
 // It uses a transaction of its own, because a replay of the truncation must not discard later data.
@@ -185,7 +222,7 @@ cephfs::Inode OpenFile::prepare_objects() {
   set_entry(writer_.prepare_data_write(entry_.node), false);
   cephfs::Inode stored = entry_.store.inode;
   const bool is_inline = stored.inline_version != cephfs::kNoInlineData;
-  if (!is_inline && stored.truncate_from == 0) return stored;
+  if (!is_inline && !has_unfinished_truncation(stored)) return stored;
   discard_hidden_data(writer_.get_filesystem_writer(), stored, stored.size);
   if (is_inline)
     write_file_extents(writer_.get_filesystem_writer(), stored,
@@ -195,7 +232,7 @@ cephfs::Inode OpenFile::prepare_objects() {
     inode.inline_version = cephfs::kNoInlineData;
     inode.inline_data.clear();
     // A truncation that the MDS did not finish leaves data beyond the size.
-    if (inode.truncate_from > inode.size) {
+    if (has_unfinished_truncation(inode) && inode.truncate_from > inode.size) {
       transaction.set_truncation(make_truncation(inode, inode.truncate_from, inode.size));
       hide_data_beyond(inode, inode.size, inode.truncate_from);
     }
@@ -208,7 +245,8 @@ cephfs::Inode OpenFile::prepare_objects() {
 }
 
 // The data is stored before the size, so that no reader takes missing data for a hole. An overwrite is
-// visible at once, so its mtime is stored before it.
+// visible at once, so an mtime is stored before it. A copy that is made in between must not get the final
+// one.
 void OpenFile::store_dirty_extents() {
   const cephfs::Inode inode = prepare_objects();
   const uint64_t size = std::max(inode.size, dirty_end_offset_);
@@ -216,11 +254,14 @@ void OpenFile::store_dirty_extents() {
   discard_hidden_data(filesystem_writer, inode, size);
   const std::optional<Truncation> rollback = make_rollback(inode, dirty_extents_);
   // The rollback cannot run once an MDS has started.
-  const bool raises_sequence = rollback && !hides_later_data_ && !writer_.is_erasure_coded(inode);
+  const bool raises_sequence = rollback && (!hides_later_data_ || inode.truncate_size == UINT64_MAX) &&
+                               !writer_.is_erasure_coded(inode);
+  const bool restores_sequence = raises_sequence && is_never_truncated(inode);
   if (raises_sequence) {
     clear_data_digests(filesystem_writer, inode, inode.size);
     writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& /*transaction*/) {
       hide_data_beyond(store.inode, store.inode.size, size);
+      if (restores_sequence) store.inode.truncate_seq = kExtensionTruncateSequence;
     });
     hides_later_data_ = true;
   }
@@ -231,6 +272,7 @@ void OpenFile::store_dirty_extents() {
     filesystem_writer.check_precondition();
   }
   const auto update = [&](cephfs::InodeStore& store, Transaction& transaction) {
+    if (restores_sequence) mark_never_truncated(store.inode);
     set_size(store.inode, size);
     store.inode.mtime = store.inode.ctime = written_at_;
     if (rollback) transaction.finish_extension(inode.number);
@@ -241,7 +283,7 @@ void OpenFile::store_dirty_extents() {
     if (is_overwrite) {
       entry_ =
           writer_.update_inode(entry_.node, [&](cephfs::InodeStore& store, Transaction& /*transaction*/) {
-            store.inode.mtime = store.inode.ctime = written_at_;
+            store.inode.mtime = store.inode.ctime = subtract_nanosecond(written_at_);
           });
     }
     const bool has_truncate_size = raises_sequence || inode.truncate_size != UINT64_MAX;
@@ -260,8 +302,9 @@ void OpenFile::drop_dirty_extents() {
 
 void OpenFile::set_entry(Entry entry, bool has_data_changed) {
   const cephfs::Inode& inode = entry.store.inode;
-  if (has_data_changed || inode.size != snapshot_->size || inode.mtime != snapshot_->mtime ||
-      inode.layout != snapshot_->layout || may_be_truncated(*snapshot_, inode)) {
+  if (has_data_changed || inode.version != snapshot_->version || inode.size != snapshot_->size ||
+      inode.mtime != snapshot_->mtime || inode.layout != snapshot_->layout ||
+      may_be_truncated(*snapshot_, inode)) {
     snapshot_ = std::make_shared<const cephfs::Inode>(inode);
   }
   entry_ = std::move(entry);

@@ -4,14 +4,18 @@
 
 #include "mount/read_ahead.h"
 #include "mount/tree_writer.h"
+#include "mount/write_errors.h"
 
 namespace nsrebuild::mount {
 
 class OpenFile {
  public:
   // `total_dirty_bytes` counts the buffered bytes of all files.
-  OpenFile(MountedTree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry);
-  ~OpenFile() { total_dirty_bytes_ -= dirty_bytes_; }
+  OpenFile(MountedTree& tree, TreeWriter& writer, std::atomic<size_t>& total_dirty_bytes, Entry entry,
+           std::shared_ptr<WriteErrors> errors);
+  ~OpenFile();
+
+  WriteErrors& get_errors() { return *errors_; }
 
   // Rereads the inode and applies the buffered writes to its size and times. If the dentry is gone, it keeps
   // the last state.
@@ -24,15 +28,14 @@ class OpenFile {
   InodeSnapshot find_untruncated_inode(uint64_t end_offset);
   // Cuts the objects, unless the truncation was stored after `latest_time`.
   void finish_truncation(engine::Duration latest_time);
-  // `refusal_count` is as for flush_and_report. An append ignores an outdated `offset`.
-  void write_range(uint64_t offset, std::string_view bytes, bool is_append, uint64_t& refusal_count);
-  // The number of times that buffered writes were dropped.
-  uint64_t get_refusal_count();
-  // Makes the buffered writes durable. If Ceph refuses them, they are dropped; after any other error they
-  // stay buffered. Throws the latest refusal since `refusal_count`, which it updates. So each writer learns
-  // of the loss once, whoever caused the flush.
-  void flush_and_report(uint64_t& refusal_count);
-  // Likewise, for the refusal of this flush only.
+  // An append ignores an outdated `offset`.
+  void write_range(uint64_t offset, std::string_view bytes, bool is_append, WriteErrors::Cursor& cursor);
+  // Makes the buffered writes durable. If Ceph refuses them, they are dropped, which only get_errors shows.
+  // After any other error they stay buffered.
+  void store_or_drop_writes();
+  // Likewise, but it keeps the writes that Ceph refuses, and returns false.
+  bool try_store_writes();
+  // Like store_or_drop_writes, but it throws the refusal.
   void flush_writes();
   // Flushes, and then sets `size`, if it is given, and applies `update`.
   Entry update_inode(std::optional<uint64_t> size, const std::function<void(cephfs::InodeStore&)>& update);
@@ -40,7 +43,8 @@ class OpenFile {
  private:
   void reload_locked();
   void flush_locked();
-  void report_refusal(uint64_t& refusal_count);
+  // Returns false if Ceph refuses them.
+  bool try_store_dirty_extents(bool drops_refused_extents);
   // Returns the inode, with no inline data and no unfinished truncation.
   cephfs::Inode prepare_objects();
   void store_dirty_extents();
@@ -50,6 +54,7 @@ class OpenFile {
   MountedTree& tree_;
   TreeWriter& writer_;
   std::atomic<size_t>& total_dirty_bytes_;
+  std::shared_ptr<WriteErrors> errors_;
 
   std::mutex mutex_;
   Entry entry_;
@@ -62,8 +67,6 @@ class OpenFile {
   cephfs::Time written_at_;
   bool hides_later_data_ = false;   // No object has seen the truncate_seq of the inode.
   bool has_failed_resize_ = false;  // It may have taken effect, unknown to the kernel and to entry_.
-  uint64_t refusal_count_ = 0;
-  std::exception_ptr last_refusal_;
 };
 
 }  // namespace nsrebuild::mount

@@ -62,7 +62,12 @@ void run_session(Filesystem& filesystem, const MountOptions& options) {
   }
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session.get()); };
   spdlog::info("Mounted on {}. {}", escape_name(options.mount_point), filesystem.describe_state());
-  wait_for_unmount(session.get());
+  {
+    const std::jthread flusher =
+        start_periodic_thread(filesystem, kWriteBackInterval, &Filesystem::start_write_back);
+    wait_for_unmount(session.get());
+  }
+  filesystem.finish_write_back();
 }
 
 }  // namespace

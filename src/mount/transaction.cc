@@ -16,6 +16,11 @@ void account_inode(cephfs::Inode& inode) {
   inode.accounted_rstat = inode.rstat;
 }
 
+bool needs_truncation(const std::optional<cephfs::Dentry>& dentry) {
+  return dentry && dentry->is_primary() && dentry->store.inode.is_regular_file() &&
+         dentry->store.inode.truncate_from != 0;
+}
+
 store::ReadRequest make_read_request(const WriteStep& step) {
   store::ReadRequest request{.object = step.object,
                              .xattrs = true,
@@ -188,6 +193,12 @@ uint64_t Transaction::set_dentry(const Node& directory, const std::string& name,
   const std::string key = cephfs::format_dentry_key(name);
   std::optional<cephfs::Dentry>& stored = fragment.dentries.at(key);
   if (stored) count_dentry(fnode, *stored, -1);
+  if (needs_truncation(dentry) && !is_orphan_directory(directory.inode)) {
+    record_.scheduled_truncations[dentry->get_inode_number()] = {directory.inode, name};
+  } else if (needs_truncation(stored) && !needs_truncation(dentry) && dentry &&
+             dentry->get_inode_number() == stored->get_inode_number()) {
+    record_.scheduled_truncations[dentry->get_inode_number()] = std::nullopt;
+  }
   stored = std::move(dentry);
   ++fnode.version;
   if (stored && stored->is_primary()) {

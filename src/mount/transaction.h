@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "cephfs/backtrace.h"
 #include "mount/file_data.h"
 #include "mount/view_resolver.h"
 
@@ -32,6 +33,8 @@ struct TransactionRecord {
   std::map<store::ObjectId, std::map<std::string, std::string>> prior_entries;
   InodeNumber extended_inode = 0;  // Not stored: see WriteLog::begin_extension.
   bool defers_truncation = false;  // Not stored: see WriteLog::cut_file_objects.
+  // Not stored: see read_scheduled_truncations. A file without a link no longer needs the truncation.
+  std::map<InodeNumber, std::optional<cephfs::Backpointer>> scheduled_truncations;
   static constexpr size_t kRequiredFieldCount = 3;
   NSREBUILD_FIELDS(steps, truncation, modified_directories, prior_entries)
 };

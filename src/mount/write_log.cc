@@ -15,10 +15,18 @@ namespace {
 constexpr uint32_t kLogFormatVersion = 2;
 constexpr std::string_view kSlotPrefix = "log/";
 constexpr std::string_view kModifiedPrefix = "modified/";
+constexpr std::string_view kTruncationPrefix = "truncation/";
 constexpr char kReservedInodeCountKey[] = "reserved_inode_count";
 constexpr char kLastWriteIdKey[] = "last_write_id";
 constexpr std::chrono::seconds kSpaceCheckInterval{1};
 constexpr uint64_t kInodeReservationSize = 1024;
+
+struct ScheduledTruncation {
+  InodeNumber inode = 0;
+  InodeNumber parent = 0;
+  std::string name;
+  NSREBUILD_FIELDS(inode, parent, name)
+};
 
 std::string format_slot_key(size_t slot) { return fmt::format("{}{}", kSlotPrefix, slot); }
 
@@ -98,6 +106,16 @@ bool is_modified_directory(store::ObjectReader& store, const store::ObjectId& co
                            InodeNumber directory) {
   return !store.read_object({.object = control_object, .omap_keys = {format_modified_key(directory)}})
               .omap.empty();
+}
+
+std::map<InodeNumber, cephfs::Backpointer> read_scheduled_truncations(const job::RecoveryJob& job) {
+  std::map<InodeNumber, cephfs::Backpointer> links;
+  store::for_each_omap_entry(job.get_store(), job.get_control_object().get_object_id(), kTruncationPrefix,
+                             [&](const std::string&, std::string_view value) {
+                               const auto truncation = deserialize<ScheduledTruncation>(value);
+                               links[truncation.inode] = {truncation.parent, truncation.name};
+                             });
+  return links;
 }
 
 void detect_lost_orphans(const job::RecoveryJob& job, InodeNumber directory) {
@@ -288,6 +306,14 @@ void WriteLog::log_transaction(size_t slot, const TransactionRecord& record) {
   }
   std::vector<std::string> removed_keys;
   if (record.extended_inode != 0) removed_keys.push_back(format_slot_key(record.extended_inode));
+  for (const auto& [inode, link] : record.scheduled_truncations) {
+    const std::string key = fmt::format("{}{:x}", kTruncationPrefix, inode);
+    if (link) {
+      values[key] = serialize(ScheduledTruncation{inode, link->parent, link->name});
+    } else {
+      removed_keys.push_back(key);
+    }
+  }
   write_control_keys(std::move(values), std::move(removed_keys));
 }
 

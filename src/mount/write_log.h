@@ -35,6 +35,9 @@ std::vector<InodeNumber> read_modified_directories(store::ObjectReader& store,
 bool is_modified_directory(store::ObjectReader& store, const store::ObjectId& control_object,
                            InodeNumber directory);
 
+// Returns the files that a mount has stored with a truncate_from, and the primary dentry that each had then.
+std::map<InodeNumber, cephfs::Backpointer> read_scheduled_truncations(const job::RecoveryJob& job);
+
 // Makes `job` stale if the orphan directory `directory` was written and is absent: hard links may lead to it.
 void detect_lost_orphans(const job::RecoveryJob& job, InodeNumber directory);
 

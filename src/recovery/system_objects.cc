@@ -180,7 +180,9 @@ void update_root_journal(engine::Coordinator& coordinator, const job::Filesystem
   store::ObjectStore& store = coordinator.get_store();
   const job::ControlObject control(store, job.get_location());
   if (!control.read_control().has_client_writes) return;
-  const auto inodes = list_truncated_inodes(coordinator, job.read_plan_summary().value(), "reopen");
+  std::vector<TruncatedFile> inodes = list_files_truncated_by_mounts(job);
+  std::ranges::move(list_truncated_inodes(coordinator, job.read_plan_summary().value(), "reopen"),
+                    std::back_inserter(inodes));
   if (inodes.empty()) return;
 
   const auto filesystem = job.get_backend().cluster.get_filesystem(job.get_parameters().filesystem_name);

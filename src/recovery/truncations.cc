@@ -8,6 +8,7 @@
 
 #include "cephfs/journal.h"
 #include "mount/tree.h"
+#include "mount/write_log.h"
 
 namespace nsrebuild::recovery {
 namespace {
@@ -125,6 +126,13 @@ std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
   for (auto cursor = runner.open_cursor(name, {}); cursor->is_valid(); cursor->advance()) {
     files.push_back(deserialize<TruncatedFile>(cursor->get_payload()));
   }
+  return files;
+}
+
+std::vector<TruncatedFile> list_files_truncated_by_mounts(const job::RecoveryJob& job) {
+  std::vector<TruncatedFile> files;
+  for (const auto& [inode, link] : mount::read_scheduled_truncations(job))
+    files.push_back({inode, evidence::Claim{link.parent, link.name}});
   return files;
 }
 

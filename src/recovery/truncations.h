@@ -7,6 +7,7 @@
 #pragma once
 
 #include "engine/job.h"
+#include "job/recovery_job.h"
 #include "plan/plan.h"
 #include "store/cluster.h"
 
@@ -26,6 +27,9 @@ void register_truncation_task(engine::TaskRegistry& registry);
 std::vector<TruncatedFile> list_truncated_inodes(engine::StageRunner& runner,
                                                  const plan::PlanSummary& summary,
                                                  const std::string& progress_label);
+
+// Returns the files to which the job's mounts have given a truncate_size that their objects have not seen.
+std::vector<TruncatedFile> list_files_truncated_by_mounts(const job::RecoveryJob& job);
 
 // Returns the objects of a fresh journal of `rank`. After a reset, each rank has its strays, and rank 0 the
 // whole tree. It resumes those truncations of `files` that are unfinished there, in the repaired tree that

@@ -53,7 +53,10 @@ def overwrite_extended_file(cluster, data, is_killed):
     cluster.run_nsrebuild("plan", "--yes")
     with Mount(cluster, "--read-write") as mount:
         (mount / PATH).write_bytes(CONTENT)
+        # Only a shortening leaves a truncate_size, for which a flush clears the digests.
+        os.truncate(mount / PATH, len(CONTENT + 2 * HOLE))
         os.truncate(mount / PATH, len(CONTENT + HOLE))
+        write_extents(mount / PATH, {0: CONTENT[:1]})  # It completes the truncation.
         os.utime(mount / PATH, (OLD_MTIME, OLD_MTIME))
         inode = (mount / PATH).stat().st_ino
     interrupt_flush(cluster, inode, {len(CONTENT) - len(data): data}, is_killed)

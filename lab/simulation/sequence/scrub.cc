@@ -19,14 +19,31 @@ bool has_dentries(const cephfs::MetaBlob* metablob) {
          });
 }
 
+// Whether `metablob` only repeats stored dentries, to cut the data that their truncate_size already hides.
+bool is_scheduled_truncation(const cephfs::MetaBlob& metablob, const StoredMetadata& metadata) {
+  for (const auto& [id, lump] : metablob.lumps) {
+    if (!lump.remote_bits.empty() || !lump.null_bits.empty()) return false;
+    for (const cephfs::FullBit& bit : lump.full_bits) {
+      const cephfs::Dentry* stored = metadata.find_dentry({id.inode, bit.name});
+      cephfs::InodeStore expected = stored != nullptr ? stored->store : cephfs::InodeStore{};
+      if (absl::c_linear_search(metablob.truncate_start, expected.inode.number)) {
+        expected.inode.truncate_pending = 1;
+      }
+      if (bit.is_dirty() || bit.store != expected) return false;
+    }
+  }
+  return !metablob.truncate_start.empty();
+}
+
 // An MDS would replay a remaining event over the repaired tree.
-void scrub_journal(MemoryStore& store) {
+void scrub_journal(MemoryStore& store, const StoredMetadata& metadata) {
   const auto read_journal_object = [&](uint64_t index) {
     return read_metadata_object(store, cephfs::format_object_name(cephfs::get_journal_inode(0), index));
   };
   const cephfs::JournalHeader header = cephfs::decode_journal_header(read_journal_object(0));
-  cephfs::JournalParser parser(header.expire_position, [](uint64_t position, std::string_view payload) {
-    if (has_dentries(cephfs::decode_journal_event(payload).get_metablob()))
+  cephfs::JournalParser parser(header.expire_position, [&](uint64_t position, std::string_view payload) {
+    const auto event = cephfs::decode_journal_event(payload);
+    if (has_dentries(event.get_metablob()) && !is_scheduled_truncation(*event.get_metablob(), metadata))
       throw Violation("the journal has an update at position {}", position);
   });
   const uint64_t index = header.expire_position / cephfs::kJournalObjectSize;
@@ -89,7 +106,7 @@ ModelInode convert_inode(const cephfs::InodeStore& store) {
 }  // namespace
 
 void scrub_objects(MemoryStore& store, const StoredMetadata& metadata) {
-  scrub_journal(store);
+  scrub_journal(store, metadata);
   scrub_link_counts(metadata);
   const cephfs::InodeTable table =
       cephfs::decode_inode_table(read_metadata_object(store, cephfs::format_inode_table_object_name(0)));
