@@ -158,8 +158,10 @@ std::string Filesystem::describe_write_state(InodeNumber inode, bool is_obsolete
   return "It accepts writes.";
 }
 
-Listing Filesystem::list_directory(InodeNumber directory) {
-  return tree_.list_directory(get_directory(directory));
+Listing Filesystem::list_directory(InodeNumber directory, bool is_privileged) {
+  if (is_privileged) return tree_.list_directory(get_directory(directory));
+  require_current_permissions(directory);
+  return tree_.list_current_names(get_directory(directory));
 }
 
 std::unique_ptr<FileHandle> Filesystem::open_file(InodeNumber inode, bool is_for_writing,

@@ -96,7 +96,8 @@ class Filesystem {
   // Returns whether `inode` accepts writes, or why it does not, as text for users. Like a write, it requests
   // the lease.
   std::string describe_write_state(InodeNumber inode, bool is_obsolete_name = false);
-  Listing list_directory(InodeNumber directory);
+  // For an unprivileged user, it omits the names that lookup_entry refuses.
+  Listing list_directory(InodeNumber directory, bool is_privileged = true);
   std::unique_ptr<FileHandle> open_file(InodeNumber inode, bool is_for_writing,
                                         bool is_obsolete_name = false);
   // Call it for each open. Returns whether the pages that the kernel has cached for `inode` are current, and

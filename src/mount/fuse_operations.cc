@@ -17,13 +17,20 @@ using DirectoryHandle = std::optional<Listing>;
 // meant for whatever has that name in the repaired tree. No valid inode number has the prefix.
 constexpr fuse_ino_t kObsoleteNamePrefix = kFirstOrphanDirectory;
 
+// A directory at or below an obsolete name gets this one. The kernel keeps one dentry per node id of a
+// directory, so the lookup would otherwise move other users' working directories below the former parent.
+constexpr fuse_ino_t kDirectoryAliasPrefix = kObsoleteNamePrefix | (kObsoleteNamePrefix >> 1);
+
+bool is_directory_alias(fuse_ino_t node_id) { return node_id >= kDirectoryAliasPrefix; }
+bool is_obsolete_file(fuse_ino_t node_id) { return node_id >= kObsoleteNamePrefix && !is_directory_alias(node_id); }
+
 InodeNumber get_inode(fuse_ino_t node_id) {
-  return node_id >= kObsoleteNamePrefix ? node_id - kObsoleteNamePrefix : node_id;
+  return node_id >= kObsoleteNamePrefix ? node_id & ~kDirectoryAliasPrefix : node_id;
 }
 
 InodeNumber get_writable_inode(fuse_ino_t node_id) {
-  if (node_id >= kObsoleteNamePrefix) throw FenceError(kObsoleteNameReason);
-  return node_id;
+  if (is_obsolete_file(node_id)) throw FenceError(kObsoleteNameReason);
+  return get_inode(node_id);
 }
 
 Filesystem& get_filesystem(fuse_req_t request) {
@@ -80,10 +87,12 @@ fuse_entry_param make_entry_reply(const Entry& entry, bool is_final = true) {
   return reply;
 }
 
-void reply_entry(fuse_req_t request, Filesystem& filesystem, const NamedEntry& entry) {
+void reply_entry(fuse_req_t request, Filesystem& filesystem, fuse_ino_t parent_id, const NamedEntry& entry) {
   fuse_entry_param reply = make_entry_reply(entry, entry.is_final);
-  if (entry.is_obsolete && !entry.store.inode.is_directory() && (reply.ino & kObsoleteNamePrefix) == 0)
-    reply.ino |= kObsoleteNamePrefix;
+  const bool is_directory = entry.store.inode.is_directory();
+  const bool needs_prefix = entry.is_obsolete || (is_directory && is_directory_alias(parent_id));
+  if (needs_prefix && (reply.ino & kDirectoryAliasPrefix) == 0)
+    reply.ino |= is_directory ? kDirectoryAliasPrefix : kObsoleteNamePrefix;
   if (fuse_reply_entry(request, &reply) != 0) filesystem.release_references(entry.store.inode.number, 1);
 }
 
@@ -126,7 +135,7 @@ void handle_init(void*, fuse_conn_info* connection) {
 
 void handle_lookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
-    reply_entry(request, filesystem, filesystem.lookup_entry(directory, name, is_privileged(request)));
+    reply_entry(request, filesystem, directory, filesystem.lookup_entry(get_inode(directory), name, is_privileged(request)));
   });
 }
 
@@ -164,23 +173,23 @@ void handle_readlink(fuse_req_t request, fuse_ino_t node_id) {
 
 void handle_mknod(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode, dev_t) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    if (!S_ISREG(mode)) filesystem.refuse_write(directory, EPERM);
-    reply_entry(request, filesystem,
-                {filesystem.create_inode(directory, name, mode, get_caller(request)), true});
+    if (!S_ISREG(mode)) filesystem.refuse_write(get_inode(directory), EPERM);
+    reply_entry(request, filesystem, directory,
+                {filesystem.create_inode(get_inode(directory), name, mode, get_caller(request)), true});
   });
 }
 
 void handle_mkdir(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    reply_entry(request, filesystem,
-                {filesystem.create_inode(directory, name, S_IFDIR | mode, get_caller(request)), true});
+    reply_entry(request, filesystem, directory,
+                {filesystem.create_inode(get_inode(directory), name, S_IFDIR | mode, get_caller(request)), true});
   });
 }
 
 template <bool IsDirectory>
 void handle_remove(fuse_req_t request, fuse_ino_t directory, const char* name) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    filesystem.remove_entry(directory, name, IsDirectory);
+    filesystem.remove_entry(get_inode(directory), name, IsDirectory);
     fuse_reply_err(request, 0);
   });
 }
@@ -188,9 +197,9 @@ void handle_remove(fuse_req_t request, fuse_ino_t directory, const char* name) {
 void handle_rename(fuse_req_t request, fuse_ino_t directory, const char* name, fuse_ino_t new_directory,
                    const char* new_name, unsigned flags) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    if (directory != new_directory) filesystem.refuse_write(directory, EXDEV);
-    if ((flags & ~RENAME_NOREPLACE) != 0) filesystem.refuse_write(directory, EINVAL);
-    filesystem.rename_entry(directory, name, new_name, flags == 0);
+    if (directory != new_directory) filesystem.refuse_write(get_inode(directory), EXDEV);
+    if ((flags & ~RENAME_NOREPLACE) != 0) filesystem.refuse_write(get_inode(directory), EINVAL);
+    filesystem.rename_entry(get_inode(directory), name, new_name, flags == 0);
     fuse_reply_err(request, 0);
   });
 }
@@ -212,7 +221,7 @@ void handle_open(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
 void handle_create(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
                    fuse_file_info* info) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    const Entry entry = filesystem.create_inode(directory, name, mode, get_caller(request));
+    const Entry entry = filesystem.create_inode(get_inode(directory), name, mode, get_caller(request));
     const fuse_entry_param reply = make_entry_reply(entry);
     info->fh = reinterpret_cast<uint64_t>(filesystem.make_file_handle(entry).release());
     info->keep_cache = filesystem.keep_cached_pages(reply.ino);
@@ -275,8 +284,7 @@ void handle_readdir(fuse_req_t request, fuse_ino_t directory, size_t capacity, o
   run_operation(request, kRead, [&](Filesystem& filesystem) {
     auto& listing = get_handle<DirectoryHandle>(info);
     if (offset == 0 || !listing) {
-      if (!is_privileged(request)) filesystem.require_current_permissions(directory);
-      listing = filesystem.list_directory(directory);
+      listing = filesystem.list_directory(get_inode(directory), is_privileged(request));
     }
     std::string reply(capacity, '\0');
     size_t length = 0;
@@ -306,7 +314,7 @@ void handle_getxattr(fuse_req_t request, fuse_ino_t node_id, const char* name, s
   run_operation(request, kRead, [&](Filesystem& filesystem) {
     const InodeNumber inode = get_inode(node_id);
     if (name == kStateXattr)
-      return reply_xattr(request, filesystem.describe_write_state(inode, inode != node_id), capacity);
+      return reply_xattr(request, filesystem.describe_write_state(inode, is_obsolete_file(node_id)), capacity);
     const cephfs::XattrMap xattrs = filesystem.get_entry(inode).store.xattrs;
     const auto found = xattrs.find(name);
     if (found == xattrs.end()) throw ErrnoError(ENODATA);

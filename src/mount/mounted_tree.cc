@@ -1,5 +1,8 @@
 #include "mount/mounted_tree.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
 #include "mount/errno_error.h"
 
 namespace nsrebuild::mount {
@@ -10,6 +13,8 @@ bool is_deleted_stray(const Entry& entry) {
   return entry.store.inode.nlink <= 0 && entry.node->parent &&
          cephfs::is_stray_directory(entry.node->parent->inode);
 }
+
+bool is_final_view(ViewKind kind) { return kind == ViewKind::kCurrent || kind == ViewKind::kPlanned; }
 
 }  // namespace
 
@@ -36,13 +41,31 @@ std::optional<NameTarget> MountedTree::resolve_name(const NodePtr& directory, st
   // A directory that the plan deletes has no old view: its objects stay until reopening.
   const std::optional<Entry> parent = find_repaired_entry(*directory);
   if (!parent) return target;
-  target.is_final = kind == ViewKind::kCurrent || kind == ViewKind::kPlanned;
+  target.is_final = is_final_view(kind);
   const std::optional<cephfs::Dentry> repaired =
       target.is_final ? dentry : repaired_tree_.get_reader().find_dentry(*parent->node, name);
   target.is_current = repaired && repaired->get_inode_number() == inode;
   if (target.is_current && repaired->is_primary())
     repaired_tree_.record_location(make_node(parent->node, std::string(name), repaired->store));
   return target;
+}
+
+Listing MountedTree::list_current_names(const NodePtr& directory) {
+  if (!monitor_.get_plan() || is_final_view(visible_views_.get_view_kind(directory->inode)))
+    return list_directory(directory);
+  const std::optional<Entry> repaired = find_repaired_entry(*directory);
+  if (!repaired) throw ErrnoError(EACCES);
+  absl::flat_hash_set<size_t> current_hashes;
+  repaired_tree_.get_reader().list_directory(*repaired->node).read_entries(0, [&](const ListedEntry& entry, uint64_t) {
+    current_hashes.insert(absl::HashOf(entry.inode, entry.name));
+    return true;
+  });
+  Listing listing;
+  list_directory(directory).read_entries(0, [&](const ListedEntry& entry, uint64_t) {
+    if (entry.name == ".." || current_hashes.contains(absl::HashOf(entry.inode, entry.name))) listing.append_entry(entry);
+    return true;
+  });
+  return listing;
 }
 
 std::optional<Entry> MountedTree::reload_entry(const NodePtr& node) {

@@ -23,6 +23,8 @@ class MountedTree {
   Listing list_directory(const NodePtr& directory) {
     return visible_tree_.get_reader().list_directory(*directory);
   }
+  // Omits the names that the repaired tree lacks: only an earlier mode of the directory applied to those.
+  Listing list_current_names(const NodePtr& directory);
 
   // Reads the inode from the repaired tree, or from an old view if that tree is unknown or lacks it.
   std::optional<Entry> reload_entry(const NodePtr& node);

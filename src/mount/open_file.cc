@@ -14,14 +14,19 @@ constexpr size_t kMaxDirtyExtentCount = 256;
 // librados cannot give an object the inode's truncate_seq. An OSD resizes such an object in a client's first
 // write but keeps its data digest, so an append can make it unreadable. The MDS therefore sends the
 // truncation after reopening, for which truncate_from marks the inode: see recovery/truncations.h.
+//
+// The MDS also cuts the hidden data of a range that is too large for the mount.
 void set_truncate_size(cephfs::Inode& inode, uint64_t size) {
+  const bool has_uncut_range = inode.truncate_from != 0 && inode.truncate_from != inode.truncate_size + 1;
+  inode.truncate_from = std::max(size + 1, has_uncut_range ? inode.truncate_from : 0);
   inode.truncate_size = size;
-  inode.truncate_from = size + 1;
 }
 
+// Whether the inode has a truncation that the mount must finish before it changes the data.
 bool has_unfinished_truncation(const cephfs::Inode& inode) {
-  return inode.truncate_from != 0 && (inode.truncate_pending != 0 || inode.truncate_size != inode.size ||
-                                      inode.truncate_from != inode.size + 1);
+  if (inode.truncate_from == 0) return false;
+  if (inode.truncate_pending != 0 || inode.truncate_size != inode.size) return true;
+  return inode.truncate_from != inode.size + 1 && is_bounded_range({inode.number, inode.layout, inode.truncate_from, inode.size});
 }
 
 bool is_never_truncated(const cephfs::Inode& inode) {
@@ -157,9 +162,13 @@ Entry OpenFile::update_inode(std::optional<uint64_t> size,
   flush_locked();
   std::optional<Truncation> truncation;
   if (size) {
+    writer_.require_permitted_size(writer_.load_writable_inode(entry_.node).store.inode, *size);
     const cephfs::Inode inode = prepare_objects();
-    writer_.require_permitted_size(inode, *size);
-    if (*size < inode.size) truncation = make_truncation(inode, inode.size, *size);
+    if (*size < inode.size) truncation = {inode.number, inode.layout, inode.size, *size};
+    if (truncation && !is_bounded_range(*truncation)) {
+      // The size may be corrupt. Only hidden data can be left to the MDS.
+      if (inode.size > writer_.get_max_file_size() || writer_.is_erasure_coded(inode)) throw ErrnoError(EFBIG);
+    }
     discard_hidden_data(writer_.get_filesystem_writer(), inode, *size);
     if (!truncation && inode.truncate_size != UINT64_MAX)
       clear_data_digests(writer_.get_filesystem_writer(), inode, *size);
@@ -172,7 +181,11 @@ Entry OpenFile::update_inode(std::optional<uint64_t> size,
       } else {
         hide_data_beyond(inode, *size, inode.size);
       }
-      transaction.defer_truncation(*truncation);
+      if (is_bounded_range(*truncation)) {
+        transaction.defer_truncation(*truncation);
+      } else {
+        inode.truncate_from = std::max(inode.truncate_from, truncation->old_size);
+      }
     }
     if (size) {
       set_size(inode, *size);
@@ -232,7 +245,8 @@ cephfs::Inode OpenFile::prepare_objects() {
     inode.inline_version = cephfs::kNoInlineData;
     inode.inline_data.clear();
     // A truncation that the MDS did not finish leaves data beyond the size.
-    if (has_unfinished_truncation(inode) && inode.truncate_from > inode.size) {
+    if (!has_unfinished_truncation(inode)) return;
+    if (inode.truncate_from > inode.size) {
       transaction.set_truncation(make_truncation(inode, inode.truncate_from, inode.size));
       hide_data_beyond(inode, inode.size, inode.truncate_from);
     }

@@ -54,8 +54,10 @@ cephfs::InodeStore make_child(const Entry& directory, InodeNumber number, uint32
   return child;
 }
 
-void require_replaceable(const Entry& target, bool is_directory) {
+// The transaction checks for entries again, but only after it has taken objects over, which disables `undo`.
+void require_replaceable(Tree& tree, const Entry& target, bool is_directory) {
   if (target.store.inode.is_directory() != is_directory) throw ErrnoError(is_directory ? ENOTDIR : EISDIR);
+  if (is_directory) tree.get_reader().require_empty(*target.node);
 }
 
 }  // namespace
@@ -178,7 +180,7 @@ void TreeWriter::remove_entry(const NodePtr& parent, const std::string& name, bo
     std::vector<InodeNumber> directories{directory->inode};
     const std::optional<Entry> target = prepare_unlink(directory, name, directories);
     if (!target) throw ErrnoError(ENOENT);
-    require_replaceable(*target, is_directory);
+    require_replaceable(tree_, *target, is_directory);
     const std::string path = read_current_path(directory, name);
     return run_transaction(directories, [&](Transaction& transaction) {
       const std::optional<cephfs::Dentry> dentry = transaction.find_dentry(*directory, name);
@@ -202,7 +204,7 @@ void TreeWriter::rename_entry(const NodePtr& parent, const std::string& name, co
     const std::optional<Entry> target = prepare_unlink(directory, new_name, directories);
     if (target && !may_replace) throw ErrnoError(EEXIST);
     if (target && target->node->inode == source->node->inode) return true;
-    if (target) require_replaceable(*target, source->store.inode.is_directory());
+    if (target) require_replaceable(tree_, *target, source->store.inode.is_directory());
     const std::string new_path = target ? read_current_path(directory, new_name) : "";
     return run_transaction(directories, [&](Transaction& transaction) {
       std::optional<cephfs::Dentry> dentry = transaction.find_dentry(*directory, name);

@@ -38,6 +38,7 @@ class TreeWriter {
   Entry load_writable_directory(const NodePtr& directory);
   // Likewise for any inode.
   Entry load_writable_inode(const NodePtr& node);
+  uint64_t get_max_file_size() const { return filesystem_.max_file_size; }
   // Throws EFBIG if `size` grows the file beyond the filesystem's max_file_size.
   void require_permitted_size(const cephfs::Inode& inode, uint64_t size) const;
   // Whether the file's truncate_seq and truncate_size must not change.
