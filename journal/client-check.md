@@ -53,8 +53,8 @@ the scan. That stop also reads the pools' versions once more, as `--keep-offline
 command suffices. An empty line defers it until the plan is shown, since checking a thousand hosts must not delay the scan.
 
 **The check is in one place:** `require_preconditions`, before the phase in which MDS daemons may start. So it covers `recover`, `publish` and an agent
-that takes over. `undo` reopens nothing: it restores the session records, and the operator starts a stock MDS. A writing mount does not wait for the
-answer, so the runbook puts the check before it.
+that takes over. `undo` reopens nothing: it restores the session records, and the operator starts a stock MDS. A writing mount
+[needs the answer too](bug-mount-former-writer.md).
 
 **Found in the review of the first draft.** For a written repair, it asked for `blocklist` without naming the sessions. And any corrupt byte but 0 in the stored
 answer counted as an answer.

@@ -1,14 +1,47 @@
 #include "admin/ambiguous_clients.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "admin/former_clients.h"
+#include "job/writer_registry.h"
+#include "store/omap_paging.h"
 
 namespace nsrebuild::admin {
 namespace {
 
+constexpr char kLimitedAnswerKey[] = "is_limited";
+
 store::ObjectId get_answer_object(const job::RecoveryJob& job) {
   return {job.get_location().pool, job.get_location().rados_namespace, "client_answer"};
+}
+
+using Addresses = std::optional<std::set<std::string>>;  // std::nullopt stands for all.
+
+// The omap of the answer's object has the addresses that ClientAnswer::kIgnore covers.
+Addresses read_ignored_addresses(const job::RecoveryJob& job) {
+  std::set<std::string> keys;
+  store::for_each_omap_entry(job.get_store(), get_answer_object(job), "",
+                             [&](const std::string& key, std::string_view /*value*/) { keys.insert(key); });
+  return keys.erase(kLimitedAnswerKey) > 0 ? Addresses(keys) : std::nullopt;
+}
+
+bool is_ignored(const Addresses& ignored_addresses, const store::ClientInstance& client) {
+  return !ignored_addresses || ignored_addresses->contains(client.address);
+}
+
+std::vector<store::ClientInstance> list_unsettled_clients(const job::RecoveryJob& job, ClientAnswer answer) {
+  const Addresses ignored_addresses =
+      answer == ClientAnswer::kIgnore ? read_ignored_addresses(job) : std::set<std::string>{};
+  if (!ignored_addresses) return {};
+  std::vector<store::ClientInstance> clients = list_ambiguous_clients(job);
+  std::erase_if(clients, std::bind_front(is_ignored, std::cref(ignored_addresses)));
+  return clients;
+}
+
+std::string describe_new_session(const store::ClientInstance& client) {
+  return fmt::format("The answer `ignore` does not cover client.{} at {}, which was not listed then.",
+                     client.global_id, client.address);
 }
 
 std::string describe_reopening_command(const job::RecoveryJob& job) {
@@ -26,7 +59,14 @@ std::string describe_reopening_command(const job::RecoveryJob& job) {
 }  // namespace
 
 void store_client_answer(const job::RecoveryJob& job, ClientAnswer answer) {
-  job.get_store().write_object({.object = get_answer_object(job), .replace_data = serialize(answer)});
+  store::WriteRequest request{.object = get_answer_object(job), .replace_data = serialize(answer)};
+  // The repeated command of a resumed job still means any session.
+  const bool is_unlimited = read_client_answer(job) == ClientAnswer::kIgnore && !read_ignored_addresses(job);
+  if (const Addresses shown_addresses = read_ambiguous_addresses(job); shown_addresses && !is_unlimited) {
+    request.set_omap[kLimitedAnswerKey];
+    for (const std::string& address : *shown_addresses) request.set_omap[address];
+  }
+  job.get_store().write_object(request);
 }
 
 ClientAnswer read_client_answer(const job::RecoveryJob& job) {
@@ -40,8 +80,7 @@ ClientAnswer read_client_answer(const job::RecoveryJob& job) {
 bool needs_client_answer(const job::RecoveryJob& job) {
   if (job.get_control_object().read_control().phase >= job::Phase::kActivating) return false;
   const ClientAnswer answer = read_client_answer(job);
-  return answer == ClientAnswer::kBlocklist ? !list_ambiguous_clients(job).empty()
-                                            : answer == ClientAnswer::kNone;
+  return answer == ClientAnswer::kNone || !list_unsettled_clients(job, answer).empty();
 }
 
 std::string describe_client_check(std::string_view unlisted_reason) {
@@ -55,12 +94,46 @@ std::string describe_client_check(std::string_view unlisted_reason) {
 
 void require_client_answer(const job::RecoveryJob& job) {
   if (!needs_client_answer(job)) return;
+  std::string new_session;
+  if (read_client_answer(job) == ClientAnswer::kIgnore) {
+    if (const auto clients = list_unsettled_clients(job, ClientAnswer::kIgnore); !clients.empty())
+      new_session = describe_new_session(clients.front()) + " ";
+  }
   throw Error(
       fmt::format("the filesystem is repaired but not reopened: a former client that is not blocklisted can "
-                  "overwrite newer data. {} {}",
-                  describe_client_check(read_former_clients(job).unlisted_reason),
+                  "overwrite newer data. {}{} {}",
+                  new_session, describe_client_check(read_former_clients(job).unlisted_reason),
                   describe_reopening_command(job)),
       ExitCode::kPaused);
+}
+
+void fence_clients_for_mount(const job::RecoveryJob& job, ClientAnswer answer, Addresses shown_addresses) {
+  const std::vector<store::MonitorSession> sessions = query_unfenced_sessions(job);
+  if (answer == ClientAnswer::kNone) {
+    answer = read_client_answer(job);
+    shown_addresses = read_ignored_addresses(job);
+  }
+  const auto refuse_writes = [&](const std::string& reason) {
+    throw Error(
+        fmt::format(
+            "a former client that is not blocklisted can overwrite the mount's writes. {} {} Then mount with "
+            "`--ambiguous-clients blocklist`, or with `ignore` if no ambiguous session had mounted the "
+            "filesystem",
+            reason, describe_client_check(read_former_clients(job).unlisted_reason)),
+        ExitCode::kRefused);
+  };
+  if (answer == ClientAnswer::kNone) refuse_writes("`nsrebuild status` lists the ambiguous sessions.");
+  std::set<std::string> addresses;
+  for (const store::MonitorSession& session : sessions) {
+    if (session.is_confined || answer == ClientAnswer::kBlocklist) {
+      addresses.insert(session.client.address);
+    } else if (!is_ignored(shown_addresses, session.client)) {
+      refuse_writes(describe_new_session(session.client) + " `nsrebuild plan` updates the list.");
+    }
+  }
+  if (addresses.empty()) return;
+  job::blocklist_writers(job, std::vector(addresses.begin(), addresses.end()), kClientBlocklistDuration);
+  spdlog::info("former clients blocklisted: {}", fmt::join(addresses, ", "));
 }
 
 }  // namespace nsrebuild::admin

@@ -22,26 +22,35 @@ FormerClients decode_former_clients(const std::optional<std::string>& value) {
   return value ? deserialize<FormerClients>(*value) : FormerClients{};
 }
 
-// Omits the sessions that are known to have begun after the failure. If this client may not list the
-// sessions, it notes that in `fence`.
+// Omits the sessions that are known to have begun after the failure.
+std::vector<store::MonitorSession> query_older_sessions(store::Cluster& cluster,
+                                                        const store::FilesystemInfo& filesystem,
+                                                        std::string_view stored_watermarks) {
+  const auto watermarks = deserialize<store::IdWatermarks>(stored_watermarks);
+  std::vector<store::MonitorSession> sessions = cluster.list_possible_clients(filesystem);
+  std::erase_if(sessions, [&](const store::MonitorSession& session) {
+    const auto watermark = watermarks.find(session.allocating_monitor);
+    return watermark != watermarks.end() && session.client.global_id > watermark->second;
+  });
+  return sessions;
+}
+
+// Like query_older_sessions. If this client may not list the sessions, it notes that in `fence`.
 std::vector<store::MonitorSession> query_sessions(engine::Coordinator& coordinator,
                                                   const job::RecoveryJob& job,
                                                   spdlog::level::level_enum level, FormerClients& fence) {
   store::Cluster& cluster = job.get_backend().cluster;
   const store::FilesystemInfo filesystem = job::require_not_stale(job);
   try {
-    const auto watermarks = deserialize<store::IdWatermarks>(coordinator.memoize_value(
-        kIdWatermarksValue, [&] { return serialize(cluster.query_id_watermarks(filesystem)); }));
-    std::vector<store::MonitorSession> sessions = cluster.list_possible_clients(filesystem);
+    std::vector<store::MonitorSession> sessions =
+        query_older_sessions(cluster, filesystem, coordinator.memoize_value(kIdWatermarksValue, [&] {
+          return serialize(cluster.query_id_watermarks(filesystem));
+        }));
     for (const std::string& name : cluster.get_unreachable_monitors()) {
       const std::string reason = fmt::format("mon.{} is in the quorum but did not list its sessions", name);
       spdlog::log(level, "{}; check this host's connection to it", reason);
       if (fence.unlisted_reason.empty()) fence.unlisted_reason = reason;
     }
-    std::erase_if(sessions, [&](const store::MonitorSession& session) {
-      const auto watermark = watermarks.find(session.allocating_monitor);
-      return watermark != watermarks.end() && session.client.global_id > watermark->second;
-    });
     return sessions;
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != EPERM) throw;
@@ -152,6 +161,35 @@ FormerClients read_former_clients(const job::RecoveryJob& job) {
   return decode_former_clients(job.get_engine_job().get_value(kFormerClientsValue));
 }
 
+std::optional<std::set<std::string>> read_ambiguous_addresses(const job::RecoveryJob& job) {
+  const std::optional<std::string> value = job.get_engine_job().get_value(kFormerClientsValue);
+  if (!value) return std::nullopt;
+  std::set<std::string> addresses;
+  for (const store::ClientInstance& client : decode_former_clients(value).ambiguous)
+    addresses.insert(client.address);
+  return addresses;
+}
+
+std::vector<store::MonitorSession> query_unfenced_sessions(const job::RecoveryJob& job) {
+  store::Cluster& cluster = job.get_backend().cluster;
+  const store::FilesystemInfo filesystem = job::require_not_stale(job);
+  std::vector<store::MonitorSession> sessions;
+  try {
+    if (const std::optional<std::string> watermarks = job.get_engine_job().get_value(kIdWatermarksValue))
+      sessions = query_older_sessions(cluster, filesystem, *watermarks);
+  } catch (const store::StoreError& error) {
+    if (error.get_error_number() != EPERM) throw;
+    spdlog::warn(
+        "clients that have reconnected since the scan are not found: that needs the capability mon 'allow "
+        "command sessions' ({})",
+        error.what());
+  }
+  for (const store::ClientInstance& client : read_former_clients(job).ambiguous) sessions.push_back({client});
+  const std::set<std::string> blocklist = cluster.list_blocklisted_addresses();
+  std::erase_if(sessions, [&](const auto& session) { return blocklist.contains(session.client.address); });
+  return sessions;
+}
+
 std::vector<store::ClientInstance> list_ambiguous_clients(const job::RecoveryJob& job) {
   std::vector<store::ClientInstance> clients = read_former_clients(job).ambiguous;
   if (clients.empty()) return clients;
@@ -193,8 +231,8 @@ void blocklist_scanned_writers(engine::Coordinator& coordinator, const job::Reco
   FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
   std::unique_ptr<engine::Table> writers;
   const bool are_ids_current = !job::require_not_stale(job).is_recreated;
-  // A confined key proves nothing now: its client may have started since, and be waiting for an MDS.
   const auto is_writer = [&](const store::MonitorSession& session) {
+    if (session.is_confined) return true;
     if (!are_ids_current) return false;
     if (std::ranges::count(fence.blocklisted, session.client.global_id, &store::ClientInstance::global_id) >
         0)
@@ -211,9 +249,8 @@ void blocklist_scanned_writers(engine::Coordinator& coordinator, const job::Reco
 
 void blocklist_ambiguous_clients(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   FormerClients fence = decode_former_clients(coordinator.get_value(kFormerClientsValue));
-  classify_clients(
-      job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence),
-      [](const store::MonitorSession& /*session*/) { return false; }, fence);
+  classify_clients(job, {}, query_sessions(coordinator, job, spdlog::level::debug, fence),
+                   &store::MonitorSession::is_confined, fence);
   blocklist_pending_clients(coordinator, job, fence);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <set>
 #include <vector>
 
 #include "job/recovery_job.h"
@@ -31,6 +32,11 @@ struct FormerClients {
 
 // It is empty before find_former_clients, and for a job of format 1.
 FormerClients read_former_clients(const job::RecoveryJob& job);
+// Those of FormerClients::ambiguous, or std::nullopt before find_former_clients.
+std::optional<std::set<std::string>> read_ambiguous_addresses(const job::RecoveryJob& job);
+// For a process that does not coordinate. Returns the connected sessions that may precede the failure and
+// FormerClients::ambiguous, which may repeat them, without the blocklisted ones.
+std::vector<store::MonitorSession> query_unfenced_sessions(const job::RecoveryJob& job);
 // FormerClients::ambiguous, without those that the operator has blocklisted.
 std::vector<store::ClientInstance> list_ambiguous_clients(const job::RecoveryJob& job);
 
@@ -45,8 +51,8 @@ void find_former_clients(engine::Coordinator& coordinator, const job::RecoveryJo
 // Keeps the filesystem not joinable, and blocklists the clients of find_former_clients.
 void fence_filesystem(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
-// Blocklists the connected clients to which a stored inode grants a writable range. Only the scan finds
-// those.
+// Blocklists the connected clients to which a stored inode grants a writable range, which only the scan
+// finds, and those with a key for only this filesystem that have reconnected.
 void blocklist_scanned_writers(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
 // Adds the sessions that have reconnected since the scan, and carries out the operator's ClientAnswer.

@@ -118,7 +118,7 @@ std::vector<KeyRole> list_key_roles(const RoleScope& scope) {
       Grants{"allow rw pool=" + quote_name(scope.state_pool_name), "allow rw pool=" + backup_pool};
   return {{kOperatorEntityName, {{"mon", operate}, {"osd", scan}, {"mgr", read}, {"mds", restore}}},
           {kAgentEntityName, {{"mon", coordinate}, {"osd", scan}, {"mgr", read}}},
-          {"client.nsrebuild-mount", {{"mon", blocklist}, {"osd", write}}},
+          {"client.nsrebuild-mount", {{"mon", blocklist + Grants{"allow command sessions"}}, {"osd", write}}},
           {"client.nsrebuild-reader", {{"mon", read}, {"osd", inspect}}},
           {kBackupEntityName,
            {{"mon", read + grant_pool_creation(kBackupEntityName, {scope.state_pool_name, backup_pool_name})},

@@ -70,8 +70,9 @@ void blocklist_registered_writers(const RecoveryJob& job, uint64_t last_job_numb
   if (!removals.empty()) job.get_store().write_batch(removals);
 }
 
-void blocklist_writers(const RecoveryJob& job, std::span<const std::string> addresses) {
-  job.get_backend().cluster.blocklist_addresses(addresses, kBlocklistDuration);
+void blocklist_writers(const RecoveryJob& job, std::span<const std::string> addresses,
+                       std::optional<std::chrono::seconds> duration) {
+  job.get_backend().cluster.blocklist_addresses(addresses, duration.value_or(kBlocklistDuration));
   store::WriteRequest request{.object = job.get_control_object().get_object_id(), .require_exists = true};
   for (const std::string& address : addresses) request.set_omap[kBlocklistedKeyPrefix + address];
   job.get_store().write_object(request);

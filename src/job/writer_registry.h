@@ -28,8 +28,9 @@ class WriterRegistration {
 // again.
 void blocklist_registered_writers(const RecoveryJob& job, uint64_t last_job_number);
 
-// Blocklists nsrebuild processes for longer than any process lives, and records that in `job`.
-void blocklist_writers(const RecoveryJob& job, std::span<const std::string> addresses);
+// Blocklists processes, by default for longer than any process lives, and records that in `job`.
+void blocklist_writers(const RecoveryJob& job, std::span<const std::string> addresses,
+                       std::optional<std::chrono::seconds> duration = std::nullopt);
 std::set<std::string> read_blocklisted_writers(const RecoveryJob& job);
 
 }  // namespace nsrebuild::job

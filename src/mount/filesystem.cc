@@ -27,14 +27,14 @@ void require_creatable_name(std::string_view name) {
 }  // namespace
 
 Filesystem::Filesystem(const job::Backend& backend, const job::JobSelector& selector,
-                       const store::FilesystemInfo& info, bool is_writable)
+                       const store::FilesystemInfo& info, bool is_writable, ClientFence client_fence)
     : store_(backend.store),
       cluster_(backend.cluster),
       default_data_pool_(info.data_pools.front()),
       is_writable_(is_writable),
       monitor_(backend, selector, info),
       tree_(store_, monitor_, info),
-      writer_(backend, monitor_, tree_, info),
+      writer_(backend, monitor_, tree_, info, std::move(client_fence)),
       removed_data_(store_, info),
       read_ahead_pool_(store_) {
   read_ahead_pool_.confirm_holes = std::bind_front(&Filesystem::confirm_holes, this);

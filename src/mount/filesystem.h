@@ -65,14 +65,15 @@ struct NamedEntry : Entry {
 
 class Filesystem {
  public:
-  // Throws Error(kRefused) if the job has ended, or if `is_writable` and another mount holds the lease.
+  // Throws Error(kRefused) if the job has ended, or if `is_writable` and it cannot get the lease.
   Filesystem(const job::Backend& backend, const job::JobSelector& selector, const store::FilesystemInfo& info,
-             bool is_writable);
+             bool is_writable, ClientFence client_fence = {});
 
   // Call each of these about once per second.
   void poll_job() { monitor_.poll_job(); }
   void finish_truncations() { truncated_files_.finish_expired_truncations(); }
   void renew_lease() { writer_.renew_lease(); }
+  void restore_client_fence() { writer_.restore_client_fence(); }
   void record_tick() { suspensions_.record_tick(); }
   // Call it every kWriteBackInterval.
   void start_write_back() { write_back_.start_expired_flushes(); }

@@ -22,7 +22,9 @@ constexpr fuse_ino_t kObsoleteNamePrefix = kFirstOrphanDirectory;
 constexpr fuse_ino_t kDirectoryAliasPrefix = kObsoleteNamePrefix | (kObsoleteNamePrefix >> 1);
 
 bool is_directory_alias(fuse_ino_t node_id) { return node_id >= kDirectoryAliasPrefix; }
-bool is_obsolete_file(fuse_ino_t node_id) { return node_id >= kObsoleteNamePrefix && !is_directory_alias(node_id); }
+bool is_obsolete_file(fuse_ino_t node_id) {
+  return node_id >= kObsoleteNamePrefix && !is_directory_alias(node_id);
+}
 
 InodeNumber get_inode(fuse_ino_t node_id) {
   return node_id >= kObsoleteNamePrefix ? node_id & ~kDirectoryAliasPrefix : node_id;
@@ -135,7 +137,8 @@ void handle_init(void*, fuse_conn_info* connection) {
 
 void handle_lookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
   run_operation(request, kRead, [&](Filesystem& filesystem) {
-    reply_entry(request, filesystem, directory, filesystem.lookup_entry(get_inode(directory), name, is_privileged(request)));
+    reply_entry(request, filesystem, directory,
+                filesystem.lookup_entry(get_inode(directory), name, is_privileged(request)));
   });
 }
 
@@ -181,8 +184,9 @@ void handle_mknod(fuse_req_t request, fuse_ino_t directory, const char* name, mo
 
 void handle_mkdir(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode) {
   run_operation(request, kWrite, [&](Filesystem& filesystem) {
-    reply_entry(request, filesystem, directory,
-                {filesystem.create_inode(get_inode(directory), name, S_IFDIR | mode, get_caller(request)), true});
+    reply_entry(
+        request, filesystem, directory,
+        {filesystem.create_inode(get_inode(directory), name, S_IFDIR | mode, get_caller(request)), true});
   });
 }
 
@@ -314,7 +318,8 @@ void handle_getxattr(fuse_req_t request, fuse_ino_t node_id, const char* name, s
   run_operation(request, kRead, [&](Filesystem& filesystem) {
     const InodeNumber inode = get_inode(node_id);
     if (name == kStateXattr)
-      return reply_xattr(request, filesystem.describe_write_state(inode, is_obsolete_file(node_id)), capacity);
+      return reply_xattr(request, filesystem.describe_write_state(inode, is_obsolete_file(node_id)),
+                         capacity);
     const cephfs::XattrMap xattrs = filesystem.get_entry(inode).store.xattrs;
     const auto found = xattrs.find(name);
     if (found == xattrs.end()) throw ErrnoError(ENODATA);

@@ -56,13 +56,16 @@ Listing MountedTree::list_current_names(const NodePtr& directory) {
   const std::optional<Entry> repaired = find_repaired_entry(*directory);
   if (!repaired) throw ErrnoError(EACCES);
   absl::flat_hash_set<size_t> current_hashes;
-  repaired_tree_.get_reader().list_directory(*repaired->node).read_entries(0, [&](const ListedEntry& entry, uint64_t) {
-    current_hashes.insert(absl::HashOf(entry.inode, entry.name));
-    return true;
-  });
+  repaired_tree_.get_reader()
+      .list_directory(*repaired->node)
+      .read_entries(0, [&](const ListedEntry& entry, uint64_t) {
+        current_hashes.insert(absl::HashOf(entry.inode, entry.name));
+        return true;
+      });
   Listing listing;
   list_directory(directory).read_entries(0, [&](const ListedEntry& entry, uint64_t) {
-    if (entry.name == ".." || current_hashes.contains(absl::HashOf(entry.inode, entry.name))) listing.append_entry(entry);
+    if (entry.name == ".." || current_hashes.contains(absl::HashOf(entry.inode, entry.name)))
+      listing.append_entry(entry);
     return true;
   });
   return listing;

@@ -26,7 +26,8 @@ void set_truncate_size(cephfs::Inode& inode, uint64_t size) {
 bool has_unfinished_truncation(const cephfs::Inode& inode) {
   if (inode.truncate_from == 0) return false;
   if (inode.truncate_pending != 0 || inode.truncate_size != inode.size) return true;
-  return inode.truncate_from != inode.size + 1 && is_bounded_range({inode.number, inode.layout, inode.truncate_from, inode.size});
+  return inode.truncate_from != inode.size + 1 &&
+         is_bounded_range({inode.number, inode.layout, inode.truncate_from, inode.size});
 }
 
 bool is_never_truncated(const cephfs::Inode& inode) {
@@ -167,7 +168,8 @@ Entry OpenFile::update_inode(std::optional<uint64_t> size,
     if (*size < inode.size) truncation = {inode.number, inode.layout, inode.size, *size};
     if (truncation && !is_bounded_range(*truncation)) {
       // The size may be corrupt. Only hidden data can be left to the MDS.
-      if (inode.size > writer_.get_max_file_size() || writer_.is_erasure_coded(inode)) throw ErrnoError(EFBIG);
+      if (inode.size > writer_.get_max_file_size() || writer_.is_erasure_coded(inode))
+        throw ErrnoError(EFBIG);
     }
     discard_hidden_data(writer_.get_filesystem_writer(), inode, *size);
     if (!truncation && inode.truncate_size != UINT64_MAX)

@@ -81,7 +81,7 @@ void serve_mount(const job::Backend& backend, const job::JobSelector& selector, 
                     info.name),
         ExitCode::kRefused);
   }
-  Filesystem filesystem(backend, selector, info, options.is_writable);
+  Filesystem filesystem(backend, selector, info, options.is_writable, options.client_fence);
   const std::jthread poller =
       start_periodic_thread(filesystem, std::chrono::milliseconds(kCacheTimeout) / 2, &Filesystem::poll_job);
   const std::jthread renewer =
@@ -90,6 +90,8 @@ void serve_mount(const job::Backend& backend, const job::JobSelector& selector, 
       start_periodic_thread(filesystem, kCacheTimeout, &Filesystem::finish_truncations);
   const std::jthread ticker =
       start_periodic_thread(filesystem, std::chrono::seconds(1), &Filesystem::record_tick);
+  const std::jthread fencer =
+      start_periodic_thread(filesystem, publish::kMountRenewalInterval, &Filesystem::restore_client_fence);
   run_session(filesystem, options);
 }
 

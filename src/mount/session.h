@@ -4,6 +4,7 @@
 #include <string>
 
 #include "job/recovery_job.h"
+#include "mount/client_fence.h"
 
 namespace nsrebuild::mount {
 
@@ -11,6 +12,7 @@ struct MountOptions {
   std::string mount_point;
   bool is_writable = false;
   bool allows_other_users = false;
+  ClientFence client_fence;
 };
 
 // Returns after the filesystem is unmounted, or after SIGINT, SIGTERM or SIGHUP, which unmount it. Throws

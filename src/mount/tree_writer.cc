@@ -5,6 +5,7 @@
 
 #include <boost/asio/ip/host_name.hpp>
 
+#include "job/staleness.h"
 #include "mount/acl.h"
 #include "mount/change_marks.h"
 #include "mount/errno_error.h"
@@ -69,12 +70,13 @@ cephfs::Time get_current_time(engine::Runtime& runtime) {
 }
 
 TreeWriter::TreeWriter(const job::Backend& backend, JobMonitor& monitor, MountedTree& mounted_tree,
-                       store::FilesystemInfo filesystem)
+                       store::FilesystemInfo filesystem, ClientFence client_fence)
     : store_(backend.store),
       monitor_(monitor),
       mounted_tree_(mounted_tree),
       tree_(mounted_tree.get_repaired_tree()),
       filesystem_(std::move(filesystem)),
+      client_fence_(std::move(client_fence)),
       pending_(std::bind_front(&TreeWriter::complete_transaction, this)) {
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {
     if (pool.erasure_coded) erasure_coded_pools_.insert(pool.id);
@@ -99,6 +101,10 @@ void TreeWriter::acquire_lease() {
     if (refused_at_ && get_runtime().get_monotonic_time() - *refused_at_ < kLeaseRetryInterval)
       throw FenceError("this mount's latest request for the write lease was refused");
     try {
+      if (client_fence_.enforce) {
+        job::require_current_format(plan->get_job());
+        client_fence_.enforce(plan->get_job());
+      }
       lease_ = std::make_unique<publish::MountLease>(plan->get_job(), boost::asio::ip::host_name());
     } catch (const Error& error) {
       if (error.get_exit_code() == ExitCode::kRefused) refused_at_ = get_runtime().get_monotonic_time();
@@ -118,6 +124,11 @@ void TreeWriter::renew_lease() {
   if (publish::MountLease* lease = held_lease_; lease != nullptr && !lease->renew()) {
     monitor_.close_mount("its write lease was revoked or taken over");
   }
+}
+
+void TreeWriter::restore_client_fence() {
+  if (const publish::MountLease* lease = held_lease_; lease != nullptr && client_fence_.restore)
+    client_fence_.restore(lease->get_job());
 }
 
 void TreeWriter::require_writable(const NodePtr& node) {

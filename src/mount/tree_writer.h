@@ -1,6 +1,7 @@
 // The operations that change the tree. Each checks the fence and commits one transaction. Thread-safe.
 #pragma once
 
+#include "mount/client_fence.h"
 #include "mount/mounted_tree.h"
 #include "mount/pending_transactions.h"
 #include "mount/write_log.h"
@@ -20,16 +21,17 @@ class TreeWriter {
   using InodeUpdate = std::function<void(cephfs::InodeStore&, Transaction&)>;
 
   TreeWriter(const job::Backend& backend, JobMonitor& monitor, MountedTree& mounted_tree,
-             store::FilesystemInfo filesystem);
+             store::FilesystemInfo filesystem, ClientFence client_fence);
   ~TreeWriter();
 
   engine::Runtime& get_runtime() const { return monitor_.get_runtime(); }
 
   // Does nothing if the lease is held. Requires a plan. Throws Error(kRefused) if another mount holds the
-  // lease.
+  // lease, or former clients are not fenced.
   void acquire_lease();
   // Closes the mount if the lease was held and is lost.
   void renew_lease();
+  void restore_client_fence();
   // Throws EROFS unless the data of the file may be written and the lease can be acquired.
   void require_writable(const NodePtr& node);
   // Throws EROFS if only the attributes of the regular file may change.
@@ -95,6 +97,7 @@ class TreeWriter {
   MountedTree& mounted_tree_;
   Tree& tree_;  // The repaired one.
   store::FilesystemInfo filesystem_;
+  ClientFence client_fence_;
   BoundedCache<InodeNumber, cephfs::Time> directory_mtimes_{8 << 20};
 
   std::mutex lease_mutex_;  // Serializes acquisition.

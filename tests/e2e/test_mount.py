@@ -351,7 +351,9 @@ def test_paused_mount_writes_nothing(cluster, successor):
     with Mount(cluster, "--read-write") as mount, contextlib.ExitStack() as stack:
         assert (
             "lease"
-            in cluster.run_nsrebuild("mount", cluster.directory, "--read-write", expected_code=3).stderr
+            in cluster.run_nsrebuild(
+                "mount", cluster.directory, "--read-write", "--ambiguous-clients=ignore", expected_code=3
+            ).stderr
         )
         # The writer is another process: a fork would close this one's descriptors on the paused mount.
         script = "f = open('file', 'r+b', 0); f.write(b'too late'); print(flush=True); input(); f.close()"

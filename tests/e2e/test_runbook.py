@@ -42,7 +42,7 @@ def start_mount(cluster, index):
     """Runs the runbook's `nsrebuild mount` command with that index."""
     pattern = r'^nsrebuild mount --fs "\$FS" (.*) /mnt/recovery$'
     arguments = re.findall(pattern, read_section("Serve urgent directories"), re.MULTILINE)[index]
-    return Mount(cluster, *arguments.split())
+    return Mount(cluster, *arguments.split(), client_answer=None)
 
 
 def start_agent(cluster):

@@ -1,6 +1,7 @@
 """A running `nsrebuild mount`, and snapshots of a tree through system calls."""
 
 import datetime
+import functools
 import os
 import tempfile
 from pathlib import Path
@@ -23,10 +24,19 @@ def unmount_directory(directory):
         run_program("fusermount3", "-u", "-z", directory)
 
 
+@functools.cache
+def accepts_client_answer(program_path):
+    """The mounts of earlier releases do not."""
+    return "--ambiguous-clients" in run_program(program_path, "mount", "--help").stdout
+
+
 class Mount:
     """`mount / "a/b"` is a path inside it. As a context manager it kills the process and unmounts."""
 
-    def __init__(self, cluster, *arguments):
+    def __init__(self, cluster, *arguments, client_answer="ignore"):
+        """A writing mount gets `client_answer`, unless that is None."""
+        if client_answer and "--read-write" in arguments and accepts_client_answer(cluster.program_path):
+            arguments += (f"--ambiguous-clients={client_answer}",)
         self.is_killed = False
         self.directory = Path(tempfile.mkdtemp(prefix="mount-", dir=cluster.directory))
         self.process = cluster.start_nsrebuild("mount", self.directory, *arguments)
