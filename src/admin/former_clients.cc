@@ -29,6 +29,7 @@ std::vector<store::MonitorSession> query_older_sessions(store::Cluster& cluster,
   const auto watermarks = deserialize<store::IdWatermarks>(stored_watermarks);
   std::vector<store::MonitorSession> sessions = cluster.list_possible_clients(filesystem);
   std::erase_if(sessions, [&](const store::MonitorSession& session) {
+    if (session.client.global_id == 0) return true;  // It has yet to authenticate.
     const auto watermark = watermarks.find(session.allocating_monitor);
     return watermark != watermarks.end() && session.client.global_id > watermark->second;
   });
