@@ -1,4 +1,4 @@
-"""Files that the mount has written survive a deep scrub, which stores their digests, and a client's later use."""
+"""Files that the mount has written survive a deep scrub, which stores their digests, and later use."""
 
 import concurrent.futures
 import os

@@ -1,4 +1,4 @@
-"""A former client with dirty data must not overwrite what the mount, or a client after reopening, has written."""
+"""A former client with dirty data must not overwrite what the mount or a later client has written."""
 
 import contextlib
 import json
