@@ -1,0 +1,13 @@
+# A former client that reconnected before the answer was neither shown nor blocklisted
+
+**Found by** a tester, a model, with `test_client_reconnected_before_answer.py`. `recover` said that no session was listed. The client then reconnected, the printed command with
+`ignore` reopened the filesystem, and the client overwrote newer data.
+
+**Cause.** After the fence, a key for only this filesystem made a session merely ambiguous, and `ignore` covered whatever the list held by the time of the reopening.
+
+**Fix.** Every step blocklists such a session if it may precede the failure. `ignore` is stored with the addresses that were listed, and a new one stops the job with exit code 5.
+A repeated `plan` updates the list. An `ignore` that is given before any list exists still covers every session, since that operator has chosen not to see one.
+
+**Cost.** A client that started after the failure and has since changed monitors cannot be told from a former one, and must mount again.
+
+**Test.** `test_mount_former_clients.py`.
