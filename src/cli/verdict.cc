@@ -18,6 +18,9 @@ constexpr auto kCauses = std::to_array<Cause>({
     {Finding::kFnodeCorrupt, "directory has a corrupt header", "directories have corrupt headers"},
     {Finding::kDentryCorrupt, "directory has corrupt entries", "directories have corrupt entries"},
     {Finding::kDataMissing, "file has lost objects", "files have lost objects"},
+    {Finding::kInodeTable, "inode table is unreadable or outdated",
+     "inode tables are unreadable or outdated"},
+    {Finding::kSnapTable, "snap table is unreadable or outdated", "snap tables are unreadable or outdated"},
     {Finding::kPurgeQueueDamaged, "purge queue is unreadable", "purge queues are unreadable"},
 });
 
@@ -61,6 +64,10 @@ std::string format_causes(const plan::PlanSummary& summary) {
                                       : fmt::format("{} of {} journals {} incomplete", count, total_count,
                                                     count == 1 ? "is" : "are"));
   }
+  for (const uint32_t rank : summary.unreplayable_ranks.value_or(std::vector<uint32_t>{})) {
+    if (std::ranges::count(summary.assessment->journals, rank, &plan::DamagedJournal::rank) == 0)
+      causes.push_back(fmt::format("the journal of rank {} is outdated or cannot be replayed", rank));
+  }
   for (const Cause& cause : kCauses) {
     if (const auto found = counts.find(cause.finding); found != counts.end())
       causes.push_back(
@@ -88,12 +95,17 @@ FindingCounts count_damage_findings(const plan::PlanSummary& summary) {
 Verdict get_verdict(const plan::PlanSummary& summary) {
   if (!summary.assessment) return Verdict::kUnknown;
   const FindingCounts counts = count_damage_findings(summary);
-  if (std::ranges::all_of(counts, is_doubt, &FindingCounts::value_type::first)) return Verdict::kNoDamage;
-  if (std::ranges::all_of(counts, [](const auto& entry) {
+  const bool has_unreplayable_journal = summary.unreplayable_ranks && !summary.unreplayable_ranks->empty();
+  const auto qualify_verdict = [&](Verdict verdict) {
+    return summary.unreplayable_ranks ? verdict : Verdict::kUnknown;
+  };
+  if (std::ranges::all_of(counts, is_doubt, &FindingCounts::value_type::first))
+    return has_unreplayable_journal ? Verdict::kRepairable : qualify_verdict(Verdict::kNoDamage);
+  if (!has_unreplayable_journal && std::ranges::all_of(counts, [](const auto& entry) {
         return is_doubt(entry.first) || entry.first == Finding::kDataUncertain ||
                entry.first == Finding::kSnapshotUncertain;
       }))
-    return Verdict::kDataUncertain;
+    return qualify_verdict(Verdict::kDataUncertain);
   const bool is_repairable = std::ranges::all_of(counts, [](const auto& entry) {
     return audit::get_finding_info(entry.first).severity == audit::Severity::kRepaired;
   });
@@ -108,7 +120,8 @@ std::string_view get_verdict_name(Verdict verdict) {
 std::string format_verdict(const plan::PlanSummary& summary) {
   switch (get_verdict(summary)) {
     case Verdict::kUnknown:
-      return "No verdict: an earlier release made this plan, and did not tell damage from ordinary replay.";
+      return "No verdict: an earlier release made this plan, and did not prove that replay repairs "
+             "everything.";
     case Verdict::kNoDamage:
       return format_no_damage(summary);
     case Verdict::kDataUncertain:

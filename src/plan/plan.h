@@ -157,10 +157,13 @@ struct PlanSummary {
   // ones.
   cephfs::SnapId mount_first_snap_id = cephfs::kFirstSnapId;
   std::optional<Assessment> assessment;  // Absent in the plans of 0.3.0 and earlier.
+  // The ranks whose journals an MDS would not replay, or which are older than their dirfrags. Absent in the
+  // plans of 0.4.0 and earlier, whose replay_counts may include damage.
+  std::optional<std::vector<uint32_t>> unreplayable_ranks;
   static constexpr size_t kRequiredFieldCount = 13;
   NSREBUILD_FIELDS(format_version, losses, object_change_count, planned_directory_count, file_count,
                    directory_count, finding_counts, projects, journals, free_inodes, mount_inodes,
-                   last_snap_id, released_snap_ids, mount_first_snap_id, assessment)
+                   last_snap_id, released_snap_ids, mount_first_snap_id, assessment, unreplayable_ranks)
 };
 
 // Key: evidence::get_object_key(inode, index). Each object has one record, or one per part.

@@ -1,7 +1,6 @@
 #include "planner/replay_findings.h"
 
 #include <absl/algorithm/container.h>
-#include <fmt/format.h>
 
 #include "rules/files/absent_objects.h"
 #include "rules/fragments.h"
@@ -9,10 +8,16 @@
 namespace nsrebuild::planner {
 namespace {
 
-constexpr std::string_view kRecordedRemovalDetail = "; the MDS had removed the older names";
-
 bool is_journal_claim(const evidence::Claim& claim) {
   return claim.source == evidence::Source::kJournal && claim.source_object != evidence::kEarlierJobRank;
+}
+
+// The MDS answers a creation before it journals it. A file that was written before the first entry of that
+// journal has lost its name in another way.
+bool may_be_unjournaled_creation(const rules::AuditRecord& record, const StageParameters& parameters) {
+  const auto start = parameters.journal_start_seconds.find(cephfs::get_inode_rank(record.inode));
+  return !parameters.may_have_lost_renames && start != parameters.journal_start_seconds.end() &&
+         record.change_seconds >= start->second;
 }
 
 }  // namespace
@@ -24,25 +29,9 @@ bool is_being_refragmented(const rules::Resolution& directory) {
          });
 }
 
-void note_removed_duplicates(const rules::Resolution& resolution, SupersededLinkFinder& link_finder,
-                             Emitter& emitter) {
-  const auto stored_count =
-      absl::c_count_if(resolution.stored_links, std::mem_fn(&rules::StoredLink::is_primary));
-  if (stored_count < 2 || absl::c_any_of(resolution.claims, is_journal_claim)) return;
-  const auto removed_count = absl::c_count_if(resolution.claims, [&](const evidence::Claim& claim) {
-    return claim.source == evidence::Source::kDentry && claim != resolution.location &&
-           (link_finder.is_removed_by_journal(claim) || link_finder.is_deleted_directory(claim.parent));
-  });
-  if (removed_count != stored_count - 1) return;
-  emitter.emit_record(
-      kLinkDecisionsDataset, resolution.inode,
-      rules::LinkDecision{.kind = rules::LinkDecision::kNoted,
-                          .note = {Finding::kDuplicatePrimary,
-                                   fmt::format("count {}{}", stored_count, kRecordedRemovalDetail)}});
-}
-
 bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup& findings,
                        const StageParameters& parameters, ParentState parent) {
+  if (findings.has_unjournaled_change) return false;
   const rules::AuditRecord& record = findings.record;
   const auto has_finding = [&](Finding finding) {
     return absl::c_any_of(findings.notes, [&](const auto& other) { return other.finding == finding; });
@@ -55,8 +44,9 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
   const bool is_leaked_backtrace = has_finding(Finding::kLeaked) && record.file_type == DT_REG &&
                                    record.size == 0 && !parameters.may_have_lost_renames &&
                                    !parameters.has_damaged_pgs();
-  const bool is_discarded = is_leaked_backtrace || (has_finding(Finding::kDeleted) && has_no_lost_record) ||
-                            (has_finding(Finding::kNoBacktrace) && !parameters.may_have_lost_renames);
+  const bool is_discarded =
+      is_leaked_backtrace || (has_finding(Finding::kDeleted) && has_no_lost_record) ||
+      (has_finding(Finding::kNoBacktrace) && may_be_unjournaled_creation(record, parameters));
   switch (note.finding) {
     case Finding::kJournalUpdate:
     case Finding::kLinkRestored:
@@ -76,10 +66,10 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
     case Finding::kDentryMisplaced:
       return parent.is_refragmented;
     case Finding::kDuplicatePrimary:
-      return is_journaled || is_discarded || parent.is_refragmented ||
-             (!parameters.may_have_lost_renames && note.detail.ends_with(kRecordedRemovalDetail));
-    case Finding::kVersionBehind:
+      return is_journaled || is_discarded || parent.is_refragmented || !parameters.may_have_lost_renames;
     case Finding::kBacktraceMissing:
+      return findings.has_pending_backtrace || is_discarded;
+    case Finding::kVersionBehind:
     case Finding::kStatistics:
     case Finding::kFragTreeChanged:
     case Finding::kFragmentLeftover:
@@ -113,12 +103,6 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
     default:
       return false;
   }
-}
-
-// A readable table lags behind the journal.
-bool is_system_replay_finding(const rules::FindingNote& note) {
-  return (note.finding == Finding::kInodeTable || note.finding == Finding::kSnapTable) &&
-         !note.detail.ends_with("unreadable");
 }
 
 }  // namespace nsrebuild::planner

@@ -12,28 +12,31 @@
 #include "planner/stages/check_purged_files.h"
 #include "planner/stages/check_snapshot_entries.h"
 #include "planner/stages/classify_absent_objects.h"
+#include "planner/unjournaled_changes.h"
 #include "rules/files/file_data.h"
 #include "scan/expired_purges.h"
 #include "scan/journal_diagnosis.h"
+#include "scan/replay_outcome.h"
 
 namespace nsrebuild::planner {
 
 // resolve_inodes has the system evidence as an input so that it runs even on empty pools. The evidence is
 // also a side input, because SupersededLinkFinder reads that of other inodes.
-const Stage kResolveInodes{"resolve-inodes",
-                           "resolve",
-                           resolve_inodes,
-                           {evidence::kEvidenceDataset, evidence::kSystemEvidenceDataset},
-                           {evidence::kEvidenceDataset, rules::kErasureCodedPoolsDataset,
-                            kObjectWritersDataset, scan::kJournalDiagnosesDataset},
-                           {kLostObjectsDataset},
-                           1,
-                           true};
+const Stage kResolveInodes{
+    "resolve-inodes",
+    "resolve",
+    resolve_inodes,
+    {evidence::kEvidenceDataset, evidence::kSystemEvidenceDataset},
+    {evidence::kEvidenceDataset, rules::kErasureCodedPoolsDataset, kObjectWritersDataset,
+     scan::kJournalDiagnosesDataset, scan::kReplayOutcomesDataset},
+    {kLostObjectsDataset},
+    1,
+    true};
 const Stage kRenumberInodes{"renumber-inodes",
                             "resolve",
                             renumber_inodes,
                             {kDisplacedInodesDataset},
-                            {rules::kErasureCodedPoolsDataset},
+                            {rules::kErasureCodedPoolsDataset, scan::kReplayOutcomesDataset},
                             {},
                             10};
 const Stage kCheckObjects{"check-objects",
@@ -87,7 +90,7 @@ const Stage kPlaceInodes{"place-inodes",
                          place_inodes,
                          {kResolutionsDataset, kLinkDecisionsDataset},
                          {kDirectoryRowsDataset, rules::kErasureCodedPoolsDataset},
-                         {kReturnedNamesDataset},
+                         {kReturnedNamesDataset, kUnjournaledNamesDataset},
                          2};
 // The further side inputs of place_inodes if the filesystem has snapshots.
 const std::vector<std::string_view> kRealmDatasets = {kRealmRecordsDataset, kDirectorySnapshotsDataset,

@@ -5,6 +5,7 @@
 
 #include "cephfs/inode_table.h"
 #include "engine/groups.h"
+#include "planner/replay_check.h"
 #include "planner/stages.h"
 #include "scan/journal_diagnosis.h"
 
@@ -48,7 +49,7 @@ uint64_t count_free_inodes(const cephfs::InodeTable& table) {
 }
 
 // A stored free list is kept, since it also excludes inodes that were allocated and left no evidence.
-cephfs::InodeTable load_inode_table(const evidence::InodeTableReport& report, InodeNumber highest_inode,
+cephfs::InodeTable load_inode_table(const evidence::InodeTableReport& report, InodeNumber free_inode_in_use,
                                     std::vector<rules::FindingNote>& findings) {
   const cephfs::InodeRange rank_range = cephfs::get_rank_inode_range(report.rank);
   cephfs::InodeTable table;
@@ -61,9 +62,9 @@ cephfs::InodeTable load_inode_table(const evidence::InodeTableReport& report, In
     findings.push_back({Finding::kInodeTable, fmt::format("rank {}: unreadable", report.rank)});
     return cephfs::make_inode_table(report.rank);
   }
-  if (table.is_free(highest_inode)) {
-    findings.push_back({Finding::kInodeTable,
-                        fmt::format("rank {}: inode {:#x} is listed as free", report.rank, highest_inode)});
+  if (free_inode_in_use != 0) {
+    findings.push_back({Finding::kInodeTable, fmt::format("rank {}: inode {:#x} is listed as free",
+                                                          report.rank, free_inode_in_use)});
   }
   return table;
 }
@@ -103,8 +104,8 @@ void plan_system_tables(engine::DatasetReader& reader, const engine::StageResult
           check_journal(*journal, reader, findings);
           summary.journals.push_back(*journal);
         } else if (const auto* table = std::get_if<evidence::InodeTableReport>(&record)) {
-          tables[table->rank] = load_inode_table(
-              *table, get_count(resolved.maxima, get_highest_inode_maximum(table->rank)), findings);
+          tables[table->rank] =
+              load_inode_table(*table, get_free_inode_in_use(resolved, table->rank), findings);
         }
       });
 

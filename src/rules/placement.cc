@@ -305,6 +305,7 @@ class InodePlacer {
         shown != nullptr ? make_group(shown->parent, shown->name, primary_decision_)
                          : make_group(0, "", primary_decision_);
     group.keeps_attributes = resolution_.summary.has_value();
+    group.has_pending_backtrace = resolution_.backtrace.is_pending;
     if (placement_.lost_reason && resolution_.file_type == DT_REG) add_file_hints(group.record);
     // The MDS stores a new directory only when it trims the journal, which has all of its entries.
     for (FindingNote& note : notes_) {

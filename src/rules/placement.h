@@ -17,8 +17,11 @@ struct FindingGroup {
   std::string name;
   AuditRecord record;
   std::vector<FindingNote> notes;
-  bool keeps_attributes = false;  // With kAttributesLost: see InodeSummary::kInjected.
-  NSREBUILD_FIELDS(parent, name, record, notes, keeps_attributes)
+  bool keeps_attributes = false;        // With kAttributesLost: see InodeSummary::kInjected.
+  bool has_unjournaled_change = false;  // See planner/unjournaled_changes.h.
+  bool has_pending_backtrace = false;   // BacktraceState::is_pending
+  NSREBUILD_FIELDS(parent, name, record, notes, keeps_attributes, has_unjournaled_change,
+                   has_pending_backtrace)
 };
 
 // What must be written at an inode's final location.

@@ -96,7 +96,8 @@ struct BacktraceState {
   bool lacks_first_pool_copy = false;  // The MDS looks up hard links through the first data pool.
   bool has_stale_layout = false;
   bool is_outdated = false;  // It names another pool, or another backtrace has a newer claim.
-  NSREBUILD_FIELDS(status, parent, name, lacks_first_pool_copy, has_stale_layout, is_outdated)
+  bool is_pending = false;   // A journal asks the MDS to write it.
+  NSREBUILD_FIELDS(status, parent, name, lacks_first_pool_copy, has_stale_layout, is_outdated, is_pending)
 };
 
 enum class Presence : uint8_t {

@@ -265,7 +265,8 @@ AbsenceProof classify_absence(const InodeEvidence& evidence, const Settings& set
 }
 
 BacktraceState get_backtrace_state(const InodeEvidence& evidence, int64_t own_pool, int64_t first_pool) {
-  BacktraceState state{.lacks_first_pool_copy = own_pool != first_pool};
+  BacktraceState state{.lacks_first_pool_copy = own_pool != first_pool,
+                       .is_pending = evidence.has_pending_backtrace};
   for (const evidence::OwnBacktrace& backtrace : evidence.backtraces) {
     // The MDS follows a copy that names another pool, so only that name must be current.
     if (backtrace.object_pool == first_pool && backtrace.inode_pool == own_pool)

@@ -87,21 +87,22 @@ void plan_snap_table(engine::DatasetReader& reader, const engine::StageResult& r
   evidence::SnapTableReport table = read_table_report(reader);
   rules::SnapshotHistory& history = parameters.snapshot_history;
   const SnapId newest_snap_id = get_count(resolved.maxima, kNewestSnapIdMaximum);
-  if (!table.is_readable) {
-    parameters.system_findings.push_back({Finding::kSnapTable, "unreadable"});
-  } else if (newest_snap_id > table.last_snap_id ||
-             get_count(resolved.counters, kUnlistedSnapshotCounter) > 0) {
-    parameters.system_findings.push_back(
-        {Finding::kSnapTable,
-         fmt::format("last snapshot id {}, in use {}", table.last_snap_id, newest_snap_id)});
-  }
-
   SnapId confirmed_id =
       std::max(get_count(resolved.maxima, kConfirmedSnapIdMaximum), parameters.settings.pool_snap_sequence);
   for_each_cloned_id(
       reader, std::max({confirmed_id, newest_snap_id, history.table_last_snap_id}) + kMaxClonedIdDistance,
       [&](SnapId id) { confirmed_id = std::max(confirmed_id, id); });
   const bool is_table_current = history.is_table_complete && confirmed_id <= history.table_last_snap_id;
+  if (!table.is_readable) {
+    parameters.system_findings.push_back({Finding::kSnapTable, "unreadable"});
+  } else if (const SnapId used_id = std::max(newest_snap_id, confirmed_id);
+             used_id > history.table_last_snap_id ||
+             get_count(resolved.counters, kUnlistedSnapshotCounter) > 0 ||
+             (!table.is_complete && !history.has_damaged_journal)) {
+    parameters.system_findings.push_back(
+        {Finding::kSnapTable,
+         fmt::format("last snapshot id {}, in use {}", history.table_last_snap_id, used_id)});
+  }
   if (is_table_current) history.max_first = history.table_last_snap_id + 1;
   history.has_snapshots = get_count(resolved.record_counts, kDirectorySnapshotsDataset) > 0;
   history.last_snap_id = is_table_current

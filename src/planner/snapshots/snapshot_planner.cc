@@ -111,7 +111,8 @@ void SnapshotResolver::emit_directory_snapshots(const evidence::InodeEvidence& e
     context_.get_output(kDirectorySnapshotsDataset)
         .append_record(snapshot.id, DirectorySnapshot{resolution.inode, snapshot.name,
                                                       known_until < history_.pools.forgotten_removal_id});
-    if (!is_listed) context_.add_counter(kUnlistedSnapshotCounter, 1);
+    if (!is_listed && !absl::c_binary_search(history_.table_pending_ids, snapshot.id))
+      context_.add_counter(kUnlistedSnapshotCounter, 1);
   };
   for (const cephfs::SnapInfo& snapshot : resolution.directory.restored_snapshots)
     emit_snapshot(snapshot, true);

@@ -5,7 +5,6 @@
 #include "engine/groups.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
-#include "planner/replay_findings.h"
 #include "planner/stages.h"
 #include "rules/fragments.h"
 
@@ -43,8 +42,7 @@ class LostFoundBuilder {
 
   void link_lost_inodes() {
     for (const rules::FindingNote& note : emitter_.get_parameters().system_findings) {
-      emitter_.emit_audit_record(
-          {.finding = note.finding, .detail = note.detail, .is_replay = is_system_replay_finding(note)});
+      emitter_.emit_audit_record({.finding = note.finding, .detail = note.detail});
     }
     for (const rules::FindingGroup& findings : emitter_.get_parameters().subtree_findings)
       emitter_.emit_findings({findings});

@@ -14,6 +14,7 @@
 #include "planner/stages.h"
 #include "planner/stages/check_dentry_counts.h"
 #include "planner/stages/check_purged_files.h"
+#include "planner/unjournaled_changes.h"
 #include "rules/files/file_data.h"
 #include "rules/location/reused_numbers.h"
 #include "rules/location/shared_numbers.h"
@@ -142,7 +143,8 @@ size_t estimate_bytes(const Resolution& resolution) {
 
 // Empties `inodes`. resolve_inodes has counted the intact files.
 void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPlacer& placer,
-                 MovedInodeRestrictor& restrictor, engine::TaskContext& context, Emitter& emitter) {
+                 MovedInodeRestrictor& restrictor, engine::GroupReader<UnjournaledName>& unjournaled_names,
+                 engine::TaskContext& context, Emitter& emitter) {
   for (auto& [resolution, decisions, placement] : inodes) {
     rules::apply_purge_verdict(resolution, decisions, emitter.get_settings());
     restrictor.extract_conditional_note(resolution.inode, decisions);
@@ -164,6 +166,7 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
     }
     emit_snapshots(resolution, placement.exists && resolution.is_directory(), context, emitter);
     restrictor.restrict_mode(resolution, decisions, placement);
+    mark_unjournaled_changes(unjournaled_names, resolution, placement);
     emit_placement(resolution, placement, context, emitter);
   }
   context.add_counter(kFileCounter, file_count);
@@ -185,6 +188,7 @@ void place_inodes(engine::TaskContext& context) {
       emitter.get_parameters().snapshot_history.has_snapshots ? context.get_memory_budget() / 4 : 0;
   engine::GroupReader resolutions(context, kResolutionsDataset);
   engine::GroupReader decision_reader(context, kLinkDecisionsDataset);
+  engine::GroupReader unjournaled_names(context, kUnjournaledNamesDataset);
   engine::GroupReader returned_names(context, kReturnedNamesDataset);
   engine::for_each_key_batch(
       context, {kResolutionsDataset, kLinkDecisionsDataset}, [&](std::span<const uint64_t> keys) {
@@ -211,12 +215,12 @@ void place_inodes(engine::TaskContext& context) {
           batch_bytes += estimate_bytes(*resolution);
           inodes.push_back({std::move(*resolution), std::move(decisions)});
           if (batch_bytes < max_batch_bytes) continue;
-          place_batch(inodes, false, placer, restrictor, context, emitter);
+          place_batch(inodes, false, placer, restrictor, unjournaled_names, context, emitter);
           batch_bytes = 0;
         }
-        place_batch(inodes, false, placer, restrictor, context, emitter);
+        place_batch(inodes, false, placer, restrictor, unjournaled_names, context, emitter);
         resolve_intact_files(intact_files, context, emitter.get_settings(), inodes);
-        place_batch(inodes, true, placer, restrictor, context, emitter);
+        place_batch(inodes, true, placer, restrictor, unjournaled_names, context, emitter);
       });
 }
 

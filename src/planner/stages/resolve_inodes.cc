@@ -14,7 +14,7 @@
 #include "planner/object_spans.h"
 #include "planner/object_writers.h"
 #include "planner/renumbering.h"
-#include "planner/replay_findings.h"
+#include "planner/replay_check.h"
 #include "planner/sequence_reader.h"
 #include "planner/snapshots/snapshot_planner.h"
 #include "planner/stages.h"
@@ -231,7 +231,9 @@ class InodeResolver {
       context_.get_output(kUsedInodeBlocksDataset).append_key(inode >> kInodeBlockBits);
     }
     InodeNumber& highest = highest_inodes_[cephfs::get_inode_rank(inode)];
-    if (is_present) highest = std::max(highest, inode);
+    if (!is_present) return;
+    highest = std::max(highest, inode);
+    replay_checker_.check_inode_in_use(inode);
   }
 
   void emit_resolution(const InodeEvidence& evidence) {
@@ -253,9 +255,7 @@ class InodeResolver {
       context_.raise_maximum(kCustomLayoutMaximum, 1);
     }
     emit_incomplete_file(evidence, resolution, link_finder_, context_, emitter_);
-    // After a journal loss, the verdict needs no such note, and each rename in flight would cost lookups.
-    if (settings_.incomplete_journal_ranks.empty())
-      note_removed_duplicates(resolution, link_finder_, emitter_);
+    replay_checker_.check_dirfrags(evidence);
     if (settings_.incomplete_journal_ranks.empty() && rules::may_have_lost_entries(resolution))
       context_.get_output(kIncompleteDirectoriesDataset).append_key(get_inode_key(resolution.inode));
     if (evidence.is_parent || resolution.is_directory()) emit_row(resolution);
@@ -302,6 +302,7 @@ class InodeResolver {
   NameEmitter names_{emitter_, corrector_};
   DiscardedUpdateRestrictor discarded_updates_{context_, settings_};
   JournalTraceRecorder journal_traces_{context_, settings_};
+  ReplayChecker replay_checker_{context_};
   check::FactRecorder facts_{context_};
   ObjectSpanBuilder span_builder_{uses_shortcuts_ ? evidence::kMaxSingleObjectCount : SIZE_MAX};
   InodeEvidence evidence_;

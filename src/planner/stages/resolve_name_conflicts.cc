@@ -11,6 +11,7 @@
 #include "planner/renumbering.h"
 #include "planner/snapshots/snapshot_records.h"
 #include "planner/stages.h"
+#include "planner/unjournaled_changes.h"
 #include "rules/fragments.h"
 #include "rules/location/committed_versions.h"
 #include "rules/location/name_state.h"
@@ -194,6 +195,7 @@ class NameConflictResolver {
       });
     }
     state.conflict.is_parent_deleted = row.is_deleted;
+    emit_unjournaled_names(state, emitter_);
     const FragmentSummary* leaf =
         rules::find_fragment(directory, rules::find_name_leaf(directory, state.name));
     if (rules::has_unrecorded_departure(state, leaf))

@@ -10,7 +10,9 @@ namespace {
 using enum audit::Finding;
 
 plan::PlanSummary make_summary(FindingCounts counts, FindingCounts replay_counts = {}) {
-  return {.finding_counts = std::move(counts), .assessment = plan::Assessment{std::move(replay_counts)}};
+  return {.finding_counts = std::move(counts),
+          .assessment = plan::Assessment{std::move(replay_counts)},
+          .unreplayable_ranks = std::vector<uint32_t>{}};
 }
 
 TEST(VerdictTest, OnlyFindingsBeyondReplayCount) {
@@ -33,6 +35,14 @@ TEST(VerdictTest, DoubtsAloneAreNoDamageAndAreNamed) {
 }
 
 TEST(VerdictTest, PlanOfAnEarlierReleaseHasNone) { EXPECT_EQ(get_verdict({}), Verdict::kUnknown); }
+
+TEST(VerdictTest, NoDamageNeedsTheCheckOfTheJournals) {
+  plan::PlanSummary summary = make_summary({});
+  summary.unreplayable_ranks = {1};
+  EXPECT_EQ(get_verdict(summary), Verdict::kRepairable);
+  summary.unreplayable_ranks.reset();
+  EXPECT_EQ(get_verdict(summary), Verdict::kUnknown);
+}
 
 TEST(WrappedListTest, CountsTheItemsBeyondItsLines) {
   const std::string item(60, 'x');

@@ -67,6 +67,7 @@ class LeadingHoleTest : public ReplayFindingTest {
     auto& metablob = std::get<cephfs::UpdateEvent>(journals[0].back().body).metablob;
     cephfs::FullBit& bit = metablob.add_lump({directory_c}).full_bits.front();
     bit.store.inode.size = 20;
+    bit.state |= cephfs::kFullBitDirtyParent;
   }
 
   InodeNumber inode_ = 0;

@@ -1,0 +1,82 @@
+#include "planner/replay_check.h"
+
+#include <absl/algorithm/container.h>
+
+#include "engine/groups.h"
+#include "planner/stages.h"
+#include "scan/journal_coverage.h"
+#include "scan/replay_outcome.h"
+
+namespace nsrebuild::planner {
+namespace {
+
+std::string get_free_inode_maximum(cephfs::Rank rank) { return "free_inode_in_use/" + std::to_string(rank); }
+
+std::string get_outdated_journal_maximum(cephfs::Rank rank) {
+  return "outdated_journal/" + std::to_string(rank);
+}
+
+template <class Record>
+Record read_rank_record(engine::DatasetReader& reader, Dataset<Record> dataset, cephfs::Rank rank) {
+  return engine::GroupReader(reader, dataset, {rank, rank}).read_last(rank).value_or(Record{});
+}
+
+// A rank that stops exports all of these first.
+bool has_public_subtree(const scan::JournalCoverage& coverage) {
+  return absl::c_any_of(coverage.boundaries, [](const auto& boundary) {
+    return boundary.second && !cephfs::is_private_directory(boundary.first.inode);
+  });
+}
+
+}  // namespace
+
+void ReplayChecker::check_inode_in_use(InodeNumber inode) {
+  const cephfs::Rank rank = cephfs::get_inode_rank(inode);
+  const auto [table, is_new] = tables_.try_emplace(rank);
+  if (is_new)
+    table->second.free_ranges = read_rank_record(context_, scan::kReplayOutcomesDataset, rank).free_inodes;
+  if (table->second.is_free(inode)) context_.raise_maximum(get_free_inode_maximum(rank), inode);
+}
+
+// The MDS raises an fnode's version without an event when it drops the dentries of removed snapshots. It
+// changes the mtime only with an event.
+void ReplayChecker::check_dirfrags(const evidence::InodeEvidence& evidence) {
+  if (evidence.retained_frags.empty()) return;
+  for (const evidence::FragmentSummary& stored : evidence.fragments) {
+    const auto journaled = evidence.journal_fnodes.find(stored.frag);
+    if (!stored.fnode || journaled == evidence.journal_fnodes.end() ||
+        stored.fnode->version <= journaled->second.version ||
+        stored.fnode->fragstat.mtime <= journaled->second.fragstat.mtime ||
+        !absl::c_linear_search(evidence.retained_frags, stored.frag))
+      continue;
+    for (const evidence::JournalVersions& versions : evidence.journal_versions) {
+      if (versions.frag == stored.frag)
+        context_.raise_maximum(get_outdated_journal_maximum(versions.rank), 1);
+    }
+  }
+}
+
+InodeNumber get_free_inode_in_use(const engine::StageResult& resolved, cephfs::Rank rank) {
+  return get_count(resolved.maxima, get_free_inode_maximum(rank));
+}
+
+std::vector<uint32_t> list_unreplayable_ranks(engine::DatasetReader& reader,
+                                              const engine::StageResult& resolved,
+                                              StageParameters& parameters) {
+  std::vector<uint32_t> ranks;
+  for (const cephfs::Rank rank : parameters.settings.ranks) {
+    const auto outcome = read_rank_record(reader, scan::kReplayOutcomesDataset, rank);
+    const bool is_replayed =
+        absl::c_binary_search(parameters.settings.inactive_ranks, rank)
+            ? !has_public_subtree(read_rank_record(reader, scan::kJournalCoverageDataset, rank))
+            : outcome.starts_with_segment;
+    if (is_replayed && get_count(resolved.maxima, get_outdated_journal_maximum(rank)) == 0) {
+      parameters.journal_start_seconds[rank] = outcome.first_seconds;
+    } else {
+      ranks.push_back(rank);
+    }
+  }
+  return ranks;
+}
+
+}  // namespace nsrebuild::planner
