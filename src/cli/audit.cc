@@ -29,7 +29,6 @@ report::AuditFilter make_filter(const AuditOptions& options) {
     filter.findings.insert(*finding);
   }
   if (options.inode) filter.inode = parse_inode_argument(*options.inode);
-  if (options.path) filter.path = normalize_path_argument(*options.path);
   return filter;
 }
 
@@ -51,8 +50,9 @@ std::string format_record_text(const rules::AuditRecord& record) {
 }
 
 void run_audit(const CommonOptions& options, const AuditOptions& audit_options, bool prints_text) {
-  const report::AuditFilter filter = make_filter(audit_options);
+  report::AuditFilter filter = make_filter(audit_options);
   const CommittedPlan plan(options);
+  if (audit_options.path) filter.path = resolve_path_argument(plan, *audit_options.path);
   const bool is_export = filter.is_empty() && !prints_text && isatty(STDOUT_FILENO) == 0;
   // The shell may just have truncated the file of an earlier export.
   if (is_export) set_audit_exported(plan.job, false);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
@@ -21,6 +22,12 @@ namespace {
 using Json = nlohmann::ordered_json;
 using report::format_inode;
 using rules::AuditRecord;
+
+std::optional<cephfs::InodeNumber> find_repaired_inode(const CommittedPlan& plan, const std::string& path) {
+  return report::find_path_inode(*plan.datasets, plan.job.get_backend().store,
+                                 plan.job.get_parameters().settings.metadata_pool, path,
+                                 report::TreeVersion::kRepaired);
+}
 
 // A path names the inode that has it after the repair, and the one that had it before.
 std::vector<cephfs::InodeNumber> find_head_inodes(const CommittedPlan& plan, const std::string& path) {
@@ -68,6 +75,41 @@ std::vector<cephfs::InodeNumber> find_former_inodes(const CommittedPlan& plan, c
   return inodes;
 }
 
+// The inodes that have `path` after the plan has moved a directory above it.
+std::vector<cephfs::InodeNumber> find_moved_inodes(const CommittedPlan& plan, const std::string& path) {
+  const report::RecordSource source = [&](const auto& findings, const report::RecordConsumer& consume) {
+    for_each_effective_record(plan, {findings}, consume);
+  };
+  std::vector<cephfs::InodeNumber> inodes;
+  for (const std::string& moved_path :
+       report::list_current_subtrees(source, path, report::Departures::kOnlyToLostFound)) {
+    if (const auto inode = find_repaired_inode(plan, moved_path)) inodes.push_back(*inode);
+  }
+  return inodes;
+}
+
+// Returns what the findings of the directories above `path` mean for it, the topmost directory first.
+std::vector<std::string> describe_ancestors(const CommittedPlan& plan, const std::filesystem::path& path,
+                                            bool exists) {
+  std::vector<std::string> sentences;
+  std::filesystem::path directory;
+  for (const std::filesystem::path& name : path.parent_path()) {
+    const std::optional<cephfs::InodeNumber> inode = find_repaired_inode(plan, directory /= name);
+    if (!inode) break;
+    std::set<audit::Finding> findings;
+    for_each_effective_record(plan, {.inode = inode},
+                              [&](const AuditRecord& record) { findings.insert(record.finding); });
+    if (findings.contains(audit::Finding::kAttributesLost))
+      sentences.push_back(fmt::format("The directory {} has lost its owner and mode, which can deny access.",
+                                      escape_name(directory.native())));
+    if (!exists && (findings.contains(audit::Finding::kEntriesMissing) ||
+                    findings.contains(audit::Finding::kEntriesUncertain)))
+      sentences.push_back(fmt::format("The directory {} may have lost entries whose names are unknown.",
+                                      escape_name(directory.native())));
+  }
+  return sentences;
+}
+
 std::string describe_uncertain_subtree(const AuditRecord& subtree) {
   const rules::LostChanges& changes = subtree.lost_changes.value();
   return fmt::format(
@@ -79,16 +121,18 @@ std::string describe_uncertain_subtree(const AuditRecord& subtree) {
 
 std::vector<cephfs::InodeNumber> find_path_inodes(const CommittedPlan& plan, const std::string& path,
                                                   const report::UncertainSubtrees& subtrees) {
-  for (const auto find_inodes : {find_head_inodes, find_snapshot_inodes, find_former_inodes}) {
+  for (const auto find_inodes :
+       {find_head_inodes, find_snapshot_inodes, find_former_inodes, find_moved_inodes}) {
     if (std::vector<cephfs::InodeNumber> inodes = find_inodes(plan, path); !inodes.empty()) return inodes;
   }
   const AuditRecord* subtree = subtrees.find_covering_subtree(path);
+  std::vector<std::string> sentences = describe_ancestors(plan, path, false);
+  sentences.push_back(subtree != nullptr ? describe_uncertain_subtree(*subtree)
+                                         : "Paths start at the filesystem's root.");
   throw Error(fmt::format("{} does not exist: it is in neither the damaged nor the repaired tree, and no "
                           "finding has it as a last "
                           "known path. {}",
-                          escape_name(path),
-                          subtree != nullptr ? describe_uncertain_subtree(*subtree)
-                                             : "Paths start at the filesystem's root."),
+                          escape_name(path), fmt::join(sentences, " ")),
               ExitCode::kRefused);
 }
 
@@ -99,6 +143,7 @@ struct Explanation {
   const AuditRecord* subtree = nullptr;
   report::InodeNeighbors neighbors;  // These two are for a nameless file.
   std::vector<std::string> fitting_paths;
+  std::vector<std::string> caveats;  // Sentences about its ancestors and about earlier recoveries.
 };
 
 std::string find_repaired_path(const CommittedPlan& plan, cephfs::InodeNumber inode) {
@@ -115,6 +160,9 @@ std::string find_repaired_path(const CommittedPlan& plan, cephfs::InodeNumber in
 Explanation explain_inode(const CommittedPlan& plan, cephfs::InodeNumber inode, const std::string& path,
                           const report::UncertainSubtrees& subtrees) {
   Explanation explanation{.inode = inode, .path = path};
+  const std::string primary_path = find_repaired_path(plan, inode);
+  if (!path.empty() && !primary_path.empty() && find_repaired_inode(plan, path) != inode)
+    explanation.path = primary_path;
   for_each_effective_record(plan, {.inode = inode}, [&](const AuditRecord& record) {
     explanation.records.push_back(record);
     if (explanation.path.empty())
@@ -126,10 +174,18 @@ Explanation explain_inode(const CommittedPlan& plan, cephfs::InodeNumber inode, 
     for (const AuditRecord* subtree : subtrees.list_fitting_subtrees(record))
       explanation.fitting_paths.push_back(escape_name(subtree->path));
   });
-  if (explanation.path.empty() && explanation.records.empty())
-    explanation.path = find_repaired_path(plan, inode);
-  if (!report::is_lost_found_path(explanation.path))
-    explanation.subtree = subtrees.find_covering_subtree(explanation.path);
+  if (explanation.path.empty()) explanation.path = primary_path;
+  // An inode's changes are in the journal of its primary dentry's rank, which is that of the parent
+  // directory.
+  for (const std::string& covered :
+       {path, explanation.path, std::filesystem::path(primary_path).parent_path().native()}) {
+    if (explanation.subtree == nullptr && !report::is_lost_found_path(covered))
+      explanation.subtree = subtrees.find_covering_subtree(covered);
+  }
+  explanation.caveats = describe_ancestors(plan, explanation.path, true);
+  for (const job::RecoveryJob& earlier : list_earlier_jobs_with_losses(plan))
+    explanation.caveats.push_back(fmt::format(
+        "An earlier recovery had losses. Its findings are shown with `--job {}`.", earlier.get_number()));
   return explanation;
 }
 
@@ -175,7 +231,7 @@ void print_records(cephfs::InodeNumber inode, const std::vector<AuditRecord>& re
 }
 
 void print_explanation(const Explanation& explanation) {
-  const auto& [inode, records, path, subtree, neighbors, fitting_paths] = explanation;
+  const auto& [inode, records, path, subtree, neighbors, fitting_paths, caveats] = explanation;
   if (!records.empty()) {
     print_records(inode, records);
   } else if (path.empty()) {
@@ -184,8 +240,9 @@ void print_explanation(const Explanation& explanation) {
     fmt::print(
         "{} (inode {}) has no finding: {}. `nsrebuild audit --path` lists the findings below a directory.\n",
         escape_name(path), format_inode(inode),
-        subtree == nullptr ? "it is intact" : "it is as it was last stored");
+        subtree == nullptr && caveats.empty() ? "it is intact" : "it is as it was last stored");
   }
+  for (const std::string& caveat : caveats) fmt::print("{}\n", caveat);
   if (subtree != nullptr) fmt::print("{}\n", describe_uncertain_subtree(*subtree));
   if (!fitting_paths.empty())
     fmt::print("{}", format_wrapped_list("Its rank and pool fit these subtrees:", fitting_paths));
@@ -196,12 +253,13 @@ void print_explanation(const Explanation& explanation) {
 }
 
 Json make_explanation_json(const Explanation& explanation) {
-  const auto& [inode, records, path, subtree, neighbors, fitting_paths] = explanation;
+  const auto& [inode, records, path, subtree, neighbors, fitting_paths, caveats] = explanation;
   Json document = {{"inode", format_inode(inode)},
                    {"path", path.empty() ? Json() : Json(escape_name(path))},
                    {"uncertain_subtree", subtree == nullptr ? Json() : Json(escape_name(subtree->path))},
                    {"records", Json::array()}};
   for (const AuditRecord& record : records) document["records"].push_back(report::make_record_json(record));
+  if (!caveats.empty()) document["caveats"] = caveats;
   if (!fitting_paths.empty()) document["fitting_subtrees"] = fitting_paths;
   if (!neighbors.lower_path.empty()) document["lower_neighbor_path"] = escape_name(neighbors.lower_path);
   if (!neighbors.higher_path.empty()) document["higher_neighbor_path"] = escape_name(neighbors.higher_path);
@@ -212,7 +270,7 @@ void run_explain(const CommonOptions& options, const std::string& target) {
   const CommittedPlan plan(options);
   const report::UncertainSubtrees subtrees = read_uncertain_subtrees(plan);
   const std::optional<cephfs::InodeNumber> target_inode = report::parse_inode(target);
-  const std::string path = target_inode ? "" : normalize_path_argument(target);
+  const std::string path = target_inode ? "" : resolve_path_argument(plan, target);
   Json documents = Json::array();
   for (const cephfs::InodeNumber inode :
        target_inode ? std::vector{*target_inode} : find_path_inodes(plan, path, subtrees)) {

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "base/time_text.h"
+#include "cli/advice.h"
 #include "cli/units.h"
 #include "cli/wrapped_list.h"
 #include "report/audit_json.h"
@@ -81,7 +82,8 @@ std::string format_work_to_redo(const plan::PlanSummary& summary, size_t max_lin
   if (!groups.empty()) {
     if (const uint64_t count =
             summary.finding_counts.at(audit::Finding::kSubtreeUncertain) - assessment.subtrees.size())
-      text += fmt::format("  `nsrebuild audit --code subtree-uncertain` lists {} more.\n", count);
+      text += complete_advised_commands(
+          fmt::format("  `nsrebuild audit --code subtree-uncertain` lists {} more.\n", count));
   }
   for (const plan::DamagedJournal& journal : assessment.journals) text += format_nameless_files(journal);
   return text;

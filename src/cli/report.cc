@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/path.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/effective_findings.h"
@@ -37,7 +38,24 @@ report::ReportRequest make_request(const ReportOptions& options) {
 report::ReportResult report_exported_log(report::ReportRequest request, const CommonOptions& options,
                                          const std::string& audit_path) {
   request.for_each_record = std::bind_front(report::for_each_exported_record, audit_path);
+  request.input_path = audit_path;
   request.job = {{"filesystem", options.selector.filesystem_name}};
+  if (request.path) {
+    const auto has_record = [&](const std::string& path) {
+      bool is_found = false;
+      request.for_each_record({}, [&](const rules::AuditRecord& record) {
+        is_found |= is_within_subtree(record.path, path) || is_within_subtree(record.previous_path, path);
+      });
+      return is_found;
+    };
+    if (const std::string unescaped = report::unescape_name(*request.path);
+        unescaped != *request.path && has_record(unescaped)) {
+      request.path = unescaped;
+    } else if (!has_record(*request.path)) {
+      spdlog::warn("no record is at or below {}, and the export cannot tell whether that path exists",
+                   escape_name(*request.path));
+    }
+  }
   return report::write_reports(request);
 }
 
@@ -53,14 +71,36 @@ void describe_job(const job::RecoveryJob& job, report::ReportRequest& request) {
                  {"number", document.at("job")},
                  {"phase", document.at("phase")},
                  {"start_time", stages.empty() ? Json() : stages.front().at("start_time")}};
+  const plan::LossSummary blocked = job.read_plan_summary().value().losses[plan::LossKind::kBlocked];
+  for (const auto& [path, amount] : blocked.directories) request.blocked_counts[path] = amount.count;
   request.statistics = {{"file_count", document.at("plan").at("file_count")},
                         {"directory_count", document.at("plan").at("directory_count")},
+                        {"blocked_count", blocked.total.count},
                         {"scan", document.at("scan")},
                         {"stages", std::move(stages)}};
 }
 
+// A lost journal may have had the only record of a path.
+void require_known_path(const CommittedPlan& plan, const std::string& path) {
+  bool has_inherited_record = false;
+  if (is_known_path(plan, path) || read_uncertain_subtrees(plan).find_covering_subtree(path) != nullptr)
+    return;
+  for_each_inherited_record(plan, {.path = path}, [&](const auto&) { has_inherited_record = true; });
+  if (has_inherited_record) return;
+  throw Error(fmt::format("--path {} is in neither the damaged nor the repaired tree. Paths start at the "
+                          "filesystem's root, without a mount point",
+                          escape_name(path)),
+              ExitCode::kRefused);
+}
+
 report::ReportResult report_job(report::ReportRequest request, const CommonOptions& options) {
   const CommittedPlan plan(options);
+  if (request.path) require_known_path(plan, *(request.path = resolve_path_argument(plan, *request.path)));
+  for (const job::RecoveryJob& earlier : list_earlier_jobs_with_losses(plan)) {
+    request.earlier_job_numbers.push_back(earlier.get_number());
+    spdlog::warn("the report lacks the losses of an earlier recovery; `nsrebuild report --job {}` has them",
+                 earlier.get_number());
+  }
   request.for_each_record = [&](const std::set<audit::Finding>& findings,
                                 const report::RecordConsumer& consume) {
     for_each_effective_record(plan, {findings}, consume);

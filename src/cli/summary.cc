@@ -66,7 +66,7 @@ std::string format_findings(const plan::PlanSummary& summary) {
         "Files with zeros that may be holes: {}. `nsrebuild audit --code data-uncertain` lists them.\n",
         summary.finding_counts.at(Finding::kDataUncertain));
   }
-  return text.empty() ? "" : "\n" + text;
+  return text.empty() ? "" : "\n" + complete_advised_commands(text);
 }
 
 std::string format_incomplete_snapshots(const plan::PlanSummary& summary, size_t max_line_count) {
@@ -122,7 +122,7 @@ std::string format_plan(const plan::PlanSummary& summary, const evidence::Settin
   const bool has_damage = get_verdict(summary) != Verdict::kNoDamage;
   std::string access = has_damage ? format_blocked_directories(summary) : "";
   if (counts.contains(Finding::kAttributesLost))
-    access += format_owner_note(counts.at(Finding::kAttributesLost), settings);
+    access += complete_advised_commands(format_owner_note(counts.at(Finding::kAttributesLost), settings));
   if (!access.empty()) text += "\n" + access;
   if (has_damage) text += format_losses(summary);
   if (summary.assessment) text += format_incomplete_snapshots(summary, max_line_count);
@@ -158,10 +158,12 @@ std::string format_replaced_plans(const job::RecoveryJob& job, bool shows_detail
   std::string text;
   for (const auto& [number, plan] : read_replaced_plans(job)) {
     if (get_verdict(plan.summary) == Verdict::kNoDamage) continue;
-    text += fmt::format(
-        "\nThe writes of the replaced job {0} stay, so the counts above lack the findings that it has "
-        "published.\nIts whole plan had these; `nsrebuild audit --job {0}` lists them:\n{1}\n{2}",
-        number, format_verdict(plan.summary), format_plan(plan.summary, plan.settings, shows_details));
+    text +=
+        complete_advised_commands(fmt::format(
+            "\nThe writes of the replaced job {0} stay, so the counts above lack the findings that it has "
+            "published.\nIts whole plan had these; `nsrebuild audit --job {0}` lists them:\n{1}\n",
+            number, format_verdict(plan.summary))) +
+        format_plan(plan.summary, plan.settings, shows_details);
   }
   return text;
 }
@@ -192,9 +194,11 @@ std::string format_summary(const job::RecoveryJob& job, bool shows_details) {
                                  format_headline(job, summary, !replaced_text.empty()), summary.file_count,
                                  summary.directory_count);
   text += format_plan(summary, job.get_parameters().settings, shows_details) + replaced_text;
-  text += format_restoration_advice(job, summary);
-  if (!shows_details && !summary.finding_counts.empty()) text += "`nsrebuild status --details` shows more.\n";
-  return complete_advised_commands(text) + format_unread_replicas(job) + "\n";
+  // The text above has paths, which may look like commands.
+  std::string advice = format_restoration_advice(job, summary);
+  if (!shows_details && !summary.finding_counts.empty())
+    advice += "`nsrebuild status --details` shows more.\n";
+  return text + complete_advised_commands(advice) + format_unread_replicas(job) + "\n";
 }
 
 std::string format_unread_replicas(const job::RecoveryJob& job) {

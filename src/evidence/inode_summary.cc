@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ratio>
 
+#include "cephfs/acl.h"
 #include "evidence/snapshot_validation.h"
 
 namespace nsrebuild::evidence {
@@ -203,6 +204,11 @@ InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
     summary.directory = {inode.dir_hash, dentry.store.frag_tree, inode.dirstat, inode.rstat,
                          Ownership{inode.uid, inode.gid, inode.mode & ALLPERMS}};
     summary.directory->xattr_version = inode.xattr_version;
+    if (const auto acl = dentry.store.xattrs.find(cephfs::kAccessAclXattr);
+        acl != dentry.store.xattrs.end()) {
+      const uint32_t denied_bits = inode.mode & ~cephfs::restrict_permissions(inode.mode, acl->second);
+      summary.flags |= denied_bits << InodeSummary::kAclDeniedShift;
+    }
     if (is_partial_layout(inode.layout)) {
       summary.flags |= InodeSummary::kPartialLayout;
       summary.layout = repair_partial_layout(inode.layout);

@@ -117,6 +117,11 @@ struct InodeSummary {
         1 << 16,               // See evidence/snapshot_validation.h. The summary has corrected values.
     kLostOwnership = 1 << 24,  // See InheritedDentry::has_lost_ownership.
   };
+  // From this bit on, `flags` has the 6 group and other bits of a directory's mode that its ACL denies to
+  // some of those users.
+  static constexpr unsigned kAclDeniedShift = 17;
+  uint32_t get_acl_denied_bits() const { return flags >> kAclDeniedShift & 077; }
+
   uint64_t version = 0;
   uint8_t file_type = 0;  // (mode & S_IFMT) >> 12, which equals d_type.
   uint32_t flags = 0;

@@ -66,15 +66,13 @@ std::vector<uint32_t> list_unreplayable_ranks(engine::DatasetReader& reader,
   std::vector<uint32_t> ranks;
   for (const cephfs::Rank rank : parameters.settings.ranks) {
     const auto outcome = read_rank_record(reader, scan::kReplayOutcomesDataset, rank);
-    const bool is_replayed =
-        absl::c_binary_search(parameters.settings.inactive_ranks, rank)
-            ? !has_public_subtree(read_rank_record(reader, scan::kJournalCoverageDataset, rank))
-            : outcome.starts_with_segment;
-    if (is_replayed && get_count(resolved.maxima, get_outdated_journal_maximum(rank)) == 0) {
-      parameters.journal_start_seconds[rank] = outcome.first_seconds;
-    } else {
-      ranks.push_back(rank);
-    }
+    const bool is_inactive = absl::c_binary_search(parameters.settings.inactive_ranks, rank);
+    const bool is_current =
+        (is_inactive ? !has_public_subtree(read_rank_record(reader, scan::kJournalCoverageDataset, rank))
+                     : outcome.starts_with_segment) &&
+        get_count(resolved.maxima, get_outdated_journal_maximum(rank)) == 0;
+    if (is_current) parameters.journal_start_seconds[rank] = outcome.first_seconds;
+    if (!is_current || (!is_inactive && !outcome.continues_session_map)) ranks.push_back(rank);
   }
   return ranks;
 }

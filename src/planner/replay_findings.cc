@@ -31,11 +31,15 @@ bool is_being_refragmented(const rules::Resolution& directory) {
 
 bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup& findings,
                        const StageParameters& parameters, ParentState parent) {
-  if (findings.has_unjournaled_change) return false;
   const rules::AuditRecord& record = findings.record;
   const auto has_finding = [&](Finding finding) {
     return absl::c_any_of(findings.notes, [&](const auto& other) { return other.finding == finding; });
   };
+  // A rank that has exported a subtree keeps its entries in the journal after another rank has purged them.
+  if (findings.is_journal_only && !parameters.may_have_lost_renames &&
+      (parent.is_in_deleted_subtree || has_finding(Finding::kUnlinked) || has_finding(Finding::kDeleted)))
+    return true;
+  if (findings.has_unjournaled_change) return false;
   const bool has_journal_winner = record.winner && is_journal_claim(*record.winner);
   const bool is_journaled = has_journal_winner || absl::c_any_of(record.claims, is_journal_claim);
   const bool has_no_lost_record = is_journaled || parameters.settings.incomplete_journal_ranks.empty();
@@ -99,6 +103,7 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
     case Finding::kAttributesLost:
     case Finding::kOwnerInferred:
     case Finding::kObjectSizeInferred:
+    case Finding::kTruncateSequence:
       return is_discarded;
     default:
       return false;

@@ -14,6 +14,7 @@ bool is_being_refragmented(const rules::Resolution& directory);
 struct ParentState {
   bool is_refragmented = false;
   bool is_deleted = false;
+  bool is_in_deleted_subtree = false;  // It or an ancestor is deleted.
 };
 
 // `note` is one of findings.notes.

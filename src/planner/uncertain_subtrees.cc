@@ -21,7 +21,6 @@ constexpr uint32_t kHashCount = cephfs::kFragHashMask + 1;
 struct Boundary {
   std::set<cephfs::Frag> intact_frags;  // Subtree roots of complete journals.
   std::set<cephfs::Frag> other_frags;   // The bounds of those subtrees.
-  std::set<uint32_t> damaged_ranks;     // Those whose salvaged entries have it as a subtree root.
   std::optional<uint32_t> pin;
 };
 
@@ -54,7 +53,7 @@ class SubtreeFinder {
     read_boundaries(reader);
   }
 
-  std::vector<rules::FindingGroup> list_findings() {
+  void classify_boundaries() {
     std::vector<uint64_t> keys;
     keys.reserve(boundaries_.size());
     for (const auto& [inode, boundary] : boundaries_) keys.push_back(get_inode_key(inode));
@@ -65,6 +64,38 @@ class SubtreeFinder {
       inodes_by_depth.emplace_back(ancestry_.list_chain(inode).size(), inode);
     absl::c_sort(inodes_by_depth);
     for (const auto& [depth, inode] : inodes_by_depth) classify_directory(ancestry_.list_chain(inode));
+  }
+
+  // Returns the btime of the first of `births` whose dentry `rank` may have had at the failure, or 0. Another
+  // rank's write of a backtrace says nothing about this rank's journal.
+  uint32_t find_trimming_seconds(uint32_t rank, const std::vector<DirectoryBirth>& births) {
+    std::vector<uint64_t> keys;
+    keys.reserve(births.size());
+    for (const DirectoryBirth& birth : births) keys.push_back(get_inode_key(birth.inode));
+    ancestry_.load_ancestors(keys);
+    for (const DirectoryBirth& birth : births) {
+      const rules::LostChanges* changes = find_enclosing_changes(ancestry_.list_chain(birth.inode));
+      if (changes != nullptr && absl::c_linear_search(changes->ranks, rank)) return birth.seconds;
+    }
+    return 0;
+  }
+
+  // The journals must have their start_seconds.
+  std::vector<rules::FindingGroup> take_findings() {
+    for (rules::FindingGroup& findings : findings_) {
+      rules::LostChanges& changes = *findings.record.lost_changes;
+      changes.start_seconds = UINT32_MAX;
+      for (const plan::DamagedJournal& journal : journals_) {
+        if (absl::c_linear_search(changes.ranks, journal.rank))
+          changes.start_seconds = std::min(changes.start_seconds, journal.start_seconds);
+      }
+      findings.notes = {
+          {Finding::kSubtreeUncertain,
+           fmt::format("rank {}: changes {}{}", fmt::join(changes.ranks, " or "),
+                       changes.start_seconds == 0 ? "since an unknown time"
+                                                  : "since " + format_time(changes.start_seconds),
+                       changes.is_partial ? ", in some of its dirfrags" : "")}};
+    }
     return std::move(findings_);
   }
 
@@ -79,15 +110,12 @@ class SubtreeFinder {
       const auto rank = static_cast<uint32_t>(cursor->get_key());
       const auto coverage = cursor->get_record();
       end_seconds_ = std::max(end_seconds_, coverage.last_seconds);
+      // A lost entry may have exported any subtree of a damaged journal to another damaged rank.
+      if (is_damaged(rank)) continue;
       for (const auto& [dirfrag, is_root] : coverage.boundaries) {
-        // The bounds of a damaged journal may be outdated.
-        if (!dirfrag.frag.is_valid() || (is_damaged(rank) && !is_root)) continue;
+        if (!dirfrag.frag.is_valid()) continue;
         Boundary& boundary = boundaries_[dirfrag.inode];
-        if (is_damaged(rank)) {
-          boundary.damaged_ranks.insert(rank);
-        } else {
-          (is_root ? boundary.intact_frags : boundary.other_frags).insert(dirfrag.frag);
-        }
+        (is_root ? boundary.intact_frags : boundary.other_frags).insert(dirfrag.frag);
       }
     }
     for (auto cursor = reader.open_cursor(kExportPinsDataset, {});
@@ -95,11 +123,8 @@ class SubtreeFinder {
       if (const auto rank = cursor->get_record(); is_damaged(rank))
         boundaries_[get_key_inode(cursor->get_key())].pin = rank;
     }
-    const bool is_over_limit = boundaries_.size() > kMaxBoundaryCount;
-    if (is_over_limit) boundaries_.clear();
-    Boundary& root = boundaries_[cephfs::kRootInode];
-    root.other_frags.insert(cephfs::Frag{});
-    if (is_damaged(0) && !is_over_limit) root.damaged_ranks.insert(0);
+    if (boundaries_.size() > kMaxBoundaryCount) boundaries_.clear();
+    boundaries_[cephfs::kRootInode].other_frags.insert(cephfs::Frag{});
   }
 
   // Returns the finding that covers the parent of `chain`, or null. Its ancestors must be classified.
@@ -125,7 +150,7 @@ class SubtreeFinder {
       }
       return;
     }
-    std::vector<uint32_t> ranks(boundary.damaged_ranks.begin(), boundary.damaged_ranks.end());
+    std::vector<uint32_t> ranks;
     if (boundary.pin) ranks = {*boundary.pin};
     bool is_partial = !boundary.intact_frags.empty();
     if (enclosing == nullptr) {
@@ -149,23 +174,13 @@ class SubtreeFinder {
   }
 
   void add_finding(std::span<const Ancestor> chain, rules::LostChanges changes) {
-    changes.start_seconds = UINT32_MAX;
-    for (const plan::DamagedJournal& journal : journals_) {
-      if (absl::c_linear_search(changes.ranks, journal.rank))
-        changes.start_seconds = std::min(changes.start_seconds, journal.start_seconds);
-    }
-    const std::string detail = fmt::format(
-        "rank {}: changes {}{}", fmt::join(changes.ranks, " or "),
-        changes.start_seconds == 0 ? "since an unknown time" : "since " + format_time(changes.start_seconds),
-        changes.is_partial ? ", in some of its dirfrags" : "");
     const InodeNumber inode = chain.front().inode;
     finding_indexes_[inode] = findings_.size();
     findings_.push_back({.parent = inode,
                          .record = {.inode = inode,
                                     .file_type = DT_DIR,
                                     .data_location = find_data_location(chain),
-                                    .lost_changes = std::move(changes)},
-                         .notes = {{Finding::kSubtreeUncertain, detail}}});
+                                    .lost_changes = std::move(changes)}});
   }
 
   const std::vector<plan::DamagedJournal>& journals_;
@@ -179,11 +194,22 @@ class SubtreeFinder {
 
 }  // namespace
 
-std::vector<rules::FindingGroup> list_uncertain_subtrees(engine::DatasetReader& reader,
-                                                         const std::vector<plan::DamagedJournal>& journals,
-                                                         int64_t first_data_pool) {
+std::vector<rules::FindingGroup> list_uncertain_subtrees(engine::Coordinator& runner,
+                                                         std::vector<plan::DamagedJournal>& journals,
+                                                         const evidence::Settings& settings) {
   if (journals.empty()) return {};
-  return SubtreeFinder(reader, journals, first_data_pool).list_findings();
+  SubtreeFinder finder(runner, journals, settings.data_pools.front());
+  finder.classify_boundaries();
+  for (plan::DamagedJournal& journal : journals) {
+    if (journal.start_seconds == 0) {
+      journal.start_seconds = finder.find_trimming_seconds(
+          journal.rank, list_stored_births(runner, journal.rank, settings.metadata_pool));
+    }
+    // The clocks of clients and daemons may differ.
+    if (journal.last_write_seconds != 0)
+      journal.start_seconds = std::min(journal.start_seconds, journal.first_write_seconds);
+  }
+  return finder.take_findings();
 }
 
 }  // namespace nsrebuild::planner

@@ -14,21 +14,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-// The inverse of escape_name. absl::CUnescape would take every hex digit after "\x".
 std::string read_name(const Json& document, const char* key) {
-  const std::string text = document.value(key, "");
-  std::string name;
-  for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] != '\\') {
-      name += text[index];
-    } else if (text.compare(++index, 1, "x") != 0) {
-      name += '\\';
-    } else {
-      name += static_cast<char>(std::strtoul(text.substr(index + 1, 2).c_str(), nullptr, 16));
-      index += 2;
-    }
-  }
-  return name;
+  return unescape_name(document.value(key, ""));
 }
 
 uint32_t read_time(const Json& document, const char* key) {
@@ -45,14 +32,19 @@ rules::PathReaders read_readers(const Json& document, const char* key) {
   return readers;
 }
 
+std::vector<rules::RestrictedPath> read_restricted_paths(const Json& array) {
+  std::vector<rules::RestrictedPath> paths;
+  for (const Json& element : array)
+    paths.push_back({read_name(element, "path"), read_readers(element, "readers")});
+  return paths;
+}
+
 rules::LostChanges read_lost_changes(const Json& document) {
-  rules::LostChanges changes{.ranks = document.at("ranks").get<std::vector<uint32_t>>(),
-                             .start_seconds = read_time(document, "start_time"),
-                             .end_seconds = read_time(document, "end_time"),
-                             .is_partial = document.at("is_partial").get<bool>()};
-  for (const Json& subtree : document.at("intact_subtrees"))
-    changes.intact_subtrees.push_back({read_name(subtree, "path"), read_readers(subtree, "readers")});
-  return changes;
+  return {.ranks = document.at("ranks").get<std::vector<uint32_t>>(),
+          .start_seconds = read_time(document, "start_time"),
+          .end_seconds = read_time(document, "end_time"),
+          .is_partial = document.at("is_partial").get<bool>(),
+          .intact_subtrees = read_restricted_paths(document.at("intact_subtrees"))};
 }
 
 uint8_t parse_file_type(std::string_view name) {
@@ -90,6 +82,7 @@ rules::AuditRecord parse_record(std::string_view line) {
   if (document.contains("pool"))
     record.data_location = {document["pool"].get<int64_t>(), read_name(document, "rados_namespace")};
   if (document.contains("lost_changes")) record.lost_changes = read_lost_changes(document["lost_changes"]);
+  if (document.contains("link_paths")) record.link_paths = read_restricted_paths(document["link_paths"]);
   return record;
 }
 

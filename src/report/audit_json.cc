@@ -43,19 +43,23 @@ Json make_readers_json(const rules::PathReaders& readers) {
   return document;
 }
 
+Json make_restricted_paths_json(const std::vector<rules::RestrictedPath>& paths) {
+  Json array = Json::array();
+  for (const auto& [path, readers] : paths)
+    array.push_back({{"path", escape_name(path)}, {"readers", make_readers_json(readers)}});
+  return array;
+}
+
 }  // namespace
 
 Json make_time_json(uint32_t seconds) { return seconds == 0 ? Json() : Json(seconds); }
 
 Json make_lost_changes_json(const rules::LostChanges& changes) {
-  Json subtrees = Json::array();
-  for (const auto& [path, readers] : changes.intact_subtrees)
-    subtrees.push_back({{"path", escape_name(path)}, {"readers", make_readers_json(readers)}});
   return {{"ranks", changes.ranks},
           {"start_time", make_time_json(changes.start_seconds)},
           {"end_time", make_time_json(changes.end_seconds)},
           {"is_partial", changes.is_partial},
-          {"intact_subtrees", std::move(subtrees)}};
+          {"intact_subtrees", make_restricted_paths_json(changes.intact_subtrees)}};
 }
 
 Json make_record_json(const rules::AuditRecord& record) {
@@ -65,6 +69,7 @@ Json make_record_json(const rules::AuditRecord& record) {
   if (record.file_type == DT_REG) document["size"] = record.size;
   if (!record.path.empty()) document["path"] = escape_name(record.path);
   if (!record.previous_path.empty()) document["previous_path"] = escape_name(record.previous_path);
+  if (!record.link_paths.empty()) document["link_paths"] = make_restricted_paths_json(record.link_paths);
   if (!record.detail.empty()) document["detail"] = record.detail;
   if (record.lost_bytes > 0) document["lost_bytes"] = record.lost_bytes;
   if (record.likely_ownership) document["likely_ownership"] = format_ownership(*record.likely_ownership);

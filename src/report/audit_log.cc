@@ -72,7 +72,9 @@ void for_each_audit_record(engine::DatasetReader& plan, const AuditFilter& filte
     if (!filter.findings.empty() && !filter.findings.contains(record.finding)) return;
     // Every record, also one without a path, is within the root.
     if (!filter.path || *filter.path == "/" || is_within_any(record.path, roots) ||
-        is_within_any(record.previous_path, roots))
+        is_within_any(record.previous_path, roots) ||
+        std::ranges::any_of(record.link_paths,
+                            [&](const auto& link) { return is_within_any(link.path, roots); }))
       consume(record);
   });
 }
@@ -89,6 +91,22 @@ std::optional<cephfs::InodeNumber> parse_inode(std::string_view text) {
   const bool is_decimal = absl::SimpleAtoi(digits, &decimal);
   if (is_decimal && (!is_hex || cephfs::is_regular_inode(decimal))) return decimal;
   return is_hex ? std::optional(inode) : std::nullopt;
+}
+
+// absl::CUnescape would take every hex digit after "\x".
+std::string unescape_name(std::string_view text) {
+  std::string name;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] != '\\') {
+      name += text[index];
+    } else if (text.compare(++index, 1, "x") != 0) {
+      name += '\\';
+    } else {
+      name += static_cast<char>(std::strtoul(std::string(text.substr(index + 1, 2)).c_str(), nullptr, 16));
+      index += 2;
+    }
+  }
+  return name;
 }
 
 std::string_view get_type_name(uint8_t file_type) {

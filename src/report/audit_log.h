@@ -46,6 +46,8 @@ std::string format_inode(cephfs::InodeNumber inode);
 // Accepts "0x" and hex digits as Ceph prints them, a decimal number as `ls -i` does, or the hex digits of a
 // regular inode alone, as in the names of objects and of lost+found entries.
 std::optional<cephfs::InodeNumber> parse_inode(std::string_view text);
+// The inverse of escape_name.
+std::string unescape_name(std::string_view text);
 std::string_view get_type_name(uint8_t file_type);
 // For example "1001:2002 0640".
 std::string format_ownership(const evidence::Ownership& ownership);

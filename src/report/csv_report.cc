@@ -31,7 +31,8 @@ std::string format_hint_fields(const ReportRow& row) {
 
 CsvWriter::CsvWriter(std::ostream& findings, std::ostream& lost_found)
     : findings_(findings), lost_found_(lost_found) {
-  findings_ << "path,previous_path,code,severity,is_replay,type,size,inode,likely_ownership,detail\r\n";
+  findings_
+      << "path,previous_path,code,severity,is_replay,type,size,inode,likely_ownership,detail,link_paths\r\n";
   lost_found_ << "last_known_path,current_path,reason,type,size,inode,change_time,pool,rados_namespace,rank,"
                  "fitting_subtrees,lower_neighbor_path,higher_neighbor_path\r\n";
 }
@@ -48,9 +49,10 @@ void CsvWriter::write_row(const ReportRow& row) {
                                       record.file_type == DT_DIR ? "" : std::to_string(record.size),
                                       format_inode(record.inode));
   const std::optional<evidence::Ownership>& owner = record.likely_ownership;
-  findings_ << fmt::format("{},{},{},{},{},{},{},{}\r\n", path, previous_path, info.code,
+  findings_ << fmt::format("{},{},{},{},{},{},{},{},{}\r\n", path, previous_path, info.code,
                            audit::get_severity_name(info.severity), record.is_replay, inode_fields,
-                           owner ? format_likely_owner(owner->uid, owner->gid) : "", quote_field(row.detail));
+                           owner ? format_likely_owner(owner->uid, owner->gid) : "", quote_field(row.detail),
+                           quote_field(fmt::format("{}", fmt::join(row.link_paths, "; "))));
   if (info.severity != audit::Severity::kLostFound) return;
   lost_found_ << fmt::format(
       "{},{},{},{},{},{},{},{}\r\n", previous_path, path, info.code, inode_fields,

@@ -39,6 +39,8 @@ Json PageWriter::make_row_json(const ReportRow& row) {
   const rules::AuditRecord& record = row.record;
   Json extras = Json::object();
   if (!row.detail.empty()) extras["detail"] = row.detail;
+  if (!row.link_paths.empty()) extras["linkPaths"] = row.link_paths;
+  if (row.blocked_count != 0) extras["blockedCount"] = row.blocked_count;
   if (record.likely_ownership && record.likely_ownership->uid != 0)
     extras["likelyUid"] = *uids_.insert(record.likely_ownership->uid).first;
   if (audit::get_finding_info(record.finding).severity == audit::Severity::kLostFound) {

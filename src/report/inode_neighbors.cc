@@ -9,8 +9,9 @@ namespace {
 
 constexpr uint64_t kMaxDistance = 1000;
 constexpr uint64_t kInodesPerBlock = 256;
-// Limits the time and the memory: each block takes kInodesPerBlock reads.
-constexpr size_t kMaxBlockCount = 2048;
+// Limits the time: each block takes kInodesPerBlock reads, and a client's range has up to 8.
+constexpr size_t kMaxBlockCount = 32768;
+constexpr size_t kMaxPathCount = 524288;
 
 // Returns an empty string unless `bytes` is a backtrace that reaches the root outside lost+found.
 std::string decode_backtrace_path(std::string_view bytes) {
@@ -30,7 +31,7 @@ std::string decode_backtrace_path(std::string_view bytes) {
 const NeighborFinder::Block& NeighborFinder::read_block(uint64_t block_index) {
   static const Block unread_block;
   if (const auto found = blocks_.find(block_index); found != blocks_.end()) return found->second;
-  is_incomplete_ |= blocks_.size() == kMaxBlockCount;
+  is_incomplete_ |= blocks_.size() == kMaxBlockCount || path_count_ >= kMaxPathCount;
   if (is_incomplete_) return unread_block;
   const cephfs::InodeNumber first_inode = block_index * kInodesPerBlock;
   std::vector<store::ReadRequest> requests;
@@ -51,6 +52,13 @@ const NeighborFinder::Block& NeighborFinder::read_block(uint64_t block_index) {
     spdlog::warn("cannot read the backtraces of neighboring inodes: {}", error.what());
     is_incomplete_ = true;
   }
+  // A file between two named ones is no nameless file's neighbor.
+  std::vector<cephfs::InodeNumber> inner_inodes;
+  for (const auto& [inode, path] : block) {
+    if (block.contains(inode - 1) && block.contains(inode + 1)) inner_inodes.push_back(inode);
+  }
+  for (const cephfs::InodeNumber inode : inner_inodes) block.erase(inode);
+  path_count_ += block.size();
   return block;
 }
 

@@ -33,6 +33,7 @@ class NeighborFinder {
   store::ObjectReader& reader_;
   store::PoolId pool_;
   std::map<uint64_t, Block> blocks_;
+  size_t path_count_ = 0;  // In blocks_.
   bool is_incomplete_ = false;
 };
 

@@ -53,6 +53,14 @@ ReportFiles name_files(const fs::path& html_path, Audience audience) {
   return files;
 }
 
+void require_other_files(const ReportFiles& files, const fs::path& input_path) {
+  for (const fs::path& path : {files.html_path, files.lost_found_path, files.findings_path}) {
+    if (std::error_code error; fs::equivalent(path, input_path, error))
+      throw Error(fmt::format("{} is the input of --from-audit; choose another --output", path.string()),
+                  ExitCode::kUsage);
+  }
+}
+
 class OpenReport {
  public:
   OpenReport(const SelectionContext& context, ReportFiles files)
@@ -67,6 +75,7 @@ class OpenReport {
     const bool is_whole = files_.audience.kind == Audience::kUnrestricted && !request.path;
     page_.finish_page({{"job", request.job},
                        {"statistics", is_whole ? request.statistics : Json()},
+                       {"earlier_jobs", request.earlier_job_numbers},
                        {"path", request.path ? Json(escape_name(*request.path)) : Json()},
                        {"audience",
                         {{"kind", get_kind_name(files_.audience.kind)},
@@ -105,6 +114,7 @@ std::set<Audience> list_candidate_audiences(const rules::AuditRecord& record, Au
   };
   add_readers(record.readers);
   add_readers(record.previous_readers);
+  for (const rules::RestrictedPath& link : record.link_paths) add_readers(link.readers);
   if (!is_of_nameless_file(record)) return audiences;
   if (const auto& subtrees = context.uncertain_subtrees.list_fitting_subtrees(record); !subtrees.empty())
     add_readers(subtrees.front()->readers);
@@ -135,7 +145,7 @@ std::set<Audience> list_audiences(const ReportRequest& request, const SelectionC
 }  // namespace
 
 ReportResult write_reports(const ReportRequest& request) {
-  SelectionContext context{.pool_names = request.pool_names};
+  SelectionContext context{.pool_names = request.pool_names, .blocked_counts = request.blocked_counts};
   if (request.audience_kind == Audience::kUnrestricted) context.neighbor_finder = request.neighbor_finder;
   if (request.path && *request.path != "/")
     context.roots =
@@ -145,6 +155,10 @@ ReportResult write_reports(const ReportRequest& request) {
   });
   ReportResult result;
   const std::set<Audience> audiences = list_audiences(request, context, result.unassigned_count);
+  if (request.input_path) {
+    for (const Audience audience : audiences)
+      require_other_files(name_files(request.html_path, audience), *request.input_path);
+  }
   for (auto audience = audiences.begin(); audience != audiences.end();) {
     std::deque<OpenReport> reports;
     for (; audience != audiences.end() && reports.size() < kReportsPerPass; ++audience)

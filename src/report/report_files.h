@@ -17,6 +17,9 @@ struct ReportRequest {
   nlohmann::ordered_json statistics;  // Only an unrestricted report of the whole tree has them.
   std::map<int64_t, std::string> pool_names;
   NeighborFinder* neighbor_finder = nullptr;
+  std::optional<std::filesystem::path> input_path;  // No output may replace it.
+  std::map<std::string, uint64_t> blocked_counts;   // As in SelectionContext.
+  std::vector<uint64_t> earlier_job_numbers;  // Of finished recoveries with losses, which the report lacks.
 };
 
 struct ReportFiles {

@@ -27,6 +27,8 @@ struct ReportRow {
   std::string detail;
   std::string pool;                       // Its name, or else its id.
   std::vector<std::string> intact_paths;  // See rules::LostChanges.
+  std::vector<std::string> link_paths;    // The file's other names.
+  uint64_t blocked_count = 0;  // The files below a directory without attributes, or 0 if that is unknown.
   std::optional<NamelessHints> hints;
   bool is_own = false;  // The report's user or group is a reader of `path`, which is not just public.
 };

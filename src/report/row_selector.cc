@@ -88,7 +88,10 @@ bool RowSelector::is_visible(std::string_view path, const rules::PathReaders& re
 
 bool RowSelector::is_own_record(const AuditRecord& record) const {
   if ((is_reader(record.readers) && is_in_scope(record.path)) ||
-      (is_reader(record.previous_readers) && is_in_scope(record.previous_path)))
+      (is_reader(record.previous_readers) && is_in_scope(record.previous_path)) ||
+      std::ranges::any_of(record.link_paths, [&](const rules::RestrictedPath& link) {
+        return is_reader(link.readers) && is_in_scope(link.path);
+      }))
     return true;
   return is_of_nameless_file(record) && find_hints(record).has_value();
 }
@@ -158,6 +161,19 @@ ReportRow RowSelector::make_row(const AuditRecord& record) const {
   if (is_visible(record.path, record.readers) || record.path.empty() || record.path.starts_with('~') ||
       row.hints || (is_previous_visible && repeats_previous_names(record)))
     row.path = format_user_path(record.path);
+  for (const auto& [path, readers] : record.link_paths) {
+    if (!is_visible(path, readers) || !is_in_scope(path)) continue;
+    if (row.path || (is_previous_visible && !record.previous_path.empty())) {
+      row.link_paths.push_back(escape_name(path));
+    } else {
+      row.path = escape_name(path);
+      row.previous_path = "";
+    }
+  }
+  if (const auto blocked = context_.blocked_counts.find(record.path);
+      record.finding == Finding::kAttributesLost && blocked != context_.blocked_counts.end() &&
+      (is_reader(record.readers) || record.readers.is_public))
+    row.blocked_count = blocked->second;
   if ((audience_.kind == Audience::kUnrestricted && !context_.roots) ||
       has_only_numbers_in_detail(record.finding))
     row.detail = record.detail;
@@ -174,7 +190,11 @@ ReportRow RowSelector::make_row(const AuditRecord& record) const {
 }
 
 std::optional<ReportRow> RowSelector::select_row(const AuditRecord& record) {
-  if (!is_own_record(record) && !is_public_context(record)) return std::nullopt;
+  if (!is_own_record(record) && !is_public_context(record)) {
+    if (record.lost_changes && record.path.starts_with('/') && affects_scope(record))
+      hidden_subtrees_.push_back(context_.uncertain_subtrees.find_covering_subtree(record.path));
+    return std::nullopt;
+  }
   if (audience_.kind != Audience::kUnrestricted && is_reader(record.readers)) {
     const AuditRecord* subtree = context_.uncertain_subtrees.find_covering_subtree(record.path);
     if (subtree != nullptr && !subtree->readers.is_public && !is_reader(subtree->readers))
@@ -188,6 +208,12 @@ std::vector<ReportRow> RowSelector::list_enclosing_rows() const {
   for (const AuditRecord* subtree : enclosing_subtrees_) {
     rows.push_back(make_row(*subtree));
     rows.back().path = escape_name(subtree->path);
+  }
+  std::set<uint32_t> start_times;
+  for (const AuditRecord* subtree : hidden_subtrees_) {
+    if (!enclosing_subtrees_.contains(subtree) &&
+        start_times.insert(subtree->lost_changes->start_seconds).second)
+      rows.push_back(make_row(*subtree));
   }
   return rows;
 }

@@ -25,6 +25,7 @@ struct SelectionContext {
   std::optional<Subtrees> roots;  // For --path: see list_current_subtrees.
   UncertainSubtrees uncertain_subtrees;
   std::map<int64_t, std::string> pool_names;
+  std::map<std::string, uint64_t> blocked_counts;  // By path: see plan::LossKind::kBlocked.
   NeighborFinder* neighbor_finder = nullptr;
 };
 
@@ -38,7 +39,8 @@ class RowSelector {
   // Returns nullopt if the report lacks `record`.
   std::optional<ReportRow> select_row(const rules::AuditRecord& record);
   // Call it after the last record. Returns the uncertain subtrees that are not public, but above a selected
-  // row.
+  // row. The readers may have worked in the others too, so it adds one row without a path for each start
+  // time.
   std::vector<ReportRow> list_enclosing_rows() const;
   // Whether `record` is in the report for its own sake, and not because it affects those that are.
   bool is_own_record(const rules::AuditRecord& record) const;
@@ -56,6 +58,7 @@ class RowSelector {
   const SelectionContext& context_;
   Audience audience_;
   std::set<const rules::AuditRecord*> enclosing_subtrees_;
+  std::vector<const rules::AuditRecord*> hidden_subtrees_;
 };
 
 }  // namespace nsrebuild::report

@@ -5,48 +5,18 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <bit>
-#include <cstring>
 
 #include "restore/field_values.h"
 
 namespace nsrebuild::restore {
 namespace {
 
-enum Tag : uint16_t {
-  kOwner = 1,
-  kNamedUser = 2,
-  kOwningGroup = 4,
-  kNamedGroup = 8,
-  kMask = 16,
-  kOther = 32
-};
-
-// As in linux/posix_acl_xattr.h. The entries follow a version of 4 bytes, sorted.
-struct Entry {
-  Tag tag;
-  uint16_t bits;
-  uint32_t id;
-};
-static_assert(sizeof(Entry) == 8 && std::endian::native == std::endian::little);
-
+using Entry = cephfs::AclEntry;
 using Entries = std::vector<Entry>;
+using Tag = Entry::Tag;
+using enum Entry::Tag;
 
-constexpr std::string_view kVersion("\2\0\0\0", 4);
 constexpr uint32_t kNoId = UINT32_MAX;
-
-Entries decode_entries(std::string_view acl) {
-  if (acl.size() < kVersion.size() + sizeof(Entry)) return {};
-  Entries entries((acl.size() - kVersion.size()) / sizeof(Entry));
-  std::memcpy(entries.data(), acl.data() + kVersion.size(), entries.size() * sizeof(Entry));
-  return entries;
-}
-
-std::string encode_entries(const Entries& entries) {
-  if (entries.empty()) return "";
-  return std::string(kVersion).append(reinterpret_cast<const char*>(entries.data()),
-                                      entries.size() * sizeof(Entry));
-}
 
 bool has_tag(const Entries& entries, Tag tag) { return std::ranges::count(entries, tag, &Entry::tag) > 0; }
 
@@ -113,8 +83,8 @@ AclPair parse_acl_entries(const std::vector<std::string>& entries) {
   }
   sort_and_validate(access_entries);
   if (!default_entries.empty()) sort_and_validate(default_entries);
-  AclPair acls{has_tag(access_entries, kMask) ? encode_entries(access_entries) : "",
-               encode_entries(default_entries)};
+  AclPair acls{has_tag(access_entries, kMask) ? cephfs::encode_acl_entries(access_entries) : "",
+               cephfs::encode_acl_entries(default_entries)};
   for (const Entry& entry : access_entries) {
     if (const int shift = get_mode_shift(entry, access_entries); shift >= 0)
       acls.permissions |= entry.bits << shift;
@@ -126,33 +96,22 @@ std::string format_acl_entries(std::string_view access_acl, uint32_t permissions
                                std::string_view default_acl) {
   if (access_acl.empty() && default_acl.empty()) return "";
   const std::string minimal_acl =
-      encode_entries({{kOwner, 0, kNoId}, {kOwningGroup, 0, kNoId}, {kOther, 0, kNoId}});
+      cephfs::encode_acl_entries({{kOwner, 0, kNoId}, {kOwningGroup, 0, kNoId}, {kOther, 0, kNoId}});
   std::string text;
-  append_entries(
-      text, decode_entries(apply_permissions(access_acl.empty() ? minimal_acl : access_acl, permissions)),
-      "");
-  append_entries(text, decode_entries(default_acl), "default:");
+  append_entries(text,
+                 cephfs::decode_acl_entries(
+                     apply_permissions(access_acl.empty() ? minimal_acl : access_acl, permissions)),
+                 "");
+  append_entries(text, cephfs::decode_acl_entries(default_acl), "default:");
   return text;
 }
 
 std::string apply_permissions(std::string_view acl, uint32_t permissions) {
-  Entries entries = decode_entries(acl);
+  Entries entries = cephfs::decode_acl_entries(acl);
   for (Entry& entry : entries) {
     if (const int shift = get_mode_shift(entry, entries); shift >= 0) entry.bits = (permissions >> shift) & 7;
   }
-  return encode_entries(entries);
-}
-
-uint32_t restrict_permissions(uint32_t permissions, std::string_view acl) {
-  const uint32_t mask = (permissions >> 3) & 7;
-  uint32_t group_bits = mask;
-  uint32_t other_bits = permissions & 7;
-  // Without the ACL, a named user gets the group's or the others' bits, and a named group gets the latter.
-  for (const Entry& entry : decode_entries(acl)) {
-    if (entry.tag == kOwningGroup || entry.tag == kNamedUser) group_bits &= entry.bits;
-    if (entry.tag == kNamedGroup || entry.tag == kNamedUser) other_bits &= entry.bits & mask;
-  }
-  return (permissions & ~(S_IRWXG | S_IRWXO)) | group_bits << 3 | other_bits;
+  return cephfs::encode_acl_entries(entries);
 }
 
 }  // namespace nsrebuild::restore

@@ -6,9 +6,13 @@
 #include <string_view>
 #include <vector>
 
+#include "cephfs/acl.h"
+
 namespace nsrebuild::restore {
 
-constexpr char kAccessAclXattr[] = "system.posix_acl_access";
+using cephfs::kAccessAclXattr;
+using cephfs::restrict_permissions;
+
 constexpr char kDefaultAclXattr[] = "system.posix_acl_default";
 
 struct AclPair {
@@ -25,7 +29,5 @@ std::string format_acl_entries(std::string_view access_acl, uint32_t permissions
 
 // Returns `acl` as chmod to `permissions` leaves it.
 std::string apply_permissions(std::string_view acl, uint32_t permissions);
-// Returns the most bits of `permissions` that give nobody more without `acl` than they had with it.
-uint32_t restrict_permissions(uint32_t permissions, std::string_view acl);
 
 }  // namespace nsrebuild::restore

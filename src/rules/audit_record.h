@@ -23,11 +23,13 @@ struct PathReaders {
   bool operator==(const PathReaders&) const = default;
 };
 
-struct IntactSubtree {
+struct RestrictedPath {
   std::string path;
   PathReaders readers;
   NSREBUILD_FIELDS(path, readers)
 };
+
+using IntactSubtree = RestrictedPath;
 
 // What a damaged journal may have had for a subtree. Times are seconds since the epoch, or 0 if unknown.
 struct LostChanges {
@@ -69,10 +71,13 @@ struct AuditRecord {
   // Of such a file, or of the files that are created in the directory of a kSubtreeUncertain.
   std::optional<DataLocation> data_location;
   std::optional<LostChanges> lost_changes;  // For kSubtreeUncertain.
+  // The first kMaxLinkPathCount other names of a file, unless the severity is `repaired`.
+  std::vector<RestrictedPath> link_paths;
+  static constexpr size_t kMaxLinkPathCount = 1000;
   static constexpr size_t kRequiredFieldCount = 12;
   NSREBUILD_FIELDS(finding, inode, file_type, size, path, previous_path, claims, winner, rule, other_inode,
                    detail, likely_ownership, lost_bytes, is_replay, readers, previous_readers, change_seconds,
-                   data_location, lost_changes)
+                   data_location, lost_changes, link_paths)
 };
 constexpr Dataset<AuditRecord> kAuditDataset{"audit"};
 

@@ -66,7 +66,8 @@ bool may_be_purged(const Resolution& resolution, const Settings& settings) {
 
 // A leaf is counted by its newest fnode. The leaves without one share what the inode's dirstat counts beyond
 // the others. If the journal of the dirfrags' rank is lost and that of the inode's rank is not, the dirstat
-// can be newer than every fnode.
+// can be newer than every fnode. So it can if a dirfrag is lost, and only a former authority has journaled
+// it.
 MissingEntries count_missing_entries(const Resolution& resolution,
                                      const std::map<cephfs::Frag, evidence::Usage>& entry_changes,
                                      uint64_t departed_count, const Settings& settings) {
@@ -113,7 +114,9 @@ MissingEntries count_missing_entries(const Resolution& resolution,
     uncounted_count += count_excess_entries(*shared_found, shared_expected);
   }
   if (const cephfs::Time fragment_mtime = find_newest_fragment_mtime(directory);
-      has_incomplete_journal && recorded != nullptr && recorded->dirstat.mtime >= fragment_mtime) {
+      recorded != nullptr &&
+      (has_incomplete_journal ? recorded->dirstat.mtime >= fragment_mtime
+                              : !has_all_fnodes && recorded->dirstat.mtime > fragment_mtime)) {
     MissingEntries by_dirstat;
     add_deficit(by_dirstat, inode_expected, total_found,
                 has_all_fnodes && recorded->dirstat.mtime > fragment_mtime);

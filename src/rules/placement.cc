@@ -305,6 +305,14 @@ class InodePlacer {
         shown != nullptr ? make_group(shown->parent, shown->name, primary_decision_)
                          : make_group(0, "", primary_decision_);
     group.keeps_attributes = resolution_.summary.has_value();
+    if (absl::c_any_of(notes_, [](const FindingNote& note) {
+          return audit::get_finding_info(note.finding).severity != audit::Severity::kRepaired;
+        })) {
+      for (const RemoteLink* link :
+           std::span(remotes_).first(std::min(remotes_.size(), AuditRecord::kMaxLinkPathCount)))
+        group.remote_links.emplace_back(get_location(link->claim));
+    }
+    group.is_journal_only = !resolution_.has_objects && resolution_.stored_links.empty();
     group.has_pending_backtrace = resolution_.backtrace.is_pending;
     if (placement_.lost_reason && resolution_.file_type == DT_REG) add_file_hints(group.record);
     // The MDS stores a new directory only when it trims the journal, which has all of its entries.

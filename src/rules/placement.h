@@ -20,8 +20,10 @@ struct FindingGroup {
   bool keeps_attributes = false;        // With kAttributesLost: see InodeSummary::kInjected.
   bool has_unjournaled_change = false;  // See planner/unjournaled_changes.h.
   bool has_pending_backtrace = false;   // BacktraceState::is_pending
+  bool is_journal_only = false;         // The inode has neither an object nor a stored dentry.
+  std::vector<std::pair<InodeNumber, std::string>> remote_links;  // For AuditRecord::link_paths.
   NSREBUILD_FIELDS(parent, name, record, notes, keeps_attributes, has_unjournaled_change,
-                   has_pending_backtrace)
+                   has_pending_backtrace, is_journal_only, remote_links)
 };
 
 // What must be written at an inode's final location.

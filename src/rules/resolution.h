@@ -82,9 +82,10 @@ struct DirectoryState {
   std::optional<evidence::CompactLayout> layout;  // Replaces the layout in the attributes.
   std::vector<cephfs::SnapInfo> restored_snapshots;
   std::map<cephfs::Frag, uint64_t>
-      committed_versions;  // Those below the stored fnode's: see committed_versions.h.
+      committed_versions;              // Those below the stored fnode's: see committed_versions.h.
+  bool has_changed_ownership = false;  // A stored dentry has another owner, mode or ACL than the newest copy.
   NSREBUILD_FIELDS(dir_hash, frag_tree, fragments, journal_fnode_version, journal_fnodes, backtrace_depth,
-                   layout, restored_snapshots, committed_versions)
+                   layout, restored_snapshots, committed_versions, has_changed_ownership)
 };
 
 // The backtrace in the inode's own pool.

@@ -141,7 +141,7 @@ def test_project_rows_equal_those_of_a_kept_repair(cluster):
     assert (projects["first"]["missing_entry_count"], projects["first"]["possible_symlink_count"]) == (2, 1)
     assert projects["second"]["findings"]["link-removed"] == 1
     expected_rows = read_rows()
-    details = {(path, code): detail for path, _, code, *_, detail in expected_rows}
+    details = {(path, code): detail for path, _, code, *_, detail, _ in expected_rows}
     assert details["/first/lost", "entries-missing"].startswith("2 entries")
     assert {
         ("/first/lost/empty", "attributes-lost"),

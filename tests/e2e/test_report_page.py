@@ -198,16 +198,19 @@ def test_one_search_finds_every_finding_and_answers_for_an_untouched_path(whole_
     assert "1 file has lost another name" in whole_page.search_text(
         "/projects/cancer/alice/packages/module7.py"
     )
-    assert "no damage" not in whole_page.search_text(MARKER_PATH)
+    assert "Nothing is recorded" not in whole_page.search_text(MARKER_PATH)
     assert "It may have been deleted or replaced" in whole_page.read_results()[MARKER_PATH]
     assert "possibly-deleted" in whole_page.read_text("#results .codes")
     assert "1 snapshot is incomplete" in whole_page.search_text("/projects/.snap/daily")
     assert "snapshot /projects/.snap/daily is incomplete" in whole_page.search_text(
         "/projects/.snap/daily/popgen"
     )
-    assert "no damage to it is known" in whole_page.search_text("/home/bob/intact")
+    assert (
+        "Nothing is recorded at or below /home/bob/intact. This page cannot tell"
+        in whole_page.search_text("/home/bob/intact")
+    )
     answer = whole_page.search_text("/seq/runs/run1/reads")
-    assert "may be lost below /seq" in answer and "no damage" not in answer
+    assert "may be lost below /seq" in answer and "may survive without its name in lost+found" in answer
     for code in site.counts:
         whole_page.search_text(code)
         assert code in whole_page.read_text("#results .codes")
@@ -304,7 +307,10 @@ def test_closed_entries_are_told_from_those_with_an_owner(whole_page):
 
 
 def test_nameless_file_has_its_hints(whole_page, site):
-    assert "1 file or directory lost its name" in whole_page.search_text("/seq")
+    assert (
+        "1 file without a name in lost+found may be from here, which is only a guess"
+        in whole_page.search_text("/seq")
+    )
     (text,) = (text for path, text in whole_page.read_results().items() if path.startswith("/lost+found/"))
     assert re.search(r"8 bytes, last changed .{19} UTC\. Probably from below /seq\.", text)
     assert f"Pool {site.data_pool}, rank 1" in text

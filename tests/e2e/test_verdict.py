@@ -1,13 +1,13 @@
 """The verdict "No damage" needs replay to give the planned tree and tables."""
 
-import json
-
 import pytest
 
 from harness import damage
 from harness.objects import format_object_name, read_object, read_omap
+from harness.process import wait_until
 
 FILE_COUNT = 20
+JOURNAL_OBJECT_SIZE = 4 << 20
 
 
 def get_verdict(cluster):
@@ -101,7 +101,12 @@ def test_duplicate_primary_dentry_needs_a_journaled_removal(cluster, is_rename_j
 
 @pytest.mark.parametrize(
     "command, expected_verdict",
-    [("fs_reset", "repairable"), ("expire_pos", "damaged"), ("root_removal", "repairable"), (None, "no-damage")],
+    [
+        ("fs_reset", "repairable"),
+        ("expire_pos", "damaged"),
+        ("root_removal", "repairable"),
+        (None, "no-damage"),
+    ],
 )
 def test_state_that_an_mds_cannot_replay_is_damage(start_cluster, command, expected_verdict):
     cluster = start_cluster(ranks=2)
@@ -118,8 +123,10 @@ def test_state_that_an_mds_cannot_replay_is_damage(start_cluster, command, expec
     if command == "fs_reset":
         cluster.run_tool("ceph", "fs", "reset", "cephfs", "--yes-i-really-mean-it")
     elif command == "expire_pos":
-        write_position = json.loads(cluster.run_tool(*journal_tool, "get").stdout)["write_pos"]
-        cluster.run_tool(*journal_tool, "set", "expire_pos", write_position)
+        # The header's write_pos can lag behind the entries.
+        end_position = JOURNAL_OBJECT_SIZE + cluster.open_pool(cluster.metadata_pool).stat("201.00000001")[0]
+        for field in ("write_pos", "expire_pos"):
+            cluster.run_tool(*journal_tool, "set", field, end_position)
     elif command == "root_removal":
         damage.delete_objects(cluster, ["1.00000000.inode"])
     cluster.fail_filesystem()
@@ -181,3 +188,25 @@ def test_lost_snapshot_dentry_is_restored_or_reported(cluster):
     damage.set_omap_value(cluster, format_object_name(inode), "file_2", None)
 
     assert get_verdict(cluster) != "no-damage", "a lost snapshot dentry has no finding"
+
+
+def test_directory_that_another_rank_has_purged_is_no_damage(start_cluster):
+    cluster = start_cluster(ranks=2)
+    with cluster.mount_client() as client:
+        client.make_directories("/work/keep")
+        cluster.pin_directory(client, "/work", 1)
+        client.make_directories("/work/task/tmp")
+        client.write_file("/work/task/tmp/file", b"data")
+        cluster.pin_directory(client, "/work", 0)
+        client.remove_tree("/work/task")
+
+    def is_purged():
+        cluster.flush_journals([0])
+        counters = cluster.run_mds_command(0, "perf dump")
+        return not counters["mds_cache"]["num_strays"] and not counters["purge_queue"]["pq_executing"]
+
+    wait_until(is_purged, "rank 0 has purged its strays", interval=0.5)
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+
+    assert get_verdict(cluster) == "no-damage", cluster.run_nsrebuild("audit", "--format=text").stdout

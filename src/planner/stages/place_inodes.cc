@@ -161,7 +161,8 @@ void place_batch(std::vector<PlacedInode>& inodes, bool are_counted, SnapshotPla
   uint64_t file_count = 0;
   uint64_t directory_count = 0;
   for (auto& [resolution, decisions, placement] : inodes) {
-    if (placement.exists && !are_counted && !cephfs::is_private_directory(resolution.inode)) {
+    if (placement.exists && !are_counted && !cephfs::is_private_directory(resolution.inode) &&
+        !cephfs::is_stray_directory(placement.parent)) {
       ++(resolution.is_directory() ? directory_count : file_count);
     }
     emit_snapshots(resolution, placement.exists && resolution.is_directory(), context, emitter);

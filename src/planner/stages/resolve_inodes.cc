@@ -222,6 +222,7 @@ class InodeResolver {
     waiting_bytes_ = 0;
     context_.add_counter(kFileCounter, std::exchange(intact_file_count_, 0));
     snapshots_.report_maxima();
+    journal_traces_.flush_births();
     for (const auto& [rank, inode] : highest_inodes_)
       context_.raise_maximum(get_highest_inode_maximum(rank), inode);
   }

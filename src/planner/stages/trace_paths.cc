@@ -46,9 +46,16 @@ const evidence::Claim* find_former_location(const rules::FindingGroup& findings)
   return claim == findings.record.claims.end() ? nullptr : &*claim;
 }
 
-// Audit records that still lack their previous path.
+// Whether the path of `finding` is a name that the directory had, and may no longer have.
+bool is_former_name(Finding finding) {
+  return finding == Finding::kSnapshotDentryRestored || finding == Finding::kSnapshotEntryInferred ||
+         finding == Finding::kLinkRemoved;
+}
+
+// Audit records that still lack their previous path or their link_paths.
 struct MovedInode {
-  evidence::Claim former_location;
+  evidence::Claim former_location;  // Its parent is 0 if there is none.
+  std::vector<std::pair<InodeNumber, std::string>> remote_links;
   EntryOwner owner;
   std::vector<rules::AuditRecord> records;
 };
@@ -97,7 +104,11 @@ class PathTracer {
         requests_(context, kPathRequestsDataset),
         spread_requests_(context, kSpreadRequestsDataset),
         resolutions_(context, kResolutionsDataset),
-        departures_(context, kDepartedEntriesDataset) {}
+        departures_(context, kDepartedEntriesDataset) {
+    ancestry_.load_ancestors(std::array{get_inode_key(cephfs::kRootInode)});
+    const DirectoryRow* root = ancestry_.find_row(cephfs::kRootInode);
+    is_root_inaccessible_ = root != nullptr && root->is_root_only();
+  }
 
   void trace_range() {
     engine::for_each_key_batch(context_, {kEntryChangesDataset, kPathRequestsDataset, kSpreadRequestsDataset},
@@ -194,7 +205,9 @@ class PathTracer {
     if (lost_bytes > 0) losses_.add_loss(plan::LossKind::kLostData, get_directory_path(), {1, lost_bytes});
     if (lost_bytes == 0 && may_have_lost_data(findings))
       losses_.add_loss(plan::LossKind::kUncertainData, get_directory_path(), {1});
-    if (!starts_inaccessible_subtree(findings, chain)) return;
+    // An inaccessible root counts lost+found with the rest of the tree.
+    if (!starts_inaccessible_subtree(findings, chain) || (!record.path.empty() && is_root_inaccessible_))
+      return;
     if (record.file_type == DT_DIR) {
       emitter_.emit_record(kTotalsDataset, record.inode,
                            TotalsRecord{InaccessibleSubtree{get_directory_path(), !record.path.empty()}});
@@ -248,20 +261,31 @@ class PathTracer {
     const rules::PathReaders readers = request.findings.name.empty()
                                            ? find_directory_readers(ancestry_, directory)
                                            : find_path_readers(ancestry_, directory, owner);
-    if (former_location != nullptr) moved_inodes_.push_back({*former_location, owner});
+    const rules::PathReaders former_readers =
+        request.findings.name.empty() ? readers
+                                      : find_path_readers(ancestry_, directory, owner, NameAge::kFormer);
+    const bool is_deferred = former_location != nullptr || !request.findings.remote_links.empty();
+    if (is_deferred) {
+      pending_path_count_ += 1 + request.findings.remote_links.size();
+      moved_inodes_.push_back({former_location != nullptr ? *former_location : evidence::Claim{},
+                               std::move(request.findings.remote_links), owner});
+    }
     record.readers = {};
     const bool is_marked_as_replay = record.is_replay;
     const ParentState parent{is_refragmented_,
-                             directory != 0 && chain.front().row != nullptr && chain.front().row->is_deleted};
+                             directory != 0 && chain.front().row != nullptr && chain.front().row->is_deleted,
+                             absl::c_any_of(chain, [](const Ancestor& ancestor) {
+                               return ancestor.row != nullptr && ancestor.row->is_deleted;
+                             })};
     for (const rules::FindingNote& note : request.findings.notes) {
       // No user knows a path in a stray directory.
       if (is_lost || note.finding == Finding::kDentryRemoved || former_path != path) {
         record.previous_path = former_path;
-        record.previous_readers = readers;
+        record.previous_readers = former_readers;
       }
       if (!is_lost && note.finding != Finding::kDentryRemoved) {
         record.path = path;
-        if (former_path == path) record.readers = readers;
+        if (former_path == path) record.readers = is_former_name(note.finding) ? former_readers : readers;
       }
       record.is_replay =
           is_marked_as_replay || is_replay_finding(note, request.findings, emitter_.get_parameters(), parent);
@@ -271,7 +295,7 @@ class PathTracer {
       const bool is_about_owner =
           note.finding == Finding::kAttributesLost || note.finding == Finding::kOwnerInferred;
       record.likely_ownership = is_about_owner ? likely_ownership : std::nullopt;
-      if (former_location != nullptr) {
+      if (is_deferred) {
         moved_inodes_.back().records.push_back(record);
       } else {
         emitter_.emit_audit_record(record);
@@ -281,22 +305,33 @@ class PathTracer {
       if (note.finding == Finding::kAttributesLost && record.file_type == DT_REG && record.size == 0)
         ++summary.possible_symlink_count;
     }
-    constexpr size_t kMaxPendingInodeCount = 256;
-    if (moved_inodes_.size() >= kMaxPendingInodeCount) flush_moved_inodes();
+    constexpr size_t kMaxPendingPathCount = 256;
+    if (pending_path_count_ >= kMaxPendingPathCount) flush_moved_inodes();
   }
 
   void flush_moved_inodes() {
     std::vector<uint64_t> keys;
-    keys.reserve(moved_inodes_.size());
-    for (const MovedInode& moved : moved_inodes_)
+    keys.reserve(std::exchange(pending_path_count_, 0));
+    for (const MovedInode& moved : moved_inodes_) {
       keys.push_back(evidence::get_inode_key(moved.former_location.parent));
+      for (const auto& [parent, name] : moved.remote_links) keys.push_back(evidence::get_inode_key(parent));
+    }
     former_ancestry_.load_ancestors(keys);
     for (MovedInode& moved : std::exchange(moved_inodes_, {})) {
       const evidence::Claim& location = moved.former_location;
+      std::vector<rules::RestrictedPath> link_paths;
+      link_paths.reserve(moved.remote_links.size());
+      for (const auto& [parent, name] : moved.remote_links) {
+        link_paths.push_back({former_ancestry_.format_former_path(parent, name),
+                              find_path_readers(former_ancestry_, parent, moved.owner)});
+      }
       for (rules::AuditRecord& record : moved.records) {
+        if (audit::get_finding_info(record.finding).severity != audit::Severity::kRepaired)
+          record.link_paths = link_paths;
         if (location.parent != 0) {
           record.previous_path = former_ancestry_.format_former_path(location.parent, location.name);
-          record.previous_readers = find_path_readers(former_ancestry_, location.parent, moved.owner);
+          record.previous_readers =
+              find_path_readers(former_ancestry_, location.parent, moved.owner, NameAge::kFormer);
         }
         emitter_.emit_audit_record(record);
       }
@@ -308,6 +343,8 @@ class PathTracer {
   Ancestry ancestry_;
   Ancestry former_ancestry_;  // Loading rows invalidates the chains of an Ancestry.
   std::vector<MovedInode> moved_inodes_;
+  size_t pending_path_count_ = 0;  // Of moved_inodes_.
+  bool is_root_inaccessible_ = false;
   bool is_refragmented_ = false;  // Of the directory whose requests are served.
   LossCounter losses_;
   engine::GroupReader<EntryChange> changes_;

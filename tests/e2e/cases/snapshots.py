@@ -61,9 +61,7 @@ def snap_table_lost(cluster):
 def snapshot_only_in_the_journal(cluster):
     client, check_snapshot = build_snapshot(cluster)
     tree = stop_unflushed(cluster, client)
-    return Expectation(
-        tree, {"snapshot-dentry-restored", "snap-table"}, lost_found=None, check_further=check_snapshot
-    )
+    return Expectation(tree, {"snapshot-dentry-restored"}, lost_found=None, check_further=check_snapshot)
 
 
 @register_case()

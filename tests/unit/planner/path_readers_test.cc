@@ -58,7 +58,9 @@ INSTANTIATE_TEST_SUITE_P(
         ReaderCase{"DirectoryInAnotherUsersHome", {kBob, kTeam, 0700}, {kAlice, kTeam, 0755}, kAlice, {}},
         ReaderCase{"Project", {0, kTeam, 02770}, {kAlice, kTeam, 02775}, kBob, {kAlice, kTeam}},
         ReaderCase{"PrivateDirectoryInProject", {0, kTeam, 02770}, {kAlice, kTeam, 0700}, kAlice, {kAlice}},
-        ReaderCase{"ProjectOfAnotherGroup", {0, kOtherTeam, 0770}, {kAlice, kTeam, 0770}, kAlice, {}},
+        ReaderCase{"ProjectOfAnotherGroup", {0, kOtherTeam, 0770}, {kAlice, kTeam, 0770}, kAlice, {kAlice}},
+        ReaderCase{"DirectoryHandedToAnotherGroup", {0, kOtherTeam, 0770}, {kAlice, kTeam, 0770}, kBob, {}},
+        ReaderCase{"DirectoryInAnArchiveOfRoot", {0, 0, 0750}, {kAlice, kTeam, 0770}, kAlice, {}},
         ReaderCase{"UnlistableDirectory", {0, 0, 0755}, {0, 0, 0733}, kAlice, {}}),
     [](const auto& parameter) { return parameter.param.name; });
 

@@ -5,12 +5,23 @@
 namespace nsrebuild::testing {
 namespace {
 
+constexpr uint32_t kJournalStartSeconds = 1000;
+
 class ReplayFindingTest : public JournalHistoryTest {
  protected:
   // A journal that starts with a reset counts as incomplete.
   void SetUp() override {
     JournalHistoryTest::SetUp();
-    journals[0].push_back({cephfs::UpdateEvent{}});
+    journals[0].push_back({cephfs::SubtreeMapEvent{.stamp = {kJournalStartSeconds, 0}, .event_sequence = 1}});
+  }
+
+  // As the MDS does, it also asks for the file's backtrace.
+  cephfs::FullBit& journal_new_file(InodeNumber directory, const std::string& name) {
+    journal_creation(directory, name, 500);
+    auto& metablob = std::get<cephfs::UpdateEvent>(journals[0].back().body).metablob;
+    cephfs::FullBit& bit = metablob.add_lump({directory}).full_bits.front();
+    bit.state |= cephfs::kFullBitDirtyParent;
+    return bit;
   }
 
   Codes recover_damage_codes() {
@@ -22,15 +33,17 @@ class ReplayFindingTest : public JournalHistoryTest {
     return codes;
   }
 
-  InodeNumber write_nameless_object() {
+  InodeNumber write_nameless_object(uint64_t mtime_seconds = kJournalStartSeconds) {
     const InodeNumber inode = fs.allocate_inode();
-    fs.write_object({.object = get_data_object(inode), .replace_data = "data"});
+    fs.write_object({.object = get_data_object(inode),
+                     .replace_data = "data",
+                     .mtime_ns = mtime_seconds * 1'000'000'000});
     return inode;
   }
 };
 
 TEST_F(ReplayFindingTest, JournaledCreationIsReplay) {
-  const InodeNumber inode = journal_creation(directory_c, "new", 500);
+  const InodeNumber inode = journal_new_file(directory_c, "new").store.inode.number;
   EXPECT_EQ(recover_damage_codes(), Codes{});
   EXPECT_TRUE(outcome.list_codes(inode).contains("dentry-restored"));
 }
@@ -44,6 +57,16 @@ TEST_F(ReplayFindingTest, NamelessFileIsReplayIfNoRecordIsLost) {
   const InodeNumber inode = write_nameless_object();
   EXPECT_EQ(recover_damage_codes(), Codes{});
   EXPECT_TRUE(outcome.list_codes(inode).contains("no-backtrace"));
+}
+
+TEST_F(ReplayFindingTest, NamelessFileIsDamageIfItIsOlderThanTheJournal) {
+  write_nameless_object(kJournalStartSeconds - 1);
+  EXPECT_TRUE(recover_damage_codes().contains("no-backtrace"));
+}
+
+TEST_F(ReplayFindingTest, MissingBacktraceIsDamageUnlessItsWriteIsPending) {
+  journal_creation(directory_c, "new", 500);
+  EXPECT_EQ(recover_damage_codes(), Codes{"backtrace-missing"});
 }
 
 TEST_F(ReplayFindingTest, NamelessFileIsDamageIfADirfragIsLost) {
@@ -63,11 +86,9 @@ class LeadingHoleTest : public ReplayFindingTest {
   // A new file of 20 bytes in /c, whose backtrace the MDS has yet to write.
   void SetUp() override {
     ReplayFindingTest::SetUp();
-    inode_ = journal_creation(directory_c, "sparse", 500);
-    auto& metablob = std::get<cephfs::UpdateEvent>(journals[0].back().body).metablob;
-    cephfs::FullBit& bit = metablob.add_lump({directory_c}).full_bits.front();
+    cephfs::FullBit& bit = journal_new_file(directory_c, "sparse");
+    inode_ = bit.store.inode.number;
     bit.store.inode.size = 20;
-    bit.state |= cephfs::kFullBitDirtyParent;
   }
 
   InodeNumber inode_ = 0;

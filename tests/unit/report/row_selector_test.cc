@@ -76,7 +76,7 @@ TEST(RowSelectorTest, PrivateSubtreeIsNamedToThoseWithARowBelowIt) {
   context.uncertain_subtrees.add_record(subtree);
   RowSelector selector(context, kAliceAudience);
   EXPECT_FALSE(selector.select_row(subtree));
-  EXPECT_TRUE(selector.list_enclosing_rows().empty());
+  EXPECT_EQ(selector.list_enclosing_rows().at(0).path, std::nullopt);
   EXPECT_TRUE(selector.select_row({.path = "/project/runs/alice/file", .readers = {kAlice}}));
   EXPECT_EQ(selector.list_enclosing_rows().at(0).path, "/project/runs");
 }
