@@ -48,7 +48,7 @@ It does so in all metadata PGs before it records their versions; otherwise each 
 complete. So the comparison has each metadata object that the plan changes, all logs and tables, the lost objects of each log, and the 8
 absent ones on each side of those that exist. It also has each first data object that the plan creates, since a backtrace would make the replica's copy empty.
 
-**Data is read sparingly.** An OSD that meets a read error in object data starts a repair that asserts that it is the primary, so a
+**Data was read sparingly,** and [is now not read at all](bug-replica-read-abort.md). An OSD that meets a read error in object data starts a repair that asserts that it is the primary, so a
 replica aborts. With `injectdataerr` on the inode table's replica, 16.2.15 did, and the plan completed without that OSD. By reading, the same follows from a wrong stored digest, which only a read of a whole object checks. The comparison therefore never reads
 a whole object at once, and reads the data only of headers, tables, base inodes and damaged logs.
 
@@ -123,8 +123,7 @@ applies every write again after the MDS has started.
 
 ## Limits
 
-By reading, librados aborts in a balanced read of a PG whose primary was set with the developers' command `ceph osd primary-temp`. A copy that the scan has read
-and that is replaced before the comparison, as by a backfill, is not compared.
+A copy that the scan has read and that is replaced before the comparison, as by a backfill, is only [counted](bug-damaged-primary-table.md).
 
 **Tests.** `test_replica_copies.py` damages the primary's copies of eleven objects, each in another way, and runs the runbook's repair.
 `test_unsafe_pools.py` and `test_forgotten_scrub_error.py` have the scrub errors. The unit tests are `object_comparison_test.cc`,
@@ -137,7 +136,7 @@ The scan reads only the primary OSD's copy of each object. Before a plan is seal
 - each dirfrag and base inode that the plan changes, and each first object of a file that it creates in a replicated pool;
 - the tables, and the objects of the journals and purge queues, including lost ones.
 
-They compare versions, sizes, xattrs and omaps, and the data of headers, tables, base inodes and damaged logs. That takes one read per copy,
+They compare versions, sizes, xattrs and omaps. That takes one read per copy,
 and none in a pool without replicas. A replica serves such reads only after a write to its PG, so the job creates and removes an object in the RADOS namespace `nsrebuild`.
 
 | Another copy | Result |

@@ -1,7 +1,7 @@
 # The target `bundled_libraries`: every library except Ceph's and the C and C++ runtimes, as static archives.
 # A program then runs on any distribution that has those three. See journal/portable-program.md.
-pkg_check_modules(BUNDLED REQUIRED absl_btree absl_flat_hash_map absl_flat_hash_set absl_node_hash_map absl_strings
-                  absl_time fuse3 libseccomp libxxhash libzstd rocksdb)
+pkg_check_modules(BUNDLED REQUIRED absl_btree absl_failure_signal_handler absl_flat_hash_map absl_flat_hash_set
+                  absl_node_hash_map absl_strings absl_time fuse3 libseccomp libxxhash libzstd rocksdb)
 # The pkg-config file of RocksDB omits the compression libraries that its archive needs.
 set(archives ${BUNDLED_LIBRARIES} csv bz2 lz4 snappy z)
 list(REMOVE_ITEM archives atomic dl m pthread rt)

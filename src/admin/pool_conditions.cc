@@ -98,6 +98,7 @@ std::set<std::string> compare_objects_again(store::Cluster& cluster, store::Pool
   requests.reserve(objects.size());
   for (const auto& [name, object] : objects) requests.push_back(object.request);
   std::set<std::string> pg_ids;
+  cluster.get_replica_comparator()->require_readable_replicas(pool);
   for (const store::ReplicaResult& result :
        cluster.get_replica_comparator()->compare_copies(pool, requests, /*waits_for_recovery=*/true)) {
     if (!result.difference.empty() || result.is_undersized || !result.unread_osds.empty())

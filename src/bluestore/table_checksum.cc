@@ -32,4 +32,16 @@ bool has_valid_checksum(std::string_view block, TableChecksum type) {
   return stored == (hash ^ static_cast<uint8_t>(bytes.back()) * kLastByteFactor);
 }
 
+bool starts_with_block(std::string_view bytes, TableChecksum type) {
+  constexpr size_t kTrailerSize = 5;
+  constexpr uint8_t kLastCompressionType = 7;
+  constexpr size_t kMaxPartitionSize = 64 << 10;  // Ceph's default is 4 KiB.
+  for (size_t size = kTrailerSize; size < std::min(bytes.size(), kMaxPartitionSize); ++size) {
+    if (static_cast<uint8_t>(bytes[size - kTrailerSize]) <= kLastCompressionType &&
+        has_valid_checksum(bytes.substr(0, size), type))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace nsrebuild::bluestore

@@ -50,10 +50,14 @@ class TableFile : public rocksdb::FSRandomAccessFile {
     return record_failure(failure_, [&] {
       length = std::min(length, file_.fnode.size - std::min(offset, file_.fnode.size));
       cache_.read_table(number_, file_, offset, {scratch, length});
-      // RocksDB reads the footer, or exactly one block.
-      if ((length > kTableFooterSize || offset + length < file_.fnode.size) &&
-          !has_valid_checksum({scratch, length}, checksum_type_))
-        throw_damage(file_.path, "has a wrong checksum in the block at offset " + std::to_string(offset));
+      // RocksDB reads the footer, exactly one block, or all partitions of an index or a filter.
+      const bool is_footer = length <= kTableFooterSize && offset + length == file_.fnode.size;
+      if (!is_footer && !has_valid_checksum({scratch, length}, checksum_type_)) {
+        if (starts_with_block({scratch, length}, checksum_type_))
+          throw store::StoreError(file_.path + " has a partitioned index, which is unsupported", EOPNOTSUPP);
+        throw store::StoreError(
+            file_.path + " has a wrong checksum in the block at offset " + std::to_string(offset), EBADMSG);
+      }
       *result = {scratch, length};
     });
   }

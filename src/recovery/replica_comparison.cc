@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/pool_conditions.h"
+#include "recovery/replica_counts.h"
 #include "recovery/replica_digests.h"
 #include "recovery/replica_selection.h"
 
@@ -14,6 +15,7 @@ constexpr char kReportFunction[] = "report_replicas";
 constexpr char kComparedObjectsCounter[] = "compared_objects";
 constexpr char kCopyReadsCounter[] = "copy_reads";
 constexpr char kUnreadPgsValue[] = "unread_replica_pgs";
+constexpr char kReplicatedPoolsValue[] = "replicated_pools";
 constexpr size_t kMaxUnreadPgCount = 10'000;
 constexpr size_t kBatchSize = 1024;
 constexpr size_t kMaxDescribedPgCount = 10;
@@ -141,13 +143,20 @@ void require_no_difference(engine::DatasetReader& datasets, const job::RecoveryJ
   admin::require_no_stored_refusal(job);
 }
 
-bool has_undersized_pg(store::Cluster& cluster, const std::set<store::PoolId>& pools) {
-  return std::ranges::any_of(pools, [&](store::PoolId pool) {
-    const size_t size = cluster.get_pool(pool).size;
-    return std::ranges::any_of(cluster.list_pg_placements(pool), [&](const store::PgPlacement& placement) {
-      return placement.replica_osds.size() + 1 < size;
-    });
-  });
+std::set<std::string> list_undersized_pgs(store::Cluster& cluster, store::PoolId pool) {
+  const size_t size = cluster.get_pool(pool).size;
+  std::set<std::string> pg_ids;
+  for (const store::PgPlacement& placement : cluster.list_pg_placements(pool)) {
+    if (placement.replica_osds.size() + 1 < size) pg_ids.insert(placement.pg_id);
+  }
+  return pg_ids;
+}
+
+// The pools with replicas, and the OSDs that were down when the job began.
+using ReplicatedPools = std::pair<std::set<store::PoolId>, std::map<int32_t, uint32_t>>;
+
+std::set<store::PoolId> read_replicated_pools(engine::Coordinator& coordinator) {
+  return deserialize<ReplicatedPools>(coordinator.get_value(kReplicatedPoolsValue).value()).first;
 }
 
 // Returns whether a copy could not be read.
@@ -180,6 +189,7 @@ bool run_comparison(engine::Coordinator& coordinator, const job::RecoveryJob& jo
 
 void register_replica_tasks(engine::TaskRegistry& registry, const job::RecoveryJob& job) {
   register_replica_selection_task(registry);
+  register_replica_count_task(registry, job.get_backend().cluster);
   register_replica_digest_task(registry, job.get_backend().cluster);
   registry[kCompareFunction] = [&cluster = job.get_backend().cluster](engine::TaskContext& context) {
     compare_objects(context, *cluster.get_replica_comparator());
@@ -193,7 +203,7 @@ ReplicaComparison::ReplicaComparison(engine::Coordinator& coordinator, const job
       comparator_(job.get_backend().cluster.get_replica_comparator()),
       start_time_(job.get_backend().runtime.get_monotonic_time()) {
   if (comparator_ == nullptr) return;
-  const std::string value = coordinator.memoize_value("replicated_pools", [&] {
+  const std::string value = coordinator.memoize_value(kReplicatedPoolsValue, [&] {
     const evidence::Settings& settings = job.get_parameters().settings;
     std::set<store::PoolId> pools;
     for (const store::PoolInfo& pool : job.get_backend().cluster.list_pools()) {
@@ -204,10 +214,13 @@ ReplicaComparison::ReplicaComparison(engine::Coordinator& coordinator, const job
     std::map<int32_t, uint32_t> osds;
     if (!pools.empty()) osds = comparator_->query_down_osds();
     // An OSD that is out and replaced, or that serves other pools, has none of the copies.
-    if (!osds.empty() && !has_undersized_pg(job.get_backend().cluster, pools)) osds.clear();
+    const auto is_complete = [&](store::PoolId pool) {
+      return list_undersized_pgs(job.get_backend().cluster, pool).empty();
+    };
+    if (!osds.empty() && std::ranges::all_of(pools, is_complete)) osds.clear();
     return serialize(std::pair(pools, osds));
   });
-  std::tie(pools_, down_osds_) = deserialize<std::pair<decltype(pools_), decltype(down_osds_)>>(value);
+  std::tie(pools_, down_osds_) = deserialize<ReplicatedPools>(value);
 }
 
 // A data pool has many more PGs, and the log of one rarely has an object that is absent.
@@ -239,6 +252,7 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) cons
   const uint64_t request_count = select_replica_requests(coordinator_, settings, pools_);
   const std::string has_earlier_failure =
       coordinator_.memoize_value("has_earlier_osd_failure", [&] { return serialize(wait_for_down_osds()); });
+  for (const store::PoolId pool : pools_) comparator_->require_readable_replicas(pool);
   std::map<store::PoolId, uint32_t> copy_counts;
   if (const store::PoolId pool = settings.metadata_pool; pools_.contains(pool)) {
     digest_replicas(coordinator_, *comparator_, pool, request_count);
@@ -258,9 +272,25 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) cons
     summary.finding_counts[audit::Finding::kReplicaUnreadable] = count;
 }
 
+void ReplicaComparison::require_complete_scan(const scan::PoolStates& scanned_states) const {
+  const std::optional<std::string> totals = coordinator_.get_value(job::kScanTotalsValue);
+  if (pools_.empty() || !totals) return;
+  admin::require_no_stored_refusal(job_);
+  const store::PoolId metadata_pool = job_.get_parameters().settings.metadata_pool;
+  // Such a PG cannot be repaired, and has the finding replica-unreadable for the objects that the plan
+  // creates.
+  std::set<std::string> skipped_pg_ids;
+  if (!down_osds_.empty()) skipped_pg_ids = list_undersized_pgs(job_.get_backend().cluster, metadata_pool);
+  require_complete_listings(coordinator_, job_, scanned_states,
+                            deserialize<scan::ScanTotals>(*totals).listed_object_count, skipped_pg_ids);
+  if (pools_.contains(metadata_pool)) require_complete_dirfrags(coordinator_, job_);
+}
+
 void require_equal_replicas(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   if (!coordinator.open_cursor(kUnreadReplicasDataset, {})->is_valid()) return;
   admin::require_no_stored_refusal(job);
+  for (const store::PoolId pool : read_replicated_pools(coordinator))
+    job.get_backend().cluster.get_replica_comparator()->require_readable_replicas(pool);
   const std::string name =
       fmt::format("{}.{}", kCompareFunction, coordinator.increment_value("replica_comparison_count"));
   run_comparison(coordinator, job, name, "check", kUnreadReplicasDataset, name + ".unread");

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "job/recovery_job.h"
+#include "scan/pool_state.h"
 
 namespace nsrebuild::recovery {
 
@@ -23,6 +24,9 @@ class ReplicaComparison {
   // Throws Error(kRefused), with the repair, if the copies of an object differ. Adds the findings about
   // unread copies to the audit log and to `summary`.
   void compare_planned_objects(plan::PlanSummary& summary) const;
+
+  // Refuses likewise if the scan, which began at `scanned_states`, has omitted objects or dentries.
+  void require_complete_scan(const scan::PoolStates& scanned_states) const;
 
  private:
   bool wait_for_down_osds() const;

@@ -36,15 +36,14 @@ class SystemObjects {
       add_listed_object(std::string(cursor->get_payload()));
     }
     for (const cephfs::Rank rank : ranks) {
-      compares_data_[cephfs::format_journal_pointer_object_name(rank)] = true;
-      compares_data_[cephfs::format_inode_table_object_name(rank)] = true;
-      compares_data_[cephfs::format_session_map_object_name(rank)] = true;
+      names_.insert(cephfs::format_journal_pointer_object_name(rank));
+      names_.insert(cephfs::format_inode_table_object_name(rank));
+      names_.insert(cephfs::format_session_map_object_name(rank));
     }
-    compares_data_[cephfs::kSnapTableObjectName] = true;
+    names_.insert(cephfs::kSnapTableObjectName);
   }
 
-  // By object name, ReplicaRequest::compares_data.
-  const std::map<std::string, bool>& get_objects() const { return compares_data_; }
+  const std::set<std::string>& get_names() const { return names_; }
 
  private:
   void add_log(const evidence::JournalReport& report) {
@@ -53,7 +52,6 @@ class SystemObjects {
                               : std::vector{cephfs::get_journal_inode(report.rank),
                                             cephfs::get_backup_journal_inode(report.rank)};
     for (const cephfs::InodeNumber inode : inodes) {
-      if (report.is_header_lost || !report.lost_ranges.empty()) damaged_logs_.insert(inode);
       add_log_objects(inode, 0, 0);
       for (const auto& [begin, end] : report.lost_ranges) {
         const uint64_t first = begin / cephfs::kJournalObjectSize;
@@ -66,19 +64,17 @@ class SystemObjects {
   void add_listed_object(const std::string& name) {
     const std::optional<cephfs::ObjectId> id = cephfs::parse_object_name(name);
     if (id) add_log_objects(id->inode, id->index, id->index);
-    compares_data_.try_emplace(name, false);
+    names_.insert(name);
   }
 
-  // Each entry of a log without damage has been decoded, so no other copy of its bytes is needed.
   void add_log_objects(cephfs::InodeNumber inode, uint64_t first, uint64_t last) {
     for (uint64_t index = first - std::min(first, kAdjacentObjectCount); index <= last + kAdjacentObjectCount;
          ++index) {
-      compares_data_[cephfs::format_object_name(inode, index)] = index == 0 || damaged_logs_.contains(inode);
+      names_.insert(cephfs::format_object_name(inode, index));
     }
   }
 
-  std::set<cephfs::InodeNumber> damaged_logs_;
-  std::map<std::string, bool> compares_data_;
+  std::set<std::string> names_;
 };
 
 void select_objects(engine::TaskContext& context) {
@@ -95,13 +91,13 @@ void select_objects(engine::TaskContext& context) {
     // data.
     if (change.part_index == 0 && change.object.rados_namespace.empty() &&
         (is_metadata || !change.prior_version))
-      add_request(change.object.pool, {change.object.name, is_metadata});
+      add_request(change.object.pool, {change.object.name});
   };
   const auto select_keys = [&](std::span<const uint64_t> keys) {
     if (keys.front() == 0) {
       const SystemObjects system_objects(context, parameters.ranks);
-      for (const auto& [name, compares_data] : system_objects.get_objects())
-        add_request(parameters.metadata_pool, {name, compares_data});
+      for (const std::string& name : system_objects.get_names())
+        add_request(parameters.metadata_pool, {name});
     }
     for (const uint64_t key : keys) changes.read_group(key, add_change);
   };

@@ -50,6 +50,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
                    std::string_view header)
       : owner_(owner),
         directory_(dirfrag.inode),
+        object_version_(attributes.version),
         has_backtrace_or_header_(attributes.backtrace || !header.empty()) {
     summary_.frag = dirfrag.frag;
     if (const auto fnode = evidence::try_decode_fnode(header)) {
@@ -60,6 +61,7 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
   void visit_entry(std::string_view omap_key, std::string_view value) override {
     ++summary_.key_count;
     const auto key = cephfs::parse_dentry_key(omap_key);
+    if (!key || key->is_head()) ++head_key_count_;
     if (key && summary_.key_count <= evidence::NameFilter::kMaxNameCount)
       name_hashes_.push_back(evidence::NameFilter::hash_name(key->name));
     const cephfs::Dentry& dentry = owner_.dentry_;
@@ -88,6 +90,12 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
     owner_.totals_.counts.count_object(is_empty ? Category::kEmptyDirfrag : Category::kDirfrag);
     owner_.totals_.counts.dentry_count += summary_.key_count;
     if (is_empty) return;
+    if (summary_.fnode &&
+        head_key_count_ < static_cast<uint64_t>(summary_.fnode->fragstat.file_count) +
+                              static_cast<uint64_t>(summary_.fnode->fragstat.subdirectory_count)) {
+      owner_.totals_.incomplete_dirfrags.push_back(
+          {cephfs::format_object_name(directory_, summary_.frag.value), object_version_, summary_.key_count});
+    }
     const auto most_common =
         std::max_element(owner_counts_.begin(), owner_counts_.end(),
                          [](const auto& left, const auto& right) { return left.second < right.second; });
@@ -142,6 +150,8 @@ class EvidenceExtractor::DirfragExtractor : public DirfragVisitor {
 
   EvidenceExtractor& owner_;
   cephfs::InodeNumber directory_;
+  uint64_t object_version_;
+  uint64_t head_key_count_ = 0;
   bool has_backtrace_or_header_;
   evidence::FragmentSummary summary_;
   std::vector<uint32_t> name_hashes_;

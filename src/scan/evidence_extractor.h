@@ -10,6 +10,7 @@
 #include "scan/ancestor_chain.h"
 #include "scan/object_counts.h"
 #include "scan/object_visitor.h"
+#include "scan/scan_counts.h"
 
 namespace nsrebuild::scan {
 
@@ -26,6 +27,7 @@ class EvidenceExtractor : public ObjectVisitor {
     std::vector<std::string> system_object_names;  // For kSystemObjectsDataset.
     std::string manifest;          // Without whiteouts, which an OSD removes when it trims snapshots.
     std::set<int64_t> writer_ids;  // For kWritersDataset.
+    std::vector<IncompleteDirfrag> incomplete_dirfrags;
   };
 
   // With `is_secondary_pool`, an xattr in an incompatible encoding makes the backtrace corrupt.

@@ -22,7 +22,6 @@ namespace nsrebuild::store {
 namespace {
 
 constexpr size_t kMaxPendingCount = 128;
-constexpr size_t kMaxPendingDataCount = 32;  // A page of data is four times as large as one of dentries.
 constexpr std::chrono::microseconds kLogPollInterval{200};
 // A count, unlike a deadline, does not expire while the process is stopped.
 constexpr int kMaxLogPollCount = 50'000;
@@ -94,9 +93,8 @@ std::vector<std::optional<int32_t>> BalancedReader::read_objects(
   librados::IoCtx& io_context = client_->get_io_context(first_object.pool, first_object.rados_namespace);
   std::deque<ReadOperation> pending;
   for (size_t index = 0; index < requests.size(); ++index, pending.pop_front()) {
-    while (index + pending.size() < requests.size()) {
+    while (pending.size() < kMaxPendingCount && index + pending.size() < requests.size()) {
       const auto& [read, copy_index] = requests[index + pending.size()];
-      if (pending.size() >= (read.data ? kMaxPendingDataCount : kMaxPendingCount)) break;
       if (rate_limiter_.is_enabled())
         std::this_thread::sleep_until(rate_limiter_.reserve_slot(std::chrono::steady_clock::now()));
       if (are_shortcuts_enabled()) select_next_copy(copy_index);

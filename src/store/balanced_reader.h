@@ -23,7 +23,7 @@ struct LoggedReply {
 std::optional<LoggedReply> parse_logged_reply(std::string_view line);
 
 struct CopyRequest {
-  ReadRequest read;
+  ReadRequest read;  // Without `data`: see ReplicaRequest.
   // A hint: consecutive values select the PG's acting OSDs in turn. Where it fails, the OSD is a random one.
   uint32_t copy_index = 0;
 };

@@ -10,7 +10,6 @@ namespace nsrebuild::store {
 namespace {
 
 constexpr uint64_t kKeysPerPage = 512;
-constexpr uint64_t kBytesPerPage = 1 << 20;
 // An object that is written during each of this many rounds has no state to compare.
 constexpr int kMaxRepeatedRoundCount = 16;
 
@@ -31,15 +30,14 @@ PageSummary summarize_page(const ReadResult& result) {
   PageSummary page{result.exists, result.version, result.size, result.omap.size()};
   if (result.has_more_omap && !result.omap.empty()) page.last_key = result.omap.back().first;
   std::string bytes;
-  Serializer(bytes).append_values(result.exists, result.version, result.size, result.data, result.xattrs,
+  Serializer(bytes).append_values(result.exists, result.version, result.size, result.xattrs,
                                   result.omap_header, result.omap, result.has_more_omap);
   page.digest = XXH3_64bits(bytes.data(), bytes.size());
   return page;
 }
 
 ObjectComparison::ObjectComparison(PoolId pool, const ReplicaRequest& request, size_t copy_count)
-    : compares_data_(request.compares_data),
-      copy_count_(copy_count),
+    : copy_count_(copy_count),
       page_request_{.object = {pool, "", request.name},
                     .xattrs = true,
                     .omap_header = true,
@@ -91,23 +89,11 @@ void ObjectComparison::complete_round() {
   }
   previous_pages_.clear();
   repeated_round_count_ = 0;
+  version_ = first_page.version;
   equal_key_count_ += first_page.key_count;
   pages_.clear();
-  is_complete_ = !difference_.empty() || !request_next_page(first_page);
-}
-
-// An OSD checks its stored digest in a read of all of an object's data, and a replica aborts if that fails.
-// So the first byte is a page of its own.
-bool ObjectComparison::request_next_page(const PageSummary& page) {
-  if (page.last_key) {
-    page_request_.omap_range->start_after = *page.last_key;
-    return true;
-  }
-  const uint64_t offset = page_request_.data ? page_request_.data->offset + page_request_.data->length : 0;
-  if (!compares_data_ || page.size <= std::max<uint64_t>(offset, 1)) return false;
-  page_request_ = {.object = page_request_.object,
-                   .data = ByteRange{offset, offset == 0 ? 1 : kBytesPerPage}};
-  return true;
+  is_complete_ = !difference_.empty() || !first_page.last_key;
+  if (!is_complete_) page_request_.omap_range->start_after = *first_page.last_key;
 }
 
 }  // namespace nsrebuild::store

@@ -33,6 +33,10 @@ class ObjectComparison {
   // See ReplicaResult::difference.
   const std::string& get_difference() const { return difference_; }
 
+  // Of the pages that were equal.
+  uint64_t get_version() const { return version_; }
+  uint64_t get_key_count() const { return equal_key_count_; }
+
   // Records a reply to get_page_request(). Returns whether it has completed the round.
   bool add_page(int32_t osd, PageSummary page);
   // Completes the current round without the other OSDs, and expects no more copies of the later pages.
@@ -41,14 +45,13 @@ class ObjectComparison {
  private:
   void complete_round();
   bool has_confirmed_difference() const;
-  bool request_next_page(const PageSummary& page);
 
-  bool compares_data_;
   size_t copy_count_;
   ReadRequest page_request_;
   std::map<int32_t, PageSummary> pages_;           // By OSD.
   std::map<int32_t, PageSummary> previous_pages_;  // Of the previous round, if their versions differed.
   int repeated_round_count_ = 0;
+  uint64_t version_ = 0;
   uint64_t equal_key_count_ = 0;
   std::string difference_;
   bool is_complete_ = false;

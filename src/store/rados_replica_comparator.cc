@@ -2,6 +2,7 @@
 // decides only how many reads that takes.
 #include "store/rados_replica_comparator.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -11,6 +12,8 @@
 #include "store/balanced_reader.h"
 #include "store/ceph_json.h"
 #include "store/object_comparison.h"
+#include "store/osd_map_history.h"
+#include "store/pg_stats.h"
 #include "store/pg_versions.h"
 #include "store/placement.h"
 
@@ -54,6 +57,22 @@ class RadosReplicaComparator : public ReplicaComparator {
     return osds;
   }
 
+  // A balanced read asserts that the primary is the first acting OSD.
+  void require_readable_replicas(PoolId pool) override {
+    for (const nlohmann::json& entry :
+         read_osd_map(client_, std::nullopt).value("primary_temp", nlohmann::json::array())) {
+      if (entry.is_number()) continue;  // Ceph 16 lists the PGs and their OSDs in turn.
+      const std::string pg_id = entry.is_object() ? entry.at("pgid") : entry;
+      if (!pg_id.starts_with(fmt::format("{}.", pool))) continue;
+      throw Error(
+          fmt::format("PG {0} has a primary_temp, with which librados cannot read its replicas; run "
+                      "`ceph osd rm-primary-temp {0}`, or before Ceph 18 `ceph osd primary-temp {0} -- "
+                      "-1`, and repeat the command",
+                      pg_id),
+          ExitCode::kRefused);
+    }
+  }
+
   void enable_replica_reads(PoolId pool) override {
     const uint32_t pg_count = cluster_.get_pool(pool).pg_count;
     write_version_probes(client_, pool, pg_count, list_pg_indices_by_position(pg_count));
@@ -75,12 +94,33 @@ class RadosReplicaComparator : public ReplicaComparator {
       std::erase_if(objects, [&](const PendingObject& object) {
         object.result->pg_id = format_pg_id(pool, compute_object_pg(object, info));
         object.result->difference = object.comparison.get_difference();
+        object.result->version = object.comparison.get_version();
+        object.result->key_count = object.comparison.get_key_count();
         return object.comparison.is_complete();
       });
       if (objects.empty()) return results;
       info = cluster_.get_pool(pool);
       resume_objects(objects, info);
     }
+  }
+
+  PgObjectCounts query_object_counts(PoolId pool, std::span<const uint32_t> pg_indexes) override {
+    std::optional<std::vector<PgStats>> pgs;
+    if (!pg_indexes.empty()) pgs = query_primary_pg_stats(client_, pool, pg_indexes);
+    PgObjectCounts result;
+    if (!pgs) {
+      pgs = query_pg_stats(client_, pool);
+      result.is_current = !pgs;
+    }
+    if (!pgs && pg_indexes.empty())
+      pgs = query_primary_pg_stats(client_, pool,
+                                   list_pg_indices_by_position(cluster_.get_pool(pool).pg_count));
+    for (const PgStats& pg : pgs.value_or(std::vector<PgStats>())) {
+      const uint32_t index = std::stoul(pg.pg_id.substr(pg.pg_id.find('.') + 1), nullptr, 16);
+      if (pg.head_count && (pg_indexes.empty() || std::ranges::binary_search(pg_indexes, index)))
+        result.counts[index] = *pg.head_count;
+    }
+    return result;
   }
 
   std::vector<PgCopies> list_pg_copies(PoolId pool) override {

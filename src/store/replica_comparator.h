@@ -11,12 +11,12 @@
 
 namespace nsrebuild::store {
 
+// The version, size, xattrs and omap are compared. The data is never read, because an OSD aborts at a read
+// error in the data of a replica. A primary checks its own data, and replaces it from a replica.
 struct ReplicaRequest {
-  std::string name;  // In the default RADOS namespace.
-  // The version, size, xattrs and omap are always compared. An OSD can abort if it meets a read error in the
-  // data of a replica.
-  bool compares_data = false;
-  NSREBUILD_FIELDS(name, compares_data)
+  std::string name;          // In the default RADOS namespace.
+  bool unused_flag = false;  // Stored requests have this field.
+  NSREBUILD_FIELDS(name, unused_flag)
 };
 
 struct ReplicaResult {
@@ -24,7 +24,10 @@ struct ReplicaResult {
   std::string difference;  // Describes the copy of each OSD. Empty if the copies that were read are equal.
   bool is_undersized = false;        // The PG has fewer OSDs than the pool's size.
   std::vector<int32_t> unread_osds;  // They belong to the PG and are up, but have not returned their copy.
-  uint32_t read_count = 0;           // Not serialized.
+  // These are not serialized. Without a difference, the last two are those of the copies that were read.
+  uint32_t read_count = 0;
+  uint64_t version = 0;
+  uint64_t key_count = 0;
   NSREBUILD_FIELDS(pg_id, difference, is_undersized, unread_osds)
 };
 
@@ -40,6 +43,12 @@ struct PgCopies {
   std::vector<std::string> hosts;  // Of the acting OSDs, by copy index. An unknown one is empty.
 };
 
+// The objects that a listing of each PG must have, by the statistics that its OSDs keep.
+struct PgObjectCounts {
+  std::map<uint32_t, uint64_t> counts;  // By PG index. Omits a PG whose count is unknown or an estimate.
+  bool is_current = true;               // If not, they are from ceph-mgr, and some seconds old.
+};
+
 // Every method is thread-safe, and throws StoreError with ETIMEDOUT while a PG does not answer.
 class ReplicaComparator {
  public:
@@ -47,6 +56,10 @@ class ReplicaComparator {
 
   // Returns the OSDs that are down, each with the OSD map epoch in which it was marked down.
   virtual std::map<int32_t, uint32_t> query_down_osds() = 0;
+
+  // Throws Error(kRefused), with the remedy, if librados would abort in a read of a replica of `pool`. Call
+  // it before compare_copies and digest_copies, in one process: it reads the whole OSD map.
+  virtual void require_readable_replicas(PoolId /*pool*/) {}
 
   // Makes the replicas serve reads of all objects that have been written so far. It creates and removes an
   // object in each PG, outside the default RADOS namespace, and so raises the PG's version.
@@ -56,6 +69,12 @@ class ReplicaComparator {
   // PG whose replica refuses a read. With `waits_for_recovery`, it waits about 30 s for such a replica.
   virtual std::vector<ReplicaResult> compare_copies(PoolId pool, std::span<const ReplicaRequest> requests,
                                                     bool waits_for_recovery) = 0;
+
+  // Asks the primaries of the sorted `pg_indexes`, or ceph-mgr for all PGs if that is empty. Each source
+  // stands in for the other, because a primary answers only a key with the OSD capability `allow *`.
+  virtual PgObjectCounts query_object_counts(PoolId /*pool*/, std::span<const uint32_t> /*pg_indexes*/) {
+    return {};
+  }
 
   virtual std::vector<PgCopies> list_pg_copies(PoolId pool) = 0;
 

@@ -10,6 +10,7 @@ import pytest
 pytest.register_assert_rewrite("cases", "harness")
 
 from harness.cluster import Cluster  # noqa: E402
+from harness.crashes import list_crashed_processes, list_logged_crashes, record_processes  # noqa: E402
 from harness.failure_reporting import FailureReportingPlugin  # noqa: E402
 from harness.known_issues import mark_expected_failures  # noqa: E402
 from harness.process import BUILD_DIRECTORY, run_program  # noqa: E402
@@ -110,12 +111,22 @@ def isolate_network():
         run_program("ip", "link", "set", "lo", "up")
 
 
+@pytest.fixture(autouse=True)
+def nsrebuild_processes():
+    """Fails the test if one of them has crashed."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        processes = record_processes(monkeypatch)
+        yield processes
+    assert list_crashed_processes(processes) == []
+
+
 @pytest.fixture
 def start_cluster(request):
     """A function with the parameters of Cluster. The logs of a failed test are saved in build/e2e-logs."""
 
     def destroy_cluster(cluster):
-        has_failed = getattr(request.node, "has_failed", False)
+        crashes = list_logged_crashes(cluster.directory / "log", cluster.expected_aborts)
+        has_failed = getattr(request.node, "has_failed", False) or bool(crashes)
         keep_directory = has_failed and request.config.getoption("keep_failed")
         try:
             if has_failed:
@@ -125,6 +136,7 @@ def start_cluster(request):
                 shutil.copytree(cluster.directory / "log", log_directory, dirs_exist_ok=True)
         finally:
             cluster.destroy_cluster(keep_directory)
+        assert not crashes, "\n".join(crashes)
 
     def create_cluster(device_access=False, **parameters):
         cluster = Cluster(**parameters)

@@ -15,6 +15,7 @@ from test_runbook import configure_keyrings, run_section, start_agent
 from test_unsafe_pools import SCRUB_CONF, create_tree
 
 JOURNAL_OBJECT = "200.00000001"
+DATA_OBJECTS = ("200.00000000", JOURNAL_OBJECT, "mds0_inotable", "1.00000000.inode")
 
 
 def locate_object(cluster, name, pool=None):
@@ -49,12 +50,10 @@ def write_garbage_file(cluster, length):
     return path
 
 
-def drop_data_digest(cluster, name):
-    """Otherwise the primary notices bad data when it reads the whole object, and repairs its copy."""
-    pool = cluster.open_pool(cluster.metadata_pool)
-    data = read_object(pool, name)
-    pool.write(name, data[1:2], 1)
-    return len(data)
+def make_data_edit(cluster, name):
+    """Returns an edit that replaces the object's data by garbage with valid BlueStore checksums."""
+    data = read_object(cluster.open_pool(cluster.metadata_pool), name)
+    return name, "set-bytes", write_garbage_file(cluster, len(data))
 
 
 def list_finding_codes(cluster):
@@ -94,10 +93,10 @@ def test_each_kind_of_bad_copy_is_refused_until_the_runbook_has_repaired_it(star
         ("mds_snaptable", "remove"),
         ("mds0_sessionmap", "remove"),
     ]
-    for name in ("200.00000000", JOURNAL_OBJECT, "mds0_inotable", "1.00000000.inode"):
-        edits.append((name, "set-bytes", write_garbage_file(cluster, drop_data_digest(cluster, name))))
+    # The primary finds these by its stored digests, and replaces them from a replica.
+    data_edits = [make_data_edit(cluster, name) for name in DATA_OBJECTS]
     pg_id, (primary, *_) = locate_object(cluster, JOURNAL_OBJECT)
-    restart_after_edits(cluster, primary, edits)
+    restart_after_edits(cluster, primary, edits + data_edits)
     start_agent(cluster)
 
     refusal = cluster.recover_filesystem("--id", "nsrebuild", expected_code=EXIT_REFUSED).stderr
@@ -110,6 +109,19 @@ def test_each_kind_of_bad_copy_is_refused_until_the_runbook_has_repaired_it(star
     cluster.recover_filesystem("--restart", "--id", "nsrebuild")
     assert not list_finding_codes(cluster) & {"attributes-lost", "journal-damaged", "replica-unreadable"}
     assert_trees_equal(assert_usable(cluster, recover_again=False), expected)
+
+
+def test_bad_data_without_a_digest_is_refused(start_cluster):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1)
+    create_tree(cluster)
+    pool = cluster.open_pool(cluster.metadata_pool)
+    for name in DATA_OBJECTS:
+        pool.write(name, read_object(pool, name)[1:2], 1)  # A partial write drops the digest.
+    _, (primary, _) = locate_object(cluster, JOURNAL_OBJECT)
+    restart_after_edits(cluster, primary, [make_data_edit(cluster, name) for name in DATA_OBJECTS])
+    result = cluster.run_nsrebuild("plan", expected_code=None)
+    assert result.returncode == EXIT_REFUSED, "the primary's data was believed"
+    assert f"the copies of {len(DATA_OBJECTS)} objects differ" in result.stderr
 
 
 @pytest.mark.parametrize("is_header_lost", [False, True], ids=["header", "no_header"])
@@ -129,11 +141,12 @@ def test_refusal_ends_without_a_manager_once_the_copies_are_equal(start_cluster)
     cluster = start_cluster(osds=2, replicas=2, pgs=1)
     create_tree(cluster)
     pg_id, (primary, replica) = locate_object(cluster, "mds_snaptable")
-    restart_after_edits(cluster, primary, [("mds_snaptable", "remove")])
+    edit = ("mds_snaptable", "set-attr", "_added", write_garbage_file(cluster, 100))
+    restart_after_edits(cluster, primary, [edit])
     cluster.run_nsrebuild("plan", expected_code=EXIT_REFUSED)
     refusal = cluster.run_nsrebuild("plan", "--restart", expected_code=EXIT_REFUSED).stderr
     assert f"inconsistent PGs ({pg_id})" in refusal
-    restart_after_edits(cluster, replica, [("mds_snaptable", "remove")])
+    restart_after_edits(cluster, replica, [edit])
     cluster.run_nsrebuild("plan", "--restart")
 
 

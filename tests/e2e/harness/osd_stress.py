@@ -196,7 +196,10 @@ class FaultInjector:
 def has_unmountable_osd(cluster):
     """Ceph 16.2.15 can write a BlueFS log that links a file twice, and then aborts when it starts."""
     assertion = b"FAILED ceph_assert(r == q->second->file_map.end())"
-    return any(assertion in path.read_bytes() for path in cluster.directory.glob("log/osd.*.log"))
+    names = [path.stem for path in cluster.directory.glob("log/osd.*.log") if assertion in path.read_bytes()]
+    for name in names:
+        cluster.expect_abort(name)
+    return bool(names)
 
 
 def build_command_line(cluster, command, osd_ids, pool_ids, *arguments):

@@ -31,7 +31,7 @@ class ReplicatedCluster : public lab::MemoryCluster, store::ReplicaComparator {
 
   std::map<std::string, store::ReplicaResult>
       results;  // By object name. The other objects' copies are equal.
-  std::map<std::pair<store::PoolId, std::string>, bool> requests;  // ReplicaRequest::compares_data
+  std::set<std::pair<store::PoolId, std::string>> requests;
   std::vector<std::string> hosts = {"a", "a", "a"};  // Of the three OSDs, which have the only PG.
   // By object name, the result for the last copy. The other objects' digests are equal.
   std::map<std::string, std::optional<store::CopyDigest>> last_digests;
@@ -62,7 +62,7 @@ class ReplicatedCluster : public lab::MemoryCluster, store::ReplicaComparator {
     const std::lock_guard lock(mutex_);
     std::vector<store::ReplicaResult> batch_results;
     for (const store::ReplicaRequest& request : batch) {
-      requests[{pool, request.name}] = request.compares_data;
+      requests.emplace(pool, request.name);
       batch_results.push_back(results.contains(request.name) ? results.at(request.name)
                                                              : store::ReplicaResult{});
     }
@@ -125,23 +125,22 @@ TEST_F(ReplicaComparisonTest, ComparesEachMetadataObjectThatChangesAndNoOtherDir
   EXPECT_GT(unchanged_count, 0);
 }
 
-TEST_F(ReplicaComparisonTest, ComparesEachLostObjectOfALogAndTheDataOfDamagedLogsOnly) {
+TEST_F(ReplicaComparisonTest, ComparesEachLostObjectOfALog) {
   const store::PoolId pool = parameters_.metadata_pool;
   cephfs::JournalHeader header = cephfs::make_journal_header(pool, 100 * cephfs::kJournalObjectSize);
   store_.write_object(
       {.object = {pool, "", "500.00000000"}, .replace_data = cephfs::encode_journal_header(header)});
   store_.write_object({.object = {pool, "", "500.00000064"}});
   plan_job();
-  EXPECT_THAT(replicated_.requests, Contains(Pair(Pair(pool, "500.00000000"), true)));
-  EXPECT_THAT(replicated_.requests, Contains(Pair(Pair(pool, "500.00000065"), false)));
+  EXPECT_THAT(replicated_.requests, Contains(Pair(pool, "500.00000000")));
+  EXPECT_THAT(replicated_.requests, Contains(Pair(pool, "500.00000065")));
 
   header.write_position = 200 * cephfs::kJournalObjectSize;
   store_.write_object(
       {.object = {pool, "", "500.00000000"}, .replace_data = cephfs::encode_journal_header(header)});
   plan_job();
   for (uint64_t index = 100; index < 200; ++index)
-    EXPECT_THAT(replicated_.requests,
-                Contains(Pair(Pair(pool, cephfs::format_object_name(0x500, index)), true)));
+    EXPECT_THAT(replicated_.requests, Contains(Pair(pool, cephfs::format_object_name(0x500, index))));
 }
 
 TEST_F(ReplicaComparisonTest, SeveralHostsCompareOnlyTheObjectsWithoutEqualDigestsFromAllOsds) {
@@ -153,7 +152,7 @@ TEST_F(ReplicaComparisonTest, SeveralHostsCompareOnlyTheObjectsWithoutEqualDiges
   replicated_.results["mds0_sessionmap"] = {.pg_id = "1.0", .unread_osds = {2}};
   const job::RecoveryJob job = plan_job();
   std::vector<std::string> names;
-  for (const auto& [object, compares_data] : replicated_.requests) {
+  for (const auto& object : replicated_.requests) {
     if (object.first == parameters_.metadata_pool) names.push_back(object.second);
   }
   EXPECT_THAT(names, ::testing::UnorderedElementsAre("mds_snaptable", "mds0_inotable", "mds0_sessionmap"));

@@ -25,21 +25,18 @@ class ObjectComparisonTest : public ::testing::Test {
   }
 
   // Compares a primary that has `contents_` with a replica that has them after `change`.
-  std::string compare_copies(const std::function<void(WriteRequest&)>& change, bool compares_data = true,
+  std::string compare_copies(const std::function<void(WriteRequest&)>& change,
                              uint64_t replica_key_limit = UINT64_MAX) {
     std::array<lab::MemoryStore, 2> osds;
     WriteRequest request = contents_;
     osds[0].write_object(request);
     change(request);
     osds[1].write_object(request);
-    ObjectComparison comparison(kObject.pool, {kObject.name, compares_data}, osds.size());
+    ObjectComparison comparison(kObject.pool, {kObject.name}, osds.size());
     for (int32_t osd = 0; !comparison.is_complete(); osd ^= 1) {
       ReadRequest read = comparison.get_page_request();
-      if (read.data) {
-        EXPECT_LT(read.data->length, kSize) << "a replica aborts if a read of all data fails its digest";
-      } else if (osd == 1) {
-        read.omap_range->max_entries = std::min(read.omap_range->max_entries, replica_key_limit);
-      }
+      EXPECT_FALSE(read.data) << "a replica aborts at a read error in its data";
+      if (osd == 1) read.omap_range->max_entries = std::min(read.omap_range->max_entries, replica_key_limit);
       comparison.add_page(osd, summarize_page(osds[osd].read_object(read)));
     }
     return comparison.get_difference();
@@ -53,7 +50,7 @@ class ObjectComparisonTest : public ::testing::Test {
 
 TEST_F(ObjectComparisonTest, EqualCopiesHaveNoDifferenceWhateverThePageLimitOfAnOsd) {
   for (const uint64_t limit : {UINT64_MAX, uint64_t{100}})
-    EXPECT_EQ(compare_copies([](WriteRequest& /*request*/) {}, true, limit), "");
+    EXPECT_EQ(compare_copies([](WriteRequest& /*request*/) {}, limit), "");
 }
 
 TEST_F(ObjectComparisonTest, EachPartOfAnObjectIsCompared) {
@@ -63,18 +60,11 @@ TEST_F(ObjectComparisonTest, EachPartOfAnObjectIsCompared) {
       [](WriteRequest& request) { request.set_omap["1500"] = "value"; },
       [](WriteRequest& request) { request.omap_header = "other"; },
       [](WriteRequest& request) { request.set_xattrs.clear(); },
-      [](WriteRequest& request) { request.replace_data->front() = 'y'; },
-      [](WriteRequest& request) { request.replace_data->at(1 << 20) = 'y'; },
-      [](WriteRequest& request) { request.replace_data->back() = 'y'; }};
+      [](WriteRequest& request) { request.replace_data->pop_back(); }};
   for (size_t index = 0; index < changes.size(); ++index)
-    EXPECT_THAT(compare_copies(changes[index], true, 100), HasSubstr("osd.1 has version")) << index;
+    EXPECT_THAT(compare_copies(changes[index], 100), HasSubstr("osd.1 has version")) << index;
   EXPECT_THAT(compare_copies([](WriteRequest& request) { request = {.object = kObject, .remove = true}; }),
               HasSubstr("osd.1 has no copy"));
-}
-
-TEST_F(ObjectComparisonTest, OnlyTheSizeOfTheDataIsComparedOnRequest) {
-  EXPECT_EQ(compare_copies([](WriteRequest& request) { request.replace_data->back() = 'y'; }, false), "");
-  EXPECT_NE(compare_copies([](WriteRequest& request) { request.replace_data->pop_back(); }, false), "");
 }
 
 TEST_F(ObjectComparisonTest, RepeatedRepliesOfOneOsdCompleteNoPage) {

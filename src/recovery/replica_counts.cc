@@ -1,0 +1,162 @@
+#include "recovery/replica_counts.h"
+
+#include <fmt/format.h>
+
+#include "admin/pool_conditions.h"
+#include "engine/groups.h"
+#include "scan/manifest.h"
+#include "scan/scan_counts.h"
+#include "store/placement.h"
+
+namespace nsrebuild::recovery {
+namespace {
+
+constexpr char kStageName[] = "count_replica_keys";
+constexpr Dataset<std::string> kOmissionsDataset{"omitted_dentries"};
+// An OSD reports to ceph-mgr every 5 s by default.
+constexpr int kMaxReportPollCount = 20;
+constexpr std::chrono::seconds kReportPollInterval{1};
+constexpr size_t kMaxDescribedCount = 10;
+
+[[noreturn]] void refuse_job(const job::RecoveryJob& job, std::vector<std::string> omissions) {
+  if (omissions.size() > kMaxDescribedCount) {
+    omissions[kMaxDescribedCount] = "and others";
+    omissions.resize(kMaxDescribedCount + 1);
+  }
+  const std::string message = fmt::format(
+      "the scan is incomplete ({}). Stop each primary OSD whose disk is damaged, or else repair the PGs; {}",
+      fmt::join(omissions, "; "), admin::kPgRepairAdvice);
+  admin::InconsistentPgsError(message, {}).store_refusal(job);
+  admin::require_no_stored_refusal(job);
+  throw Error(message, ExitCode::kRefused);
+}
+
+void count_replica_keys(engine::TaskContext& context, store::ReplicaComparator& comparator) {
+  const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
+  engine::GroupReader reader(context, scan::kIncompleteDirfragsDataset);
+  engine::for_each_key_batch(
+      context, {scan::kIncompleteDirfragsDataset}, [&](std::span<const uint64_t> keys) {
+        std::vector<scan::IncompleteDirfrag> dirfrags;
+        std::vector<store::ReplicaRequest> requests;
+        for (const uint64_t key : keys) {
+          reader.read_group(key, [&](scan::IncompleteDirfrag&& dirfrag) {
+            requests.push_back({dirfrag.name});
+            dirfrags.push_back(std::move(dirfrag));
+          });
+        }
+        for (auto dirfrag = dirfrags.begin();
+             const store::ReplicaResult& result : comparator.compare_copies(pool, requests, false)) {
+          const auto& [name, version, key_count] = *dirfrag++;
+          if (result.difference.empty() && (result.version != version || result.key_count <= key_count))
+            continue;
+          const std::string copies = result.difference.empty()
+                                         ? fmt::format("the OSDs now return {}", result.key_count)
+                                         : result.difference;
+          context.get_output(kOmissionsDataset)
+              .append_record(scan::get_manifest_key(pool, store::compute_position("", name)),
+                             fmt::format("it read {} omap keys of {} in PG {}, and {}", key_count, name,
+                                         result.pg_id, copies));
+        }
+      });
+}
+
+// By PG index.
+std::vector<uint64_t> read_listed_counts(engine::DatasetReader& datasets, store::PoolId pool,
+                                         size_t pg_count) {
+  std::vector<uint64_t> counts(pg_count);
+  for (auto cursor =
+           datasets.open_cursor(scan::kListedCountsDataset,
+                                {scan::get_manifest_key(pool, 0), scan::get_manifest_key(pool, UINT32_MAX)});
+       cursor->is_valid(); cursor->advance()) {
+    counts[store::compute_pg_index(static_cast<uint32_t>(cursor->get_key()), pg_count)] +=
+        cursor->get_record();
+  }
+  return counts;
+}
+
+// Removes from `statistics` the PGs that have had all of their objects listed, or may have gained objects
+// since `scanned`. Returns the indexes of the others.
+std::vector<uint32_t> keep_incomplete_pgs(store::Cluster& cluster, store::PoolId pool,
+                                          const scan::PoolState& scanned,
+                                          std::span<const uint64_t> listed_counts,
+                                          store::PgObjectCounts& statistics) {
+  std::erase_if(statistics.counts, [&](const auto& entry) {
+    return entry.first >= listed_counts.size() || entry.second <= listed_counts[entry.first];
+  });
+  if (statistics.counts.empty()) return {};
+  const std::vector<uint64_t> versions = cluster.query_pg_versions(pool);
+  std::erase_if(statistics.counts, [&](const auto& entry) {
+    return versions.size() != scanned.pgs.size() || versions[entry.first] != scanned.pgs[entry.first].version;
+  });
+  std::vector<uint32_t> pg_indexes;
+  for (const auto& [index, count] : statistics.counts) pg_indexes.push_back(index);
+  return pg_indexes;
+}
+
+}  // namespace
+
+void register_replica_count_task(engine::TaskRegistry& registry, store::Cluster& cluster) {
+  registry[kStageName] = [&cluster](engine::TaskContext& context) {
+    count_replica_keys(context, *cluster.get_replica_comparator());
+  };
+}
+
+void require_complete_listings(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                               const scan::PoolStates& scanned_states, uint64_t listed_object_count,
+                               const std::set<std::string>& skipped_pg_ids) {
+  store::Cluster& cluster = job.get_backend().cluster;
+  store::ReplicaComparator& comparator = *cluster.get_replica_comparator();
+  std::map<store::PoolId, store::PgObjectCounts> pools;
+  uint64_t counted_object_count = 0;
+  bool are_all_counted = true;
+  for (const auto& [pool, state] : scanned_states) {
+    pools[pool] = comparator.query_object_counts(pool, {});
+    for (const auto& [index, count] : pools[pool].counts) counted_object_count += count;
+    are_all_counted &= pools[pool].counts.size() == state.pgs.size();
+  }
+  if (are_all_counted && counted_object_count == listed_object_count) return;
+
+  std::vector<std::string> omissions;
+  for (auto& [pool, statistics] : pools) {
+    const scan::PoolState& scanned = scanned_states.at(pool);
+    const store::PoolId pool_id = pool;
+    std::erase_if(statistics.counts, [&](const auto& entry) {
+      return skipped_pg_ids.contains(store::format_pg_id(pool_id, entry.first));
+    });
+    if (statistics.counts.empty()) continue;
+    const std::vector<uint64_t> listed_counts = read_listed_counts(coordinator, pool, scanned.pgs.size());
+    for (int poll_count = 0;; ++poll_count) {
+      const std::vector<uint32_t> pg_indexes =
+          keep_incomplete_pgs(cluster, pool, scanned, listed_counts, statistics);
+      if (pg_indexes.empty() || statistics.is_current || poll_count == kMaxReportPollCount) break;
+      if (poll_count > 0)
+        coordinator.wait_with_reason("ceph-mgr to update the PGs' statistics", kReportPollInterval);
+      statistics = comparator.query_object_counts(pool, pg_indexes);
+    }
+    for (const auto& [index, count] : statistics.counts) {
+      omissions.push_back(fmt::format("osd.{} listed {} objects of PG {}, whose statistics count {}",
+                                      scanned.pgs[index].primary_osd, listed_counts[index],
+                                      store::format_pg_id(pool, index), count));
+    }
+  }
+  if (!omissions.empty()) refuse_job(job, std::move(omissions));
+}
+
+void require_complete_dirfrags(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
+  if (!coordinator.open_cursor(scan::kIncompleteDirfragsDataset, {})->is_valid()) return;
+  const store::PoolId pool = job.get_parameters().settings.metadata_pool;
+  job.get_backend().cluster.get_replica_comparator()->require_readable_replicas(pool);
+  coordinator.run_stage({.name = kStageName,
+                         .progress_label = "plan",
+                         .parameters = serialize(pool),
+                         .inputs = {scan::kIncompleteDirfragsDataset},
+                         .record_cost_us = 300});
+  std::vector<std::string> omissions;
+  for (auto cursor = coordinator.open_cursor(kOmissionsDataset, {});
+       cursor->is_valid() && omissions.size() <= kMaxDescribedCount; cursor->advance()) {
+    omissions.push_back(cursor->get_record());
+  }
+  if (!omissions.empty()) refuse_job(job, std::move(omissions));
+}
+
+}  // namespace nsrebuild::recovery
