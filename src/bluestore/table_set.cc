@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "bluestore/table_checksum.h"
+#include "bluestore/wal_format.h"
 
 namespace nsrebuild::bluestore {
 namespace {
@@ -101,7 +102,19 @@ class SequentialFile : public rocksdb::FSSequentialFile {
     buffer_ = bluefs_.read_file(file_, offset_, length);
     unread_bytes_ = buffer_.get_view().substr(0, length);
     offset_ += length;
+    if (file_.path.find("MANIFEST") != std::string::npos) check_manifest_records();
     return true;
+  }
+
+  // RocksDB takes a record with a damaged length for a torn tail, and opens the earlier state before it.
+  void check_manifest_records() {
+    try {
+      parser_.parse_bytes(unread_bytes_, [](std::string_view /*record*/) {});
+    } catch (const store::StoreError&) {
+      throw_damage(file_.path, "has an invalid record at offset " + std::to_string(parser_.get_offset()));
+    }
+    if (offset_ == file_.fnode.size && !parser_.is_finished())
+      throw_damage(file_.path, "ends inside the record at offset " + std::to_string(parser_.get_offset()));
   }
 
   BlueFs& bluefs_;
@@ -110,6 +123,7 @@ class SequentialFile : public rocksdb::FSSequentialFile {
   uint64_t offset_ = 0;
   BlockBuffer buffer_;
   std::string_view unread_bytes_;
+  WalFileParser parser_{0, file_.fnode.size};  // A manifest has the format of a WAL file.
 };
 
 // Shows `files` as one directory, and refuses every change.

@@ -126,7 +126,7 @@ void SegmentReplayer::compress_runs(Codec codec) {
 }
 
 void throw_stale_wal(const WalRange& range, uint64_t offset, std::string_view problem) {
-  throw StaleStateError(fmt::format("{} at offset {}: {}", range.file->path, offset, problem));
+  throw InvalidWalError(fmt::format("{} at offset {}: {}", range.file->path, offset, problem));
 }
 
 }  // namespace nsrebuild::bluestore

@@ -2,24 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cerrno>
+#include <future>
 
-#include "bluestore/bluefs.h"
+#include "device/reader_process.h"
 
 namespace nsrebuild::device {
 
 OsdSurvey survey_osds(const DiscoveryOptions& options) {
-  OsdSurvey survey;
+  std::map<int32_t, std::future<scan::DeviceReply>> replies;
   for (const auto& [osd, devices] : discover_osds(options)) {
-    try {
-      bluestore::BlueFs({devices.block, devices.db, devices.wal, {options.cluster_id, osd}})
-          .list_current_files();
+    replies[osd] = std::async(std::launch::async, check_osd_devices, devices,
+                              bluestore::OsdIdentity{options.cluster_id, osd});
+  }
+  OsdSurvey survey;
+  for (auto& [osd, future] : replies) {
+    const scan::DeviceReply reply = future.get();
+    if (reply.failure) spdlog::debug("osd.{}: {}", osd, reply.failure_message);
+    if (reply.failure == scan::DeviceFailure::kUnknownFormat) survey.unknown_format_osds.insert(osd);
+    if (!reply.failure || reply.failure == scan::DeviceFailure::kIncompleteCopy)
       survey.readable_osds.insert(osd);
-    } catch (const store::StoreError& error) {
-      spdlog::debug("osd.{}: {}", osd, error.what());
-      if (error.get_error_number() == EOPNOTSUPP) survey.unknown_format_osds.insert(osd);
-      if (error.get_error_number() == EBUSY) survey.readable_osds.insert(osd);
-    }
   }
   return survey;
 }

@@ -1,5 +1,4 @@
-// Finds out which of this host's OSDs a scan could read, from their labels and BlueFS logs. It starts no
-// reader.
+// Finds out which of this host's OSDs a scan could read, from their labels and BlueFS logs.
 #pragma once
 
 #include <set>

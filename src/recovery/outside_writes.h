@@ -12,8 +12,7 @@
 
 namespace nsrebuild::recovery {
 
-scan::PoolStates query_pool_states(const job::Backend& backend, const evidence::Settings& settings,
-                                   bool omits_data_pools = false);
+scan::PoolStates query_pool_states(const job::Backend& backend, const evidence::Settings& settings);
 
 // Records the PG versions, unless an earlier call has. Then runs `read_filesystem`, which includes the scan,
 // `check_scan` with the recorded states, and require_no_outside_write. The checks also run if a stage has
@@ -28,7 +27,8 @@ void record_repaired_pools(engine::Coordinator& coordinator, const job::Recovery
 // it is recorded. It may have entries with scan::kRemovedVersion.
 std::optional<std::string> find_repaired_manifests(const job::RecoveryJob& job);
 
-// The data pools are omitted only once the job or a mount has written.
+// The data pools are omitted only once the job or a mount has written. Each scope includes the PGs whose
+// counters show a lost or repaired object.
 enum class ComparisonScope : uint8_t {
   kAllPools,
   kMetadataPool,       // A mount that is in use changes most PGs of the data pools.
@@ -39,6 +39,9 @@ enum class ComparisonScope : uint8_t {
 // then stale.
 void require_no_outside_write(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                               ComparisonScope scope = ComparisonScope::kAllPools);
+
+// Whether the OSDs may have trimmed clones, and so removed whiteouts, since the scan of `job` began.
+bool may_trim_clones(const job::RecoveryJob& job);
 
 // Whether require_no_outside_write has passed in the running request, which has had no long gap since.
 bool has_request_compared_pools(engine::Coordinator& coordinator);

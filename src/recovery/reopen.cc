@@ -18,6 +18,7 @@
 #include "recovery/outside_writes.h"
 #include "recovery/rank_registration.h"
 #include "recovery/read_only_rank.h"
+#include "recovery/replica_comparison.h"
 #include "recovery/stopped_rank.h"
 #include "recovery/system_objects.h"
 
@@ -76,6 +77,9 @@ void finish_state_pointer(const job::RecoveryJob& job, const job::ControlObject&
 void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job, bool stays_offline) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   require_preconditions(job, Action::kWrite);
+  // An OSD may have failed or returned during the publication, and the journals are still evidence.
+  require_equal_replicas(coordinator, job);
+  require_no_outside_write(coordinator, job, ComparisonScope::kPeeredMetadataPgs);
   job::disable_joinable(coordinator, job);
   control.advance_phase(Phase::kPublishing, Phase::kReopening);
   publish::revoke_mount_lease(job);
@@ -106,6 +110,7 @@ void finish_repair(engine::Coordinator& coordinator, const job::RecoveryJob& job
 void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::ControlObject control(coordinator.get_store(), job.get_location());
   const job::Backend& backend = job.get_backend();
+  require_no_outside_write(coordinator, job, ComparisonScope::kPeeredMetadataPgs);
   require_preconditions(job, Action::kStartMds);
   control.update_control([](job::Control& current) {
     job::require_phase(current, Phase::kRepaired, Phase::kActivating);
@@ -122,9 +127,13 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
   registration.limit_max_mds();
   const bool is_manager_restarting = admin::restart_outdated_manager(job);
   int release_count = 0;
-  for (bool is_first_poll = true;; is_first_poll = false) {
+  for (bool has_deleted_datasets = false;;) {
     const store::FilesystemInfo filesystem = require_preconditions(
         job, release_count < kMaxReleaseCount ? Action::kAwaitFirstStart : Action::kAwaitMds);
+    // Comparisons and successors read them until an MDS has run. Its start takes seconds, which hides this
+    // step.
+    if (!filesystem.up_ranks.empty() && !std::exchange(has_deleted_datasets, true))
+      coordinator.delete_unsealed_datasets();
     if (filesystem.are_all_ranks_active()) break;
     if (!filesystem.joinable || !filesystem.damaged_ranks.empty() || filesystem.max_mds == 0) {
       release_ranks(coordinator, backend, filesystem);
@@ -132,8 +141,6 @@ void activate_ranks(engine::Coordinator& coordinator, const job::RecoveryJob& jo
     } else {
       coordinator.wait_with_reason(describe_inactive_ranks(filesystem), kRankPollInterval);
     }
-    // The daemons need seconds to start, which hides this step.
-    if (is_first_poll) coordinator.delete_unsealed_datasets();
   }
   registration.register_ranks();
   make_root_rank_writable(coordinator, job);

@@ -16,6 +16,9 @@ constexpr char kComparedObjectsCounter[] = "compared_objects";
 constexpr char kCopyReadsCounter[] = "copy_reads";
 constexpr char kUnreadPgsValue[] = "unread_replica_pgs";
 constexpr char kReplicatedPoolsValue[] = "replicated_pools";
+// An OSD map epoch in which every OSD that is up has returned its copies.
+constexpr char kSettledEpochValue[] = "compared_replicas_epoch";
+constexpr char kUndersizedStartValue[] = "had_undersized_pg";
 constexpr size_t kMaxUnreadPgCount = 10'000;
 constexpr size_t kBatchSize = 1024;
 constexpr size_t kMaxDescribedPgCount = 10;
@@ -95,7 +98,8 @@ void compare_objects(engine::TaskContext& context, store::ReplicaComparator& com
 // Writes one finding for each PG. An OSD that has failed during the job leaves none, because the audit log
 // must not depend on faults; read_unread_replica_pgs names its PGs.
 void report_unread_copies(engine::TaskContext& context) {
-  const bool has_earlier_failure = deserialize<bool>(context.get_stage_parameters());
+  const auto [has_earlier_failure, had_undersized_pg] =
+      deserialize<std::pair<bool, bool>>(context.get_stage_parameters());
   for (auto cursor = context.open_cursor(kUnreadReplicasDataset, {}); cursor->is_valid();) {
     const auto first = deserialize<ComparedObject>(cursor->get_payload());
     uint64_t object_count = 0;
@@ -103,7 +107,9 @@ void report_unread_copies(engine::TaskContext& context) {
     for (; cursor->is_valid(); cursor->advance(), ++object_count) {
       const store::ReplicaResult result = deserialize<ComparedObject>(cursor->get_payload()).result;
       if (result.pg_id != first.result.pg_id) break;
-      osds.insert(result.unread_osds.begin(), result.unread_osds.end());
+      // Otherwise they replace an OSD that has failed during the job.
+      if (had_undersized_pg || !result.is_undersized)
+        osds.insert(result.unread_osds.begin(), result.unread_osds.end());
     }
     if (osds.empty() && !has_earlier_failure) continue;
     const std::string cause = osds.empty()
@@ -217,7 +223,9 @@ ReplicaComparison::ReplicaComparison(engine::Coordinator& coordinator, const job
     const auto is_complete = [&](store::PoolId pool) {
       return list_undersized_pgs(job.get_backend().cluster, pool).empty();
     };
-    if (!osds.empty() && std::ranges::all_of(pools, is_complete)) osds.clear();
+    const bool has_undersized_pg = !std::ranges::all_of(pools, is_complete);
+    if (!has_undersized_pg) osds.clear();
+    if (!pools.empty()) coordinator.set_value(kUndersizedStartValue, serialize(has_undersized_pg));
     return serialize(std::pair(pools, osds));
   });
   std::tie(pools_, down_osds_) = deserialize<ReplicatedPools>(value);
@@ -262,12 +270,13 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) cons
                       kUnreadReplicasDataset, copy_counts)) {
     return;
   }
-  engine::StageResult result = coordinator_.run_stage({.name = kReportFunction,
-                                                       .function = kReportFunction,
-                                                       .progress_label = "plan",
-                                                       .parameters = has_earlier_failure,
-                                                       .joined_inputs = {kUnreadReplicasDataset},
-                                                       .tasks = {{.description = "unread copies"}}});
+  engine::StageResult result = coordinator_.run_stage(
+      {.name = kReportFunction,
+       .function = kReportFunction,
+       .progress_label = "plan",
+       .parameters = has_earlier_failure + coordinator_.get_value(kUndersizedStartValue).value(),
+       .joined_inputs = {kUnreadReplicasDataset},
+       .tasks = {{.description = "unread copies"}}});
   if (const uint64_t count = result.record_counts[std::string(rules::kAuditDataset)])
     summary.finding_counts[audit::Finding::kReplicaUnreadable] = count;
 }
@@ -289,11 +298,17 @@ void ReplicaComparison::require_complete_scan(const scan::PoolStates& scanned_st
 void require_equal_replicas(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   if (!coordinator.open_cursor(kUnreadReplicasDataset, {})->is_valid()) return;
   admin::require_no_stored_refusal(job);
+  const std::string epoch = serialize(job.get_backend().cluster.wait_for_latest_osd_map());
+  if (coordinator.get_value(kSettledEpochValue) == epoch) return;
   for (const store::PoolId pool : read_replicated_pools(coordinator))
     job.get_backend().cluster.get_replica_comparator()->require_readable_replicas(pool);
   const std::string name =
       fmt::format("{}.{}", kCompareFunction, coordinator.increment_value("replica_comparison_count"));
   run_comparison(coordinator, job, name, "check", kUnreadReplicasDataset, name + ".unread");
+  for (auto cursor = coordinator.open_cursor(name + ".unread", {}); cursor->is_valid(); cursor->advance()) {
+    if (!deserialize<ComparedObject>(cursor->get_payload()).result.unread_osds.empty()) return;
+  }
+  coordinator.set_value(kSettledEpochValue, epoch);
 }
 
 std::vector<std::string> read_unread_replica_pgs(const job::RecoveryJob& job) {

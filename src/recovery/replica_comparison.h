@@ -39,7 +39,8 @@ class ReplicaComparison {
   std::map<int32_t, uint32_t> down_osds_;
 };
 
-// For a sealed plan: compares again the objects with a copy that could not be read, and refuses likewise.
+// For a sealed plan, before each series of writes: compares again the objects with a copy that could not be
+// read, and refuses likewise.
 void require_equal_replicas(engine::Coordinator& coordinator, const job::RecoveryJob& job);
 
 // Returns the ids of the PGs in which the latest comparison could not read a copy, at most 10,000.

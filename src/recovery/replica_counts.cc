@@ -4,6 +4,7 @@
 
 #include "admin/pool_conditions.h"
 #include "engine/groups.h"
+#include "recovery/pg_counter_changes.h"
 #include "scan/manifest.h"
 #include "scan/scan_counts.h"
 #include "store/placement.h"
@@ -74,22 +75,27 @@ std::vector<uint64_t> read_listed_counts(engine::DatasetReader& datasets, store:
   return counts;
 }
 
-// Removes from `statistics` the PGs that have had all of their objects listed, or may have gained objects
-// since `scanned`. Returns the indexes of the others.
+uint64_t count_listable_objects(const store::PgCounters& pg) { return pg.object_count + pg.whiteout_count; }
+
+// Removes from `counters` the PGs that have had all of their objects listed, or may have gained objects since
+// `scanned`. Returns the indexes of the others.
 std::vector<uint32_t> keep_incomplete_pgs(store::Cluster& cluster, store::PoolId pool,
                                           const scan::PoolState& scanned,
                                           std::span<const uint64_t> listed_counts,
-                                          store::PgObjectCounts& statistics) {
-  std::erase_if(statistics.counts, [&](const auto& entry) {
-    return entry.first >= listed_counts.size() || entry.second <= listed_counts[entry.first];
+                                          store::PoolCounters& counters) {
+  std::erase_if(counters.pgs, [&](const auto& entry) {
+    const auto& [index, pg] = entry;
+    return pg.is_uncertain || index >= listed_counts.size() ||
+           count_listable_objects(pg) <= listed_counts[index];
   });
-  if (statistics.counts.empty()) return {};
+  if (counters.pgs.empty()) return {};
   const std::vector<uint64_t> versions = cluster.query_pg_versions(pool);
-  std::erase_if(statistics.counts, [&](const auto& entry) {
+  std::erase_if(counters.pgs, [&](const auto& entry) {
     return versions.size() != scanned.pgs.size() || versions[entry.first] != scanned.pgs[entry.first].version;
   });
   std::vector<uint32_t> pg_indexes;
-  for (const auto& [index, count] : statistics.counts) pg_indexes.push_back(index);
+  pg_indexes.reserve(counters.pgs.size());
+  for (const auto& [index, pg] : counters.pgs) pg_indexes.push_back(index);
   return pg_indexes;
 }
 
@@ -105,38 +111,37 @@ void require_complete_listings(engine::Coordinator& coordinator, const job::Reco
                                const scan::PoolStates& scanned_states, uint64_t listed_object_count,
                                const std::set<std::string>& skipped_pg_ids) {
   store::Cluster& cluster = job.get_backend().cluster;
-  store::ReplicaComparator& comparator = *cluster.get_replica_comparator();
-  std::map<store::PoolId, store::PgObjectCounts> pools;
+  FilesystemCounters pools = query_filesystem_counters(job);
   uint64_t counted_object_count = 0;
   bool are_all_counted = true;
-  for (const auto& [pool, state] : scanned_states) {
-    pools[pool] = comparator.query_object_counts(pool, {});
-    for (const auto& [index, count] : pools[pool].counts) counted_object_count += count;
-    are_all_counted &= pools[pool].counts.size() == state.pgs.size();
+  for (const auto& [pool, counters] : pools) {
+    are_all_counted &= counters.pgs.size() == scanned_states.at(pool).pgs.size();
+    for (const auto& [index, pg] : counters.pgs) {
+      counted_object_count += count_listable_objects(pg);
+      are_all_counted &= !pg.is_uncertain;
+    }
   }
   if (are_all_counted && counted_object_count == listed_object_count) return;
 
   std::vector<std::string> omissions;
-  for (auto& [pool, statistics] : pools) {
+  for (auto& [pool, counters] : pools) {
     const scan::PoolState& scanned = scanned_states.at(pool);
-    const store::PoolId pool_id = pool;
-    std::erase_if(statistics.counts, [&](const auto& entry) {
-      return skipped_pg_ids.contains(store::format_pg_id(pool_id, entry.first));
+    std::erase_if(counters.pgs, [&, pool = pool](const auto& entry) {
+      return skipped_pg_ids.contains(store::format_pg_id(pool, entry.first));
     });
-    if (statistics.counts.empty()) continue;
+    if (counters.pgs.empty()) continue;
     const std::vector<uint64_t> listed_counts = read_listed_counts(coordinator, pool, scanned.pgs.size());
     for (int poll_count = 0;; ++poll_count) {
       const std::vector<uint32_t> pg_indexes =
-          keep_incomplete_pgs(cluster, pool, scanned, listed_counts, statistics);
-      if (pg_indexes.empty() || statistics.is_current || poll_count == kMaxReportPollCount) break;
-      if (poll_count > 0)
-        coordinator.wait_with_reason("ceph-mgr to update the PGs' statistics", kReportPollInterval);
-      statistics = comparator.query_object_counts(pool, pg_indexes);
+          keep_incomplete_pgs(cluster, pool, scanned, listed_counts, counters);
+      if (pg_indexes.empty() || counters.is_current || poll_count == kMaxReportPollCount) break;
+      if (poll_count > 0) coordinator.wait_with_reason(kReportWaitReason, kReportPollInterval);
+      counters = cluster.query_pg_counters(pool, pg_indexes).value();
     }
-    for (const auto& [index, count] : statistics.counts) {
+    for (const auto& [index, pg] : counters.pgs) {
       omissions.push_back(fmt::format("osd.{} listed {} objects of PG {}, whose statistics count {}",
                                       scanned.pgs[index].primary_osd, listed_counts[index],
-                                      store::format_pg_id(pool, index), count));
+                                      store::format_pg_id(pool, index), count_listable_objects(pg)));
     }
   }
   if (!omissions.empty()) refuse_job(job, std::move(omissions));

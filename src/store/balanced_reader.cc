@@ -1,5 +1,6 @@
 #include "store/balanced_reader.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
@@ -10,13 +11,11 @@
 #include <cerrno>
 #include <charconv>
 #include <cstdlib>
-#include <deque>
 #include <thread>
 
 #include "base/shortcuts.h"
 #include "base/text.h"
 #include "store/placement.h"
-#include "store/rados_operation.h"
 
 namespace nsrebuild::store {
 namespace {
@@ -69,7 +68,8 @@ std::optional<LoggedReply> parse_logged_reply(std::string_view line) {
 
 BalancedReader::BalancedReader(const ConnectionOptions& options)
     : log_file_(fdopen(memfd_create("librados_log", MFD_CLOEXEC), "r+"), fclose),
-      rate_limiter_(options.max_operations_per_second) {
+      rate_limiter_(options.max_operations_per_second),
+      reply_timeout_(options.operation_timeout + std::chrono::seconds(1)) {
   if (!log_file_) throw StoreError("cannot create a file in memory for the log of librados", errno);
   ConnectionOptions logging_options = options;
   logging_options.config_overrides.insert(
@@ -85,25 +85,41 @@ BalancedReader::BalancedReader(const ConnectionOptions& options)
   }
 }
 
+BalancedReader::~BalancedReader() {
+  remove_completed_reads();
+  if (abandoned_reads_.empty()) return;
+  keep_until_exit(
+      std::make_shared<std::tuple<decltype(log_file_), decltype(client_), decltype(abandoned_reads_)>>(
+          std::move(log_file_), std::move(client_), std::move(abandoned_reads_)));
+}
+
+void BalancedReader::remove_completed_reads() {
+  abandoned_reads_.remove_if([](PendingRead& read) { return read.operation.get_completion().is_complete(); });
+}
+
 std::vector<std::optional<int32_t>> BalancedReader::read_objects(
     std::span<const CopyRequest> requests, absl::FunctionRef<void(size_t, const ReadResult&)> consume) {
   const std::lock_guard lock(mutex_);
   if (ftruncate(fileno(log_file_.get()), 0) != 0) throw StoreError("cannot empty the log of librados", errno);
   const ObjectId& first_object = requests.front().read.object;
   librados::IoCtx& io_context = client_->get_io_context(first_object.pool, first_object.rados_namespace);
-  std::deque<ReadOperation> pending;
+  remove_completed_reads();
+  std::list<PendingRead> pending;
+  const absl::Cleanup abandon_reads = [&] { abandoned_reads_.splice(abandoned_reads_.end(), pending); };
   for (size_t index = 0; index < requests.size(); ++index, pending.pop_front()) {
     while (pending.size() < kMaxPendingCount && index + pending.size() < requests.size()) {
       const auto& [read, copy_index] = requests[index + pending.size()];
       if (rate_limiter_.is_enabled())
         std::this_thread::sleep_until(rate_limiter_.reserve_slot(std::chrono::steady_clock::now()));
       if (are_shortcuts_enabled()) select_next_copy(copy_index);
-      pending.emplace_back(io_context, read, /*listener=*/nullptr, librados::OPERATION_BALANCE_READS);
+      pending.emplace_back(io_context, read);
     }
     const ReadRequest& request = requests[index].read;
-    const int error_number = pending.front().get_completion().wait_for_result();
+    auto& [reply, operation] = pending.front();
+    const bool has_reply = reply.promise.get_future().wait_for(reply_timeout_) == std::future_status::ready;
+    const int error_number = has_reply ? operation.get_completion().wait_for_result() : ETIMEDOUT;
     if (error_number == ETIMEDOUT) client_->release_backoff(request.object);
-    if (const std::optional<ReadResult> result = pending.front().take_result(request, error_number)) {
+    if (const std::optional<ReadResult> result = operation.take_result(request, error_number)) {
       consume(index, *result);
     } else if (error_number != EIO) {
       throw_read_error(*client_, error_number, request.object);

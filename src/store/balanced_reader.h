@@ -7,10 +7,11 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <list>
 #include <mutex>
 
 #include "store/flow_control.h"
-#include "store/rados_client.h"
+#include "store/rados_operation.h"
 
 namespace nsrebuild::store {
 
@@ -33,6 +34,7 @@ class BalancedReader {
  public:
   // Throws StoreError with ETIMEDOUT if it cannot connect.
   explicit BalancedReader(const ConnectionOptions& options);
+  ~BalancedReader();
 
   // Reads each of `requests` once. They are for distinct objects of one pool and RADOS namespace. `consume`
   // gets a request's index and result, unless the OSD has returned an error. Returns the OSD that each result
@@ -41,12 +43,25 @@ class BalancedReader {
       std::span<const CopyRequest> requests, absl::FunctionRef<void(size_t, const ReadResult&)> consume);
 
  private:
+  struct PendingRead {
+    PendingRead(librados::IoCtx& io_context, const ReadRequest& request)
+        : operation(io_context, request, &reply, librados::OPERATION_BALANCE_READS) {}
+
+    ReplyListener reply;
+    ReadOperation operation;
+  };
+
+  void remove_completed_reads();
   std::string read_log_until_marker(const ObjectId& object);
 
   std::mutex mutex_;
-  const std::unique_ptr<FILE, int (*)(FILE*)> log_file_;
+  std::unique_ptr<FILE, int (*)(FILE*)> log_file_;
   std::shared_ptr<RadosClient> client_;
   RateLimiter rate_limiter_;
+  const std::chrono::seconds reply_timeout_;
+  // librados repeats a refused read at the primary under a new id, which neither its timeout nor a
+  // cancellation ends. So the reads of a failed call stay here until they complete.
+  std::list<PendingRead> abandoned_reads_;
   uint64_t marker_count_ = 0;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "store/ceph_json.h"
 #include "store/placement.h"
 
@@ -10,13 +12,21 @@ namespace {
 
 using Json = nlohmann::json;
 
-std::optional<uint64_t> parse_head_count(const Json& pg) {
+// A primary's reply is ten times the size of a PG's entry in the list of ceph-mgr.
+constexpr size_t kMaxPreferredQueryCount = 1024;
+
+PgCounters parse_counters(const Json& pg) {
   const std::string state = pg.at("state");
-  if (pg.value("stats_invalid", true) || state == "unknown" || state.find("stale") != std::string::npos)
-    return std::nullopt;
-  const Json& sums = pg.at("stat_sum");
-  return std::max<int64_t>(
-      sums.at("num_objects").get<int64_t>() - sums.at("num_object_clones").get<int64_t>(), 0);
+  const auto get_sum = [&](const char* name) { return pg.at("stat_sum").at(name).get<int64_t>(); };
+  const int64_t object_count =
+      get_sum("num_objects") - get_sum("num_object_clones") - get_sum("num_whiteouts");
+  return {.is_uncertain = pg.at("stats_invalid").get<bool>() || get_sum("num_objects_unfound") > 0 ||
+                          object_count < 0 || get_sum("num_whiteouts") < 0 || state == "unknown" ||
+                          state.find("stale") != std::string::npos,
+          .object_count = static_cast<uint64_t>(object_count),
+          .whiteout_count = static_cast<uint64_t>(get_sum("num_whiteouts")),
+          .write_count = static_cast<uint64_t>(get_sum("num_write")),
+          .repair_count = static_cast<uint64_t>(get_sum("num_objects_repaired"))};
 }
 
 // A scrub without errors sets last_clean_scrub_stamp to its own stamp. The stamps have one format and zone.
@@ -30,7 +40,31 @@ PgStats parse_pg_stats(const Json& pg) {
           .unfound_object_count = pg.at("stat_sum").at("num_objects_unfound"),
           .has_last_scrub_failed = clean_stamp < last_stamp,
           .is_last_scrub_deep = deep_stamp == last_stamp && pg.at("state") != "unknown",
-          .head_count = parse_head_count(pg)};
+          .counters = parse_counters(pg)};
+}
+
+// Omits a PG whose primary refuses the query. Returns nullopt without the OSD capability `allow *`.
+std::optional<std::vector<PgStats>> query_primaries(RadosClient& client, PoolId pool,
+                                                    std::span<const uint32_t> pg_indexes) {
+  std::vector<PgStats> pgs(pg_indexes.size());
+  std::atomic<bool> is_permitted = true;
+  run_commands_concurrently(pgs.size(), [&](size_t index) {
+    if (!is_permitted) return;
+    const std::string pg_id = format_pg_id(pool, pg_indexes[index]);
+    const Json command{{"prefix", "query"}, {"pgid", pg_id}, {"format", "json"}};
+    librados::bufferlist output;
+    const int result = client.get_rados().pg_command(pg_id.c_str(), command.dump(), {}, &output, nullptr);
+    if (result == -EPERM || result == -EACCES) is_permitted = false;
+    if (result == -ETIMEDOUT) {
+      throw StoreError(fmt::format("PG {} did not answer a query of its statistics", pg_id), ETIMEDOUT);
+    }
+    if (result != 0) return;
+    Json stats = parse_ceph_json(output.to_str()).at("info").at("stats");
+    stats["pgid"] = pg_id;
+    pgs[index] = parse_pg_stats(stats);
+  });
+  std::erase_if(pgs, [](const PgStats& pg) { return pg.pg_id.empty(); });
+  return is_permitted ? std::optional(std::move(pgs)) : std::nullopt;
 }
 
 }  // namespace
@@ -53,27 +87,25 @@ std::optional<std::vector<PgStats>> query_pg_stats(RadosClient& client, PoolId p
   return reply.value("pg_ready", false) ? std::optional(std::move(pgs)) : std::nullopt;
 }
 
-std::optional<std::vector<PgStats>> query_primary_pg_stats(RadosClient& client, PoolId pool,
-                                                           std::span<const uint32_t> pg_indexes) {
-  std::vector<PgStats> pgs(pg_indexes.size());
-  std::atomic<bool> is_permitted = true;
-  run_commands_concurrently(pgs.size(), [&](size_t index) {
-    if (!is_permitted) return;
-    const std::string pg_id = format_pg_id(pool, pg_indexes[index]);
-    const Json command{{"prefix", "query"}, {"pgid", pg_id}, {"format", "json"}};
-    librados::bufferlist output;
-    const int result = client.get_rados().pg_command(pg_id.c_str(), command.dump(), {}, &output, nullptr);
-    if (result == -EPERM || result == -EACCES) is_permitted = false;
-    if (result == -ETIMEDOUT) {
-      throw StoreError(fmt::format("PG {} did not answer a query of its statistics", pg_id), ETIMEDOUT);
-    }
-    if (result != 0) return;
-    Json stats = parse_ceph_json(output.to_str()).at("info").at("stats");
-    stats["pgid"] = pg_id;
-    pgs[index] = parse_pg_stats(stats);
-  });
-  std::erase_if(pgs, [](const PgStats& pg) { return pg.pg_id.empty(); });
-  return is_permitted ? std::optional(std::move(pgs)) : std::nullopt;
+PoolCounters query_pg_counters(RadosClient& client, const PoolInfo& pool,
+                               std::span<const uint32_t> pg_indexes) {
+  std::vector<uint32_t> all_indexes(pg_indexes.empty() ? pool.pg_count : 0);
+  std::iota(all_indexes.begin(), all_indexes.end(), 0);
+  if (pg_indexes.empty()) pg_indexes = all_indexes;
+  const bool prefers_primaries = pg_indexes.size() <= kMaxPreferredQueryCount;
+  std::optional<std::vector<PgStats>> pgs;
+  PoolCounters counters;
+  if (prefers_primaries) pgs = query_primaries(client, pool.id, pg_indexes);
+  if (!pgs) {
+    pgs = query_pg_stats(client, pool.id);
+    counters.is_current = !pgs;
+  }
+  if (!pgs && !prefers_primaries) pgs = query_primaries(client, pool.id, pg_indexes);
+  for (const PgStats& pg : pgs.value_or(std::vector<PgStats>())) {
+    const uint32_t index = std::stoul(pg.pg_id.substr(pg.pg_id.find('.') + 1), nullptr, 16);
+    if (std::ranges::binary_search(pg_indexes, index)) counters.pgs[index] = pg.counters;
+  }
+  return counters;
 }
 
 }  // namespace nsrebuild::store

@@ -12,16 +12,14 @@ struct PgStats {
   // Unlike the state `inconsistent`, these two outlive a change of the primary.
   bool has_last_scrub_failed = false;
   bool is_last_scrub_deep = false;
-  std::optional<uint64_t>
-      head_count;  // With whiteouts. Unknown if it is an estimate, or the report is stale.
+  PgCounters counters;
 };
 
 // Returns nullopt if no ceph-mgr has listed the PGs. Without a manager capability, that can take a timeout.
 std::optional<std::vector<PgStats>> query_pg_stats(RadosClient& client, PoolId pool);
 
-// The current statistics of those of `pg_indexes` whose primary returns them. Returns nullopt if this client
-// lacks the OSD capability `allow *`.
-std::optional<std::vector<PgStats>> query_primary_pg_stats(RadosClient& client, PoolId pool,
-                                                           std::span<const uint32_t> pg_indexes);
+// See Cluster::query_pg_counters.
+PoolCounters query_pg_counters(RadosClient& client, const PoolInfo& pool,
+                               std::span<const uint32_t> pg_indexes);
 
 }  // namespace nsrebuild::store

@@ -13,7 +13,6 @@
 #include "store/ceph_json.h"
 #include "store/object_comparison.h"
 #include "store/osd_map_history.h"
-#include "store/pg_stats.h"
 #include "store/pg_versions.h"
 #include "store/placement.h"
 
@@ -102,25 +101,6 @@ class RadosReplicaComparator : public ReplicaComparator {
       info = cluster_.get_pool(pool);
       resume_objects(objects, info);
     }
-  }
-
-  PgObjectCounts query_object_counts(PoolId pool, std::span<const uint32_t> pg_indexes) override {
-    std::optional<std::vector<PgStats>> pgs;
-    if (!pg_indexes.empty()) pgs = query_primary_pg_stats(client_, pool, pg_indexes);
-    PgObjectCounts result;
-    if (!pgs) {
-      pgs = query_pg_stats(client_, pool);
-      result.is_current = !pgs;
-    }
-    if (!pgs && pg_indexes.empty())
-      pgs = query_primary_pg_stats(client_, pool,
-                                   list_pg_indices_by_position(cluster_.get_pool(pool).pg_count));
-    for (const PgStats& pg : pgs.value_or(std::vector<PgStats>())) {
-      const uint32_t index = std::stoul(pg.pg_id.substr(pg.pg_id.find('.') + 1), nullptr, 16);
-      if (pg.head_count && (pg_indexes.empty() || std::ranges::binary_search(pg_indexes, index)))
-        result.counts[index] = *pg.head_count;
-    }
-    return result;
   }
 
   std::vector<PgCopies> list_pg_copies(PoolId pool) override {
@@ -232,7 +212,7 @@ class RadosReplicaComparator : public ReplicaComparator {
           object.remaining_read_count = 0;
         continue;
       }
-      object.result->is_undersized |= std::ssize(osds.acting_or_up) < pool.size;
+      object.result->is_undersized |= std::ssize(osds.acting) < pool.size;
       if (!unread_osds.empty()) object.result->unread_osds = std::move(unread_osds);
       object.comparison.omit_unread_copies();
       // Otherwise the first refusal by an unread OSD would end the round that must confirm a difference.

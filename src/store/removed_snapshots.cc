@@ -28,6 +28,14 @@ uint32_t parse_map_time(const nlohmann::json& osd_map) {
   return static_cast<uint32_t>(absl::ToUnixSeconds(time));
 }
 
+std::set<std::pair<uint64_t, uint64_t>> parse_removal_queue(const nlohmann::json& osd_map, PoolId pool) {
+  std::set<std::pair<uint64_t, uint64_t>> intervals;
+  const nlohmann::json queue = find_pool_entry(osd_map, "removed_snaps_queue", pool);
+  for (const nlohmann::json& interval : queue.value("snaps", nlohmann::json::array()))
+    intervals.emplace(interval.at("begin"), interval.at("length"));
+  return intervals;
+}
+
 uint64_t read_clone_count(RadosClient& client, const std::string& pool_name) {
   std::list<std::string> names = {pool_name};
   librados::stats_map statistics;
@@ -40,22 +48,31 @@ uint64_t read_clone_count(RadosClient& client, const std::string& pool_name) {
 PoolSnapshotInfo read_pool_snapshots(RadosClient& client, const PoolInfo& pool) {
   PoolSnapshotInfo info{.clone_count = read_clone_count(client, pool.name),
                         .forgotten_removal_id = pool.snap_seq};
+  const auto add_removals = [&](const nlohmann::json& osd_map) {
+    for (const auto& interval : parse_removal_queue(osd_map, pool.id))
+      info.removed_intervals[interval] = parse_map_time(osd_map);
+  };
   std::optional<uint64_t> epoch;
   for (size_t count = 0; count < kMaxRemovalEpochCount && info.forgotten_removal_id != 0; ++count) {
     const nlohmann::json later_map = read_osd_map(client, epoch);
     if (later_map.is_null()) break;
+    // The monitors may have trimmed the map of a removal that is still queued.
+    if (!epoch) add_removals(later_map);
     const nlohmann::json entry = find_pool_entry(later_map, "pools", pool.id);
     info.forgotten_removal_id = entry.value("snap_seq", uint64_t{0});
     const uint64_t removal_epoch = entry.value("snap_epoch", uint64_t{0});
     if (removal_epoch <= 1) break;
     const nlohmann::json removal_map = read_osd_map(client, removal_epoch);
     if (removal_map.is_null()) break;
-    const nlohmann::json queue = find_pool_entry(removal_map, "removed_snaps_queue", pool.id);
-    for (const nlohmann::json& interval : queue.value("snaps", nlohmann::json::array()))
-      info.removed_intervals[{interval.at("begin"), interval.at("length")}] = parse_map_time(removal_map);
+    add_removals(removal_map);
     epoch = removal_epoch - 1;
   }
   return info;
+}
+
+std::set<std::pair<uint64_t, uint64_t>> read_pending_removals(RadosClient& client, const PoolInfo& pool) {
+  if (pool.snap_seq == 0) return {};
+  return parse_removal_queue(read_osd_map(client, std::nullopt), pool.id);
 }
 
 }  // namespace nsrebuild::store

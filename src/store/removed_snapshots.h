@@ -8,5 +8,7 @@ namespace nsrebuild::store {
 
 // See Cluster::query_pool_snapshots.
 PoolSnapshotInfo read_pool_snapshots(RadosClient& client, const PoolInfo& pool);
+// See Cluster::query_pending_removals.
+std::set<std::pair<uint64_t, uint64_t>> read_pending_removals(RadosClient& client, const PoolInfo& pool);
 
 }  // namespace nsrebuild::store

@@ -22,7 +22,7 @@ struct ReplicaRequest {
 struct ReplicaResult {
   std::string pg_id;
   std::string difference;  // Describes the copy of each OSD. Empty if the copies that were read are equal.
-  bool is_undersized = false;        // The PG has fewer OSDs than the pool's size.
+  bool is_undersized = false;        // The PG has fewer acting OSDs than the pool's size.
   std::vector<int32_t> unread_osds;  // They belong to the PG and are up, but have not returned their copy.
   // These are not serialized. Without a difference, the last two are those of the copies that were read.
   uint32_t read_count = 0;
@@ -41,12 +41,6 @@ struct PgCopies {
   std::string pg_id;
   HashRange range;
   std::vector<std::string> hosts;  // Of the acting OSDs, by copy index. An unknown one is empty.
-};
-
-// The objects that a listing of each PG must have, by the statistics that its OSDs keep.
-struct PgObjectCounts {
-  std::map<uint32_t, uint64_t> counts;  // By PG index. Omits a PG whose count is unknown or an estimate.
-  bool is_current = true;               // If not, they are from ceph-mgr, and some seconds old.
 };
 
 // Every method is thread-safe, and throws StoreError with ETIMEDOUT while a PG does not answer.
@@ -69,12 +63,6 @@ class ReplicaComparator {
   // PG whose replica refuses a read. With `waits_for_recovery`, it waits about 30 s for such a replica.
   virtual std::vector<ReplicaResult> compare_copies(PoolId pool, std::span<const ReplicaRequest> requests,
                                                     bool waits_for_recovery) = 0;
-
-  // Asks the primaries of the sorted `pg_indexes`, or ceph-mgr for all PGs if that is empty. Each source
-  // stands in for the other, because a primary answers only a key with the OSD capability `allow *`.
-  virtual PgObjectCounts query_object_counts(PoolId /*pool*/, std::span<const uint32_t> /*pg_indexes*/) {
-    return {};
-  }
 
   virtual std::vector<PgCopies> list_pg_copies(PoolId pool) = 0;
 

@@ -21,9 +21,9 @@ struct LostObjectTask {
   uint64_t job_number = 0;
   std::string dataset;  // Manifests, or planner::kLostObjectsDataset.
   engine::KeyRange range;
-  bool may_have_clones = false;
+  bool may_trim_clones = false;
   std::vector<store::ObjectId> control_objects;  // Of the jobs whose mounts may have truncated files since.
-  NSREBUILD_FIELDS(job_number, dataset, range, may_have_clones, control_objects)
+  NSREBUILD_FIELDS(job_number, dataset, range, may_trim_clones, control_objects)
 };
 
 uint64_t compute_manifest_key(const store::ObjectId& object) {
@@ -71,7 +71,7 @@ class LostObjectScanner {
       const std::optional<cephfs::ObjectId> id = cephfs::parse_object_name(object.name);
       if (!id) continue;
       emit_unless_truncated(id->inode, {{pool, object.rados_namespace, id->index},
-                                        task_.may_have_clones && version == 0 && !has_read_version(object)});
+                                        task_.may_trim_clones && version == 0 && !has_read_version(object)});
     }
   }
 
@@ -124,8 +124,7 @@ void add_lost_object_tasks(const job::RecoveryJob& job, const job::RecoveryJob& 
                            std::vector<engine::TaskSpec>& tasks) {
   const auto add_task = [&](std::string_view dataset, engine::KeyRange range) {
     const LostObjectTask task{predecessor.get_number(), std::string(dataset), range,
-                              predecessor.get_parameters().settings.pool_snapshots.may_have_clones,
-                              control_objects};
+                              may_trim_clones(predecessor), control_objects};
     tasks.push_back(make_predecessor_task(task.job_number, serialize(task)));
   };
   const auto add_manifest_tasks = [&](std::string_view dataset) {

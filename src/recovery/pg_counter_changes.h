@@ -1,0 +1,33 @@
+// Finds the PGs that `rados cp`, `pg repair` or `mark_unfound_lost` may have changed. None of them raises a
+// PG's last_user_version or begins a new interval. See journal/bug-unversioned-pg-changes.md.
+#pragma once
+
+#include "job/recovery_job.h"
+#include "store/pg_counters.h"
+
+namespace nsrebuild::recovery {
+
+constexpr char kReportWaitReason[] = "ceph-mgr to update the statistics of the PGs";
+
+// Omits a pool in which each change raises a PG's version.
+using FilesystemCounters = std::map<store::PoolId, store::PoolCounters>;
+
+FilesystemCounters query_filesystem_counters(const job::RecoveryJob& job);
+
+enum class CounterScope : uint8_t {
+  kAllChanges,
+  kAllButLaggingWrites,  // The job has written just before `recorded`, so old write counts are ignored.
+  kLossesAndRepairs,     // The job's own writes have changed the other counters.
+};
+
+struct CounterChanges {
+  std::set<uint32_t> pg_indexes;
+  // With kLossesAndRepairs: the counters of some other PG would not show a loss.
+  bool has_uncertain_pg = false;
+};
+
+// Compares the counters of a pool with `pg_count` PGs, and updates those of `recorded` that `scope` covers.
+CounterChanges update_counters(store::PoolCounters& recorded, const store::PoolCounters& current,
+                               uint32_t pg_count, CounterScope scope);
+
+}  // namespace nsrebuild::recovery

@@ -1,0 +1,29 @@
+// The counters that the OSDs keep for each PG. They show the changes that leave a PG's version as it is.
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "base/serialize.h"
+
+namespace nsrebuild::store {
+
+struct PgCounters {
+  // The counts are estimates, as after a split or `mark_unfound_lost`, or the PG has unfound objects.
+  bool is_uncertain = false;
+  uint64_t object_count = 0;  // Without clones and whiteouts.
+  uint64_t whiteout_count = 0;
+  uint64_t write_count = 0;
+  uint64_t repair_count = 0;
+  NSREBUILD_FIELDS(is_uncertain, object_count, whiteout_count, write_count, repair_count)
+  bool operator==(const PgCounters&) const = default;
+};
+
+struct PoolCounters {
+  std::map<uint32_t, PgCounters> pgs;  // By PG index. Omits a PG for which no source has answered.
+  bool is_current = true;              // If not, they are from ceph-mgr, and some seconds old.
+  NSREBUILD_FIELDS(pgs, is_current)
+  bool operator==(const PoolCounters&) const = default;
+};
+
+}  // namespace nsrebuild::store
