@@ -63,12 +63,14 @@ class RadosReplicaComparator : public ReplicaComparator {
       if (entry.is_number()) continue;  // Ceph 16 lists the PGs and their OSDs in turn.
       const std::string pg_id = entry.is_object() ? entry.at("pgid") : entry;
       if (!pg_id.starts_with(fmt::format("{}.", pool))) continue;
-      throw Error(
-          fmt::format("PG {0} has a primary_temp, with which librados cannot read its replicas; run "
-                      "`ceph osd rm-primary-temp {0}`, or before Ceph 18 `ceph osd primary-temp {0} -- "
-                      "-1`, and repeat the command",
-                      pg_id),
-          ExitCode::kRefused);
+      const nlohmann::json acting =
+          client_.run_monitor_query({{"prefix", "pg map"}, {"pgid", pg_id}}).at("acting");
+      if (acting.empty()) continue;
+      // The monitors drop a primary_temp that changes nothing.
+      throw Error(fmt::format("PG {0} has a primary_temp, with which librados cannot read its replicas; run "
+                              "`ceph osd primary-temp {0} {1}`, and repeat the command",
+                              pg_id, acting.front().dump()),
+                  ExitCode::kRefused);
     }
   }
 

@@ -67,6 +67,12 @@ def pytest_addoption(parser):
         help="the seeds of test_feature_workload.py, whose crashes vary from run to run (default: none)",
     )
     parser.addoption(
+        "--bit-flip-seeds",
+        default="0:0",
+        metavar="FIRST:END",
+        help="the seeds of test_random_bit_flips.py, whose OSDs fail differently in each run (default: none)",
+    )
+    parser.addoption(
         "--require-snapshots",
         action="store_true",
         help="give every feature seed snapshots (default: three seeds in four)",
@@ -89,7 +95,8 @@ def pytest_configure(config):
 
 
 def pytest_generate_tests(metafunc):
-    for fixture, option in (("workload_seed", "seeds"), ("feature_seed", "feature_seeds")):
+    options = {"workload_seed": "seeds", "feature_seed": "feature_seeds", "bit_flip_seed": "bit_flip_seeds"}
+    for fixture, option in options.items():
         if fixture in metafunc.fixturenames:
             metafunc.parametrize(fixture, range(*map(int, metafunc.config.getoption(option).split(":"))))
 

@@ -1,6 +1,6 @@
 """The primary OSD returns less than it stores, and both replicas are intact.
 
-An OSD ends a listing or an omap read at a damaged block of RocksDB without an error, and aborts in a read by key.
+An OSD silently ends a listing or an omap read at a damaged block of RocksDB, and aborts in a read by key.
 """
 
 import re

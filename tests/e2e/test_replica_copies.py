@@ -7,7 +7,7 @@ import pytest
 from harness import damage, faults
 from harness.checks import assert_usable
 from harness.faults import EXIT_REFUSED
-from harness.objects import format_object_name, read_object
+from harness.objects import format_object_name, read_object, read_omap
 from harness.pgs import query_pg, stop_osd, wait_until_peered
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal
@@ -122,6 +122,21 @@ def test_bad_data_without_a_digest_is_refused(start_cluster):
     result = cluster.run_nsrebuild("plan", expected_code=None)
     assert result.returncode == EXIT_REFUSED, "the primary's data was believed"
     assert f"the copies of {len(DATA_OBJECTS)} objects differ" in result.stderr
+
+
+def test_outdated_dentry_in_a_dirfrag_that_the_plan_does_not_change_is_refused(start_cluster):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1)
+    name = format_object_name(create_tree(cluster)["/home"].inode)
+    dentry_path = cluster.directory / "dentry"
+    dentry_path.write_bytes(read_omap(cluster.open_pool(cluster.metadata_pool), name)["file1_head"])
+    cluster.replay_journals()
+    with cluster.mount_client() as client:
+        client.chmod("/home/file1", 0o600)
+    cluster.fail_flushed_filesystem()
+    _, (primary, _) = locate_object(cluster, name)
+    restart_after_edits(cluster, primary, [(name, "set-omap", "file1_head", dentry_path)])
+    result = cluster.run_nsrebuild("plan", expected_code=None)
+    assert result.returncode == EXIT_REFUSED, "the primary's dentry was believed"
 
 
 @pytest.mark.parametrize("is_header_lost", [False, True], ids=["header", "no_header"])

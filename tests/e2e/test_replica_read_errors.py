@@ -7,7 +7,7 @@ from harness import damage
 from harness.devices import is_osd_running, restart_with_flipped_bit
 from harness.faults import EXIT_REFUSED
 from harness.pgs import wait_until_peered
-from harness.process import get_ceph_major_version, wait_until
+from harness.process import wait_until
 from test_replica_copies import JOURNAL_OBJECT, locate_object
 from test_unsafe_pools import create_tree
 
@@ -39,6 +39,6 @@ def test_primary_temp_is_refused_with_the_command_that_removes_it(start_cluster)
     cluster.run_tool("ceph", "osd", "primary-temp", pg_id, replica)
     wait_until_peered(cluster)
     refusal = cluster.recover_filesystem(expected_code=EXIT_REFUSED).stderr
-    new_command, old_command = re.findall("`(ceph osd .*?)`", refusal)
-    cluster.run_tool(*shlex.split(new_command if get_ceph_major_version() >= 18 else old_command))
+    cluster.run_tool(*shlex.split(re.search("`(ceph osd .*?)`", refusal)[1]))
+    wait_until(lambda: not cluster.run_monitor_command("osd dump")["primary_temp"], "the entry is dropped")
     cluster.recover_filesystem()

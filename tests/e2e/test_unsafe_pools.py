@@ -175,6 +175,21 @@ def repair_and_recover(cluster, expected, pg_id, primary):
     assert_trees_equal(assert_usable(cluster), expected)
 
 
+def test_scrub_error_stops_a_job_that_has_published_a_subtree(start_cluster):
+    cluster = start_cluster(osds=2, replicas=2, pgs=1, manager=True, conf=SCRUB_CONF)
+    with cluster.mount_client() as client:
+        client.make_directories("/urgent")
+        client.write_file("/urgent/file", b"data")
+    tree = create_tree(cluster)
+    damage.delete_dirfrags(cluster, tree["/urgent"].inode)
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/urgent")
+    pg_id, _ = remove_dentries_from_primary(cluster, tree["/home"].inode, ["file1"])
+    cluster.run_daemon_command("pg", "deep-scrub", pg_id)
+    wait_until(lambda: has_health_check(cluster, "PG_DAMAGED"), "the monitors report the scrub error")
+    assert_scrub_error_is_refused(cluster, pg_id, "publish", "--yes")
+
+
 def test_inconsistent_pg_is_refused_without_a_manager(start_cluster):
     cluster = start_cluster(osds=3, replicas=3, pgs=2, conf=SCRUB_CONF)
     expected = create_tree(cluster)
