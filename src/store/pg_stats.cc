@@ -14,6 +14,7 @@ using Json = nlohmann::json;
 
 // A primary's reply is ten times the size of a PG's entry in the list of ceph-mgr.
 constexpr size_t kMaxPreferredQueryCount = 1024;
+constexpr size_t kMaxQueryThreadCount = 32;
 
 PgCounters parse_counters(const Json& pg) {
   const std::string state = pg.at("state");
@@ -48,7 +49,7 @@ std::optional<std::vector<PgStats>> query_primaries(RadosClient& client, PoolId 
                                                     std::span<const uint32_t> pg_indexes) {
   std::vector<PgStats> pgs(pg_indexes.size());
   std::atomic<bool> is_permitted = true;
-  run_commands_concurrently(pgs.size(), [&](size_t index) {
+  const auto query_pg = [&](size_t index) {
     if (!is_permitted) return;
     const std::string pg_id = format_pg_id(pool, pg_indexes[index]);
     const Json command{{"prefix", "query"}, {"pgid", pg_id}, {"format", "json"}};
@@ -62,7 +63,8 @@ std::optional<std::vector<PgStats>> query_primaries(RadosClient& client, PoolId 
     Json stats = parse_ceph_json(output.to_str()).at("info").at("stats");
     stats["pgid"] = pg_id;
     pgs[index] = parse_pg_stats(stats);
-  });
+  };
+  run_commands_concurrently(pgs.size(), query_pg, kMaxQueryThreadCount);
   std::erase_if(pgs, [](const PgStats& pg) { return pg.pg_id.empty(); });
   return is_permitted ? std::optional(std::move(pgs)) : std::nullopt;
 }

@@ -10,7 +10,8 @@ from test_unfound_beyond_health_detail import create_unfound_objects
 def test_plan_waits_for_unfound_objects(start_cluster, is_manager_killed):
     conf = {"osd_pool_default_min_size": 1, "mgr_stats_period": 1, "mgr_tick_period": 1}
     conf["mon_health_max_detail"] = 1
-    conf["mon_mgr_beacon_grace"] = 3600  # With MGR_DOWN, the job would not query ceph-mgr.
+    # With MGR_DOWN, the job would not query ceph-mgr. A grace above the host's uptime fails it in a loop.
+    conf["mon_mgr_beacon_grace"] = 300
     cluster = start_cluster(osds=2, replicas=2, pgs=1, manager=True, conf=conf)
     create_unfound_objects(cluster)
     if is_manager_killed:
