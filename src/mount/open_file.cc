@@ -247,7 +247,7 @@ cephfs::Inode OpenFile::prepare_objects() {
     inode.inline_version = cephfs::kNoInlineData;
     inode.inline_data.clear();
     // A truncation that the MDS did not finish leaves data beyond the size.
-    if (!has_unfinished_truncation(inode)) return;
+    if (!has_unfinished_truncation(inode)) return set_size(inode, inode.size);
     if (inode.truncate_from > inode.size) {
       transaction.set_truncation(make_truncation(inode, inode.truncate_from, inode.size));
       hide_data_beyond(inode, inode.size, inode.truncate_from);

@@ -308,7 +308,7 @@ class OneClientCluster : public lab::MemoryCluster {
   std::vector<store::MonitorSession> list_possible_clients(
       const store::FilesystemInfo& /*filesystem*/) override {
     if (!is_connected) return {};
-    return {{.client = {.address = "old client"}, .is_confined = true}};
+    return {{.client = {7, "old client"}, .is_confined = true}};
   }
 
   bool is_connected = true;
