@@ -98,9 +98,11 @@ void for_each_exported_record(const std::filesystem::path& path, const std::set<
   if (!file)
     throw Error(fmt::format("cannot read {}: {}", path.string(), std::strerror(errno)), ExitCode::kUsage);
   uint64_t line_number = 0;
+  bool is_empty = true;
   for (std::string line; std::getline(file, line);) {
     ++line_number;
     if (absl::StripAsciiWhitespace(line).empty()) continue;
+    is_empty = false;
     // This only saves the parsing of most lines.
     if (!findings.empty() && line.starts_with('{') &&
         std::ranges::none_of(findings, [&](audit::Finding finding) {
@@ -119,6 +121,12 @@ void for_each_exported_record(const std::filesystem::path& path, const std::set<
     if (findings.empty() || findings.contains(record.finding)) consume(record);
   }
   if (file.bad()) throw fmt::system_error(errno, "cannot read {}", path.string());
+  if (is_empty) {
+    throw Error(
+        fmt::format("{} has no audit record: either the export failed, or the job had no finding to report",
+                    path.string()),
+        ExitCode::kUsage);
+  }
 }
 
 }  // namespace nsrebuild::report

@@ -1,12 +1,17 @@
 """What `explain`, `audit`, the summary and the report say about a path that the operator names."""
 
+import os
+
 import pytest
 
 from harness import damage
 from harness.browser import start_browser
 from harness.objects import format_object_name
+from harness.process import wait_until
 from harness.report import read_csv
 from harness.restore import create_entries
+from test_erasure_coded_full_object import PUNCH_HOLE
+from test_snapshot_evidence import has_queued_removal
 
 page = pytest.fixture(start_browser, name="page")
 
@@ -68,7 +73,7 @@ def test_losses_of_an_earlier_recovery_are_named(cluster, page):
     assert "lacks the losses of an earlier recovery (job 1)" in page.read_text("#losses")
 
 
-def test_report_refuses_an_unknown_path_and_its_input_as_output(cluster):
+def test_report_refuses_misleading_and_destructive_arguments(cluster):
     lose_dirfrag(cluster, "/pkgs")
     export_path, text = cluster.directory / "audit.jsonl", cluster.run_nsrebuild("audit").stdout
     export_path.write_text(text)
@@ -78,6 +83,14 @@ def test_report_refuses_an_unknown_path_and_its_input_as_output(cluster):
         arguments = ("--from-audit", export_path, "--output", cluster.directory / name)
         assert "is the input" in cluster.run_nsrebuild("report", *arguments, expected_code=2).stderr
     assert export_path.read_text() == text
+    (cluster.directory / "empty.jsonl").touch()
+    arguments = (
+        "--from-audit",
+        cluster.directory / "empty.jsonl",
+        "--output",
+        cluster.directory / "empty.html",
+    )
+    assert "has no audit record" in cluster.run_nsrebuild("report", *arguments, expected_code=2).stderr
     arguments = ("--path", "/mnt/cephfs/pkgs", "--output", cluster.directory / "report.html")
     assert "/mnt/cephfs/pkgs" in cluster.run_nsrebuild("report", *arguments, expected_code=3).stderr
     assert (
@@ -164,3 +177,60 @@ def test_lost_hard_link_is_counted_despite_the_older_fnode_of_a_former_rank(star
 
     records = cluster.read_audit_log()
     assert [record["path"] for record in records if record["code"] == "entries-missing"] == ["/work/links"]
+
+
+def test_locked_directory_with_only_nested_hard_links_is_named(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/envs/python/bin")
+        client.write_file("/tool", b"data")
+        client.link("/tool", "/envs/python/bin/tool")
+        inode = client.get_inode("/envs")
+    cluster.fail_flushed_filesystem()
+    damage.delete_dirfrags(cluster, inode)
+    cluster.run_nsrebuild("plan")
+
+    assert [directory["path"] for directory in get_plan(cluster)["losses"]["blocked"]["directories"]] == [
+        "/envs/python"
+    ]
+
+
+def test_audit_finds_a_file_by_its_middle_name(cluster):
+    with cluster.mount_client() as client:
+        client.write_file("/first", b"data")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.rename("/first", "/second")
+        client.rename("/second", "/third")
+    cluster.fail_filesystem()
+    cluster.run_nsrebuild("plan")
+
+    assert "/third" in cluster.run_nsrebuild("audit", "--path", "/first").stdout
+    assert (
+        "/third" in cluster.run_nsrebuild("audit", "--path", "/second").stdout
+    ), "the middle name is not found"
+
+
+def test_hole_that_trimming_leaves_between_two_jobs_is_not_reported(cluster):
+    object_size = 4 << 20
+    cluster.run_monitor_command("osd set", key="nosnaptrim")
+    with cluster.mount_client() as client:
+        client.write_file("/file", b"x" * (3 * object_size + 1))
+        client.sync_fs()
+        client.mkdir("/.snap/daily", 0o755)
+        descriptor = client.open("/file", os.O_WRONLY)
+        client.fallocate(descriptor, object_size, object_size, PUNCH_HOLE)
+        client.close(descriptor)
+        client.sync_fs()
+        client.rmdir("/.snap/daily")
+        name = format_object_name(client.get_inode("/file"), 1)
+    cluster.flush_journals()
+    wait_until(lambda: has_queued_removal(cluster), "the OSD map lists the removal")
+    cluster.fail_flushed_filesystem()
+    assert name in cluster.list_objects(cluster.data_pool)
+    cluster.run_nsrebuild("plan", "--scan-path=agent")
+    assert cluster.run_nsrebuild("audit", "--code", "data-uncertain").stdout == ""
+    cluster.run_monitor_command("osd unset", key="nosnaptrim")
+    wait_until(lambda: name not in cluster.list_objects(cluster.data_pool), "the whiteout is trimmed")
+    cluster.run_nsrebuild("plan", "--restart")
+
+    assert cluster.run_nsrebuild("audit", "--code", "data-uncertain").stdout == "", "a hole is reported"

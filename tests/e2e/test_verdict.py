@@ -174,6 +174,23 @@ def test_older_copy_of_the_journal_is_damage(cluster):
     assert plan_with_older_journal(cluster).startswith("Damaged: the journal of rank 0 is outdated")
 
 
+def test_older_copy_of_the_journal_has_work_to_redo(cluster):
+    assert "Redo the work" in plan_with_older_journal(cluster), "an outdated journal has no redo list"
+
+
+def test_deleted_sparse_file_of_a_snapshot_is_no_damage(cluster):
+    with cluster.mount_client() as client:
+        client.make_directories("/data")
+        client.write_file("/data/sparse")
+        client.truncate("/data/sparse", 20)
+        client.mkdir("/data/.snap/daily", 0o755)
+        client.unlink("/data/sparse")
+    cluster.wait_until_purged()
+    cluster.fail_flushed_filesystem()
+
+    assert get_verdict(cluster) == "no-damage", "an undamaged filesystem has another verdict"
+
+
 def test_lost_snapshot_dentry_is_restored_or_reported(cluster):
     with cluster.mount_client() as client:
         client.make_directories("/data")
