@@ -19,25 +19,46 @@ using audit::Finding;
 using rules::AuditRecord;
 using PlanReaders = std::vector<std::unique_ptr<engine::DatasetReader>>;
 
+// A batch takes one read for each dirfrag on the paths of its records.
+constexpr size_t kRecordsPerBatch = 16384;
+
 // Returns the part of `path` from "/.snap/" on, or an empty string.
 std::string_view get_snapshot_suffix(std::string_view path) {
   return path.substr(std::min(path.find("/.snap/"), path.size()));
 }
 
-// The findings of all snapshots of a directory have the directory's inode.
-bool is_repeated(const AuditRecord& record, const PlanReaders& later_plans) {
-  report::AuditFilter filter{{record.finding}, record.inode};
+// `later` is a record of the same inode. The findings of all snapshots of a directory have the directory's
+// inode.
+bool is_repeated(const AuditRecord& record, const AuditRecord& later) {
   // A job that finds no attributes decides the owner anew.
-  if (record.finding == Finding::kOwnerInferred) filter.findings.insert(Finding::kAttributesLost);
-  bool is_found = false;
-  for (const auto& later_plan : later_plans) {
-    report::for_each_audit_record(*later_plan, filter, [&](const AuditRecord& later) {
-      is_found |= record.finding == Finding::kLinkRemoved
-                      ? later.path == record.path
-                      : get_snapshot_suffix(later.path) == get_snapshot_suffix(record.path);
-    });
+  if (later.finding != record.finding &&
+      (record.finding != Finding::kOwnerInferred || later.finding != Finding::kAttributesLost)) {
+    return false;
   }
-  return is_found;
+  return record.finding == Finding::kLinkRemoved
+             ? later.path == record.path
+             : get_snapshot_suffix(later.path) == get_snapshot_suffix(record.path);
+}
+
+std::vector<uint64_t> list_sorted_keys(const std::set<cephfs::InodeNumber>& inodes) {
+  std::vector<uint64_t> keys(inodes.size());
+  std::ranges::transform(inodes, keys.begin(), evidence::get_inode_key);
+  std::ranges::sort(keys);
+  return keys;
+}
+
+void remove_repeated_records(engine::DatasetReader& later_plan, std::vector<AuditRecord>& records) {
+  std::set<cephfs::InodeNumber> inodes;
+  for (const AuditRecord& record : records) inodes.insert(record.inode);
+  std::map<cephfs::InodeNumber, std::vector<AuditRecord>> later_records;
+  later_plan.open_table(rules::kAuditDataset)
+      ->lookup_records(list_sorted_keys(inodes), [&](uint64_t /*key*/, AuditRecord&& later) {
+        later_records[later.inode].push_back({.finding = later.finding, .path = std::move(later.path)});
+      });
+  std::erase_if(records, [&](const AuditRecord& record) {
+    return std::ranges::any_of(later_records[record.inode],
+                               [&](const AuditRecord& later) { return is_repeated(record, later); });
+  });
 }
 
 bool is_snapshot_record(const AuditRecord& record) {
@@ -60,20 +81,57 @@ bool is_move_superseded(const AuditRecord& record, const report::InodeLocation& 
   return location.path == record.previous_path || !record.winner || record.winner->parent != location.parent;
 }
 
-// Returns nullopt if `record`, of `earlier_plan`, does not apply to the repaired tree of `plan`.
-std::optional<std::string> find_effective_path(const AuditRecord& record, engine::DatasetReader& earlier_plan,
-                                               const CommittedPlan& plan) {
-  store::ObjectReader& reader = plan.job.get_backend().store;
-  const evidence::Settings& settings = plan.job.get_parameters().settings;
-  if (record.path.empty() || is_snapshot_record(record) || record.finding == Finding::kLinkRemoved ||
-      report::find_path_inode(*plan.datasets, reader, settings.metadata_pool, record.path,
-                              report::TreeVersion::kRepaired) == record.inode) {
-    return record.path;
+// Returns the inode at each of `paths` in the repaired tree of `datasets`, or 0.
+std::map<std::string, cephfs::InodeNumber> resolve_paths(const std::set<std::string>& paths,
+                                                         engine::DatasetReader& datasets,
+                                                         const job::RecoveryJob& job) {
+  const std::vector<std::string> path_list(paths.begin(), paths.end());
+  const auto inodes =
+      report::look_up_paths(datasets, job.get_backend().store, job.get_parameters().settings.metadata_pool,
+                            path_list, report::TreeVersion::kRepaired);
+  std::map<std::string, cephfs::InodeNumber> inodes_by_path;
+  for (size_t index = 0; index < inodes.size(); ++index)
+    inodes_by_path[path_list[index]] = inodes[index].value_or(0);
+  return inodes_by_path;
+}
+
+// A result is nullopt if that one of `records`, of `earlier_plan`, does not apply to the repaired tree of
+// `plan`.
+std::vector<std::optional<std::string>> find_effective_paths(std::span<const AuditRecord> records,
+                                                             engine::DatasetReader& earlier_plan,
+                                                             const CommittedPlan& plan) {
+  const auto follows_inode = [](const AuditRecord& record) {
+    return !record.path.empty() && !is_snapshot_record(record) && record.finding != Finding::kLinkRemoved;
+  };
+  std::set<std::string> paths;
+  for (const AuditRecord& record : records) {
+    if (follows_inode(record)) paths.insert(record.path);
   }
-  const std::optional<report::InodeLocation> location =
-      report::find_inode_location(*plan.datasets, reader, settings, record.inode, record.file_type == DT_DIR);
-  if (!location || is_move_superseded(record, *location, earlier_plan, plan.job)) return std::nullopt;
-  return location->path;
+  const auto path_inodes = resolve_paths(paths, *plan.datasets, plan.job);
+  const auto has_left_path = [&](const AuditRecord& record) {
+    return follows_inode(record) && path_inodes.at(record.path) != record.inode;
+  };
+  report::InodeLocations locations;
+  for (const bool is_directory : {false, true}) {
+    std::set<cephfs::InodeNumber> inodes;
+    for (const AuditRecord& record : records) {
+      if (has_left_path(record) && (record.file_type == DT_DIR) == is_directory) inodes.insert(record.inode);
+    }
+    locations.merge(report::find_inode_locations(*plan.datasets, plan.job.get_backend().store,
+                                                 plan.job.get_parameters().settings, inodes, is_directory));
+  }
+  std::vector<std::optional<std::string>> effective_paths;
+  for (const AuditRecord& record : records) {
+    std::optional<std::string>& path = effective_paths.emplace_back();
+    if (!has_left_path(record)) {
+      path = record.path;
+    } else if (const auto found = locations.find(record.inode);
+               found != locations.end() &&
+               !is_move_superseded(record, found->second, earlier_plan, plan.job)) {
+      path = found->second.path;
+    }
+  }
+  return effective_paths;
 }
 
 // The directories that a replaced job or its mount may have written. A later job has scanned all others as if
@@ -110,47 +168,82 @@ class WrittenDirectories {
   absl::flat_hash_set<cephfs::InodeNumber> modified_inodes_;
 };
 
-// A publisher that was killed just before a write leaves the same job state as one that was killed just after
-// it.
-bool is_committed(const AuditRecord& record, const job::RecoveryJob& job, engine::DatasetReader& plan) {
+// Returns nullopt if `record` belongs to no single directory.
+std::optional<std::string> find_parent_path(const AuditRecord& record) {
   const std::filesystem::path path = record.path.empty() ? record.previous_path : record.path;
-  if (!path.is_absolute() || !get_snapshot_suffix(path.native()).empty()) return true;
-  const std::optional<cephfs::InodeNumber> parent =
-      report::find_path_inode(plan, job.get_backend().store, job.get_parameters().settings.metadata_pool,
-                              path.parent_path().native(), report::TreeVersion::kRepaired);
-  std::vector<plan::PlannedDirectory> directories;
-  for (const cephfs::InodeNumber inode : {record.inode, parent.value_or(record.inode)}) {
-    const uint64_t key = evidence::get_inode_key(inode);
-    if (const auto cursor = plan.open_cursor(plan::kPlannedDirectoriesDataset, {key, key});
-        cursor->is_valid())
-      directories.push_back(cursor->get_record());
+  if (!path.is_absolute() || !get_snapshot_suffix(path.native()).empty()) return std::nullopt;
+  return path.parent_path();
+}
+
+// A publisher that was killed just before a write leaves the same job state as one that was killed just after
+// it. `records` are of `job`, whose datasets `plan` reads.
+void mark_unconfirmed_records(const job::RecoveryJob& job, engine::DatasetReader& plan,
+                              std::span<AuditRecord> records) {
+  std::set<std::string> parent_paths;
+  std::set<cephfs::InodeNumber> inodes;
+  for (const AuditRecord& record : records) {
+    if (std::optional<std::string> path = find_parent_path(record)) {
+      parent_paths.insert(std::move(*path));
+      inodes.insert(record.inode);
+    }
   }
-  const publish::CommitTable commits(job.get_store(), job.get_location());
-  return std::ranges::count(commits.are_published(directories), false) == 0;
+  const auto parents = resolve_paths(parent_paths, plan, job);
+  for (const auto& [path, parent] : parents) inodes.insert(parent);
+  std::vector<plan::PlannedDirectory> directories;
+  plan.open_table(plan::kPlannedDirectoriesDataset)
+      ->lookup_records(list_sorted_keys(inodes), [&](uint64_t /*key*/, plan::PlannedDirectory&& directory) {
+        directories.push_back(std::move(directory));
+      });
+  if (directories.empty()) return;
+  const std::vector<bool> is_published =
+      publish::CommitTable(job.get_store(), job.get_location()).are_published(directories);
+  absl::flat_hash_set<cephfs::InodeNumber> uncommitted_inodes;
+  for (size_t index = 0; index < directories.size(); ++index) {
+    if (!is_published[index]) uncommitted_inodes.insert(directories[index].inode);
+  }
+  for (AuditRecord& record : records) {
+    const std::optional<std::string> path = find_parent_path(record);
+    if (path &&
+        (uncommitted_inodes.contains(record.inode) || uncommitted_inodes.contains(parents.at(*path)))) {
+      record.detail +=
+          fmt::format("{}unconfirmed: job {} did not commit the directory, so this may not apply",
+                      record.detail.empty() ? "" : "; ", job.get_number());
+    }
+  }
 }
 
 }  // namespace
 
 void for_each_inherited_record(const CommittedPlan& plan, const report::AuditFilter& filter,
                                const report::RecordConsumer& consume) {
-  PlanReaders later_plans;
-  later_plans.push_back(plan.job.get_engine_job().open_datasets());
+  PlanReaders later_plans;  // Of the replaced jobs.
   recovery::for_each_readable_predecessor(plan.job, [&](const job::RecoveryJob& predecessor) {
     const WrittenDirectories written(predecessor);
     const bool has_complete_tree = predecessor.get_control_object().read_control().has_complete_tree;
     std::unique_ptr<engine::DatasetReader> earlier_plan = predecessor.get_engine_job().open_datasets();
-    report::for_each_audit_record(*earlier_plan, filter, [&](AuditRecord record) {
-      if (!written.may_have_applied(record) || is_repeated(record, later_plans)) return;
-      std::optional<std::string> path = find_effective_path(record, *earlier_plan, plan);
-      if (!path) return;
-      if (!has_complete_tree && !is_committed(record, predecessor, *earlier_plan)) {
-        record.detail +=
-            fmt::format("{}unconfirmed: job {} did not commit the directory, so this may not apply",
-                        record.detail.empty() ? "" : "; ", predecessor.get_number());
+    std::vector<AuditRecord> batch;
+    const auto flush_batch = [&] {
+      std::vector<AuditRecord> records = std::exchange(batch, {});
+      remove_repeated_records(*plan.datasets, records);
+      for (const auto& later_plan : later_plans) remove_repeated_records(*later_plan, records);
+      if (!has_complete_tree) mark_unconfirmed_records(predecessor, *earlier_plan, records);
+      std::vector<std::optional<std::string>> paths = find_effective_paths(records, *earlier_plan, plan);
+      for (size_t index = 0; index < records.size(); ++index) {
+        if (!paths[index]) continue;
+        records[index].path = std::move(*paths[index]);
+        consume(records[index]);
       }
-      record.path = std::move(*path);
-      consume(record);
-    });
+    };
+    try {
+      report::for_each_audit_record(*earlier_plan, filter, [&](const AuditRecord& record) {
+        if (written.may_have_applied(record)) batch.push_back(record);
+        if (batch.size() == kRecordsPerBatch) flush_batch();
+      });
+    } catch (const Error&) {
+      flush_batch();  // The records before a damaged block still apply.
+      throw;
+    }
+    flush_batch();
     later_plans.push_back(std::move(earlier_plan));
   });
 }

@@ -1,7 +1,5 @@
 #include "planner/plan_overlay.h"
 
-#include <absl/algorithm/container.h>
-
 namespace nsrebuild::planner {
 namespace {
 
@@ -59,10 +57,11 @@ void PlanOverlay::overlay_change(const plan::ObjectChange& change, const store::
   }
   std::map<std::string, std::string> omap(result.omap.begin(), result.omap.end());
   for (const auto& [key, value] : change.omap) {
-    if (request.omap_range ? key > request.omap_range->start_after
-                           : absl::c_linear_search(request.omap_keys, key)) {
-      set_entry(omap, key, value.*side_);
-    }
+    if (request.omap_range && key > request.omap_range->start_after) set_entry(omap, key, value.*side_);
+  }
+  for (const std::string& key : request.omap_keys) {
+    if (const auto found = change.omap.find(key); found != change.omap.end())
+      set_entry(omap, key, found->second.*side_);
   }
   result.omap.assign(omap.begin(), omap.end());
 }

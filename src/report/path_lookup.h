@@ -2,9 +2,13 @@
 // path of an inode.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cephfs/types.h"
 #include "engine/task.h"
@@ -18,6 +22,12 @@ enum class TreeVersion { kDamaged, kRepaired };
 std::optional<cephfs::InodeNumber> find_path_inode(engine::DatasetReader& plan, store::ObjectReader& reader,
                                                    store::PoolId metadata_pool, std::string_view path,
                                                    TreeVersion version);
+// Like find_path_inode for each of `paths`, with one read per dirfrag and depth.
+std::vector<std::optional<cephfs::InodeNumber>> look_up_paths(engine::DatasetReader& plan,
+                                                              store::ObjectReader& reader,
+                                                              store::PoolId metadata_pool,
+                                                              std::span<const std::string> paths,
+                                                              TreeVersion version);
 
 struct InodeLocation {
   cephfs::InodeNumber parent = 0;
@@ -28,6 +38,11 @@ struct InodeLocation {
 std::optional<InodeLocation> find_inode_location(engine::DatasetReader& plan, store::ObjectReader& reader,
                                                  const evidence::Settings& settings,
                                                  cephfs::InodeNumber inode, bool is_directory);
+using InodeLocations = std::map<cephfs::InodeNumber, InodeLocation>;
+// Like find_inode_location for each of `inodes`, with concurrent reads.
+InodeLocations find_inode_locations(engine::DatasetReader& plan, store::ObjectReader& reader,
+                                    const evidence::Settings& settings, std::set<cephfs::InodeNumber> inodes,
+                                    bool are_directories);
 
 // Returns the parent that the backtrace of `inode` names in the repaired tree, or 0 if it has none.
 cephfs::InodeNumber find_backtrace_parent(engine::DatasetReader& plan, store::ObjectReader& reader,

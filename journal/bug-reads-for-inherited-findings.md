@@ -1,0 +1,14 @@
+# Each finding of a replaced job cost 13 serial reads
+
+**Found by** a tester, a model: `test_limits_inherited_findings.py`.
+
+**How it showed.** After a replacement, `report` sent 26,078 OSD operations for 1,000 files with lost attributes, and 29 without one. `explain` and `restore-attributes` waited for the same pass.
+
+**Cause.** For each record, the command opened a cursor on each later audit log, walked the record's path in two plans, and read the control object.
+
+**Fix.** Records are handled in batches of 16,384. A batch looks its inodes up in the later audit logs at once, and walks its paths depth by depth, with one read for each dirfrag. The backtraces
+of inodes that have left their paths are read in the same way.
+
+**Cost.** Memory for one batch. The operations no longer grow with the findings of a directory, but still with the number of dirfrags that each batch touches. Those are read concurrently.
+
+**Test.** `test_reads_for_inherited_findings.py`.
