@@ -77,6 +77,18 @@ def test_scan_links_removes_the_former_name_after_both_resets(cluster):
     assert_removal_of_former_name_keeps_data(cluster)
 
 
+def test_removal_of_the_former_name_keeps_the_data_after_both_resets(cluster):
+    store_former_name_during_job(cluster)
+    reset_journal(cluster)
+    reset_sessions(cluster)
+    primary_count = count_dentries(cluster, "file")
+
+    cluster.replay_journals()
+
+    assert_removal_of_former_name_keeps_data(cluster)
+    assert primary_count == 1, f"the MDS has served {primary_count} primary dentries of the file"
+
+
 def test_former_name_is_also_stored_without_a_job(cluster):
     """The tool stores each journaled dentry that is absent, whatever has removed it."""
     with cluster.mount_client() as client:
