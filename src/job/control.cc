@@ -124,6 +124,15 @@ Control ControlObject::require_phase(Phase first, Phase last) const {
   return control;
 }
 
+void ControlObject::store_entries(Phase phase, const std::map<std::string, std::string>& entries) const {
+  store::WriteRequest request{.object = object_, .set_omap = entries};
+  do {
+    const std::optional<std::string> bytes = read_control_bytes(*store_, object_);
+    job::require_phase(decode_control(object_, bytes), phase, phase);
+    request.require_omap[kControlKey] = bytes.value();
+  } while (!store_->write_object(request).applied);
+}
+
 store::WriteRequest ControlObject::make_lease_guarded_write(uint64_t lease_id) const {
   return {.object = object_, .require_omap = {{kLeaseKey, std::to_string(lease_id)}}};
 }

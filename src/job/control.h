@@ -120,6 +120,8 @@ class ControlObject {
 
   // The mount keeps omap keys of its own in this object. They must not start with "control".
   const store::ObjectId& get_object_id() const { return object_; }
+  // Stores the omap `entries` in this object while the job is in `phase`. Otherwise throws Error(kRefused).
+  void store_entries(Phase phase, const std::map<std::string, std::string>& entries) const;
   // Returns a write to this object, with no changes yet, that applies only while `lease_id` holds the lease.
   store::WriteRequest make_lease_guarded_write(uint64_t lease_id) const;
 

@@ -6,6 +6,7 @@
 
 #include "job/interlock_keys.h"
 #include "publish/object_lock.h"
+#include "publish/view_switch.h"
 
 namespace nsrebuild::publish {
 namespace {
@@ -86,6 +87,23 @@ class ObjectTask {
         kept.push_back(std::move(batch[index]));
     }
     batch = std::move(kept);
+    if (stage_.scope == ObjectScope::kUnswitched) remove_visible_changes(batch);
+  }
+
+  // Removes the changes whose planned contents a mount may have shown.
+  void remove_visible_changes(std::vector<ObjectChange>& batch) {
+    if (!switched_) switched_ = read_switched_directories(job_);
+    std::erase_if(
+        batch, [&](const ObjectChange& change) { return switched_->contains_directory(change.directory); });
+    std::vector<const ObjectChange*> changes(batch.size());
+    std::ranges::transform(batch, changes.begin(), [](const ObjectChange& change) { return &change; });
+    const std::vector<bool> is_claimed =
+        read_object_claims(context_.get_store(), job_.get_location(), changes);
+    std::vector<ObjectChange> kept;
+    for (size_t index = 0; index < batch.size(); ++index) {
+      if (!is_claimed[index]) kept.push_back(std::move(batch[index]));
+    }
+    batch = std::move(kept);
   }
 
   void remove_session_maps(std::vector<ObjectChange>& batch) const {
@@ -113,6 +131,7 @@ class ObjectTask {
   ObjectStage stage_;
   job::FilesystemWriter writer_;
   std::unique_ptr<engine::RecordTable<plan::PlannedDirectory>> planned_directories_;
+  std::optional<SwitchedDirectories> switched_;
 };
 
 }  // namespace

@@ -24,6 +24,7 @@ enum class ObjectScope : uint8_t {
   kSubtree,      // The objects of the planned directories in `subtree`.
   kLogs,         // Of kSystemChangesDataset: see is_log_object.
   kTables,       // The objects that kLogs omits.
+  kUnswitched,   // Those of kDirectories whose directory is not switched, and that no mount has claimed.
 };
 
 struct ObjectStage {

@@ -5,12 +5,14 @@
 
 #include "engine/runs/run.h"
 #include "engine/state/job_salvage.h"
+#include "job/writer_registry.h"
 #include "mount/write_log.h"
 #include "publish/log_reset.h"
 #include "publish/mds_interlock.h"
 #include "publish/mount_lease.h"
 #include "publish/move_log.h"
 #include "publish/object_stage.h"
+#include "publish/view_switch.h"
 #include "recovery/undo.h"
 
 namespace nsrebuild::recovery {
@@ -48,10 +50,37 @@ bool are_undo_images_readable(engine::Coordinator& coordinator, uint64_t attempt
 }
 
 // A rollback around such an insertion could give its inode a second primary dentry.
-bool has_irreversible_insertions(engine::StageRunner& runner, uint64_t attempt) {
+bool has_irreversible_insertions(engine::StageRunner& runner, uint64_t attempt,
+                                 publish::ObjectScope scope = publish::ObjectScope::kAll) {
   return publish::run_object_stage(runner, fmt::format("check_roll_back.{}", attempt), kPhase,
                                    {.dataset = std::string(plan::kObjectChangesDataset),
-                                    .mode = publish::WriteMode::kCheckRollBack}) > 0;
+                                    .mode = publish::WriteMode::kCheckRollBack,
+                                    .scope = scope}) > 0;
+}
+
+// No mount has shown the writes of a publication that ended before its view switch. They can have any part of
+// an inode's repair, which the next job would take for the work of an MDS. Requires readable undo images, and
+// that no MDS has run.
+void roll_back_unswitched_directories(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                      const job::Control& control, uint64_t attempt) {
+  constexpr publish::ObjectScope kScope = publish::ObjectScope::kUnswitched;
+  if (control.has_complete_tree || !publish::are_switched_directories_written(job) ||
+      publish::read_switched_directories(job).has_all || publish::has_modified_logs(job) ||
+      has_irreversible_insertions(coordinator, attempt, kScope)) {
+    return;
+  }
+  job::disable_joinable(coordinator, job);
+  // No version guards the exclusive create of a paused publisher.
+  coordinator.memoize_value("publishers_fenced", [&] {
+    job::blocklist_registered_writers(job, job.get_number());
+    return "1";
+  });
+  publish::run_object_passes(
+      coordinator, publish::make_object_stage_spec("roll_back_unswitched", kPhase,
+                                                   {.dataset = std::string(plan::kObjectChangesDataset),
+                                                    .mode = publish::WriteMode::kRollBack,
+                                                    .required_phase = Phase::kAbandoned,
+                                                    .scope = kScope}));
 }
 
 void count_shard_moves(engine::TaskContext& context) {
@@ -163,6 +192,8 @@ void retire_abandoned_job(engine::Coordinator& coordinator, const job::RecoveryJ
         "job {0} is abandoned, but its writes stay: {1}. `nsrebuild audit --job {0}` has their findings",
         job.get_number(), *keep_reason);
     complete_partial_writes(job, control, filesystem);
+    if (is_readable && control.has_client_writes && !job.find_stale_reason(filesystem))
+      roll_back_unswitched_directories(coordinator, job, control, attempt);
     if (is_readable)
       visit_planned_objects(coordinator, "invalidate", publish::WriteMode::kInvalidate, Phase::kAbandoned);
   }

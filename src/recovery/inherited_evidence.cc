@@ -9,6 +9,7 @@
 #include "recovery/inherited/lost_objects.h"
 #include "recovery/inherited/mount_changes.h"
 #include "recovery/inherited/purged_files.h"
+#include "recovery/inherited/snapshot_repairs.h"
 #include "recovery/inherited/uncertain_entries.h"
 #include "recovery/inherited/unfinished_moves.h"
 #include "scan/diverged_journal.h"
@@ -125,6 +126,7 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
   registry[kEntriesStage] = [job](engine::TaskContext& context) { scan_uncertain_entries(context, job); };
   registry[kWritersStage] = [job](engine::TaskContext& context) { copy_writer_datasets(context, job); };
   registry[kLostObjectsStage] = [job](engine::TaskContext& context) { scan_lost_objects(context, job); };
+  register_snapshot_repair_tasks(registry, job);
   register_mount_search_task(registry);
   registry[kOrphansStage] = scan_mount_orphans;
   registry[kNamesStage] = scan_mount_names;
@@ -150,6 +152,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec entries{.name = kEntriesStage};
   engine::StageSpec owners{.name = kOwnersStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
   engine::StageSpec purges{.name = kPurgesStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
+  std::vector<job::RecoveryJob> unserved_jobs;
   std::set<uint64_t> directory_keys;
   std::map<uint64_t, std::vector<job::CommitBand>> successors;
   for (const job::RecoveryJob& predecessor : list_required_predecessors(job)) {
@@ -165,7 +168,10 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
       predecessor.get_control_object().update_control(
           [](job::Control& control) { control.holds_interlock = false; });
     }
-    if (!has_mds_run) add_uncertain_entry_tasks(predecessor, entries.tasks);
+    if (!has_mds_run) {
+      add_uncertain_entry_tasks(predecessor, entries.tasks);
+      unserved_jobs.push_back(predecessor);
+    }
     add_purge_tasks(predecessor, has_mds_run, purges.tasks);
     collect_mount_changes(runner, predecessor, directory_keys, orphans.tasks);
   }
@@ -178,6 +184,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
     stage->parameters = serialize(job.get_parameters().settings.metadata_pool);
     if (!stage->tasks.empty()) runner.run_stage(*stage);
   }
+  inherit_snapshot_repairs(runner, job, unserved_jobs);
   find_lost_objects(runner, job);
 }
 

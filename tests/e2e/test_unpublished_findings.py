@@ -62,17 +62,21 @@ def test_restored_dentry_is_not_reported_as_lost(cluster, has_mount_write):
     assert list_reported_paths(cluster, "attributes-lost") == ["/urgent/lost/f0"]
 
 
-def test_findings_of_a_written_and_uncommitted_directory_stay(cluster):
+@pytest.mark.parametrize("resets_journal", [True, False], ids=["kept", "rolled-back"])
+def test_findings_of_a_written_and_uncommitted_directory_stay_with_its_writes(cluster, resets_journal):
+    """Another program's write to a journal prevents the rollback of the interrupted publication."""
     lose_private_dentry(cluster)
     publish_urgent_subtree(cluster, True, "--infer-owners")
     command = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["publish"], "publish", "--yes")
     command.kill()
     command.wait()
+    if resets_journal:
+        cluster.reset_journal("--force")
 
     cluster.recover_filesystem("--restart")
 
-    assert cluster.snapshot_tree()["/home/file"].uid == UID
-    assert "owner-inferred" in cluster.run_nsrebuild("explain", "/home/file").stdout
+    assert cluster.snapshot_tree()["/home/file"].uid == (UID if resets_journal else 0)
+    assert ("owner-inferred" in cluster.run_nsrebuild("explain", "/home/file").stdout) == resets_journal
 
 
 def test_finding_is_unconfirmed_after_a_killed_publisher(cluster):

@@ -45,4 +45,14 @@ engine::TaskSpec make_predecessor_task(uint64_t job_number, std::string paramete
   return {std::move(parameters), {0, 0}, "", fmt::format("job {}", job_number)};
 }
 
+void add_range_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks) {
+  for (const engine::KeyRange range : list_task_ranges())
+    tasks.push_back(make_predecessor_task(job.get_number(), serialize(RangeTask{job.get_number(), range})));
+}
+
+bool has_planned_finding(const job::RecoveryJob& job, audit::Finding finding) {
+  const std::optional<plan::PlanSummary> summary = job.read_plan_summary();
+  return summary && summary->finding_counts.contains(finding);
+}
+
 }  // namespace nsrebuild::recovery

@@ -44,4 +44,14 @@ std::vector<engine::KeyRange> list_task_ranges();
 
 engine::TaskSpec make_predecessor_task(uint64_t job_number, std::string parameters);
 
+struct RangeTask {
+  uint64_t job_number = 0;
+  engine::KeyRange range;
+  NSREBUILD_FIELDS(job_number, range)
+};
+// Adds a task with a RangeTask of `job` for each of list_task_ranges.
+void add_range_tasks(const job::RecoveryJob& job, std::vector<engine::TaskSpec>& tasks);
+
+bool has_planned_finding(const job::RecoveryJob& job, audit::Finding finding);
+
 }  // namespace nsrebuild::recovery

@@ -21,7 +21,8 @@ struct PurgeTask {
   uint64_t job_number = 0;
   engine::KeyRange range;
   bool has_mds_run = false;
-  NSREBUILD_FIELDS(job_number, range, has_mds_run)
+  bool has_client_writes = false;
+  NSREBUILD_FIELDS(job_number, range, has_mds_run, has_client_writes)
 };
 
 }  // namespace
@@ -46,22 +47,26 @@ void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job
     rules::adopt_inherited_dentries(evidence);
     const rules::AttributeChoice newest = rules::choose_attributes(evidence);
     const uint64_t stored_version = newest.stored != nullptr ? newest.summary->version : 0;
+    // Its backtrace creates an object, whose absence may have been the only trace of the purge.
+    const bool is_written =
+        !evidence.claims.empty() &&
+        std::ranges::max(evidence.claims, {}, &evidence::Claim::version).version >= version;
     if (task.has_mds_run) {
       if (stored_version == version && evidence.backtraces.empty() && evidence.data_objects.empty())
         write_record(inode, evidence::Deletion{});
-    } else if (evidence.is_deleted && (stored_version >= version || evidence.is_unlinked_by_mount)) {
+    } else if (evidence.is_unlinked_by_mount ||
+               (evidence.is_deleted ? task.has_client_writes && stored_version >= version : is_written)) {
       write_record(inode, InheritedDentry{.kind = InheritedDentry::kCancelledPurge});
     }
   }
 }
 
 void add_purge_tasks(const job::RecoveryJob& job, bool has_mds_run, std::vector<engine::TaskSpec>& tasks) {
-  if (!has_mds_run && !job.get_control_object().read_control().has_client_writes) return;
-  const std::optional<plan::PlanSummary> summary = job.read_plan_summary();
-  if (!summary || !summary->finding_counts.contains(audit::Finding::kDeleted)) return;
+  const bool has_client_writes = job.get_control_object().read_control().has_client_writes;
+  if (!has_planned_finding(job, audit::Finding::kDeleted)) return;
   for (const engine::KeyRange range : list_task_ranges())
-    tasks.push_back(
-        make_predecessor_task(job.get_number(), serialize(PurgeTask{job.get_number(), range, has_mds_run})));
+    tasks.push_back(make_predecessor_task(
+        job.get_number(), serialize(PurgeTask{job.get_number(), range, has_mds_run, has_client_writes})));
 }
 
 }  // namespace nsrebuild::recovery

@@ -1,6 +1,6 @@
 // The old journals and purge queues still delete the inodes that a replaced job has linked in
 // lost+found/deleted. An MDS purges those, which is a loss only if one was changed there. Without an MDS, the
-// mount's changes to them stay.
+// mount's changes to them stay, and their hard links, which a journal may still have, do not return.
 #pragma once
 
 #include <vector>

@@ -1,0 +1,21 @@
+# A successor exposed an inferred snapshot directory, and lost a snapshot's file
+
+**Found by** a tester, a model: `test_successor_inferred_directory.py` and `test_successor_snapshot_of_moved_file.py`.
+
+**How it showed.** After `publish --subtree`, a write through the mount and `recover --restart`, another user read a file in a snapshot directory that the first plan had made root-only. In the second history a
+file that only the journal had was missing from a snapshot.
+
+**Cause.** An inode's snapshot repair spans dirfrags. The subtree had the remote snapshot dentry, but not the primary dentry with the root-only old_inode, and the successor took the former for an MDS's.
+In the second history the successor inherited a move to lost+found, with its new `first`, but not the snapshot copy of the former name.
+
+**Fix.** The successor groups the old plan's dentries by inode. If one of an inode's is written, or its move is inherited, the unwritten primary and snapshot dentries become evidence.
+It reads the plan itself, so it also applies to jobs of 0.4.0.
+
+**Rejected.** Joining those directories in the subtree's closure. A deleted directory's old_inode is in a stray directory, which would connect nearly all directories. Logging every snapshot copy as a move:
+an unbegun copy would be inherited without its old_inode.
+
+**Cost.** If the old plan has snapshots, one shuffle of its dentries, and one read of the keys of each inode that gets a snapshot dentry.
+
+**Limit.** It does not apply once an MDS has run, which takes an overridden interlock, or if part of the plan is unreadable.
+
+**Test.** `test_snapshot_repair_of_replaced_job.py`.
