@@ -8,6 +8,15 @@
 #include "lab/generator/metadata.h"
 
 namespace nsrebuild::lab {
+namespace {
+
+std::optional<std::string> find_readable_link(const NamespaceTree& tree, const History& history,
+                                              const Node& node) {
+  std::optional<std::string> name = find_hard_link_name(tree, node);
+  return name && history.is_dentry_readable(node.get_directory(), *name) ? name : std::nullopt;
+}
+
+}  // namespace
 
 std::optional<Location> ExpectedTree::find_location(const Node& node) const {
   const NamespaceTree& tree = get_tree();
@@ -123,14 +132,30 @@ std::optional<Placement> ExpectedTree::get_placement(const Node& node) const {
   std::optional<Location> location = find_location(node);
   if (!location) return std::nullopt;
   Placement placement{std::move(*location)};
-  if (node.file && loses_name(node, placement.location)) placement.lost_reason = LostReason::kNameCollision;
+  if (node.file && loses_name(node, placement.location)) {
+    // A hard link becomes the primary dentry of a file that loses its name.
+    if (std::optional<std::string> link = find_readable_link(get_tree(), history_, node)) {
+      placement.location.parent = node.get_directory().index;
+      placement.location.name = std::move(*link);
+    } else {
+      placement.lost_reason = LostReason::kNameCollision;
+    }
+  }
   if (!node.file && is_cut_from_cycle(node)) placement.lost_reason = LostReason::kCycle;
   return placement;
 }
 
+bool ExpectedTree::has_vacated_name(const Node& node, const Location& location) const {
+  const std::optional<Rename> rename = history_.find_rename(node);
+  if (!rename) return false;
+  if (location.parent != rename->destination || location.name != rename->name)
+    return rename->is_source_flushed;
+  return !rename->is_destination_flushed && rename->version <= kFnodeVersion;
+}
+
 std::optional<std::string> ExpectedTree::find_surviving_link(const Node& node) const {
-  std::optional<std::string> name = find_hard_link_name(get_tree(), node);
-  return name && history_.is_dentry_readable(node.get_directory(), *name) ? name : std::nullopt;
+  const std::optional<std::string> name = find_readable_link(get_tree(), history_, node);
+  return name && !loses_name(node, find_location(node).value()) ? name : std::nullopt;
 }
 
 }  // namespace nsrebuild::lab

@@ -39,6 +39,8 @@ class ExpectedTree {
 
   // Returns nullopt for a directory that left no evidence. `node` must not be the root.
   std::optional<Placement> get_placement(const Node& node) const;
+  // Whether the dirfrag of `location` is later than the claim of the renamed `node`, and lacks its dentry.
+  bool has_vacated_name(const Node& node, const Location& location) const;
   // Returns the name of the second link of `node`, unless it has none or the damage has destroyed it.
   std::optional<std::string> find_surviving_link(const Node& node) const;
 

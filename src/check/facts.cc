@@ -63,6 +63,11 @@ struct FactRecorder::Collector {
   void operator()(const evidence::JournalRemote& record) const {
     emit_dentry(record.parent, {record.name, DentryFact::kJournaled, inode, {record.first}, record.version});
   }
+  // The record of a hard link's rename has its `first` in `version`, and no version of the destination.
+  void operator()(const evidence::PeerRename& record) const {
+    if (record.remote_type != 0 && !record.is_rolled_back)
+      emit_dentry(record.parent, {record.name, DentryFact::kJournaled, inode, {record.version}});
+  }
   void operator()(const evidence::JournalNull& record) const {
     const auto origin = record.is_replacement ? DentryFact::kJournaledUpdate : DentryFact::kJournaledNull;
     emit_dentry(inode, {record.name, origin, 0, {record.first}, record.version});

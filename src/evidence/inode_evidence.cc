@@ -198,6 +198,7 @@ void InodeEvidence::reset(InodeNumber next_inode) {
   journaled_names.clear();
   reuse.reset();
   write_ceiling.reset();
+  has_complete_journal.reset();
   has_ignored_claims = false;
   has_pending_backtrace = is_created_in_journal = false;
   peer_renames.clear();

@@ -106,6 +106,7 @@ struct InodeEvidence {
   std::vector<std::pair<InodeNumber, uint64_t>> snapshot_inode_versions;
   bool has_ignored_claims = false;            // See rules/location/backtrace_checks.h.
   std::optional<uint32_t> write_ceiling;      // See needs_write_ceiling.
+  std::optional<bool> has_complete_journal;   // See needs_journal_authority.
   std::optional<uint32_t> whiteout_sequence;  // The highest truncate_seq of `whiteouts`, if all were read.
   // The claim of an own backtrace that may record a lost rename or a removed snapshot's name.
   std::optional<Claim> ambiguous_claim;

@@ -139,7 +139,8 @@ struct ObjectStat {
   // store::ReadResult::writer_id. Only the planner reads it, for the few objects that need it, so it is not
   // serialized.
   std::optional<uint64_t> writer_id;
-  bool is_written_after_failure = false;  // Of the last MDS. It is set with writer_id.
+  bool is_written_after_failure = false;  // Of the last MDS. This and the next are set with writer_id.
+  bool is_deep_scrubbed = false;          // The OSD has replaced the last writer.
   NSREBUILD_FIELDS(size, mtime_ns, truncate_sequence)
 };
 

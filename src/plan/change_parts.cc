@@ -4,8 +4,8 @@
 
 namespace nsrebuild::plan {
 
-// Of a part's write, or of its undo. The MDS writes up to 10 MiB to a dirfrag at a time.
-constexpr size_t kMaxPartBytes = 8 << 20;
+// Of a part's write, or of its undo. Ceph allows no osd_max_write_size below 4 MiB.
+constexpr size_t kMaxPartBytes = 3 << 20;
 
 std::vector<ObjectChange> split_into_parts(ObjectChange change) {
   std::vector<ObjectChange> parts;

@@ -24,7 +24,8 @@ void EvidenceCorrector::correct_evidence(InodeEvidence& evidence) {
                                          std::bind_front(&EvidenceCorrector::read_stored_inodes, this));
   rules::discard_untrusted_backtraces(
       evidence, settings_, [&] { return read_newest_inode(evidence).old_pools; },
-      [this](const evidence::OwnBacktrace& backtrace) { return link_finder_.is_superseded(backtrace); });
+      [this](const evidence::OwnBacktrace& backtrace) { return link_finder_.is_superseded(backtrace); },
+      [this](const evidence::Claim& link) { return link_finder_.is_vacated(link); });
   for (const rules::DisplacedInode& displaced : rules::split_reused_number(evidence, settings_)) {
     emitter_.emit_record(kDisplacedInodesDataset, evidence.inode, displaced);
     context_.raise_maximum(kDisplacedInodeMaximum, displaced.index + 1);

@@ -52,6 +52,10 @@ void MovedInodeRestrictor::restrict_mode(const rules::Resolution& resolution,
       make_dentry_reader(context_.get_store(), emitter_.get_settings().metadata_pool, resolution.inode),
       placement);
   if (change) emitter_.emit_entry_change(placement.parent, *change);
+  rules::apply_restriction(
+      resolution, decisions,
+      make_dentry_reader(context_.get_store(), emitter_.get_settings().metadata_pool, resolution.inode),
+      placement);
 }
 
 bool MovedInodeRestrictor::restrict_snapshot_copies(const rules::Resolution& resolution,

@@ -12,6 +12,24 @@ using evidence::InodeEvidence;
 using rules::Presence;
 using rules::Resolution;
 
+namespace {
+
+std::optional<rules::AttributeCopy> describe_attribute_copy(const Resolution& resolution,
+                                                            const InodeEvidence& evidence) {
+  const bool is_stored = rules::count_stored_links(resolution, *resolution.location, true) > 0;
+  if (!resolution.summary || is_stored || cephfs::is_stray_directory(resolution.location->parent) ||
+      cephfs::is_stray_directory(resolution.inode))
+    return std::nullopt;
+  rules::AttributeCopy copy{.is_behind = resolution.summary->version < resolution.max_version};
+  if (resolution.source.address) return copy;
+  // An earlier job has reported what it has doubted.
+  if (evidence.journal_primary->rank == evidence::kEarlierJobRank) return std::nullopt;
+  if (!resolution.snapshots.source_location) copy.journal_rank = evidence.journal_primary->rank;
+  return copy;
+}
+
+}  // namespace
+
 void NameEmitter::emit_name(InodeNumber parent, const rules::NameRecord& record) {
   emitter_.emit_record(kNamesDataset, parent, record);
 }
@@ -91,19 +109,24 @@ void NameEmitter::emit_links(const Resolution& resolution, const InodeEvidence& 
                  .is_journal_only = resolution.presence == Presence::kJournalOnly,
                  .absence_proof = resolution.absence_proof,
                  .rename_stamp = resolution.rename_stamp,
-                 .file_count = rules::count_recursive_files(resolution)});
+                 .file_count = rules::count_recursive_files(resolution),
+                 .attribute_copy = describe_attribute_copy(resolution, evidence)});
     if (rules::count_stored_links(resolution, *resolution.location, true) == 0) {
       emitter_.emit_record(kRequiredParentsDataset, resolution.location->parent,
                            ParentRequirement{resolution.presence == Presence::kJournalOnly});
     }
   }
+  const bool exceeds_link_count =
+      resolution.summary &&
+      std::ssize(resolution.remote_links) + (is_linked ? 1 : 0) > resolution.summary->link_count;
   for (const rules::RemoteLink& link : resolution.remote_links) {
     const bool is_journal_only = rules::count_stored_links(resolution, link.claim, false) == 0;
     enter_claim({.inode = resolution.inode,
                  .claim = link.claim,
                  .is_remote = true,
                  .is_journal_only = is_journal_only,
-                 .rename_stamp = link.rename_stamp});
+                 .rename_stamp = link.rename_stamp,
+                 .exceeds_link_count = exceeds_link_count});
     if (is_journal_only) {
       emitter_.emit_record(
           kRequiredParentsDataset, link.claim.parent,

@@ -27,6 +27,7 @@ void ObjectWriters::restore_writers(std::span<const InodeObject> objects) {
       if (!writer.matches_object(*entry->second)) continue;
       entry->second->stat->writer_id = writer.writer_id;
       entry->second->stat->is_written_after_failure = writer.is_written_after_failure;
+      entry->second->stat->is_deep_scrubbed = writer.is_deep_scrubbed;
     }
   });
 }
@@ -43,7 +44,7 @@ void ObjectWriters::store_writers(evidence::InodeEvidence& evidence, const evide
     context_.get_output(kObjectWritersDataset)
         .append_record(evidence::get_inode_key(evidence.inode),
                        ObjectWriter{object.pool, object.rados_namespace, *object.stat, writer_id,
-                                    object.stat->is_written_after_failure});
+                                    object.stat->is_written_after_failure, object.stat->is_deep_scrubbed});
   }
 }
 

@@ -15,9 +15,11 @@ struct ObjectWriter {
   int64_t pool = -1;
   std::string rados_namespace;
   evidence::ObjectStat stat;
-  uint64_t writer_id = 0;  // This and the next field are not serialized with `stat`.
+  uint64_t writer_id = 0;  // This and the next fields are not serialized with `stat`.
   bool is_written_after_failure = false;
-  NSREBUILD_FIELDS(pool, rados_namespace, stat, writer_id, is_written_after_failure)
+  bool is_deep_scrubbed = false;
+  static constexpr size_t kRequiredFieldCount = 5;
+  NSREBUILD_FIELDS(pool, rados_namespace, stat, writer_id, is_written_after_failure, is_deep_scrubbed)
 
   bool matches_object(const evidence::DataObject& object) const {
     return pool == object.pool && rados_namespace == object.rados_namespace &&

@@ -15,6 +15,7 @@
 #include "planner/unjournaled_changes.h"
 #include "rules/files/file_data.h"
 #include "scan/expired_purges.h"
+#include "scan/journal_coverage.h"
 #include "scan/journal_diagnosis.h"
 #include "scan/replay_outcome.h"
 
@@ -28,8 +29,8 @@ const Stage kResolveInodes{
     resolve_inodes,
     {evidence::kEvidenceDataset, evidence::kSystemEvidenceDataset},
     {evidence::kEvidenceDataset, rules::kErasureCodedPoolsDataset, kObjectWritersDataset,
-     scan::kJournalDiagnosesDataset, scan::kReplayOutcomesDataset},
-    {kLostObjectsDataset},
+     scan::kJournalDiagnosesDataset, scan::kReplayOutcomesDataset, scan::kJournalCoverageDataset},
+    {kLostObjectsDataset, scan::kExpiredPurgesDataset},
     1,
     true};
 const Stage kRenumberInodes{"renumber-inodes",
@@ -43,7 +44,7 @@ const Stage kCheckObjects{"check-objects",
                           "resolve",
                           check_objects,
                           {kIncompleteFilesDataset},
-                          {},
+                          {kDirectoryRowsDataset, scan::kJournalCoverageDataset},
                           {kResolutionsDataset, scan::kExpiredPurgesDataset, kLostObjectsDataset},
                           10};
 const Stage kRequireParents{
@@ -58,13 +59,14 @@ const Stage kResolveNameConflicts{"settle-names",
                                   "resolve",
                                   resolve_name_conflicts,
                                   {kNamesDataset},
-                                  {},
+                                  {kDirectoryRowsDataset, scan::kJournalCoverageDataset},
                                   {kResolutionsDataset, kDirectoryRowsDataset},
                                   10};
 const Stage kResolveListedNames{.name = "settle-listed-names",
                                 .progress_label = "resolve",
                                 .function = resolve_listed_names,
                                 .inputs = {kListedNamesDataset},
+                                .side_inputs = {kDirectoryRowsDataset, scan::kJournalCoverageDataset},
                                 .joined_inputs = {kResolutionsDataset, kDirectoryRowsDataset},
                                 .record_cost_us = 10};
 const Stage kResolveDeferredNames{
@@ -81,7 +83,7 @@ const Stage kCheckPurgedFiles{.name = "check-purged-files",
                               .progress_label = "connect",
                               .function = check_purged_files,
                               .inputs = {check::kDatalessFilesDataset},
-                              .side_inputs = {kDirectoryRowsDataset},
+                              .side_inputs = {kDirectoryRowsDataset, scan::kJournalCoverageDataset},
                               .joined_inputs = {kResolutionsDataset, kLinkDecisionsDataset,
                                                 kDisplacedFilesDataset, scan::kExpiredPurgesDataset},
                               .record_cost_us = 50};
@@ -89,7 +91,7 @@ const Stage kPlaceInodes{"place-inodes",
                          "connect",
                          place_inodes,
                          {kResolutionsDataset, kLinkDecisionsDataset},
-                         {kDirectoryRowsDataset, rules::kErasureCodedPoolsDataset},
+                         {kDirectoryRowsDataset, rules::kErasureCodedPoolsDataset, scan::kJournalCoverageDataset, kResolutionsDataset},
                          {kReturnedNamesDataset, kUnjournaledNamesDataset},
                          2};
 // The further side inputs of place_inodes if the filesystem has snapshots.

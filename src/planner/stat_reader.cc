@@ -58,8 +58,12 @@ void StatReader::read_requested_stats() {
   for (size_t index = 0; index < results.size(); ++index) {
     const store::ReadResult& result = results[index];
     evidence::DataObject& object = *requested_objects_[index].object;
-    object.stat = {result.size, result.mtime_ns, result.truncate_sequence, infer_writer_id(result),
-                   failure_id != 0 && result.write_epoch >= failure_id};
+    object.stat = {result.size,
+                   result.mtime_ns,
+                   result.truncate_sequence,
+                   infer_writer_id(result),
+                   failure_id != 0 && result.write_epoch >= failure_id,
+                   result.is_writer_unknown};
     if (result.exists) {
       record_read_version(requested_objects_[index].inode, object, result.version);
     } else {

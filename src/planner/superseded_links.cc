@@ -45,6 +45,11 @@ bool SupersededLinkFinder::is_removed_by_journal(const evidence::Claim& link) {
   return found != versions.end() && found->second > link.version;
 }
 
+bool SupersededLinkFinder::is_vacated(const evidence::Claim& link) {
+  return is_removed_by_journal(link) ||
+         rules::is_absent_from_later_dirfrag(link, resolve_directory(link.parent));
+}
+
 const rules::Resolution& SupersededLinkFinder::resolve_directory(cephfs::InodeNumber inode) {
   if (const auto found = directories_.find(inode); found != directories_.end()) return found->second;
   if (directories_.size() == kMaxCachedDirectories) directories_.clear();

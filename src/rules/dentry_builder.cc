@@ -279,6 +279,9 @@ void apply_statistics(const UpdateStatistics& change, cephfs::Dentry& dentry) {
   }
   // The MDS does the same when it gathers the fragments' statistics.
   if (changes_mtime) inode.ctime = inode.mtime = inode.dirstat.mtime = change.newest_fragment_mtime;
+  // The MDS copies an inode only for the snapshots from `first` on. A remote snapshot dentry of an earlier
+  // one would show the owner and mode that a rebuilt directory gets later.
+  if (!has_recorded_times) preserve_snapshot_attributes({store.oldest_snap, dentry.first - 1}, dentry);
 }
 
 }  // namespace nsrebuild::rules

@@ -105,17 +105,15 @@ void restrict_old_inodes(evidence::SnapRange range, cephfs::Dentry& source, Snap
 // Returns the dentry that the inode had at `location`, if `copy` may give access that the inode had lost by
 // then. It is empty for an outdated journaled dentry, whose attributes the plan does not have.
 std::optional<DentrySource> find_former_dentry(const EntryLocation& location, const SnapshotCopy& copy,
-                                               const Resolution& resolution, const Placement& placement) {
+                                               const Resolution& resolution) {
   if (copy.is_inferred || location.parent == resolution.location->parent) return std::nullopt;
   if (serialize(copy.source) == serialize(resolution.source)) {
     if (location != get_source_location(resolution)) return DentrySource{};
     return resolution.location->source > evidence::Source::kDentry ? std::optional(copy.source)
                                                                    : std::nullopt;
   }
-  const bool is_losing_primary = absl::c_any_of(placement.removed_links, [&](const StoredLink& link) {
-    return link.is_primary && link.address == copy.source.address;
-  });
-  return is_losing_primary ? std::optional(copy.source) : std::nullopt;
+  // The other sources are a losing primary dentry or a removed hard link.
+  return copy.source;
 }
 
 }  // namespace
@@ -154,7 +152,7 @@ std::optional<SetAttributes> restrict_moved_mode(const Resolution& resolution,
   // The mode of a symlink has no effect.
   if ((!is_location_uncertain && !may_share_number) || !dentry || !resolution.summary ||
       resolution.file_type == DT_LNK || (dentry->file && dentry->file->is_root_only) ||
-      placement.lost_reason) {
+      placement.lost_reason || absl::c_any_of(decisions, is_restriction)) {
     return std::nullopt;
   }
   const bool has_grown =
@@ -181,6 +179,26 @@ std::optional<SetAttributes> restrict_moved_mode(const Resolution& resolution,
   return SetAttributes{dentry->name, ownership};
 }
 
+void apply_restriction(const Resolution& resolution, std::span<const LinkDecision> decisions,
+                       DentryReader read_dentry, Placement& placement) {
+  const auto decision = absl::c_find_if(decisions, is_restriction);
+  std::optional<PutPrimary>& head = placement.link.dentry;
+  if (decision == decisions.end() || !head || !resolution.summary || resolution.file_type == DT_LNK ||
+      placement.lost_reason) {
+    return;
+  }
+  cephfs::Dentry dentry = read_dentry(head->source);
+  const uint32_t mode =
+      std::exchange(dentry.store.inode.mode, clear_group_and_other_bits(dentry.store.inode.mode));
+  if (mode == dentry.store.inode.mode) return;
+  head->source = {.encoded_dentry = cephfs::encode_dentry(dentry)};
+  for (FindingNote& note : placement.link.findings.notes) {
+    if (note.finding != decision->note.finding) continue;
+    if (note.detail.empty()) note.detail = "it has left this name";
+    note.detail += describe_restriction("its data may be private", mode);
+  }
+}
+
 bool restrict_snapshot_copies(const Resolution& resolution, ExposurePredicate is_exposed,
                               DentryReader read_dentry, Placement& placement, SnapshotViews& views) {
   if (resolution.file_type == DT_LNK || !resolution.summary || !resolution.location ||
@@ -196,7 +214,7 @@ bool restrict_snapshot_copies(const Resolution& resolution, ExposurePredicate is
   for (auto& [parent, dentry] : views.dentries) {
     SnapshotCopy& copy = *dentry.copy;
     const EntryLocation location{parent, dentry.name};
-    const std::optional<DentrySource> source = find_former_dentry(location, copy, resolution, placement);
+    const std::optional<DentrySource> source = find_former_dentry(location, copy, resolution);
     if (!source || !is_exposed(resolution.location->parent, parent, resolution.summary->uid, false)) continue;
     cephfs::Dentry former =
         source->address || !source->encoded_dentry.empty() ? read_source(*source) : cephfs::Dentry{};

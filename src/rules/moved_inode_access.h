@@ -37,9 +37,14 @@ std::optional<SetAttributes> restrict_moved_mode(const Resolution& resolution,
                                                  const Settings& settings, ExposurePredicate is_exposed,
                                                  DentryReader read_dentry, Placement& placement);
 
-// Likewise for the copies of a former primary dentry in `views`, if further users can reach its directory
-// than the inode's present one. Adds the mode to their finding. Returns false if that needs an old_inode
-// and `placement` does not write the primary dentry. `views` is then invalid.
+// Applies a decision of make_restriction to `placement`, and to the snapshots that read the head's
+// attributes.
+void apply_restriction(const Resolution& resolution, std::span<const LinkDecision> decisions,
+                       DentryReader read_dentry, Placement& placement);
+
+// Like restrict_moved_mode for the copies of a former dentry in `views`, if further users can reach its
+// directory than the inode's present one. Adds the mode to their finding. Returns false if that needs an
+// old_inode and `placement` does not write the primary dentry. `views` is then invalid.
 bool restrict_snapshot_copies(const Resolution& resolution, ExposurePredicate is_exposed,
                               DentryReader read_dentry, Placement& placement, SnapshotViews& views);
 

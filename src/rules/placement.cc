@@ -154,7 +154,11 @@ class InodePlacer {
     absl::c_copy(resolution_.findings, std::back_inserter(notes_));
     if (purge_decision_ != nullptr) return unlink_purged_file();
     std::optional<Finding>& lost_reason = placement_.lost_reason = resolution_.lost_reason;
-    if (!remotes_.empty() && (lost_reason || is_superseded())) {
+    // The MDS checks a key's path, and finds the snap realm, through the primary dentry.
+    if (!remotes_.empty() && (lost_reason || primary_decision_ != nullptr)) {
+      if (!lost_reason && !is_superseded())
+        add_link_finding(get_location(*resolution_.location), classify_link_removal(primary_decision_),
+                         primary_decision_);
       promoted_ = remotes_.front();
       remotes_.erase(remotes_.begin());
       location_ = &promoted_->claim;

@@ -67,7 +67,8 @@ void resolve_attributes(const InodeEvidence& evidence, Resolution& resolution) {
 
 // Without attributes, data decides: treating a file as a directory would leave its objects unreachable. But
 // any client can create an object, so against other evidence of a directory, only one that an MDS creates for
-// each file counts.
+// each file counts. Against a dirfrag, it needs its backtrace too: a crash leaves the data of files whose
+// creation was never journaled, and their numbers are used again.
 void resolve_file_type(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
   if (resolution.summary) {
     resolution.file_type = resolution.summary->file_type;
@@ -81,7 +82,7 @@ void resolve_file_type(const InodeEvidence& evidence, const Settings& settings, 
   const bool is_file =
       !evidence.is_parent || absl::c_any_of(evidence.data_objects, [&](const evidence::DataObject& object) {
         return object.pool == settings.data_pools.front() && object.rados_namespace.empty() &&
-               (backtrace != nullptr || has_data);
+               (backtrace != nullptr || (has_data && evidence.fragments.empty()));
       });
   resolution.file_type = is_file && !is_system_directory(evidence.inode) ? DT_REG : DT_DIR;
   if (resolution.is_directory() || has_data) return;
@@ -94,6 +95,16 @@ void resolve_file_type(const InodeEvidence& evidence, const Settings& settings, 
   }
 }
 
+// The event of an unlink lacks the old_inode that the MDS makes for a remote snapshot dentry.
+bool is_needed_by_snapshots(const InodeSummary& stray, const InodeEvidence& evidence) {
+  if ((stray.flags & InodeSummary::kNeededBySnapshots) != 0) return true;
+  return stray.versions &&
+         absl::c_any_of(evidence.snapshot_references, [&](const evidence::SnapshotReference& reference) {
+           return reference.remote_type != 0 &&
+                  !evidence::select_snap_ids(stray.versions->past_parent_snap_ids, reference.range).empty();
+         });
+}
+
 void resolve_deletion(const InodeEvidence& evidence, const Settings& settings, Resolution& resolution) {
   if (is_system_directory(evidence.inode)) return;
   const std::optional<Claim>& location = resolution.location;
@@ -102,10 +113,9 @@ void resolve_deletion(const InodeEvidence& evidence, const Settings& settings, R
   const bool has_no_links = summary && summary->link_count <= 0;
   resolution.is_unlinked_everywhere = evidence.is_deleted || (is_stray && has_no_links);
   if (evidence.is_deleted || is_stray) {
-    const bool is_retained =
-        !evidence.is_deleted && has_no_links &&
-        ((summary->flags & InodeSummary::kNeededBySnapshots) != 0 || evidence.is_unlinked_by_mount) &&
-        belongs_to_job_rank(location->parent, settings);
+    const bool is_retained = !evidence.is_deleted && has_no_links &&
+                             (is_needed_by_snapshots(*summary, evidence) || evidence.is_unlinked_by_mount) &&
+                             belongs_to_job_rank(location->parent, settings);
     if (!is_retained) resolution.lost_reason = Finding::kDeleted;
   } else if (!location) {
     resolution.lost_reason = !resolution.claims.empty()  ? Finding::kInvalidName
@@ -440,6 +450,12 @@ Resolution resolve_intact_file(const InodeEvidence& evidence, const Settings& se
     resolution.file.old_pools = {settings.data_pools.front()};
   resolve_snapshot_state(evidence, settings, resolution);
   return resolution;
+}
+
+Resolution resolve_stored_file(InodeNumber inode, evidence::StoredPrimary dentry, const Settings& settings) {
+  InodeEvidence evidence{inode};
+  evidence.add_record(std::move(dentry));
+  return resolve_intact_file(evidence, settings);
 }
 
 }  // namespace nsrebuild::rules

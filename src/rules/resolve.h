@@ -19,5 +19,7 @@ bool is_intact_file(const Resolution& resolution);
 
 // Reconstructs the resolution of an intact file. `evidence` needs only its dentry and its backtraces.
 Resolution resolve_intact_file(const InodeEvidence& evidence, const Settings& settings);
+// Likewise, without the claims of its backtraces.
+Resolution resolve_stored_file(InodeNumber inode, evidence::StoredPrimary dentry, const Settings& settings);
 
 }  // namespace nsrebuild::rules

@@ -13,7 +13,7 @@ struct ExpiredPurge {
   uint32_t queued_seconds = 0;
   NSREBUILD_FIELDS(queued_seconds)
 };
-// Key: the inode of a file that such an item deletes.
+// Key: the inode that such an item deletes.
 constexpr Dataset<ExpiredPurge> kExpiredPurgesDataset{"expired_purges"};
 
 // Returns the latest `queued_seconds` of `key`, or nullopt if it has no item.

@@ -26,6 +26,10 @@ void CoverageTracker::add_event(const cephfs::JournalEvent& event, cephfs::ByteR
     if (import && !finish->success) export_subtree(finish->base, import.mapped());
   } else if (const auto* exported = std::get_if<cephfs::ExportEvent>(&event.body)) {
     export_subtree(exported->base, exported->bounds);
+  } else if (const auto* update = std::get_if<cephfs::UpdateEvent>(&event.body)) {
+    // The open dirfrags of a directory that is renamed into one of the rank's stay with their authority.
+    for (const cephfs::Frag frag : update->metablob.renamed_directory_frags)
+      coverage_.boundaries.try_emplace({update->metablob.renamed_directory, frag}, false);
   }
 }
 

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import damage, objects
+from harness.losses import read_findings
 from harness.process import wait_until
 from harness.tree import DATA_FIELDS, assert_trees_equal, exclude_subtree
 
@@ -43,3 +44,32 @@ def test_purged_file_does_not_take_its_former_name(start_cluster, is_replaced, i
         damage.delete_dirfrags(cluster, expected["/archive"].inode)
     cluster.recover_filesystem()
     assert_trees_equal(exclude_subtree(cluster.snapshot_tree()), expected, DATA_FIELDS)
+
+
+def test_renamed_file_that_has_lost_its_object_is_reported_at_its_new_path(start_cluster):
+    """Only the source rank's journal has the file, and it no longer asks for the backtrace."""
+    cluster = start_cluster(ranks=2)
+    with cluster.mount_client() as client:
+        for rank, directory in enumerate(("/archive", "/incoming")):
+            client.make_directories(f"{directory}/keep")
+            cluster.pin_directory(client, directory, rank)
+        client.write_file("/incoming/file", b"first")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        inode = client.get_inode("/incoming/file")
+        client.chmod("/incoming/file", 0o640)
+        client.rename("/incoming/file", "/archive/current")
+        client.chmod("/incoming/keep", 0o750)
+        client.sync_fs()
+        cluster.run_mds_command(1, "flush_path", path="/incoming/keep")
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.delete_journal(cluster, 0)
+    damage.delete_objects(cluster, [objects.format_object_name(inode)], cluster.data_pool)
+    cluster.recover_filesystem()
+    records = [
+        record
+        for record in read_findings(cluster)
+        if "/archive/current" in (record.get("path"), record.get("previous_path"))
+    ]
+    assert {record["severity"] for record in records} - {"repaired"}, "the file vanishes with no finding"

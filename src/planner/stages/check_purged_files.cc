@@ -6,6 +6,7 @@
 #include "check/purged_files.h"
 #include "planner/deleted_directories.h"
 #include "planner/emitter.h"
+#include "planner/journal_authority.h"
 #include "planner/stages/classify_absent_objects.h"
 #include "rules/resolve.h"
 #include "scan/expired_purges.h"
@@ -37,11 +38,7 @@ class PurgedFileChecker {
     std::optional<Resolution> resolution = resolutions_.read_last(key);
     // resolve_inodes keeps nothing of an intact file.
     const std::optional<evidence::StoredPrimary> dentry = resolution ? std::nullopt : file.dentry;
-    if (dentry) {
-      evidence::InodeEvidence evidence{get_key_inode(key)};
-      evidence.add_record(evidence::StoredPrimary(*dentry));
-      resolution = rules::resolve_intact_file(evidence, emitter_.get_settings());
-    }
+    if (dentry) resolution = rules::resolve_stored_file(get_key_inode(key), *dentry, emitter_.get_settings());
     if (!resolution || !resolution->summary || resolution->file_type != DT_REG ||
         resolution->file.size == 0 ||
         (resolution->summary->flags & evidence::InodeSummary::kInlineData) != 0) {
@@ -51,8 +48,9 @@ class PurgedFileChecker {
     displaced_files_.read_group(key, [&](DisplacedFile&& record) { displaced.push_back(std::move(record)); });
     const bool has_path = keeps_path(key, *resolution);
     if (!has_path && displaced.empty()) return;
-    const auto evidence = check::find_purge_evidence(describe_file(*resolution), file,
-                                                     emitter_.get_settings().incomplete_journal_ranks.empty(),
+    const bool has_complete_journal =
+        emitter_.get_settings().incomplete_journal_ranks.empty() || authority_.covers_inode(*resolution);
+    const auto evidence = check::find_purge_evidence(describe_file(*resolution), file, has_complete_journal,
                                                      context_.get_store());
     if (!evidence) return;
     if (has_path) remove_names(*resolution, dentry, *evidence);
@@ -120,6 +118,7 @@ class PurgedFileChecker {
 
   engine::TaskContext& context_;
   Emitter emitter_;
+  JournalAuthority authority_{context_, emitter_.get_settings()};
   StaleLinkFinder stale_links_;
   engine::GroupReader<check::DatalessFile> files_;
   engine::GroupReader<Resolution> resolutions_;

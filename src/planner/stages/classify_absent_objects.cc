@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "engine/groups.h"
+#include "planner/journal_authority.h"
 #include "planner/lost_objects.h"
 #include "planner/stages.h"
 #include "rules/resolve.h"
@@ -136,9 +137,7 @@ void emit_incomplete_file(const evidence::InodeEvidence& evidence, const rules::
   if (file->purge_trace != rules::PurgeTrace::kNone) context.add_counter(kPurgeTraceCounter, 1);
 
   // A PG that has lost its objects has no whiteouts either.
-  if (file->backtrace_object == BacktraceObject::kPresent ||
-      file->purge_trace == rules::PurgeTrace::kWhiteout)
-    return;
+  if (!file->may_lack_first_object() || file->purge_trace == rules::PurgeTrace::kWhiteout) return;
   if (file->may_have_finding()) context.add_counter(kAbsentFirstObjectCounter, 1);
   // The purge of a file whose only name a journal has removed explains its absent objects.
   if (file->backtrace_object == BacktraceObject::kLost && evidence.data_objects.empty() &&
@@ -190,14 +189,24 @@ void check_objects(engine::TaskContext& context) {
   engine::GroupReader resolutions(context, kResolutionsDataset);
   engine::GroupReader expired_purges(context, scan::kExpiredPurgesDataset);
   engine::GroupReader lost_objects(context, kLostObjectsDataset);
+  JournalAuthority authority(context, emitter.get_settings());
   engine::for_each_key_batch(context, {kIncompleteFilesDataset}, [&](std::span<const uint64_t> keys) {
     store::ReadQueue snap_sets(context.get_store());
     for (const uint64_t key : keys) {
       const InodeNumber inode = get_key_inode(key);
       rules::IncompleteFile file = files.read_last(key).value();
-      if (const std::optional<uint32_t> seconds = scan::read_purge_seconds(expired_purges, key)) {
-        const std::optional<rules::Resolution> resolution = resolutions.read_last(key);
-        if (resolution && apply_expired_purge(*resolution, *seconds, file, emitter)) continue;
+      const std::optional<uint32_t> purge_seconds = scan::read_purge_seconds(expired_purges, key);
+      const bool needs_lost_unlink = file.purge_trace > rules::PurgeTrace::kWhiteout ||
+                                     file.backtrace_object == BacktraceObject::kEmptied;
+      const std::optional<rules::Resolution> resolution =
+          purge_seconds || needs_lost_unlink ? resolutions.read_last(key) : std::nullopt;
+      if (purge_seconds && resolution && apply_expired_purge(*resolution, *purge_seconds, file, emitter))
+        continue;
+      if (needs_lost_unlink &&
+          authority.covers_inode(
+              resolution ? *resolution
+                         : rules::resolve_stored_file(inode, file.dentry.value(), emitter.get_settings()))) {
+        rules::exclude_lost_unlink(file);
       }
       const cephfs::FileLayout layout = evidence::expand_layout(file.layout);
       const std::vector<uint64_t> lost_indexes = read_lost_indexes(lost_objects, key, layout);

@@ -9,6 +9,7 @@
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
 #include "planner/moved_file_access.h"
+#include "planner/outdated_copies.h"
 #include "planner/sequence_reader.h"
 #include "planner/snapshots/snapshot_planner.h"
 #include "planner/stages.h"
@@ -124,10 +125,10 @@ void resolve_intact_files(std::span<const IntactFile> files, engine::TaskContext
                                                  .version = link.version,
                                                  .depth = static_cast<uint32_t>(backtrace.ancestors.size())});
     }
-    // An intact file has a backtrace in its own pool that names its dentry, so neither callback matters.
+    // An intact file has a backtrace in its own pool that names its dentry, so no callback matters.
     rules::discard_untrusted_backtraces(
         evidence, settings, [] { return std::vector<int64_t>{}; },
-        [](const evidence::OwnBacktrace&) { return false; });
+        [](const evidence::OwnBacktrace&) { return false; }, [](const evidence::Claim&) { return false; });
     inodes.push_back({rules::resolve_intact_file(evidence, settings), file.decisions});
   }
 }
@@ -183,6 +184,7 @@ void place_inodes(engine::TaskContext& context) {
   SnapshotPlacer placer(context, emitter);
   MovedInodeRestrictor restrictor(context, emitter);
   StaleLinkFinder stale_links(context, emitter.get_settings());
+  OutdatedCopyCheck outdated_copies(context, emitter);
   SequenceReader sequence_reader(context);
   // Only the reads for snapshots gain from a batch.
   const size_t max_batch_bytes =
@@ -209,6 +211,7 @@ void place_inodes(engine::TaskContext& context) {
             continue;
           }
           stale_links.cancel_stale_links(*resolution, decisions);
+          outdated_copies.check_link_count(*resolution, decisions);
           if (resolution->file.sequence_change == rules::SequenceChange::kSchedulesTruncation) {
             rules::schedule_truncation(*resolution,
                                        sequence_reader.is_erasure_coded(resolution->file.layout.pool));

@@ -8,6 +8,7 @@
 #include "planner/discarded_updates.h"
 #include "planner/emitter.h"
 #include "planner/evidence_corrector.h"
+#include "planner/journal_authority.h"
 #include "planner/journal_traces.h"
 #include "planner/lost_objects.h"
 #include "planner/name_emitter.h"
@@ -29,8 +30,10 @@
 #include "rules/fragments.h"
 #include "rules/location/number_use.h"
 #include "rules/location/reused_numbers.h"
+#include "rules/location/shared_numbers.h"
 #include "rules/resolve.h"
 #include "rules/snapshots/snapshot_resolution.h"
+#include "scan/expired_purges.h"
 
 namespace nsrebuild::planner {
 namespace {
@@ -141,7 +144,22 @@ class InodeResolver {
     }
     finish_records();
     corrector_.correct_evidence(evidence_);
+    apply_expired_purge(key);
     resolve_or_wait(evidence_);
+  }
+
+  // Another rank may have deleted an inode that only a journal has, and trimmed its own record of that. After
+  // a journal loss, check_objects decides.
+  void apply_expired_purge(uint64_t key) {
+    const std::optional<evidence::JournalPrimary>& copy = evidence_.journal_primary;
+    if (!settings_.incomplete_journal_ranks.empty() || !copy || evidence_.is_deleted ||
+        !evidence_.stored_primaries.empty() || !evidence_.data_objects.empty() ||
+        !evidence_.whiteouts.empty() || !evidence_.fragments.empty()) {
+      return;
+    }
+    if (!expired_purges_) expired_purges_.emplace(context_, scan::kExpiredPurgesDataset);
+    evidence_.is_deleted = scan::read_purge_seconds(*expired_purges_, key) >= copy->summary.birth_seconds &&
+                           !authority_.is_complete_authority(copy->rank, {copy->parent, copy->name});
   }
 
   void add_record(evidence::Evidence&& record) {
@@ -180,6 +198,10 @@ class InodeResolver {
   void resolve_or_wait(InodeEvidence& evidence) {
     separate_whiteouts(evidence);
     std::vector<size_t> needed_stats = rules::list_needed_stats(evidence, settings_);
+    if (needed_stats.empty() && rules::needs_journal_authority(evidence, settings_)) {
+      evidence.has_complete_journal = authority_.covers_inode(rules::resolve_inode(evidence, settings_));
+      needed_stats = rules::list_needed_stats(evidence, settings_);
+    }
     if (needed_stats.empty() && rules::needs_write_ceiling(evidence, settings_)) {
       evidence.write_ceiling = rules::get_write_ceiling(corrector_.read_newest_inode(evidence));
       needed_stats = rules::list_needed_stats(evidence, settings_);
@@ -243,6 +265,12 @@ class InodeResolver {
       context_.add_counter(get_detached_pool_counter(*pool), 1);
     Resolution resolution = rules::resolve_inode(evidence, settings_);
     discarded_updates_.restrict_access(evidence, resolution);
+    rules::restrict_file_of_two_owners(
+        evidence, settings_,
+        [&](const evidence::Claim& link) {
+          return link_finder_.is_removed_by_journal(link) || link_finder_.is_deleted_directory(link.parent);
+        },
+        resolution);
     if (const auto lost = lost_objects_.extract(evidence.inode))
       report_lost_file_end(lost.mapped(), evidence, settings_, resolution);
     journal_traces_.record_resolution(resolution);
@@ -298,6 +326,9 @@ class InodeResolver {
   SequenceReader sequence_reader_{context_};
   ObjectWriters object_writers_{context_};
   SupersededLinkFinder link_finder_{context_, settings_};
+  JournalAuthority authority_{context_, settings_, [this](InodeNumber directory) {
+                                return make_directory_row(link_finder_.resolve_directory(directory));
+                              }};
   EvidenceCorrector corrector_{context_, emitter_, link_finder_};
   StatReader stats_{context_, emitter_.get_parameters(), object_writers_};
   NameEmitter names_{emitter_, corrector_};
@@ -306,6 +337,7 @@ class InodeResolver {
   ReplayChecker replay_checker_{context_};
   check::FactRecorder facts_{context_};
   ObjectSpanBuilder span_builder_{uses_shortcuts_ ? evidence::kMaxSingleObjectCount : SIZE_MAX};
+  std::optional<engine::GroupReader<scan::ExpiredPurge>> expired_purges_;  // Opened on first use.
   InodeEvidence evidence_;
   std::map<InodeNumber, std::vector<LostObject>> lost_objects_;  // Of the inodes that are not yet resolved.
   // These, and the first waiting_file_count_ of files_, wait for the sizes of their last objects.

@@ -8,6 +8,7 @@
 #include "planner/backtrace_times.h"
 #include "planner/dirfrag_reader.h"
 #include "planner/emitter.h"
+#include "planner/outdated_copies.h"
 #include "planner/renumbering.h"
 #include "planner/snapshots/snapshot_records.h"
 #include "planner/stages.h"
@@ -171,6 +172,8 @@ class NameConflictResolver {
                                               emitter_.emit_record(kLinkDecisionsDataset, inode, decision);
                                             });
     const auto finish_name = [&](NameState state) {
+      if (!row.is_deleted && rules::is_leaf_lost(resolution, state.name))
+        outdated_copies_.check_candidates(state.conflict.candidates);
       if (!row.is_deleted) shared_numbers.add_name(state.name, state.conflict, state.unconfirmed_files);
       enqueue_name(std::move(state), directory, row);
     };
@@ -310,6 +313,7 @@ class NameConflictResolver {
   std::shared_ptr<std::vector<rules::Renumbering>>
       renumberings_;                // Of the directory that is being collected.
   uint64_t directory_version_ = 0;  // Likewise.
+  OutdatedCopyCheck outdated_copies_{context_, emitter_};
   std::deque<NameState> waiting_;
   ReadBatch reads_;
 };

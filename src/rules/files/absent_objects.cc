@@ -152,6 +152,11 @@ std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence
   return file;
 }
 
+void exclude_lost_unlink(IncompleteFile& file) {
+  if (file.purge_trace != PurgeTrace::kWhiteout) file.purge_trace = PurgeTrace::kNone;
+  if (file.backtrace_object == BacktraceObject::kEmptied) file.backtrace_object = BacktraceObject::kPresent;
+}
+
 std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
                                                    absl::FunctionRef<bool(uint64_t)> is_in_damaged_pg,
                                                    std::string_view stored_marker) {
@@ -177,7 +182,7 @@ std::optional<FindingNote> classify_absent_objects(const IncompleteFile& file,
     if (evidence::contains_index(file.object_indexes, index)) continue;
     ++absent_count;
     if (!stored.covers_index(index)) {
-      if ((index > 0 || first == BacktraceObject::kPresent) && !is_in_damaged_pg(index)) continue;
+      if ((index > 0 || !file.may_lack_first_object()) && !is_in_damaged_pg(index)) continue;
       has_unmarked_object = true;
     }
     marker.add_index(index);

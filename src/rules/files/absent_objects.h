@@ -64,6 +64,13 @@ struct IncompleteFile {
   NSREBUILD_FIELDS(layout, size, object_indexes, backtrace_object, dentry, has_loss_marker,
                    is_first_object_recreated, purge_trace, links)
 
+  // In a RADOS namespace, the object with the backtrace says nothing about the data's object 0.
+  bool may_lack_first_object() const {
+    return backtrace_object != BacktraceObject::kPresent ||
+           (layout.custom && !layout.custom->pool_namespace.empty() &&
+            !evidence::contains_index(object_indexes, 0));
+  }
+
   // A file without contents in objects has nothing to lose but its name.
   bool may_have_finding() const {
     return size > 0 || purge_trace != PurgeTrace::kNone || backtrace_object == BacktraceObject::kAbsent ||
@@ -74,6 +81,10 @@ struct IncompleteFile {
 // Returns nullopt if the inode has all of its objects, or is a directory or a deleted file.
 std::optional<IncompleteFile> find_incomplete_file(const InodeEvidence& evidence,
                                                    const Resolution& resolution, const Settings& settings);
+
+// For a file whose unlink no lost journal entry can have had: its objects show no purge, only holes or
+// losses.
+void exclude_lost_unlink(IncompleteFile& file);
 
 // `is_in_damaged_pg` tells whether the PG of the data object with an index is known to have lost objects.
 // `stored_marker` is the value of kLossMarkerXattr, if the file has it.

@@ -29,29 +29,41 @@ struct DataEnd {
   std::vector<size_t> foreign_objects;
   std::vector<size_t> needed_stats;
   bool needs_all_stats = false;
+  bool may_be_foreign = false;  // The data beyond the recorded size may be an append, or an earlier inode's.
 };
+
+bool may_have_lost_updates(const InodeEvidence& evidence, const Settings& settings) {
+  return !settings.incomplete_journal_ranks.empty() && !evidence.has_complete_journal.value_or(false);
+}
 
 // Finds where the data of a regular file ends.
 class DataEndFinder {
  public:
   // `summary` is null if the attributes are lost.
   DataEndFinder(const InodeEvidence& evidence, const cephfs::FileLayout& layout, const InodeSummary* summary,
-                const Settings& settings)
-      : evidence_(evidence), objects_(evidence.data_objects), layout_(layout), summary_(summary) {
+                const Settings& settings, bool may_have_lost_updates)
+      : evidence_(evidence),
+        objects_(evidence.data_objects),
+        layout_(layout),
+        summary_(summary),
+        may_have_lost_updates_(may_have_lost_updates) {
     if (summary == nullptr) return;
     if (summary->size <= settings.max_file_size) max_offset_ = std::min(settings.max_file_size, max_offset_);
     write_ceiling_ = evidence.write_ceiling.value_or(summary->ctime_ceiling);
     has_larger_file_ = evidence.reuse && evidence.reuse->has_larger_file;
     // The MDS sets the size of a stray to 0 before it removes the data.
-    is_size_final_ = settings.incomplete_journal_ranks.empty() && !summary->open_file &&
-                     summary->link_count > 0 &&
-                     absl::c_none_of(evidence.backtraces, [&](const evidence::OwnBacktrace& backtrace) {
-                       return backtrace.version > summary->version;
-                     });
+    const bool is_closed = !summary->open_file && summary->link_count > 0 &&
+                           absl::c_none_of(evidence.backtraces, [&](const evidence::OwnBacktrace& backtrace) {
+                             return backtrace.version > summary->version;
+                           });
+    if (is_closed && may_have_lost_updates) overlong_position_ = find_overlong_backtrace_object();
+    is_size_final_ = is_closed && (!may_have_lost_updates || is_overlong_object_from_daemon(false));
   }
 
   DataEnd find_end() const {
     DataEnd end;
+    if (overlong_position_ && !objects_[*overlong_position_].stat->writer_id)
+      end.needed_stats.push_back(*overlong_position_);
     uint64_t object_set = UINT64_MAX;
     size_t known_count = 0;
     bool is_complete = false;
@@ -79,6 +91,42 @@ class DataEndFinder {
   }
 
  private:
+  // Returns the position of object 0 if it has data beyond the recorded size, and the file's current
+  // backtrace.
+  std::optional<size_t> find_overlong_backtrace_object() const {
+    const auto object = absl::c_find_if(objects_, [&](const evidence::DataObject& candidate) {
+      return can_hold_backtrace(candidate) && is_in_layout(candidate, layout_);
+    });
+    const bool is_overlong =
+        object != objects_.end() && object->stat &&
+        cephfs::get_object_end_offset(layout_, 0, object->stat->size) > summary_->size &&
+        get_truncate_sequence(*object->stat) == summary_->truncate_sequence &&
+        absl::c_any_of(evidence_.backtraces, [&](const evidence::OwnBacktrace& backtrace) {
+          return backtrace.object_pool == layout_.pool && backtrace.version > 0 &&
+                 absl::c_any_of(evidence_.claims, [&](const Claim& claim) {
+                   return claim.source <= Source::kDentry && claim.parent == backtrace.parent &&
+                          claim.name == backtrace.name;
+                 });
+        });
+    return is_overlong ? std::optional<size_t>(object - objects_.begin()) : std::nullopt;
+  }
+
+  // An MDS journals a client's permission to write before it grants it. So a backtrace that it writes after
+  // an unrecorded append is newer than the record. If it wrote this one last, the bytes are an earlier
+  // inode's.
+  bool is_overlong_object_from_daemon(bool is_deep_scrub) const {
+    if (!overlong_position_) return false;
+    const evidence::ObjectStat& stat = *objects_[*overlong_position_].stat;
+    return stat.writer_id == uint64_t{0} && stat.is_deep_scrubbed == is_deep_scrub;
+  }
+
+  // A deep scrub hides the last writer, and an mtime before the btime may be from a wrong clock.
+  bool may_precede_file(size_t position) const {
+    const uint32_t seconds = evidence::make_time(objects_[position].stat->mtime_ns).seconds;
+    return (position == overlong_position_ && is_overlong_object_from_daemon(true)) ||
+           (seconds != 0 && seconds < summary_->birth_seconds);
+  }
+
   // The maxima of a span suffice only if none of its objects holds data of the file, and all or none are
   // foreign.
   bool needs_single_objects(const evidence::DataObject& object, const DataEnd& end) const {
@@ -150,7 +198,11 @@ class DataEndFinder {
           has_larger_file_ || (is_size_final_ && truncate_sequence == summary_->truncate_sequence &&
                                !is_written_after_record(position, end.needed_stats));
       if (is_foreign) end.foreign_objects.push_back(position);
-      if (is_hidden || is_foreign) offset = starts_beyond_size(object) ? 0 : summary_->size;
+      if (is_hidden || is_foreign) {
+        offset = starts_beyond_size(object) ? 0 : summary_->size;
+      } else if (may_have_lost_updates_ && truncate_sequence == summary_->truncate_sequence) {
+        end.may_be_foreign |= may_precede_file(position);
+      }
     }
     end.offset = std::max(end.offset, offset);
     end.truncate_sequence = std::max(end.truncate_sequence, object.stat->truncate_sequence);
@@ -176,6 +228,8 @@ class DataEndFinder {
   const std::vector<evidence::DataObject>& objects_;
   const cephfs::FileLayout& layout_;
   const InodeSummary* summary_;
+  bool may_have_lost_updates_;
+  std::optional<size_t> overlong_position_;  // Set only for a closed file that may have lost updates.
   uint32_t write_ceiling_ = 0;
   uint64_t max_offset_ = INT64_MAX;
   bool has_larger_file_ = false;  // See NumberReuse.
@@ -208,7 +262,8 @@ bool may_hide_truncation(const InodeEvidence& evidence, const cephfs::FileLayout
 
 DataEnd find_data_end(const InodeEvidence& evidence, const cephfs::FileLayout& layout,
                       const InodeSummary* summary, const Settings& settings) {
-  DataEnd end = DataEndFinder(evidence, layout, summary, settings).find_end();
+  DataEnd end = DataEndFinder(evidence, layout, summary, settings, may_have_lost_updates(evidence, settings))
+                    .find_end();
   if (!needs_object_mtimes(summary, end) && !may_hide_truncation(evidence, layout, summary, settings))
     return end;
   end.needs_all_stats = true;
@@ -334,14 +389,17 @@ void propose_truncation(const InodeEvidence& evidence, const cephfs::FileLayout&
 
 // To empty a stray that only snapshots use, the MDS zeroes the first object_size bytes of the file and
 // removes the objects after object 0. In a striped layout, that leaves the later stripe units of object 0. If
-// other objects remain, the request was still in the purge queue, and the size must grow so that the MDS
-// repeats it.
+// other objects remain, or object 0 ends within the zeroed bytes, the request was still in the purge queue,
+// and the size must grow so that the MDS repeats it.
 bool is_emptied_stray(const InodeEvidence& evidence, const cephfs::FileLayout& layout,
                       const Resolution& resolution) {
   return resolution.is_retained_stray() && resolution.summary->size == 0 && layout.stripe_count > 1 &&
          (resolution.summary->flags & (InodeSummary::kOpenForWriting | kTruncating)) == 0 &&
          absl::c_none_of(evidence.data_objects, [&](const evidence::DataObject& object) {
-           return object.index > 0 && is_in_layout(object, layout);
+           return is_in_layout(object, layout) &&
+                  (object.index > 0 ||
+                   (object.stat->size > 0 &&
+                    cephfs::get_object_end_offset(layout, 0, object.stat->size) <= layout.object_size));
          });
 }
 
@@ -359,6 +417,16 @@ std::vector<int64_t> list_old_pools(const InodeEvidence& evidence, int64_t own_p
   }
   absl::c_sort(pools);
   return pools;
+}
+
+// Returns an empty result unless the attributes are those of a regular file.
+DataEnd find_regular_file_end(const InodeEvidence& evidence, const Settings& settings,
+                              bool may_have_lost_updates) {
+  const InodeSummary* summary = choose_attributes(evidence).summary;
+  if (summary == nullptr || summary->file_type != DT_REG) return {};
+  return DataEndFinder(evidence, choose_layout(evidence, summary, settings).layout, summary, settings,
+                       may_have_lost_updates)
+      .find_end();
 }
 
 std::vector<size_t> list_absent_stats(const InodeEvidence& evidence, const InodeSummary* summary,
@@ -397,12 +465,15 @@ std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& s
   return needed_stats;
 }
 
+bool needs_journal_authority(const InodeEvidence& evidence, const Settings& settings) {
+  if (evidence.has_complete_journal.has_value() || settings.incomplete_journal_ranks.empty()) return false;
+  return !find_regular_file_end(evidence, settings, false).foreign_objects.empty() ||
+         find_regular_file_end(evidence, settings, true).may_be_foreign;
+}
+
 bool needs_write_ceiling(const InodeEvidence& evidence, const Settings& settings) {
-  const InodeSummary* summary = choose_attributes(evidence).summary;
-  return !evidence.write_ceiling && summary != nullptr && summary->file_type == DT_REG &&
-         settings.incomplete_journal_ranks.empty() &&
-         !DataEndFinder(evidence, choose_layout(evidence, summary, settings).layout, summary, settings)
-              .find_end()
+  return !evidence.write_ceiling &&
+         !find_regular_file_end(evidence, settings, may_have_lost_updates(evidence, settings))
               .foreign_objects.empty();
 }
 
@@ -492,6 +563,14 @@ void resolve_file_state(const InodeEvidence& evidence, const Settings& settings,
     file.truncate_sequence = choose_truncate_sequence(evidence, layout, end, cephfs::Inode{}.truncate_seq);
   } else {
     resolve_recorded_size(evidence, layout, end, settings, resolution);
+  }
+  if (end.may_be_foreign && file.size > summary->size) {
+    file.is_root_only = true;
+    resolution.findings.push_back(
+        {Finding::kInodeReused,
+         fmt::format("its data beyond size {} may be that of an earlier file with the same "
+                     "number, so it belongs to root",
+                     summary->size)});
   }
   if (is_regular) propose_truncation(evidence, layout, resolution);
 }

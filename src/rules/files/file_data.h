@@ -17,6 +17,11 @@ namespace nsrebuild::rules {
 // caller reads those objects, removes the ones that do not exist, and repeats until nothing is returned.
 std::vector<size_t> list_needed_stats(InodeEvidence& evidence, const Settings& settings);
 
+// Whether the size depends on evidence.has_complete_journal, which is absent. That says whether a complete
+// journal has every change of the file, although other journals are incomplete. The conditions of
+// needs_write_ceiling apply.
+bool needs_journal_authority(const InodeEvidence& evidence, const Settings& settings);
+
 // Whether the size depends on evidence.write_ceiling, which is absent. list_needed_stats must have returned
 // nothing, and may return more once it is set.
 bool needs_write_ceiling(const InodeEvidence& evidence, const Settings& settings);

@@ -89,6 +89,12 @@ bool has_unrecorded_departure(const NameState& state, const FragmentSummary* lea
   return !is_stored_later && !is_later(state.conflict.null_dentry) && !is_later(state.conflict.replacement);
 }
 
+bool is_leaf_lost(const Resolution& directory, std::string_view name) {
+  if (!directory.snapshots.has_lost_entries) return false;
+  const FragmentSummary* leaf = find_fragment(directory.directory, find_name_leaf(directory.directory, name));
+  return leaf == nullptr || !leaf->fnode || lacks_counted_entries(*leaf);
+}
+
 // The dirstat's mtime is a copy of an fnode's, so no clocks are compared.
 uint64_t find_current_version(const Resolution& resolution) {
   const std::optional<evidence::InodeSummary>& summary = resolution.summary;

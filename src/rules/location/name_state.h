@@ -47,6 +47,9 @@ struct NameState {
 using NameDecisions = std::vector<std::pair<InodeNumber, LinkDecision>>;
 using NameRemovals = std::vector<std::pair<InodeNumber, JournaledRemoval>>;
 
+// Whether the leaf of `name` in `directory` has lost entries that no journal replaces.
+bool is_leaf_lost(const Resolution& directory, std::string_view name);
+
 // Returns LeafConflict::directory_version.
 uint64_t find_current_version(const Resolution& resolution);
 

@@ -43,7 +43,7 @@ void assign_versions(NameConflict& conflict) {
 
 // For an inode that has left the name in its newest claim.
 LinkDecision make_absence_decision(const Candidate& candidate, bool keeps_name) {
-  if (keeps_name) return {.kind = LinkDecision::kNoted, .note = {Finding::kPossiblyDeleted}};
+  if (keeps_name) return make_restriction({Finding::kPossiblyDeleted});
   LinkDecision decision = make_decision(LinkDecision::kSuperseded, candidate);
   decision.reason = Finding::kLeaked;
   decision.rule = evidence::Rule::kHighestVersion;
@@ -82,6 +82,14 @@ LinkDecision make_decision(LinkDecision::Kind kind, const Candidate& candidate) 
           .parent = candidate.claim.parent,
           .name = candidate.claim.name,
           .dentry = candidate.dentry};
+}
+
+LinkDecision make_restriction(FindingNote note) {
+  return {.kind = LinkDecision::kNoted, .reason = Finding::kUnlinked, .note = std::move(note)};
+}
+
+bool is_restriction(const LinkDecision& decision) {
+  return decision.kind == LinkDecision::kNoted && decision.reason == Finding::kUnlinked;
 }
 
 bool proves_deletion(const LinkDecision& decision, const Settings& settings) {

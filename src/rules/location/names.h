@@ -42,6 +42,13 @@ struct LinkDecision {
                    is_replaced)
 };
 
+// Where the newest surviving attributes of an inode are from.
+struct AttributeCopy {
+  std::optional<cephfs::Rank> journal_rank;  // Set if a journal has them under the inode's present name.
+  bool is_behind = false;                    // A backtrace has a higher version.
+  NSREBUILD_FIELDS(journal_rank, is_behind)
+};
+
 struct Candidate {
   InodeNumber inode = 0;
   Claim claim;
@@ -53,8 +60,10 @@ struct Candidate {
   // The claim is a backtrace that was written before another candidate had this name.
   bool is_outdated = false;
   int64_t file_count = 0;  // What the link adds to the parent's rstat, as far as records show it.
+  std::optional<AttributeCopy> attribute_copy;  // Set if attributes survive, but no dirfrag has this dentry.
+  bool exceeds_link_count = false;              // Of a hard link: its inode has more names than nlink counts.
   NSREBUILD_FIELDS(inode, claim, is_remote, is_journal_only, dentry, absence_proof, rename_stamp, is_outdated,
-                   file_count)
+                   file_count, attribute_copy, exceeds_link_count)
 };
 
 struct NameConflict {
@@ -81,6 +90,11 @@ struct NameConflict {
 };
 
 LinkDecision make_decision(LinkDecision::Kind kind, const Candidate& candidate);
+
+// For an inode that keeps a name which it has left: it gets `note`, and loses its group and other
+// bits.
+LinkDecision make_restriction(FindingNote note);
+bool is_restriction(const LinkDecision& decision);
 
 // Whether `decision` shows that an MDS removed the inode's newest primary dentry. With complete journals, a
 // rename would have left a newer claim.

@@ -75,10 +75,11 @@ void drop_rolled_back_claims(const InodeEvidence& evidence, std::vector<Claim>& 
 RenameChain follow_peer_renames(const InodeEvidence& evidence, const std::vector<Claim>& claims,
                                 const Claim& winner, const Settings& settings) {
   RenameChain chain{winner};
-  // A file whose backtrace the MDS had written, and that has no object, was purged after the rename.
+  // An empty file whose backtrace the MDS had written, and that has no object, was purged after the rename.
+  // One with data may have lost its objects instead, and is left to rules/files/purged_files.h.
   const InodeSummary* summary = choose_attributes(evidence).summary;
-  if (summary != nullptr && !summary->directory && evidence.backtraces.empty() &&
-      evidence.data_objects.empty() && !evidence.has_pending_backtrace)
+  if (summary != nullptr && !summary->directory && (summary->file_type != DT_REG || summary->size == 0) &&
+      evidence.backtraces.empty() && evidence.data_objects.empty() && !evidence.has_pending_backtrace)
     return chain;
   Claim& location = chain.destination;
   for (const evidence::PeerRename& rename : list_lost_renames(evidence, settings, false)) {

@@ -20,10 +20,10 @@ evidence::Usage sum_stored_leaves(const DirectoryState& directory) {
   return usage;
 }
 
-// Root reads every file. The directory's owner has either moved the file, or written the lost one.
-bool is_entitled(uint32_t uid, const Resolution& directory) {
-  return uid == 0 || (directory.summary && directory.summary->directory &&
-                      uid == directory.summary->directory->ownership.uid);
+// The directory's owner has either moved the file, or written the lost one.
+bool is_directory_owner(uint32_t uid, const Resolution& directory) {
+  return directory.summary && directory.summary->directory &&
+         uid == directory.summary->directory->ownership.uid;
 }
 
 // Unlike may_have_lost_entries(), this includes a directory without a dentry or without any record.
@@ -59,7 +59,7 @@ void SharedNumberCheck::add_name(const std::string& name, const NameConflict& co
                           directory_.summary->directory &&
                           find_fragment(state, find_name_leaf(state, name)) == nullptr;
   for (const UnconfirmedBacktrace& file : files) {
-    if (is_counted && !is_entitled(file.uid, directory_) && may_have_lost_entries(directory_)) {
+    if (is_counted && may_have_lost_entries(directory_)) {
       files_.emplace_back(file, name);
     } else {
       emit_uncounted_decision(file, name);
@@ -78,11 +78,15 @@ void SharedNumberCheck::add_name(const std::string& name, const NameConflict& co
 void SharedNumberCheck::emit_uncounted_decision(const UnconfirmedBacktrace& file,
                                                 const std::string& name) const {
   if (!may_have_lost_name(directory_, name)) return;
-  const bool is_root_only =
-      file.gains_data && !settings_.incomplete_journal_ranks.empty() && !is_entitled(file.uid, directory_);
-  LinkDecision decision = make_decision(file, name, is_root_only);
+  LinkDecision decision = make_decision(file, name, may_gain_foreign_data(file));
   decision.reason = Finding::kInodeReused;
   emit_decision_(file.inode, decision);
+}
+
+// Root reads every file anyway.
+bool SharedNumberCheck::may_gain_foreign_data(const UnconfirmedBacktrace& file) const {
+  return file.gains_data && !settings_.incomplete_journal_ranks.empty() && file.uid != 0 &&
+         !is_directory_owner(file.uid, directory_);
 }
 
 LinkDecision SharedNumberCheck::make_decision(const UnconfirmedBacktrace& file, const std::string& name,
@@ -108,13 +112,37 @@ bool SharedNumberCheck::has_unclaimed_file() const {
 
 void SharedNumberCheck::emit_decisions() const {
   if (files_.empty()) return;
-  const bool are_counts_current = settings_.incomplete_journal_ranks.empty();
-  const bool is_shared = are_counts_current && has_unclaimed_file();
+  // Only complete journals make the counts current.
+  const bool is_shared = settings_.incomplete_journal_ranks.empty() && has_unclaimed_file();
   for (const auto& [file, name] : files_) {
     // An undecided file keeps the access that its dentry grants. See also rules/moved_inode_access.h.
-    const bool is_root_only = is_shared || (!are_counts_current && file.gains_data);
-    emit_decision_(file.inode, make_decision(file, name, is_root_only));
+    if (file.uid == 0 || !is_directory_owner(file.uid, directory_)) {
+      emit_decision_(file.inode, make_decision(file, name, is_shared || may_gain_foreign_data(file)));
+    } else {
+      emit_uncounted_decision(file, name);
+    }
   }
+}
+
+void restrict_file_of_two_owners(const InodeEvidence& evidence, const Settings& settings,
+                                 absl::FunctionRef<bool(const Claim&)> is_removed, Resolution& resolution) {
+  if (!settings.incomplete_journal_ranks.empty() || resolution.file_type != DT_REG ||
+      !resolution.source.address || resolution.file.size == 0 || resolution.lost_reason || evidence.reuse ||
+      evidence.journal_primary || !evidence.peer_renames.empty()) {
+    return;
+  }
+  const evidence::DentryAddress& kept = *resolution.source.address;
+  const auto other = absl::c_find_if(evidence.stored_primaries, [&](const evidence::StoredPrimary& stored) {
+    const auto& [parent, frag, name] = stored.address;
+    return stored.summary.uid != resolution.summary->uid && stored.summary.birth_seconds != 0 &&
+           (parent != kept.parent || name != kept.name) &&
+           !is_removed({parent, name, stored.summary.version});
+  });
+  if (other == evidence.stored_primaries.end()) return;
+  resolution.file.is_root_only = true;
+  resolution.findings.push_back(
+      {Finding::kInodeReused,
+       fmt::format("a dentry of uid {} has its number too, so it belongs to root", other->summary.uid)});
 }
 
 void describe_former_ownership(Resolution& resolution, std::span<LinkDecision> decisions,

@@ -39,6 +39,7 @@ class SharedNumberCheck {
 
  private:
   bool has_unclaimed_file() const;
+  bool may_gain_foreign_data(const UnconfirmedBacktrace& file) const;
   void emit_uncounted_decision(const UnconfirmedBacktrace& file, const std::string& name) const;
   LinkDecision make_decision(const UnconfirmedBacktrace& file, const std::string& name,
                              bool is_root_only) const;
@@ -50,6 +51,12 @@ class SharedNumberCheck {
   evidence::Usage claimed_;  // Only entry_files, which counts entries of any type, and files are used.
   std::vector<std::pair<UnconfirmedBacktrace, std::string>> files_;
 };
+
+// Two files with one number and one btime look like the copies of a renamed file. Complete journals would
+// have that rename or the removal of the older name, so without either, a file whose copies have two owners
+// becomes root's.
+void restrict_file_of_two_owners(const InodeEvidence& evidence, const Settings& settings,
+                                 absl::FunctionRef<bool(const Claim&)> is_removed, Resolution& resolution);
 
 // If a shared inode number makes the file root's, adds its former owner, group and mode to that finding.
 void describe_former_ownership(Resolution& resolution, std::span<LinkDecision> decisions,

@@ -4,6 +4,7 @@
 
 #include "rules/attributes.h"
 #include "rules/fragments.h"
+#include "rules/location/committed_versions.h"
 #include "rules/resolve.h"
 
 namespace nsrebuild::rules {
@@ -37,6 +38,14 @@ bool is_superseded_link(const evidence::OwnBacktrace& backtrace, DirectoryResolv
     link = *parent.location;
   }
   return false;
+}
+
+bool is_absent_from_later_dirfrag(const Claim& link, const Resolution& parent) {
+  if (link.source != Source::kJournal || !parent.is_directory() || parent.snapshots.has_lost_entries)
+    return false;
+  const evidence::FragmentSummary* leaf =
+      find_fragment(parent.directory, find_name_leaf(parent.directory, link.name));
+  return leaf != nullptr && get_committed_version(parent.directory, *leaf) >= link.version;
 }
 
 }  // namespace nsrebuild::rules

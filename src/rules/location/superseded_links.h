@@ -21,4 +21,8 @@ using DirectoryResolver = absl::FunctionRef<const Resolution&(InodeNumber)>;
 // later. Only a lower version shows a rollback to before the backtrace.
 bool is_superseded_link(const evidence::OwnBacktrace& backtrace, DirectoryResolver resolve_directory);
 
+// Whether `link` is a journal's, and the intact dirfrag of `parent` was stored at its version or later. The
+// inode must have no stored dentry there.
+bool is_absent_from_later_dirfrag(const Claim& link, const Resolution& parent);
+
 }  // namespace nsrebuild::rules

@@ -81,10 +81,14 @@ bool precedes_file(const evidence::OwnBacktrace& backtrace, const InodeEvidence&
   });
 }
 
+bool is_destination(const evidence::OwnBacktrace& backtrace, const evidence::PeerRename& rename) {
+  return !rename.is_rolled_back && rename.parent == backtrace.parent && rename.name == backtrace.name;
+}
+
 // The source's rank journals such a rename without the new dentry.
 bool is_rename_destination(const evidence::OwnBacktrace& backtrace, const InodeEvidence& evidence) {
   return absl::c_any_of(evidence.peer_renames, [&](const evidence::PeerRename& rename) {
-    return !rename.is_rolled_back && rename.parent == backtrace.parent && rename.name == backtrace.name;
+    return is_destination(backtrace, rename);
   });
 }
 
@@ -103,9 +107,35 @@ bool may_be_of_removed_snapshot(const evidence::OwnBacktrace& backtrace, const I
   return summary.first > cephfs::kFirstSnapId && !cephfs::is_stray_directory(backtrace.parent);
 }
 
+// Returns the claim of the dentry with the newest attributes. That of a journal only if no dirfrag has the
+// name.
+Claim get_newest_link(const InodeEvidence& evidence) {
+  const AttributeChoice choice = choose_attributes(evidence);
+  const uint64_t version = choice.summary->version;
+  if (choice.stored != nullptr)
+    return {choice.stored->address.parent, choice.stored->address.name, version, Source::kDentry};
+  const evidence::JournalPrimary& copy = *evidence.journal_primary;
+  const bool is_stored =
+      absl::c_any_of(evidence.stored_primaries, [&](const evidence::StoredPrimary& stored) {
+        return stored.address.parent == copy.parent && stored.address.name == copy.name;
+      });
+  return {copy.parent, copy.name, version, is_stored ? Source::kDentry : Source::kJournal};
+}
+
+// Whether the rank that had `link` has journaled, as a peer, its rename to the name of `backtrace`.
+bool is_renamed_by_peer(const Claim& link, const evidence::OwnBacktrace& backtrace,
+                        const InodeEvidence& evidence) {
+  return absl::c_any_of(evidence.peer_renames, [&](const evidence::PeerRename& rename) {
+    return is_destination(backtrace, rename) && rename.remote_type == 0 && rename.is_source_authority &&
+           rename.source_parent == link.parent && rename.source_name == link.name &&
+           rename.version >= link.version;
+  });
+}
+
 // With the version 0, such a backtrace decides nothing, and is rewritten.
 void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings,
-                               const SupersededLinkPredicate& is_superseded) {
+                               const SupersededLinkPredicate& is_superseded,
+                               const VacatedLinkPredicate& is_vacated) {
   const InodeSummary* summary = choose_attributes(evidence).summary;
   if (summary == nullptr || summary->directory) return;
   const auto is_earlier = [&](const evidence::OwnBacktrace& backtrace) {
@@ -116,12 +146,17 @@ void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings
       });
     };
     if (backtrace.version <= summary->version || has_dentry(summary->version)) return false;
+    const Claim link = get_newest_link(evidence);
+    if (is_renamed_by_peer(link, backtrace, evidence)) return false;
     const bool has_snapshot_name = is_name_of_earlier_snapshot(backtrace, evidence, *summary);
     const bool has_complete_journals = settings.incomplete_journal_ranks.empty();
     const bool has_known_name = has_dentry(0) || is_rename_destination(backtrace, evidence);
-    if (has_complete_journals &&
-        (has_snapshot_name || (!has_known_name && precedes_file(backtrace, evidence, *summary))))
-      return true;
+    if (has_complete_journals && !has_known_name && precedes_file(backtrace, evidence, *summary)) return true;
+    // Complete journals do not make it so: another rank may have trimmed a newer copy into a lost dirfrag.
+    const auto is_copy_current = [&] {
+      return has_complete_journals && (cephfs::is_stray_directory(link.parent) || !is_vacated(link));
+    };
+    if (has_snapshot_name && is_copy_current()) return true;
     // A lost journal entry that has moved the file back has a version of its own.
     if (has_snapshot_name) {
       return !has_dentry(0) && absl::c_linear_search(evidence.snapshot_inode_versions,
@@ -129,7 +164,7 @@ void disarm_earlier_backtraces(InodeEvidence& evidence, const Settings& settings
     }
     if (!may_be_of_removed_snapshot(backtrace, *summary)) return false;
     evidence.ambiguous_claim = {backtrace.parent, backtrace.name, backtrace.version, Source::kOwnBacktrace};
-    return has_complete_journals && is_superseded(backtrace);
+    return is_copy_current() && is_superseded(backtrace);
   };
   for (evidence::OwnBacktrace& backtrace : evidence.backtraces) {
     if (!is_earlier(backtrace)) continue;
@@ -169,9 +204,10 @@ bool is_from_metadata_pool(const Claim& claim, const Settings& settings) {
 
 void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings,
                                   const OldPoolReader& read_old_pools,
-                                  const SupersededLinkPredicate& is_superseded) {
+                                  const SupersededLinkPredicate& is_superseded,
+                                  const VacatedLinkPredicate& is_vacated) {
   discard_foreign_backtraces(evidence, settings, read_old_pools);
-  disarm_earlier_backtraces(evidence, settings, is_superseded);
+  disarm_earlier_backtraces(evidence, settings, is_superseded, is_vacated);
   limit_versions(evidence, settings);
 }
 

@@ -29,11 +29,14 @@ bool is_from_metadata_pool(const Claim& claim, const Settings& settings);
 using OldPoolReader = std::function<std::vector<int64_t>()>;
 // See rules/location/superseded_links.h.
 using SupersededLinkPredicate = std::function<bool(const evidence::OwnBacktrace&)>;
+// Whether the records of its directory show that the inode has left the name of a dentry's claim.
+using VacatedLinkPredicate = std::function<bool(const Claim&)>;
 
 // Removes from `evidence` the backtraces and claims that its other records disprove.
 void discard_untrusted_backtraces(InodeEvidence& evidence, const Settings& settings,
                                   const OldPoolReader& read_old_pools,
-                                  const SupersededLinkPredicate& is_superseded);
+                                  const SupersededLinkPredicate& is_superseded,
+                                  const VacatedLinkPredicate& is_vacated);
 
 // Whether `claim` is that of a descendant, and would overrule the MDS's own records.
 bool overrules_mds_records(const InodeEvidence& evidence, const Claim& claim, const Settings& settings);

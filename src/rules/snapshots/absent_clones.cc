@@ -66,6 +66,7 @@ uint64_t find_lost_index(const SnapshotContext& context, const Resolution& resol
 
 std::map<EntryLocation, SnapIds> find_absent_clones(const SnapshotContext& context,
                                                     const Resolution& resolution,
+                                                    const SnapshotFileSizes& extents,
                                                     const Placement& placement) {
   if (resolution.file_type != DT_REG) return {};
   const bool is_live = placement.exists && !resolution.is_unlinked_everywhere;
@@ -77,6 +78,18 @@ std::map<EntryLocation, SnapIds> find_absent_clones(const SnapshotContext& conte
   for (const evidence::SnapshotReference& reference : resolution.snapshots.references) {
     if (!is_live && resolution.snapshots.lacks_objects && may_have_data(reference))
       add_snapshots({reference.parent, reference.name}, reference.range);
+  }
+  // A purge leaves a clone for each snapshot that has data.
+  if (absl::c_any_of(context.decisions,
+                     [](const LinkDecision& decision) { return decision.kind == LinkDecision::kPurged; })) {
+    for (const SnapshotSize& snapshot : list_snapshot_sizes(resolution)) {
+      for (const SnapId id : list_snapshots(context, snapshot.location.parent, snapshot.range)) {
+        const auto extent = extents.find(id);
+        if (snapshot.size > 0 && extent != extents.end() &&
+            extent->second.presence != SnapshotFileSize::kPresent)
+          add_snapshots(snapshot.location, {id, id});
+      }
+    }
   }
   const cephfs::FileLayout layout = evidence::expand_layout(get_snapshot_file_state(resolution).layout);
   if (!context.is_in_damaged_pg || !cephfs::is_valid_layout(layout)) return absent;

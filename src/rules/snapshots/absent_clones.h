@@ -6,9 +6,11 @@
 namespace nsrebuild::rules {
 
 // Returns the snapshots, by the location at which they show the file, that read an absent object of a PG that
-// lost objects. A whiteout counts as an existing object. The objects of a live head are left to its own
+// lost objects, or a whiteout that has no clone for them. The objects of a live head are left to its own
 // check.
 std::map<EntryLocation, SnapIds> find_absent_clones(const SnapshotContext& context,
-                                                    const Resolution& resolution, const Placement& placement);
+                                                    const Resolution& resolution,
+                                                    const SnapshotFileSizes& extents,
+                                                    const Placement& placement);
 
 }  // namespace nsrebuild::rules

@@ -301,19 +301,21 @@ class EntryLocator {
     }
   }
 
-  // A primary snapshot dentry locates the inode at every id in its range, also those of other realms.
-  bool has_primary_copy(SnapId id) const {
-    return absl::c_any_of(state_.references, [&](const evidence::SnapshotReference& reference) {
-      return reference.remote_type == 0 && reference.range.contains(id);
-    });
-  }
-
   // A directory keeps its `first` until it is renamed, so its present location is no evidence for earlier
   // snapshots. A link from inside its own subtree would be a cycle, on which a client overflows its stack.
   bool may_restore_directory(const EntryLocation& location, SnapId id) const {
     return !(summary_ && location == get_source_location(resolution_)) &&
            absl::c_binary_search(context_.get_realm(location.parent).visible_snap_ids, id) &&
            !context_.may_be_below(location.parent, resolution_.inode, id);
+  }
+
+  // A file's realm lists every snapshot that it was in before its last move. Its backtrace in a former pool
+  // keeps a name long after that.
+  bool is_outside_realm(SnapId id) const {
+    if (!summary_ || !summary_->versions || resolution_.is_directory()) return false;
+    const evidence::RealmSummary& realm = *summary_->versions;
+    return !realm.is_global && id < realm.parent_since &&
+           !absl::c_binary_search(realm.past_parent_snap_ids, id);
   }
 
   // The snapshots in `range` that may have had the inode at `location`, since no surviving dentry has it
@@ -323,12 +325,13 @@ class EntryLocator {
     const SnapId end_id = std::min(inode_.has_recorded_first() ? summary_->first : cephfs::kHeadSnapId,
                                    removal != nullptr ? removal->next_first : cephfs::kHeadSnapId);
     SnapIds ids;
-    absl::c_copy_if(
-        list_snapshots(context_, location.parent, range), std::back_inserter(ids), [&](SnapId id) {
-          return id < end_id && !absl::c_binary_search(entries_.referenced_ids, id) &&
-                 !has_primary_copy(id) && inode_.get_file_size(id).presence != SnapshotFileSize::kAbsent &&
-                 may_exist_in(id);
-        });
+    absl::c_copy_if(list_snapshots(context_, location.parent, range), std::back_inserter(ids),
+                    [&](SnapId id) {
+                      return id < end_id && !absl::c_binary_search(entries_.referenced_ids, id) &&
+                             !inode_.has_primary_copy(id) &&
+                             inode_.get_file_size(id).presence != SnapshotFileSize::kAbsent &&
+                             may_exist_in(id) && !is_outside_realm(id);
+                    });
     return ids;
   }
 
@@ -406,6 +409,12 @@ SnapshotFileSize InodeSnapshots::get_file_size(SnapId id) const {
   }
   const auto found = file_sizes.find(id);
   return found == file_sizes.end() ? SnapshotFileSize{} : found->second;
+}
+
+bool InodeSnapshots::has_primary_copy(SnapId id) const {
+  return absl::c_any_of(resolution.snapshots.references, [&](const evidence::SnapshotReference& reference) {
+    return reference.remote_type == 0 && reference.range.contains(id);
+  });
 }
 
 bool InodeSnapshots::is_removal_recorded(const EntryLocation& location) const {

@@ -46,6 +46,8 @@ struct InodeSnapshots {
     return entries.new_first != 0 ? entries.new_first : resolution.summary->first;
   }
   SnapshotFileSize get_file_size(SnapId id) const;
+  // A primary snapshot dentry locates the inode at every id in its range, also those of other realms.
+  bool has_primary_copy(SnapId id) const;
   // Whether an event or a dirfrag survives in which an MDS removed the inode's dentry at `location`.
   bool is_removal_recorded(const EntryLocation& location) const;
 };

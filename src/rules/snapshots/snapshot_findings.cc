@@ -73,7 +73,8 @@ class LossReporter {
       add_finding(location, Finding::kSnapshotEntryInferred, ids, result_.uncertain_snap_ids);
     if (state_.is_unnamed) report_unnamed_clones();
     // The head path may be that of an intact file, which the operator must not restore.
-    for (const auto& [location, ids] : find_absent_clones(context_, resolution_, placement_))
+    for (const auto& [location, ids] :
+         find_absent_clones(context_, resolution_, inode_.file_sizes, placement_))
       add_finding({location.parent, ".snap/*/" + location.name}, Finding::kDataUncertain, ids,
                   result_.uncertain_snap_ids);
     if (!placement_.exists) return;

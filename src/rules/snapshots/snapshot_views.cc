@@ -141,7 +141,12 @@ class ViewPlanner {
     for (const SnapId id : list_outdated_snapshots(uses_old_inodes ? first_uncopied_id : first_id)) {
       has_missing_old_inodes_ |= inode_.has_recorded_first() && id < summary_->first;
       if (!uses_old_inodes) {
-        entries_.views[*entries_.head].emplace(id, View{summary_ ? &resolution_.source : nullptr});
+        // The MDS cannot load two primary dentries with the same inode and `last`.
+        if (inode_.has_primary_copy(id)) {
+          evidence::insert_snap_ids(entries_.uncertain_ids[*entries_.head], {&id, 1});
+        } else {
+          entries_.views[*entries_.head].emplace(id, View{summary_ ? &resolution_.source : nullptr});
+        }
         entries_.new_first = id + 1;
       } else if (const OldInodeEdit version = choose_version(id, summary_.has_value());
                  edit_.old_inodes.empty() || !try_extend_version(edit_.old_inodes.back(), version)) {
@@ -175,6 +180,10 @@ class ViewPlanner {
     // snapshots' file. It also makes the MDS copy later changes into old_inodes, where remote snapshot
     // dentries find them.
     if (entries_.is_link_promoted || is_open_file_with_realm()) return ids;
+    // So does a file that is left with one name and no realm, as in a subvolume.
+    if (!entries_.linked_ids.empty() && !resolution_.is_directory() && dentry_->link_count == 1 &&
+        !(summary_ && summary_->versions))
+      return ids;
     const bool follows_data = !summary_ || changes_data(resolution_);
     while (!ids.empty() && ids.back() >= inode_.get_head_first() &&
            (!follows_data || inode_.get_file_size(ids.back()).is_head))

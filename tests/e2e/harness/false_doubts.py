@@ -45,7 +45,7 @@ class FalseDoubtChecker:
             return int(re.match(r"rank (\d+):", finding["detail"])[1]) in self.evidence.torn_journal_ranks
         if code == "subtree-uncertain":
             return self.is_subtree_uncertain(inode, finding["path"], set(finding["lost_changes"]["ranks"]))
-        if code == "attributes-uncertain":
+        if code == "attributes-uncertain" and "lost dirfrag" not in finding["detail"]:
             return self.is_journal_damaged and len(self.evidence.copies[inode]) > 1
         if code == "owner-inferred":
             return self.checker.infers_owners

@@ -1,0 +1,43 @@
+# The objects of a discarded file changed the inode that reused its number
+
+**Found by** a tester, a model, with `test_tree_leftover_objects.py`.
+
+An MDS answers a creation before it journals it. If both it and the client crash, replay frees the number and the data objects stay. Ceph serves the next inode with that
+number correctly.
+
+## An intact file grew into another user's data
+
+**How it showed.** After the loss of any journal, Bob's file of 4 bytes had 4,096, with the rest of Alice's private file. The only finding was `size-grown`.
+
+**Cause.** Any incomplete journal made every size provisional.
+
+**Fix.** A closed file with no newer backtrace keeps its size in two more cases:
+
+- A [complete journal covers it](journal-authority.md).
+- An MDS was the last writer of object 0, which has bytes beyond the size. The MDS journals a client's permission to write before it grants it, so a backtrace that
+  follows an unrecorded append has a higher version than the dentry.
+
+Two kinds of evidence suggest foreign bytes and prove nothing: a deep scrub has hidden that last writer, or an object's mtime precedes the file's btime, which may be a wrong clock. The file
+then grows and becomes root's, with `inode-reused`, so no byte is lost and nobody gains access.
+
+**Wrong guess.** The tester proposed never to grow from an object that is older than the btime. A client with a slow clock would lose its append. We also first took every
+daemon for an MDS, as the rule for complete journals does, which would have lost each append that was scrubbed between the crash and the recovery.
+
+**Cost.** One more read of object 0 for each closed file that has grown within it. An ordinary append that a deep scrub has followed makes its file root's; the finding has the
+former owner and mode. If an MDS's backtrace write is delayed past a client's whole open and append, the append is `data-unreferenced`; this was not seen.
+
+**Undecidable.** If the file's own journal is lost and a client wrote object 0 last, or its backtrace is newer than its dentry, foreign bytes look like an append.
+
+## A directory became a file with another user's data
+
+**How it showed.** A new directory got the number, and its parent's dirfrag was lost. It returned as a regular file with Alice's bytes, and its children went to lost+found.
+
+**Cause.** Without attributes, any data outweighed a directory's dirfrag and backtrace.
+
+**Fix.** Against a dirfrag, data counts only with a file's backtrace. The objects are `data-unreferenced`, as when the directory's dentry survives.
+
+**Rejected.** Splitting the two, as for two dentries: the directory would get a new number for the sake of a file that Ceph had discarded.
+
+**Cost.** None. If the directory's own dirfrag is lost too, the data still decides, and the children go to lost+found.
+
+**Tests.** `test_leftover_objects.py`, and the first six cases of `JournalAuthorityTest`.

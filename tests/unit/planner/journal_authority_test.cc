@@ -1,0 +1,174 @@
+// The rules that depend on whether a complete journal covers an inode, each with a history on either side.
+#include "journal_history_fixture.h"
+
+namespace nsrebuild::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+// Rank 0 has the root and /c, and rank 1 has /a.
+class JournalAuthorityTest : public JournalHistoryTest {
+ protected:
+  void SetUp() override {
+    JournalHistoryTest::SetUp();
+    journals[0].push_back({cephfs::SubtreeMapEvent{
+        .subtrees = {{{cephfs::get_mdsdir_inode(0)}, {}}, {{kRoot}, {{directory_a}}}}, .event_sequence = 1}});
+    journals[1].push_back({cephfs::SubtreeMapEvent{
+        .subtrees = {{{cephfs::get_mdsdir_inode(1)}, {}}, {{directory_a}, {}}}, .event_sequence = 1}});
+  }
+
+  // An erased entry counts as lost.
+  void lose_journal(cephfs::Rank rank) { journals[rank] = {{cephfs::NoOpEvent{}}}; }
+
+  void recover() {
+    for (const auto& [rank, events] : journals) {
+      fs.write_object({.object = {kMetadataPool, "", cephfs::format_journal_pointer_object_name(rank)},
+                       .replace_data = cephfs::encode_journal_pointer({cephfs::get_journal_inode(rank)})});
+    }
+    recover_ranks();
+  }
+
+  // Gives /a/file 100 bytes, of which its dentry records 7.
+  void extend_first_object() {
+    fs.write_object({.object = get_data_object(file),
+                     .replace_data = std::string(100, 'x'),
+                     .mtime_ns = 5000 * std::nano::den});
+  }
+
+  void journal_copy_and_lose_dirfrag(cephfs::Rank rank) {
+    journal_change(directory_a, 500, rank).full_bits = {make_full_bit(directory_a, "file", "file", 500)};
+    fs.write_object({.object = get_dirfrag(directory_a), .remove = true});
+  }
+
+  void link_file_in_c(const std::vector<std::string>& names, int32_t link_count) {
+    for (const std::string& name : names) fs.add_link(directory_c, name, file);
+    fs.edit_dentry(directory_a, "file",
+                   [&](cephfs::Dentry& dentry) { dentry.store.inode.nlink = link_count; });
+  }
+};
+
+TEST_F(JournalAuthorityTest, AppendOfAClientGrowsTheFileAfterItsJournalIsLost) {
+  extend_first_object();
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(get_inode("/a/file").size, 100);
+  EXPECT_EQ(get_inode("/a/file").uid, 1001);
+}
+
+TEST_F(JournalAuthorityTest, BytesThatPrecedeTheCurrentBacktraceDoNotGrowTheFile) {
+  extend_first_object();
+  fs.get_store().mark_written_by_mds(get_data_object(file));
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(get_inode("/a/file").size, 7);
+  EXPECT_THAT(outcome.list_codes(file), Contains("data-unreferenced"));
+}
+
+TEST_F(JournalAuthorityTest, BytesThatPrecedeANewerBacktraceGrowTheFile) {
+  extend_first_object();
+  fs.write_backtrace(kDataPool, file, {{directory_a, "file", 900}, {kRoot, "a", kInitialVersion}});
+  fs.get_store().mark_written_by_mds(get_data_object(file));
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(get_inode("/a/file").size, 100);
+  EXPECT_EQ(get_inode("/a/file").uid, 1001);
+}
+
+TEST_F(JournalAuthorityTest, DeepScrubbedBytesAreReachableForRootOnlyAfterTheJournalIsLost) {
+  extend_first_object();
+  fs.get_store().mark_deep_scrubbed(get_data_object(file));
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(get_inode("/a/file").size, 100);
+  EXPECT_EQ(get_inode("/a/file").uid, 0);
+  EXPECT_THAT(outcome.get_record(file, Finding::kInodeReused).detail, HasSubstr("it had uid 1001"));
+}
+
+TEST_F(JournalAuthorityTest, DeepScrubbedBytesDoNotGrowTheFileAfterAnotherJournalIsLost) {
+  extend_first_object();
+  fs.get_store().mark_deep_scrubbed(get_data_object(file));
+  lose_journal(0);
+  recover();
+  EXPECT_EQ(get_inode("/a/file").size, 7);
+  EXPECT_EQ(get_inode("/a/file").uid, 1001);
+}
+
+TEST_F(JournalAuthorityTest, LaterObjectFromBeforeTheBtimeIsReachableForRootOnly) {
+  fs.edit_dentry(directory_a, "file", [](cephfs::Dentry& dentry) { dentry.store.inode.btime = {900, 0}; });
+  fs.write_object(
+      {.object = get_data_object(file, 1), .replace_data = "x", .mtime_ns = 800 * std::nano::den});
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(get_inode("/a/file").size, (4 << 20) + 1);
+  EXPECT_EQ(get_inode("/a/file").uid, 0);
+}
+
+TEST_F(JournalAuthorityTest, FileWithoutObjectsIsPurgedOnlyIfItsOwnJournalIsLost) {
+  const InodeNumber other = fs.add_file(directory_c, "other");
+  for (const InodeNumber inode : {file, other})
+    fs.write_object({.object = get_data_object(inode), .remove = true});
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(find_inode(format_lost_path("deleted", file, "file")), file);
+  EXPECT_EQ(find_inode("/c/other"), other);
+  EXPECT_THAT(outcome.list_codes(other), Contains("data-uncertain"));
+}
+
+// The dirfrag stays with rank 1, although its parent is now in a subtree of rank 0.
+TEST_F(JournalAuthorityTest, DirectoryRenamedOutOfALostSubtreeIsNotCovered) {
+  cephfs::Dirlump& lump = journal_change(directory_c, 500);
+  lump.full_bits = {make_full_bit(directory_a, "b", "b", 500)};
+  cephfs::MetaBlob& rename = std::get<cephfs::UpdateEvent>(journals[0].back().body).metablob;
+  rename.renamed_directory = directory_b;
+  rename.renamed_directory_frags = {cephfs::Frag{}};
+  fs.write_object({.object = get_data_object(nested), .remove = true});
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(find_inode(format_lost_path("deleted", nested, "nested")), nested);
+}
+
+TEST_F(JournalAuthorityTest, CopyOfTheAuthorityIsCurrentInALostDirfrag) {
+  journal_copy_and_lose_dirfrag(1);
+  recover();
+  EXPECT_EQ(get_inode("/a/file").uid, 1001);
+  EXPECT_THAT(outcome.list_codes(file), Not(Contains("attributes-uncertain")));
+}
+
+TEST_F(JournalAuthorityTest, CopyOfAnotherRankIsUncertainInALostDirfrag) {
+  journal_copy_and_lose_dirfrag(0);
+  recover();
+  EXPECT_EQ(get_inode("/a/file").uid, 1001);
+  EXPECT_THAT(outcome.list_codes(file), Contains("attributes-uncertain"));
+}
+
+TEST_F(JournalAuthorityTest, LinkBeyondACompleteLinkCountIsRemoved) {
+  link_file_in_c({"link"}, 1);
+  lose_journal(0);
+  recover();
+  EXPECT_EQ(find_inode("/c/link"), 0);
+  EXPECT_EQ(outcome.get_record(file, Finding::kLinkRemoved).path, "/c/link");
+}
+
+TEST_F(JournalAuthorityTest, LinkBeyondALinkCountThatMayBeOutdatedStays) {
+  link_file_in_c({"link"}, 1);
+  lose_journal(1);
+  recover();
+  EXPECT_EQ(find_inode("/c/link"), file);
+  EXPECT_EQ(get_inode("/a/file").mode & ALLPERMS, 0640);
+}
+
+TEST_F(JournalAuthorityTest, FileIsRestrictedIfEitherOfTwoLinksWasRemoved) {
+  link_file_in_c({"first", "second"}, 2);
+  lose_journal(0);
+  recover();
+  EXPECT_EQ(find_inode("/c/first"), file);
+  EXPECT_EQ(find_inode("/c/second"), file);
+  EXPECT_EQ(get_inode("/a/file").mode & ALLPERMS, 0600);
+  EXPECT_THAT(outcome.get_record(file, Finding::kLocationUncertain).detail,
+              HasSubstr("mode 0640 becomes 0600"));
+}
+
+}  // namespace
+}  // namespace nsrebuild::testing
