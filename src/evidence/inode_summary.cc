@@ -97,6 +97,17 @@ CompactLayout repair_partial_layout(cephfs::FileLayout layout) {
   return compact_layout(repaired);
 }
 
+bool has_access_records(const cephfs::InodeStore& store) {
+  const auto get_access = [](const cephfs::Inode& inode) {
+    return std::tie(inode.uid, inode.gid, inode.mode);
+  };
+  return store.xattrs.contains(cephfs::kAccessAclXattr) ||
+         std::ranges::any_of(store.old_inodes, [&](const auto& entry) {
+           return get_access(entry.second.inode) != get_access(store.inode) ||
+                  entry.second.xattrs.contains(cephfs::kAccessAclXattr);
+         });
+}
+
 RealmSummary summarize_old_inodes(const cephfs::Dentry& dentry) {
   RealmSummary versions{.oldest_snap_id = std::min(dentry.first, dentry.store.oldest_snap)};
   for (const auto& [last, old_inode] : dentry.store.old_inodes) {
@@ -209,6 +220,7 @@ InodeSummary summarize_inode(const cephfs::Dentry& dentry) {
       const uint32_t denied_bits = inode.mode & ~cephfs::restrict_permissions(inode.mode, acl->second);
       summary.flags |= denied_bits << InodeSummary::kAclDeniedShift;
     }
+    if (has_access_records(dentry.store)) summary.flags |= InodeSummary::kAccessRecords;
     if (is_partial_layout(inode.layout)) {
       summary.flags |= InodeSummary::kPartialLayout;
       summary.layout = repair_partial_layout(inode.layout);

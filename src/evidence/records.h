@@ -244,7 +244,9 @@ struct JournalSnapshotDentry {
   cephfs::SnapId last = 0;
   uint64_t version = 0;  // The dentry's version.
   std::string encoded_dentry;
-  NSREBUILD_FIELDS(name, last, version, encoded_dentry)
+  std::optional<uint32_t> rank;
+  static constexpr size_t kRequiredFieldCount = 4;
+  NSREBUILD_FIELDS(name, last, version, encoded_dentry, rank)
 };
 
 // Key: the embedded or target inode. A snapshot dentry of a dirfrag or a journal.

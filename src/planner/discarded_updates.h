@@ -19,9 +19,9 @@ class DiscardedUpdateRestrictor {
 
   void restrict_access(const evidence::InodeEvidence& evidence, rules::Resolution& resolution);
 
- private:
   bool may_have_discarded_entries(cephfs::Rank rank);
 
+ private:
   engine::TaskContext& context_;
   const evidence::Settings& settings_;
   std::optional<std::set<uint64_t>> headerless_ranks_;  // Read on first use.

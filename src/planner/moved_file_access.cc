@@ -10,28 +10,43 @@
 #include "rules/moved_inode_access.h"
 
 namespace nsrebuild::planner {
-namespace {
 
-// Returns `directory` and its ancestors. The rows may still have a cycle.
-rules::Ownerships collect_ownerships(const Ancestry& ancestry, InodeNumber directory) {
+const cephfs::InodeStore& MovedInodeRestrictor::read_directory(InodeNumber directory) {
+  constexpr size_t kMaxCachedDirectoryCount = 256;
+  if (const auto found = directories_.find(directory); found != directories_.end()) return found->second;
+  if (directories_.size() == kMaxCachedDirectoryCount) directories_.clear();
+  if (!resolutions_) resolutions_ = context_.open_table(kResolutionsDataset);
+  rules::DentrySource source;
+  resolutions_->lookup_records(
+      std::array{get_inode_key(directory)},
+      [&](uint64_t, rules::Resolution&& resolution) { source = std::move(resolution.source); });
+  return directories_[directory] =
+             read_dentry_source(context_.get_store(), emitter_.get_settings().metadata_pool, directory,
+                                source)
+                 .store;
+}
+
+rules::Ownerships MovedInodeRestrictor::collect_ownerships(InodeNumber directory, bool includes_snapshots) {
   rules::Ownerships ownerships;
-  while (!ownerships.contains(directory)) {
-    const DirectoryRow* row = ancestry.find_row(directory);
+  for (const auto& [inode, row] : ancestry_->list_chain(directory)) {
     if (row == nullptr) break;
-    ownerships[directory] = row->has_lost_attributes ? std::nullopt : row->ownership;
-    directory = row->link.parent;
+    std::vector<rules::DirectoryAccess>& states = ownerships[inode];
+    if (row->has_access_records) {
+      states = rules::list_directory_access(read_directory(inode), includes_snapshots);
+    } else if (!row->has_lost_attributes && row->ownership) {
+      states = {{*row->ownership}};
+    }
   }
   return ownerships;
 }
 
-}  // namespace
-
-bool MovedInodeRestrictor::exposes_inode(InodeNumber source, InodeNumber target, uint32_t inode_uid,
-                                         bool may_share_number) {
+bool MovedInodeRestrictor::exposes_inode(bool includes_snapshots, InodeNumber source, InodeNumber target,
+                                         uint32_t inode_uid, bool may_share_number) {
   if (!ancestry_) ancestry_.emplace(context_, context_.get_memory_budget() / 8);
   ancestry_->load_ancestors(std::array{get_inode_key(source), get_inode_key(target)});
-  return rules::exposes_inode(collect_ownerships(*ancestry_, source), collect_ownerships(*ancestry_, target),
-                              target, inode_uid, may_share_number);
+  return rules::exposes_inode(collect_ownerships(source, includes_snapshots),
+                              collect_ownerships(target, includes_snapshots), target, inode_uid,
+                              may_share_number);
 }
 
 void MovedInodeRestrictor::extract_conditional_note(InodeNumber inode,
@@ -48,7 +63,7 @@ void MovedInodeRestrictor::restrict_mode(const rules::Resolution& resolution,
   const auto note = conditional_notes_.extract(resolution.inode);
   const std::optional<rules::SetAttributes> change = rules::restrict_moved_mode(
       resolution, decisions, note ? &note.mapped() : nullptr, emitter_.get_settings(),
-      std::bind_front(&MovedInodeRestrictor::exposes_inode, this),
+      std::bind_front(&MovedInodeRestrictor::exposes_inode, this, false),
       make_dentry_reader(context_.get_store(), emitter_.get_settings().metadata_pool, resolution.inode),
       placement);
   if (change) emitter_.emit_entry_change(placement.parent, *change);
@@ -62,7 +77,7 @@ bool MovedInodeRestrictor::restrict_snapshot_copies(const rules::Resolution& res
                                                     rules::Placement& placement,
                                                     rules::SnapshotViews& views) {
   return rules::restrict_snapshot_copies(
-      resolution, std::bind_front(&MovedInodeRestrictor::exposes_inode, this),
+      resolution, std::bind_front(&MovedInodeRestrictor::exposes_inode, this, true),
       make_dentry_reader(context_.get_store(), emitter_.get_settings().metadata_pool, resolution.inode),
       placement, views);
 }

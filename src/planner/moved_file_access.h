@@ -9,12 +9,13 @@
 
 #include "planner/ancestry.h"
 #include "planner/emitter.h"
+#include "rules/moved_inode_access.h"
 #include "rules/placement.h"
 #include "rules/snapshots/snapshot_views.h"
 
 namespace nsrebuild::planner {
 
-// The stage must have kDirectoryRowsDataset as a side input.
+// The stage must have kDirectoryRowsDataset and kResolutionsDataset as side inputs.
 class MovedInodeRestrictor {
  public:
   MovedInodeRestrictor(engine::TaskContext& context, Emitter& emitter)
@@ -32,12 +33,19 @@ class MovedInodeRestrictor {
                                 rules::SnapshotViews& views);
 
  private:
-  bool exposes_inode(InodeNumber source, InodeNumber target, uint32_t inode_uid, bool may_share_number);
+  // The result is valid until the next call.
+  const cephfs::InodeStore& read_directory(InodeNumber directory);
+  // Returns `directory` and its ancestors, whose rows must be loaded.
+  rules::Ownerships collect_ownerships(InodeNumber directory, bool includes_snapshots);
+  bool exposes_inode(bool includes_snapshots, InodeNumber source, InodeNumber target, uint32_t inode_uid,
+                     bool may_share_number);
 
   engine::TaskContext& context_;
   Emitter& emitter_;
   std::optional<Ancestry> ancestry_;                                        // Most tasks need none.
   absl::flat_hash_map<InodeNumber, rules::FindingNote> conditional_notes_;  // Of one batch.
+  std::unique_ptr<engine::RecordTable<rules::Resolution>> resolutions_;
+  absl::flat_hash_map<InodeNumber, cephfs::InodeStore> directories_;  // Those with access records.
 };
 
 }  // namespace nsrebuild::planner

@@ -55,20 +55,22 @@ const Stage kVerifyClaims{.name = "verify-claims",
                           .inputs = {kUnverifiedClaimsDataset},
                           .side_inputs = {kDirectoryRowsDataset, kResolutionsDataset},
                           .record_cost_us = 10};
-const Stage kResolveNameConflicts{"settle-names",
-                                  "resolve",
-                                  resolve_name_conflicts,
-                                  {kNamesDataset},
-                                  {kDirectoryRowsDataset, scan::kJournalCoverageDataset},
-                                  {kResolutionsDataset, kDirectoryRowsDataset},
-                                  10};
-const Stage kResolveListedNames{.name = "settle-listed-names",
-                                .progress_label = "resolve",
-                                .function = resolve_listed_names,
-                                .inputs = {kListedNamesDataset},
-                                .side_inputs = {kDirectoryRowsDataset, scan::kJournalCoverageDataset},
-                                .joined_inputs = {kResolutionsDataset, kDirectoryRowsDataset},
-                                .record_cost_us = 10};
+const Stage kResolveNameConflicts{
+    "settle-names",
+    "resolve",
+    resolve_name_conflicts,
+    {kNamesDataset},
+    {kDirectoryRowsDataset, scan::kJournalCoverageDataset, scan::kJournalDiagnosesDataset},
+    {kResolutionsDataset, kDirectoryRowsDataset},
+    10};
+const Stage kResolveListedNames{
+    .name = "settle-listed-names",
+    .progress_label = "resolve",
+    .function = resolve_listed_names,
+    .inputs = {kListedNamesDataset},
+    .side_inputs = {kDirectoryRowsDataset, scan::kJournalCoverageDataset, scan::kJournalDiagnosesDataset},
+    .joined_inputs = {kResolutionsDataset, kDirectoryRowsDataset},
+    .record_cost_us = 10};
 const Stage kResolveDeferredNames{
     "settle-deferred-names", "resolve", resolve_deferred_names, {kDeferredNamesDataset}, {}, {}, 2};
 const Stage kCutCycles{"cut-cycles", "connect", cut_cycles, {kChildDepthsDataset}, {kDirectoryRowsDataset},
@@ -91,7 +93,8 @@ const Stage kPlaceInodes{"place-inodes",
                          "connect",
                          place_inodes,
                          {kResolutionsDataset, kLinkDecisionsDataset},
-                         {kDirectoryRowsDataset, rules::kErasureCodedPoolsDataset, scan::kJournalCoverageDataset, kResolutionsDataset},
+                         {kDirectoryRowsDataset, rules::kErasureCodedPoolsDataset,
+                          scan::kJournalCoverageDataset, kResolutionsDataset},
                          {kReturnedNamesDataset, kUnjournaledNamesDataset},
                          2};
 // The further side inputs of place_inodes if the filesystem has snapshots.

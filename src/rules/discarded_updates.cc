@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "evidence/plausibility.h"
 #include "rules/attributes.h"
 #include "rules/dentry_builder.h"
 
@@ -45,7 +46,46 @@ evidence::Ownership intersect_access(const cephfs::InodeStore& stored, const cep
   return result;
 }
 
+// Restricts a snapshot's copy of the inode, and returns the change as text, or nothing if there is none.
+std::string restrict_snapshot_inode(const cephfs::InodeStore& stored, SnapId last,
+                                    const cephfs::XattrMap& xattrs, cephfs::Inode& inode) {
+  const std::string journaled_ownership = format_ownership(inode);
+  apply_ownership(intersect_access(stored, {.inode = inode, .xattrs = xattrs}), inode);
+  if (format_ownership(inode) == journaled_ownership) return {};
+  return fmt::format("{} is restricted to {} up to snapshot {}", journaled_ownership, format_ownership(inode),
+                     last);
+}
+
+// Restricts the old_inodes that `stored` lacks, and returns the changes as text.
+std::vector<std::string> restrict_old_inodes(const cephfs::InodeStore& stored,
+                                             cephfs::InodeStore& journaled) {
+  std::vector<std::string> changes;
+  const SnapId last_stored_id = stored.old_inodes.empty() ? 0 : stored.old_inodes.rbegin()->first;
+  for (auto& [last, old_inode] : journaled.old_inodes) {
+    if (last <= last_stored_id) continue;
+    if (std::string change = restrict_snapshot_inode(stored, last, old_inode.xattrs, old_inode.inode);
+        !change.empty())
+      changes.push_back(std::move(change));
+  }
+  return changes;
+}
+
 }  // namespace
+
+std::string restrict_discarded_snapshot_dentry(const std::string& stored_head,
+                                               evidence::JournalSnapshotDentry& journaled) {
+  cephfs::Dentry stored;
+  cephfs::Dentry dentry = cephfs::decode_dentry(journaled.encoded_dentry);
+  if (!evidence::try_decode_dentry(stored_head, cephfs::kHeadSnapId, stored) || !stored.is_primary() ||
+      !dentry.is_primary() || stored.get_inode_number() != dentry.get_inode_number() ||
+      stored.first > journaled.last) {
+    return {};
+  }
+  std::string change =
+      restrict_snapshot_inode(stored.store, journaled.last, dentry.store.xattrs, dentry.store.inode);
+  if (!change.empty()) journaled.encoded_dentry = cephfs::encode_dentry(dentry);
+  return change;
+}
 
 bool has_journaled_update(const evidence::InodeEvidence& evidence, const Resolution& resolution) {
   return evidence.journal_primary && !evidence.stored_primaries.empty() && !evidence.reuse &&
@@ -63,11 +103,14 @@ void restrict_discarded_update(const evidence::InodeEvidence& evidence, DentryRe
   const std::string stored_ownership = format_ownership(stored.inode);
   const std::string journaled_ownership = format_ownership(journaled.inode);
   const bool changes_acl = get_acls(stored.xattrs) != get_acls(journaled.xattrs);
-  if (stored_ownership == journaled_ownership && !changes_acl) return;
+  // The defaults of cephfs-data-scan are no evidence of an owner or a mode.
+  const bool has_stored_access = (newest->summary.flags & evidence::InodeSummary::kInjected) == 0;
+  std::vector<std::string> changes;
+  if (has_stored_access) changes = restrict_old_inodes(stored, journaled);
+  if (stored_ownership == journaled_ownership && !changes_acl && changes.empty()) return;
   std::string detail =
       fmt::format("{} -> {}{}", stored_ownership, journaled_ownership, changes_acl ? " and another ACL" : "");
-  // The defaults of cephfs-data-scan are no evidence of an owner or a mode.
-  if ((newest->summary.flags & evidence::InodeSummary::kInjected) == 0) {
+  if (has_stored_access) {
     // The source dentry changes, so the snapshots that read the head attributes are restricted too.
     apply_ownership(intersect_access(stored, journaled), journaled.inode);
     resolution.source.encoded_dentry = cephfs::encode_dentry(dentry);
@@ -80,6 +123,7 @@ void restrict_discarded_update(const evidence::InodeEvidence& evidence, DentryRe
       planned_ownership != journaled_ownership) {
     detail += ", restricted to " + planned_ownership;
   }
+  for (const std::string& change : changes) detail += "; " + change;
   resolution.findings.push_back({audit::Finding::kAttributesUncertain, std::move(detail)});
 }
 

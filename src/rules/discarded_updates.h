@@ -15,4 +15,9 @@ bool has_journaled_update(const evidence::InodeEvidence& evidence, const Resolut
 void restrict_discarded_update(const evidence::InodeEvidence& evidence, DentryReader read_dentry,
                                Resolution& resolution);
 
+// Likewise for a snapshot dentry of such a journal, if `stored_head` serves its snapshots with the same
+// inode. Returns the finding's detail, which is empty if nothing changes.
+std::string restrict_discarded_snapshot_dentry(const std::string& stored_head,
+                                               evidence::JournalSnapshotDentry& journaled);
+
 }  // namespace nsrebuild::rules

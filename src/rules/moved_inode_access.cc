@@ -8,6 +8,7 @@
 #include <array>
 #include <map>
 
+#include "cephfs/acl.h"
 #include "evidence/snapshot_validation.h"
 #include "rules/dentry_builder.h"
 #include "rules/location/shared_numbers.h"
@@ -21,13 +22,22 @@ using evidence::Ownership;
 // What a source directory with lost attributes may have had.
 constexpr Ownership kRootOnly{0, 0, S_IRWXU};
 
+// The permissions that the directory grants to all users of each class.
+uint32_t get_common_permissions(const DirectoryAccess& directory) {
+  const uint32_t permissions = directory.ownership.permissions;
+  return directory.acl.empty() ? permissions : cephfs::restrict_permissions(permissions, directory.acl);
+}
+
 // Whether each user who may search `target` may search `source`, or is one of `entitled_uids`.
-bool admits_no_further_user(const Ownership& target, const Ownership& source,
+bool admits_no_further_user(const DirectoryAccess& target, const DirectoryAccess& source,
                             std::span<const uint32_t> entitled_uids) {
-  if ((target.permissions & S_IXOTH) != 0) return false;
-  const bool admits_group = source.gid == target.gid && (source.permissions & S_IXGRP) != 0;
-  return (source.uid == target.uid || absl::c_linear_search(entitled_uids, target.uid)) &&
-         (admits_group || (target.permissions & S_IXGRP) == 0);
+  const auto& [uid, gid, permissions] = target.ownership;
+  if ((permissions & S_IXOTH) != 0) return false;
+  if (source.ownership.uid != uid && !absl::c_linear_search(entitled_uids, uid)) return false;
+  if ((permissions & S_IXGRP) == 0) return true;
+  // With an ACL, the group bits are a mask for any named user.
+  return source.ownership.gid == gid &&
+         (target.acl.empty() ? (get_common_permissions(source) & S_IXGRP) != 0 : source.acl == target.acl);
 }
 
 // Whether `note` says that the inode may still be at its dentry, although a backtrace moves it.
@@ -124,16 +134,38 @@ bool exposes_inode(const Ownerships& sources, const Ownerships& targets, InodeNu
   if (directory == targets.end()) return false;
   // A directory with lost attributes counts as public, since restore-attributes may open it.
   // With a shared number, the directory's owner has either received the file, or written the lost one.
-  const uint32_t directory_uid = may_share_number ? directory->second.value_or(kRootOnly).uid : 0;
+  const uint32_t directory_uid =
+      may_share_number && !directory->second.empty() ? directory->second.front().ownership.uid : 0;
   const std::array<uint32_t, 3> entitled_uids = {0, inode_uid, directory_uid};
-  return absl::c_any_of(sources, [&](const auto& ancestor) {
-    const Ownership ownership = ancestor.second.value_or(kRootOnly);
-    const bool is_public = (ownership.permissions & S_IXGRP) != 0 && (ownership.permissions & S_IXOTH) != 0;
-    return !is_public && !targets.contains(ancestor.first) &&
+  const auto is_bypassed = [&](const DirectoryAccess& source) {
+    constexpr uint32_t kPublicBits = S_IXGRP | S_IXOTH;
+    const auto protects = [&](const DirectoryAccess& state) {
+      return admits_no_further_user(state, source, entitled_uids);
+    };
+    return (get_common_permissions(source) & kPublicBits) != kPublicBits &&
            absl::c_none_of(targets, [&](const auto& other) {
-             return other.second && admits_no_further_user(*other.second, ownership, entitled_uids);
+             return !other.second.empty() && absl::c_all_of(other.second, protects);
            });
+  };
+  return absl::c_any_of(sources, [&](const auto& ancestor) {
+    const auto& [inode, states] = ancestor;
+    return !targets.contains(inode) &&
+           (states.empty() ? is_bypassed({kRootOnly}) : absl::c_any_of(states, is_bypassed));
   });
+}
+
+std::vector<DirectoryAccess> list_directory_access(const cephfs::InodeStore& store, bool includes_snapshots) {
+  std::vector<DirectoryAccess> states;
+  const auto add_state = [&](const cephfs::Inode& inode, const cephfs::XattrMap& xattrs) {
+    const auto acl = xattrs.find(cephfs::kAccessAclXattr);
+    DirectoryAccess state{{inode.uid, inode.gid, inode.mode & ALLPERMS},
+                          acl != xattrs.end() ? acl->second : ""};
+    if (!absl::c_linear_search(states, state)) states.push_back(std::move(state));
+  };
+  add_state(store.inode, store.xattrs);
+  if (!includes_snapshots) return states;
+  for (const auto& [last, old_inode] : store.old_inodes) add_state(old_inode.inode, old_inode.xattrs);
+  return states;
 }
 
 std::optional<SetAttributes> restrict_moved_mode(const Resolution& resolution,

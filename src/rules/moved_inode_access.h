@@ -15,8 +15,18 @@
 
 namespace nsrebuild::rules {
 
-// By inode. nullopt if the attributes are lost.
-using Ownerships = absl::flat_hash_map<InodeNumber, std::optional<evidence::Ownership>>;
+struct DirectoryAccess {
+  evidence::Ownership ownership;
+  std::string acl;  // The access ACL's xattr, or empty.
+  bool operator==(const DirectoryAccess&) const = default;
+};
+
+// Returns the access of the head and, with `includes_snapshots`, of each old_inode.
+std::vector<DirectoryAccess> list_directory_access(const cephfs::InodeStore& store, bool includes_snapshots);
+
+// By inode, every state that a directory may have had when the data was written or is read. Empty if its
+// attributes are lost.
+using Ownerships = absl::flat_hash_map<InodeNumber, std::vector<DirectoryAccess>>;
 
 // Whether a user who cannot reach the source directory may reach `target`. `sources` and `targets` have the
 // two directories and their ancestors.

@@ -1,4 +1,4 @@
-"""The snapshot copy of a removed hard link shows what was written after its removal (P8)."""
+"""The snapshot copy of a removed hard link shows what was written after its removal."""
 
 from harness import damage
 from test_snapshot_access import OWNER_UID, read_as_other_user

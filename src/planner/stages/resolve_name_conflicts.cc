@@ -7,12 +7,14 @@
 #include "evidence/plausibility.h"
 #include "planner/backtrace_times.h"
 #include "planner/dirfrag_reader.h"
+#include "planner/discarded_updates.h"
 #include "planner/emitter.h"
 #include "planner/outdated_copies.h"
 #include "planner/renumbering.h"
 #include "planner/snapshots/snapshot_records.h"
 #include "planner/stages.h"
 #include "planner/unjournaled_changes.h"
+#include "rules/discarded_updates.h"
 #include "rules/fragments.h"
 #include "rules/location/committed_versions.h"
 #include "rules/location/name_state.h"
@@ -214,7 +216,10 @@ class NameConflictResolver {
         (leaf->names.may_contain(state.name) || !are_shortcuts_enabled())) {
       state.stored_leaf = leaf->frag;
       std::vector<std::string> keys;
-      if (rules::needs_stored_head(state)) keys.push_back(cephfs::format_dentry_key(state.name));
+      if (rules::needs_stored_head(state) || absl::c_any_of(state.snapshot_dentries, [&](const auto& entry) {
+            return may_be_discarded(entry.second);
+          }))
+        keys.push_back(cephfs::format_dentry_key(state.name));
       for (const auto& [last, dentry] : state.snapshot_dentries)
         keys.push_back(cephfs::format_dentry_key(state.name, last));
       if (!keys.empty()) {
@@ -287,12 +292,27 @@ class NameConflictResolver {
       emitter_.emit_record(kJournaledRemovalsDataset, inode, removal);
   }
 
+  bool may_be_discarded(const evidence::JournalSnapshotDentry& dentry) {
+    return dentry.rank && discarded_updates_.may_have_discarded_entries(*dentry.rank);
+  }
+
   void restore_snapshot_dentries(NameState& state) {
     for (auto& [last, candidate] : state.snapshot_dentries) {
       const InodeNumber parent = find_snapshot_parent(state, last, candidate.encoded_dentry);
       const std::string* value = parent == state.parent ? find_stored_value(state, last) : nullptr;
       if (value != nullptr && rules::is_stored_snapshot_dentry_current(*value, candidate)) continue;
       if (!cephfs::is_valid_dentry_name(state.name)) continue;
+      const std::string* head =
+          may_be_discarded(candidate) ? find_stored_value(state, cephfs::kHeadSnapId) : nullptr;
+      if (std::string detail =
+              head != nullptr ? rules::restrict_discarded_snapshot_dentry(*head, candidate) : "";
+          !detail.empty()) {
+        const cephfs::Inode inode = cephfs::decode_dentry(*head).store.inode;
+        emitter_.emit_findings({{parent,
+                                 state.name,
+                                 {.inode = inode.number, .file_type = cephfs::get_dentry_type(inode.mode)},
+                                 {{Finding::kAttributesUncertain, std::move(detail)}}}});
+      }
       emitter_.emit_entry_change(
           parent, rules::PutSnapshotDentry{state.name, last, std::move(candidate.encoded_dentry)});
       const Finding finding =
@@ -313,6 +333,7 @@ class NameConflictResolver {
   std::shared_ptr<std::vector<rules::Renumbering>>
       renumberings_;                // Of the directory that is being collected.
   uint64_t directory_version_ = 0;  // Likewise.
+  DiscardedUpdateRestrictor discarded_updates_{context_, emitter_.get_settings()};
   OutdatedCopyCheck outdated_copies_{context_, emitter_};
   std::deque<NameState> waiting_;
   ReadBatch reads_;
