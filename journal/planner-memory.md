@@ -54,7 +54,10 @@ and the generator's tables.
 No share of the limit covers that vector. It holds 38 MiB for 10 million entries, and 64 MiB while it is reallocated at 8.4 million. That exceeds the excess of 39 MiB, but no heap profile confirms it.
 A count for each leaf would do instead, because the function only counts the hashes by leaf. That is not built.
 
-There is no expected failure. The memory tests allow a growth of 24 MiB under their lowest limit. By calculation, the vector exceeds that widely only from 8.4 million rebuilt entries, which is 60 times their largest case.
+No test shows that vector. The memory tests allow a growth of 24 MiB under their lowest limit. By calculation, it exceeds that widely only from 8.4 million rebuilt entries, which is 60 times their largest case.
+
+A tester (a model) found an excess at a far smaller size, on real Ceph. With 190,000 files, a lost metadata pool, four threads and a limit of 64 MiB, `plan` peaks at 198 MiB if one directory has 140,000 entries,
+and at 131 MiB if the largest has 1,000. The program alone takes 56 MiB. The vector then has under 1 MiB, so the cause is another one, and has not been looked for. `test_rebuilt_directory_memory.py` is its expected failure.
 
 **Test.** `test_large_directory_memory.py`.
 

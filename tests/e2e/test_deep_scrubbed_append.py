@@ -9,8 +9,8 @@ from harness.objects import format_object_name, read_object
 from test_deep_scrubbed_journal import DIGEST_SCRUB_CONF, deep_scrub_object
 
 
-@pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
-def test_append_is_restored_or_reported_after_a_journal_reset(start_cluster, is_scrubbed):
+def recover_appended_file(start_cluster, is_scrubbed):
+    """Returns the cluster, and the name of object 0 of /log. A journal reset has discarded its new size."""
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
     with cluster.mount_client() as client:
         client.write_file("/log", b"one")
@@ -27,9 +27,24 @@ def test_append_is_restored_or_reported_after_a_journal_reset(start_cluster, is_
     if is_scrubbed:
         deep_scrub_object(cluster, cluster.data_pool, object_name)
     cluster.recover_filesystem()
+    return cluster, object_name
+
+
+@pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
+def test_append_is_restored_or_reported_after_a_journal_reset(start_cluster, is_scrubbed):
+    cluster, object_name = recover_appended_file(start_cluster, is_scrubbed)
     assert cluster.snapshot_tree()["/log"].content == (b"one" if is_scrubbed else b"onetwo")
     if is_scrubbed:
         pool = cluster.open_pool(cluster.data_pool)
         detail = list_path_findings(cluster, "/log")["data-unreferenced"]["detail"]
         assert detail == f"object {object_name} in pool {pool.get_pool_id()}, which ends at file offset 6"
         assert read_object(pool, object_name) == b"onetwo"
+
+
+@pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
+def test_appended_bytes_survive_the_next_append(start_cluster, is_scrubbed):
+    cluster, _ = recover_appended_file(start_cluster, is_scrubbed)
+    with cluster.mount_client() as client:
+        client.write_file("/log", b"new", client.lstat("/log").st_size)
+    contents = [entry.content for entry in cluster.snapshot_tree().values() if entry.content]
+    assert any(b"two" in content for content in contents), f"no file has the appended bytes: {contents}"

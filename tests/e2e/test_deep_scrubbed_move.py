@@ -10,8 +10,8 @@ from test_deep_scrubbed_journal import DIGEST_SCRUB_CONF, deep_scrub_object
 from test_secondary_pool_claims import create_tree
 
 
-@pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
-def test_rename_after_a_metadata_backup_is_restored_or_reported(start_cluster, is_scrubbed):
+def recover_renamed_file(start_cluster, is_scrubbed):
+    """Returns the cluster, and the recovered path of the file that was renamed to /results/output."""
     cluster = start_cluster(osds=2, replicas=2, pgs=1, conf=DIGEST_SCRUB_CONF)
     create_tree(cluster, uses_secondary_pool=True)
     cluster.fail_flushed_filesystem()
@@ -33,9 +33,20 @@ def test_rename_after_a_metadata_backup_is_restored_or_reported(start_cluster, i
     tree = cluster.snapshot_tree()
     (path,) = find_paths(tree, expected.inode)
     assert (tree[path].content, tree[path].mode) == (b"oxtput", expected.mode)
+    return cluster, path
+
+
+@pytest.mark.parametrize("is_scrubbed", [True, False], ids=["scrubbed", "control"])
+def test_rename_after_a_metadata_backup_is_restored_or_reported(start_cluster, is_scrubbed):
+    cluster, path = recover_renamed_file(start_cluster, is_scrubbed)
     if is_scrubbed:
         # A client of the pool could have written that backtrace.
         assert path.startswith("/lost+found/backtrace-untrusted/")
         assert list_path_findings(cluster, path)["backtrace-untrusted"]["previous_path"] == "/results/output"
     else:
         assert path == "/results/output"
+
+
+def test_deep_scrubbed_file_keeps_its_new_name(start_cluster):
+    _, path = recover_renamed_file(start_cluster, is_scrubbed=True)
+    assert path == "/results/output", f"the renamed file is at {path}"

@@ -2,20 +2,28 @@
 
 import re
 
+import pytest
+
 from harness.losses import read_removed_snap_ids
 from harness.objects import format_object_name
 from harness.process import E2E_DIRECTORY, wait_until
 from test_snapshots import BACKUP, crash_and_delete_journal, write_files
 
 
-def lose_snapshot(cluster):
-    """Returns its id."""
+def overwrite_after_snapshot(cluster):
+    """Returns the snapshot's id."""
     write_files(cluster, {"/project/file": b"old data"})
     with cluster.mount_client() as client:
         client.mkdir(BACKUP, 0o755)
         snap_id = client.snap_info(BACKUP)["id"]
         client.write_file("/project/file", b"new data")
         client.sync_fs()
+    return snap_id
+
+
+def lose_snapshot(cluster):
+    """Returns its id."""
+    snap_id = overwrite_after_snapshot(cluster)
     crash_and_delete_journal(cluster)
 
     cluster.recover_filesystem()
@@ -47,3 +55,22 @@ def test_clones_stay_until_the_documented_commands_free_them(cluster):
         client.write_file("/project/file", b"3rd data")
     with cluster.mount_client() as client:
         assert client.read_file(f"{BACKUP}/file") == b"new data"
+
+
+@pytest.mark.parametrize("loses_journal", [True, False], ids=["lost-journal", "control"])
+def test_data_of_the_snapshot_has_a_path(cluster, loses_journal):
+    overwrite_after_snapshot(cluster)
+    if loses_journal:
+        crash_and_delete_journal(cluster)
+    else:
+        cluster.crash_mds_daemons()
+        cluster.fail_filesystem()
+
+    cluster.recover_filesystem()
+
+    with cluster.mount_client() as client:
+        tree = client.snapshot_tree()
+        for directory in [path.rstrip("/") for path, entry in tree.items() if entry.is_directory]:
+            for name in client.list_directory(f"{directory}/.snap"):
+                tree |= client.snapshot_tree(f"{directory}/.snap/{name}")
+    assert b"old data" in [entry.content for entry in tree.values()], "no path has the data of the clone"

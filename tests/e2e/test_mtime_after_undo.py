@@ -17,13 +17,18 @@ def wait_for_later_second():
     return start_time
 
 
-def crash_after_overwrite(cluster):
-    """Returns the inode number of /table, and a lower bound on the time of its overwrite."""
+def crash_after_overwrite(cluster, stops_mds_first=False):
+    """Returns the inode number of /table, and a lower bound on the time of its overwrite.
+
+    With `stops_mds_first`, the client cannot send the new mtime to an MDS.
+    """
     client = cluster.mount_client()
     client.write_file("/table", b"aaaa")
     descriptor = client.open("/table", os.O_RDWR)
     client.sync_fs()
     inode = client.lstat("/table").st_ino
+    if stops_mds_first:
+        cluster.stop_daemons("mds")
     start_time = wait_for_later_second()
     client.write(descriptor, b"bbbb", 0)
     client.fsync(descriptor, 1)
@@ -59,6 +64,21 @@ def test_overwrite_is_reported_if_cleanup_has_deleted_its_writer(cluster):
 
     assert cluster.snapshot_tree()["/table"].content == b"bbbb"
     assert_mtime_is_current_or_uncertain(cluster, "/table", start_time)
+
+
+@pytest.mark.parametrize("runs_cleanup", [True, False], ids=["cleanup", "control"])
+def test_overwrite_advances_the_mtime_after_an_undone_job(cluster, runs_cleanup):
+    _, start_time = crash_after_overwrite(cluster, stops_mds_first=True)
+    cluster.recover_filesystem("--keep-offline")
+    cluster.run_nsrebuild("undo")
+    if runs_cleanup:
+        cluster.run_nsrebuild("cleanup", "--discard-audit-log")
+
+    cluster.recover_filesystem()
+
+    with cluster.mount_client() as reader:
+        assert reader.read_file("/table") == b"bbbb"
+        assert reader.lstat("/table").st_mtime.timestamp() >= start_time, "the mtime precedes the overwrite"
 
 
 def test_write_of_a_tool_after_undo_does_not_advance_the_mtime(cluster):
