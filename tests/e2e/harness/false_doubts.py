@@ -63,9 +63,7 @@ class FalseDoubtChecker:
         # A directory that the recovery has moved may have left its subtree.
         expected_tree = self.checker.expected_views[HEAD].tree
         ancestors = [
-            entry.inode
-            for ancestor, entry in sorted(tree.items(), reverse=True)
-            if is_within(path, ancestor)
+            entry.inode for ancestor, entry in sorted(tree.items(), reverse=True) if is_within(path, ancestor)
         ]
         if path not in find_paths(expected_tree, directory):
             ancestors = [directory]
