@@ -23,6 +23,9 @@ then grows and becomes root's, with `inode-reused`, so no byte is lost and nobod
 **Wrong guess.** The tester proposed never to grow from an object that is older than the btime. A client with a slow clock would lose its append. We also first took every
 daemon for an MDS, as the rule for complete journals does, which would have lost each append that was scrubbed between the crash and the recovery.
 
+**A regression,** found by a tester, a model, with `test_append_before_tagged_scrub.py`. `tag path` makes an MDS the last writer without a backtrace, so the first version cut off
+a synced append. An object with a `scrub_tag` now counts as scrubbed.
+
 **Cost.** One more read of object 0 for each closed file that has grown within it. An ordinary append that a deep scrub has followed makes its file root's; the finding has the
 former owner and mode. If an MDS's backtrace write is delayed past a client's whole open and append, the append is `data-unreferenced`; this was not seen.
 

@@ -14,6 +14,9 @@ journal is damaged, so the verdict named no loss.
 **Wrong guess.** The first tester proposed to report only a copy that is below a backtrace's version, or a replica. A `chmod` writes no backtrace, and the second tester's copy was
 a dirty one of the former authority. Asking for the authority covers both.
 
+**A regression,** found by a tester, a model, with `test_renamed_link_after_export.py`. The first version dropped the link where its name is settled, and there counted names that are cancelled
+later, so a renamed link was lost. That stage now only marks it, and the placement compares the surviving names, as [after a journal loss](bug-hard-link-removed-in-lost-journal.md).
+
 **Not restricted.** The outdated mode stays. A file that was [moved into the lost dirfrag](bug-move-into-lost-dirfrag.md) and only appended to leaves the same evidence, and must
 keep its mode. So a lost `chmod` is still reverted, but now has a finding at its path.
 

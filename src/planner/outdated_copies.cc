@@ -10,10 +10,9 @@ using rules::LinkDecision;
 
 namespace {
 
-LinkDecision make_link_eviction(const rules::Candidate& link) {
-  LinkDecision decision = rules::make_decision(LinkDecision::kEvicted, link);
-  decision.reason = Finding::kPossiblyDeleted;
-  return decision;
+// check_candidates leaves it for check_link_count, which knows how many of the inode's names survive.
+bool is_outdated_link_mark(const LinkDecision& decision) {
+  return decision.kind == LinkDecision::kNoted && decision.is_remote;
 }
 
 }  // namespace
@@ -26,8 +25,8 @@ bool OutdatedCopyCheck::may_be_outdated(const rules::AttributeCopy& copy, const 
   return !authority_.is_complete_authority(*copy.journal_rank, link);
 }
 
-void OutdatedCopyCheck::check_candidates(std::vector<rules::Candidate>& candidates) {
-  std::erase_if(candidates, [&](const rules::Candidate& candidate) {
+void OutdatedCopyCheck::check_candidates(std::span<const rules::Candidate> candidates) {
+  for (const rules::Candidate& candidate : candidates) {
     const evidence::Claim& claim = candidate.claim;
     if (candidate.attribute_copy && may_be_outdated(*candidate.attribute_copy, claim)) {
       emitter_.emit_record(kLinkDecisionsDataset, candidate.inode,
@@ -36,45 +35,54 @@ void OutdatedCopyCheck::check_candidates(std::vector<rules::Candidate>& candidat
                                                  "its lost dirfrag may have had newer attributes"}});
     }
     // nlink has already been compared for a link that a peer has renamed.
-    if (!candidate.exceeds_link_count || !candidate.is_journal_only || candidate.rename_stamp ||
-        claim.source_object == evidence::kEarlierJobRank ||
-        !may_be_outdated({static_cast<cephfs::Rank>(claim.source_object)}, claim)) {
-      return false;
+    if (candidate.exceeds_link_count && candidate.is_journal_only && !candidate.rename_stamp &&
+        claim.source_object != evidence::kEarlierJobRank &&
+        may_be_outdated({static_cast<cephfs::Rank>(claim.source_object)}, claim)) {
+      emitter_.emit_record(kLinkDecisionsDataset, candidate.inode,
+                           rules::make_decision(LinkDecision::kNoted, candidate));
     }
-    emitter_.emit_record(kLinkDecisionsDataset, candidate.inode, make_link_eviction(candidate));
-    return true;
-  });
+  }
 }
 
 void OutdatedCopyCheck::check_link_count(const rules::Resolution& resolution,
                                          std::vector<LinkDecision>& decisions) {
-  if (emitter_.get_settings().incomplete_journal_ranks.empty() || !resolution.summary ||
-      std::ssize(resolution.remote_links) < std::max(resolution.summary->link_count, 1)) {
-    return;
+  using Location = std::pair<InodeNumber, std::string>;
+  absl::flat_hash_set<Location> marked_links;
+  for (const LinkDecision& decision : decisions) {
+    if (is_outdated_link_mark(decision)) marked_links.emplace(decision.parent, decision.name);
   }
-  absl::flat_hash_set<std::pair<InodeNumber, std::string_view>> removed_links;
+  std::erase_if(decisions, is_outdated_link_mark);
+  const bool has_lost_journal = !emitter_.get_settings().incomplete_journal_ranks.empty();
+  if (!resolution.summary || resolution.remote_links.empty() || (!has_lost_journal && marked_links.empty()))
+    return;
+  absl::flat_hash_set<Location> removed_links;
   for (const LinkDecision& decision : decisions) {
     if (decision.kind == LinkDecision::kPurged) return;
     if (decision.kind != LinkDecision::kEvicted && decision.kind != LinkDecision::kSuperseded) continue;
     if (!decision.is_remote) return;  // The primary dentry is outdated too.
     removed_links.emplace(decision.parent, decision.name);
   }
-  const int64_t surplus_count =
-      1 + std::ssize(resolution.remote_links) - std::ssize(removed_links) - resolution.summary->link_count;
-  if (surplus_count <= 0 || !authority_.covers_inode(resolution)) return;
+  const int64_t surplus_count = (resolution.lost_reason ? 0 : 1) + std::ssize(resolution.remote_links) -
+                                std::ssize(removed_links) - resolution.summary->link_count;
+  if (surplus_count <= 0) return;
+  const bool is_count_covered = has_lost_journal && authority_.covers_inode(resolution);
   std::vector<LinkDecision> evictions;
   for (const rules::RemoteLink& link : resolution.remote_links) {
-    if (removed_links.contains({link.claim.parent, link.claim.name}) ||
-        authority_.covers_hard_link(resolution, link.claim))
+    const Location location{link.claim.parent, link.claim.name};
+    if (removed_links.contains(location) ||
+        (is_count_covered ? authority_.covers_hard_link(resolution, link.claim)
+                          : !marked_links.contains(location))) {
       continue;
-    evictions.push_back(make_link_eviction({.claim = link.claim, .is_remote = true}));
+    }
+    evictions.push_back(
+        {LinkDecision::kEvicted, Finding::kPossiblyDeleted, true, location.first, location.second});
   }
   if (std::ssize(evictions) <= surplus_count) {
     absl::c_move(evictions, std::back_inserter(decisions));
   } else {
-    decisions.push_back(rules::make_restriction(
-        {Finding::kLocationUncertain,
-         fmt::format("a lost journal entry has removed {} of its hard links", surplus_count)}));
+    decisions.push_back(
+        rules::make_restriction({Finding::kLocationUncertain,
+                                 fmt::format("{} of its hard links may have been removed", surplus_count)}));
   }
 }
 

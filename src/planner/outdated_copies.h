@@ -13,11 +13,11 @@ class OutdatedCopyCheck {
       : emitter_(emitter), authority_(context, emitter.get_settings()) {}
 
   // `candidates` are those of one name in a lost dirfrag. Reports the attributes that may be outdated, and
-  // evicts and erases each such hard link that nlink does not count.
-  void check_candidates(std::vector<rules::Candidate>& candidates);
-  // The journal of an inode's authority has every change of nlink. If it is complete and more names survive
-  // `decisions`, a lost journal has had the removal of a link. Evicts the links that it can have been, or
-  // restricts the file if those are more than the surplus.
+  // marks such hard links for check_link_count.
+  void check_candidates(std::span<const rules::Candidate> candidates);
+  // If more names survive `decisions` than nlink counts, the surplus is among the marked links or, if a
+  // complete journal covers the inode, among the links that none covers. Evicts those, or restricts the file
+  // if they are more than the surplus.
   void check_link_count(const rules::Resolution& resolution, std::vector<rules::LinkDecision>& decisions);
 
  private:

@@ -16,6 +16,11 @@ store::ObjectId get_object_id(InodeNumber inode, const evidence::DataObject& obj
   return {object.pool, object.rados_namespace, cephfs::format_object_name(inode, object.index)};
 }
 
+// An OSD's deep scrub, or an MDS's scrub with a tag, becomes the last writer without writing a backtrace.
+bool is_scrubbed(const store::ReadResult& object) {
+  return object.is_writer_unknown || object.xattrs.contains("scrub_tag");
+}
+
 // A deep scrub replaces the last writer, but an MDS raises the mtime only together with a backtrace.
 uint64_t infer_writer_id(const store::ReadResult& object) {
   constexpr uint64_t kUnknownClientId = UINT64_MAX;
@@ -63,7 +68,7 @@ void StatReader::read_requested_stats() {
                    result.truncate_sequence,
                    infer_writer_id(result),
                    failure_id != 0 && result.write_epoch >= failure_id,
-                   result.is_writer_unknown};
+                   is_scrubbed(result)};
     if (result.exists) {
       record_read_version(requested_objects_[index].inode, object, result.version);
     } else {
