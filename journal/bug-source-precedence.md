@@ -10,7 +10,7 @@ The highest source sets the access, a backup adds the rest, and a source that on
 then replaced in the same command.
 
 A line with the repair's own values is now logged too. A nightly listing from after the repair would thereby block every other source, so it is recognized: it is newer than
-the job, and half of its matching lines, and at least 10, have those values. With fewer, nothing tells it from a copy of an older listing, and the inodes stay closed.
+the job, and most of its matching lines, and at least two, repeat those values or a guess. A single line may close an inode on purpose, so it is logged.
 
 **Cost.** While an ACL is replaced, only root has access to the inode.
 

@@ -26,7 +26,7 @@ change between the last check and the request is lost. Only root, or the user wh
 Owner, group, mode and mtime are one request. Two changes need several:
 
 - libcephfs sets the mode that an ACL implies before it stores the ACL. In between, the owning group has the mask's rights, and
-  a kill makes that permanent. So the ACL is stored with an empty mask, and the chmod then opens it. That order is from knowledge of
+  a kill makes that permanent. So the ACL is stored with an empty mask while the inode is root's, and the chmod then opens it. That order is from knowledge of
   the client, and no test stops a process between those two requests.
 - A symlink must replace an empty file, and there is no unlink on the condition of an inode. A rename over the name could destroy what a
   user has just put there. So the name is moved to `.nsrebuild-<inode>` and checked there.

@@ -96,6 +96,8 @@ Manifest create_backup(const job::Backend& backend, const job::JobCounter& count
   manifest.end_time_ns = get_time_ns();
   manifest.inode_count = contents.inode_count;
   manifest.corrupt_dentry_count = contents.corrupt_dentry_count;
+  if (!manifest.filesystem.root_btime)  // The object of the root's inode is absent or corrupt.
+    manifest.corrupt_dentry_count = std::max<uint64_t>(manifest.corrupt_dentry_count, 1);
   manifest.damaged_directory_count = contents.damaged_directory_count;
   manifest.segments = std::move(contents.segments);
   require_active_filesystem(backend.cluster, filesystem.name);

@@ -80,9 +80,11 @@ struct FilesystemIdentity {
   std::optional<cephfs::Time> root_btime;  // Absent if it is unknown.
   NSREBUILD_FIELDS(metadata_pool, first_data_pool, root_btime)
 
+  // A pool can be replaced, and a lost root gets a new btime. The first data pool has the backtraces.
   bool matches(const FilesystemIdentity& other) const {
-    return metadata_pool == other.metadata_pool && first_data_pool == other.first_data_pool &&
-           (!root_btime || !other.root_btime || root_btime == other.root_btime);
+    if (!root_btime || !other.root_btime) return first_data_pool == other.first_data_pool;
+    return root_btime == other.root_btime &&
+           (metadata_pool == other.metadata_pool || first_data_pool == other.first_data_pool);
   }
 };
 

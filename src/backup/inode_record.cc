@@ -29,15 +29,17 @@ void add_virtual_xattrs(const cephfs::InodeStore& directory, cephfs::XattrMap& x
   add_xattr(inode.export_random_pin > 0, "ceph.dir.pin.random", inode.export_random_pin);
   add_xattr((inode.flags & kDistributedPinFlag) != 0, "ceph.dir.pin.distributed", 1);
   add_xattr(is_subvolume(directory), "ceph.dir.subvolume", 1);
-  if (const cephfs::FileLayout& layout = inode.layout; layout.pool >= 0) {
-    xattrs["ceph.dir.layout"] =
-        fmt::format("stripe_unit={} stripe_count={} object_size={} pool={}{}", layout.stripe_unit,
-                    layout.stripe_count, layout.object_size, layout.pool,
-                    layout.pool_namespace.empty() ? "" : " pool_namespace=" + layout.pool_namespace);
-  }
+  if (inode.layout.pool >= 0)
+    xattrs["ceph.dir.layout"] = format_layout(inode.layout, std::to_string(inode.layout.pool));
 }
 
 }  // namespace
+
+std::string format_layout(const cephfs::FileLayout& layout, std::string_view pool) {
+  return fmt::format("stripe_unit={} stripe_count={} object_size={} pool={}{}", layout.stripe_unit,
+                     layout.stripe_count, layout.object_size, pool,
+                     layout.pool_namespace.empty() ? "" : " pool_namespace=" + layout.pool_namespace);
+}
 
 InodeRecord make_inode_record(DentryName location, const cephfs::Dentry& dentry) {
   const cephfs::InodeStore& store = dentry.store;

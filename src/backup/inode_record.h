@@ -6,6 +6,9 @@
 
 namespace nsrebuild::backup {
 
+// In the form of the xattr ceph.dir.layout. `pool` is an id or a name.
+std::string format_layout(const cephfs::FileLayout& layout, std::string_view pool);
+
 // `dentry` is primary. The parent in `location` is 0 for the root.
 InodeRecord make_inode_record(DentryName location, const cephfs::Dentry& dentry);
 

@@ -33,6 +33,20 @@ bool has_lost_root(const job::RecoveryJob& job) {
   return is_lost;
 }
 
+// The root keeps the btime that an earlier job has given it.
+bool has_rebuilt_root(const job::RecoveryJob& job) {
+  if (job.read_plan_summary() && has_lost_root(job)) return true;
+  for (uint64_t number = 1; number < job.get_number(); ++number) {
+    try {
+      const auto earlier = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
+      if (earlier && earlier->read_plan_summary() && has_lost_root(*earlier)) return true;
+    } catch (const Error& error) {
+      spdlog::debug("cannot read the plan of job {}: {}", number, error.what());
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<BackupPool> find_backup_pool(const job::Backend& backend, const std::string& filesystem_name) {
@@ -58,9 +72,7 @@ FilesystemIdentity read_identity(store::ObjectReader& reader, const store::Files
 FilesystemIdentity read_identity(const job::RecoveryJob& job) {
   const evidence::Settings& settings = job.get_parameters().settings;
   return {settings.metadata_pool, settings.data_pools.front(),
-          job.read_plan_summary() && has_lost_root(job)
-              ? std::nullopt
-              : read_root_btime(job.get_store(), settings.metadata_pool)};
+          has_rebuilt_root(job) ? std::nullopt : read_root_btime(job.get_store(), settings.metadata_pool)};
 }
 
 bool is_before_job(const Manifest& manifest, const job::RecoveryJob& job) {

@@ -59,6 +59,7 @@ class InodeMerger {
     // A clean record repeats a stored one, or is the replica of another rank's inode.
     if (primary == nullptr || !primary->is_dirty) return;
     if (primary->is_creation) creation_ = {primary->rank, primary->journal_offset};
+    if (primary->has_pending_backtrace) pending_backtrace_ = {primary->rank, primary->journal_offset};
     if (!journaled_ || std::pair(primary->summary.version, primary->journal_offset) >
                            std::pair(journaled_->summary.version, journaled_->journal_offset))
       journaled_ = std::move(*primary);
@@ -70,7 +71,9 @@ class InodeMerger {
     InodeRecord record = stored_ ? std::move(stored_->record) : InodeRecord{};
     if (journaled_) {
       const cephfs::Dentry dentry = cephfs::decode_dentry(journaled_->encoded_dentry);
-      JournalState state{creation_, std::nullopt, dentry.store.inode.version, dentry.store.inode.ctime};
+      // An import has no creation event, and the exporter trims its own without storing the dentry.
+      JournalState state{creation_ || stored_ ? creation_ : pending_backtrace_, std::nullopt,
+                         dentry.store.inode.version, dentry.store.inode.ctime};
       if (!stored_ || state.version > stored_->version) {
         record = make_inode_record({journaled_->parent, journaled_->name}, dentry);
         state.update = {journaled_->rank, journaled_->journal_offset};
@@ -86,6 +89,7 @@ class InodeMerger {
   std::optional<StoredInode> stored_;
   std::optional<evidence::JournalPrimary> journaled_;
   std::optional<JournalPosition> creation_;
+  std::optional<JournalPosition> pending_backtrace_;
   std::set<DentryName> link_names_;
   bool is_deleted_ = false;
 };

@@ -73,12 +73,31 @@ backup::BackupPool create_backup_pool(const job::Backend& backend, const store::
   return {backend.open_state_store(pool), pool};
 }
 
-// Those in the backup's state pool, and in the pool that holds the filesystem's latest job.
-std::vector<job::RecoveryJob> list_jobs(const job::Backend& backend, const job::JobCounter& counter) {
+// Those in the backup's state pool, and in the pool that holds the filesystem's latest job. Returns nullopt
+// if the key cannot read the latter.
+std::optional<std::vector<job::RecoveryJob>> list_jobs(const job::Backend& backend,
+                                                       const job::JobCounter& counter) {
   std::vector<job::RecoveryJob> jobs = job::RecoveryJob::list_jobs(backend, counter);
-  if (const auto other = job::JobCounter::find(backend, {counter.get_filesystem_name()});
-      other && *other != counter)
-    std::ranges::copy(job::RecoveryJob::list_jobs(backend, *other), std::back_inserter(jobs));
+  const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(counter.get_filesystem_name());
+  std::vector<job::JobCounter> others;
+  if (const auto other = job::JobCounter::find(backend, {filesystem.name}); other && *other != counter)
+    others.push_back(*other);
+  if (const std::optional<job::JobSeries> series =
+          job::StatePointer(backend, filesystem.metadata_pool).get_series();
+      series && *series != counter.get_series() && job::find_state_pool(backend, filesystem, *series))
+    others.emplace_back(backend, *series, filesystem.name);
+  for (const job::JobCounter& other : others) {
+    try {
+      std::ranges::copy(job::RecoveryJob::list_jobs(backend, other), std::back_inserter(jobs));
+    } catch (const store::StoreError& error) {
+      if (!error.is_permission_error()) throw;
+      spdlog::warn(
+          "no backup is deleted, because this key cannot read the jobs in pool '{}'; run `nsrebuild cleanup` "
+          "when they are done",
+          backend.cluster.get_pool(other.get_series().state_pool).name);
+      return std::nullopt;
+    }
+  }
   return jobs;
 }
 
@@ -89,8 +108,10 @@ std::vector<std::string> delete_old_backups(const job::Backend& backend, const j
         "no backup is deleted, because the metadata is damaged and only an earlier backup may have it");
     return {};
   }
+  const auto jobs = list_jobs(backend, counter);
+  if (!jobs) return {};
   return backup::delete_old_backups(backup::open_backup_pool(backend, counter.get_filesystem_name()),
-                                    keep_count, list_jobs(backend, counter));
+                                    keep_count, *jobs);
 }
 
 backup::Manifest create_backup(const CommonOptions& options, const BackupOptions& backup_options,
@@ -112,27 +133,33 @@ backup::Manifest create_backup(const CommonOptions& options, const BackupOptions
   return manifest;
 }
 
-// The file at `path` may be the only copy of its backup. Returns false if `manifest` must not replace it.
-bool prepare_export(const job::Backend& backend, const job::JobSelector& selector,
-                    const backup::BackupPool& pool, const backup::Manifest& manifest,
-                    const std::string& path) {
+// The file at `path` may be the only copy of its backup. Returns why `manifest` must not replace it, if so.
+std::optional<std::string> prepare_export(const job::Backend& backend, const job::JobSelector& selector,
+                                          const backup::BackupPool& pool, const backup::Manifest& manifest,
+                                          const std::string& path) {
   const std::optional<backup::Manifest> earlier = backup::read_exported_manifest(path);
-  if (!earlier || earlier->get_id() == manifest.get_id()) return true;
-  if (manifest.is_partial()) return false;
-  const auto counter =
-      job::JobCounter::find(backend, {selector.filesystem_name, selector.get_state_pool_name()});
-  if (!counter) return true;
+  if (!earlier) return std::nullopt;
+  const bool is_same_filesystem = earlier->filesystem.matches(manifest.filesystem);
+  if (!is_same_filesystem && earlier->filesystem_name != manifest.filesystem_name)
+    return fmt::format("it is of filesystem '{}'", escape_name(earlier->filesystem_name));
   const std::string id = earlier->get_id();
+  if (id == manifest.get_id()) return std::nullopt;
+  if (manifest.is_partial()) return "the new backup is partial";
   std::vector<BackupListing> listings = pool.list_backups();
   std::erase_if(listings, [&](const BackupListing& listing) { return listing.id == id; });
   listings.push_back({id, BackupListing::kComplete, *earlier});
   std::ranges::sort(listings, {}, &BackupListing::id);
-  if (!backup::list_required_ids(listings, list_jobs(backend, *counter)).contains(id)) return true;
-  if (pool.read_listing(id).state != BackupListing::kComplete)
+  const auto counter =
+      job::JobCounter::find(backend, {selector.filesystem_name, selector.get_state_pool_name()});
+  const auto jobs = counter ? list_jobs(backend, *counter) : std::vector<job::RecoveryJob>();
+  const bool is_required = jobs && backup::list_required_ids(listings, *jobs).contains(id);
+  if ((is_required || !jobs) && pool.read_listing(id).state != BackupListing::kComplete)
     backup::import_backup(pool, earlier->filesystem, path);
-  spdlog::warn("a job needs backup {}, so it is in the pool, and its export stays as {}", id,
-               escape_name(backup::link_export(path, *earlier)));
-  return true;
+  if (is_required || !is_same_filesystem) {
+    spdlog::warn("a job may need backup {}, so its export stays as {}", id,
+                 escape_name(backup::link_export(path, *earlier)));
+  }
+  return std::nullopt;
 }
 
 void run_backup(const CommonOptions& options, const BackupOptions& backup_options) {
@@ -168,11 +195,12 @@ void run_backup(const CommonOptions& options, const BackupOptions& backup_option
   if (!options.is_json()) fmt::print("{}", text);
   if (const std::string& path = backup_options.export_path; !path.empty()) {
     const backup::BackupPool pool = backup::open_backup_pool(backend, filesystem_name);
-    if (prepare_export(backend, options.selector, pool, manifest, path)) {
+    if (const auto refusal = prepare_export(backend, options.selector, pool, manifest, path)) {
+      problems.push_back(
+          fmt::format("the export {} is not replaced, because {}", escape_name(path), *refusal));
+    } else {
       backup::export_backup(pool, manifest, path);
       if (!options.is_json()) fmt::print("Exported backup {} to {}.\n", manifest.get_id(), escape_name(path));
-    } else {
-      problems.push_back(fmt::format("a partial backup does not replace the export {}", escape_name(path)));
     }
   }
   Json document = make_manifest_json(manifest);

@@ -15,6 +15,7 @@
 #include "restore/field_values.h"
 #include "restore/job_losses.h"
 #include "restore/live_entry.h"
+#include "restore/mtime_guard.h"
 #include "restore/restoration.h"
 #include "restore/result_output.h"
 
@@ -35,13 +36,12 @@ struct RestoreOptions {
 
 // An earlier source takes precedence, and is evidence for a later one.
 std::vector<std::unique_ptr<restore::AttributeSource>> make_sources(
-    RestoreOptions options, std::span<restore::BackupEvidence> backups, restore::RepairedState repaired) {
+    RestoreOptions options, const job::RecoveryJob& job, std::span<restore::BackupEvidence> backups,
+    restore::RepairedState repaired) {
   std::vector<std::unique_ptr<restore::AttributeSource>> sources;
   if (!options.listing_time.empty()) options.listing.time_ns = restore::parse_time(options.listing_time);
-  options.listing.job_start_time_ns = repaired.job_start_time_ns;
   if (!options.listing.path.empty())
-    sources.push_back(
-        restore::make_listing_source(options.listing, backups.empty() ? nullptr : &backups.front()));
+    sources.push_back(restore::make_listing_source(options.listing, job, backups));
   if (!backups.empty()) sources.push_back(restore::make_backup_source(backups));
   if (options.infers) sources.push_back(restore::make_inference_source(std::move(repaired)));
   return sources;
@@ -88,6 +88,34 @@ restore::JobLosses read_losses(const CommittedPlan& plan) {
   return losses;
 }
 
+restore::NameLosses read_name_losses(const CommittedPlan& plan) {
+  const std::vector<audit::Finding> findings = restore::NameLosses::list_relevant_findings();
+  restore::NameLosses losses;
+  for_each_effective_record(plan, {{findings.begin(), findings.end()}},
+                            [&](const rules::AuditRecord& record) { losses.add_record(record); });
+  return losses;
+}
+
+// A job does not inherit the findings of one that has reopened the filesystem.
+std::string describe_earlier_losses(const job::RecoveryJob& job) {
+  std::string text;
+  for (uint64_t number = 1; number < job.get_number(); ++number) {
+    try {
+      const auto earlier = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
+      if (earlier && earlier->get_control_object().read_control().has_ended_incident() &&
+          earlier->read_plan_summary()
+              .value_or(plan::PlanSummary{})
+              .finding_counts.contains(audit::Finding::kAttributesLost))
+        text += fmt::format(
+            "That is for job {}. Job {} has lost attributes too: repeat the command with --job {}.\n",
+            job.get_number(), number, number);
+    } catch (const Error& error) {
+      spdlog::warn("cannot read job {}: {}", number, error.what());
+    }
+  }
+  return text;
+}
+
 // If no MDS accepts the key, the libcephfs of Ceph 18 retries forever, and no call cancels that.
 std::unique_ptr<store::MdsClient> mount_filesystem(const CommonOptions& options,
                                                    const std::string& session_name,
@@ -128,11 +156,12 @@ void run_restore_attributes(const CommonOptions& options, const RestoreOptions& 
   require_served_repair(plan.job, options.selector.filesystem_name);
   restore::JobLosses losses = read_losses(plan);
   restore::LostInodes inodes = losses.take_inodes();
-  auto backups = restore_options.backup_id.empty()
-                     ? std::vector<restore::BackupEvidence>()
-                     : restore::BackupEvidence::open_backups(plan.job, restore_options.backup_id);
+  const auto name_losses = restore_options.backup_id.empty() ? restore::NameLosses{} : read_name_losses(plan);
+  auto backups = restore_options.backup_id.empty() ? std::vector<restore::BackupEvidence>()
+                                                   : restore::BackupEvidence::open_backups(
+                                                         plan.job, restore_options.backup_id, name_losses);
   const auto sources =
-      make_sources(restore_options, backups,
+      make_sources(restore_options, plan.job, backups,
                    {losses.take_ancestor_modes(), job::read_start_time_ns(plan.job).value_or(0)});
   if (inodes.empty())
     spdlog::warn("job {} has reported no lost attributes; --job selects an earlier one",
@@ -142,16 +171,15 @@ void run_restore_attributes(const CommonOptions& options, const RestoreOptions& 
       mount_filesystem(options, restore_options.is_dry_run ? "" : "nsrebuild-restore-attributes",
                        std::chrono::seconds(restore_options.mount_timeout_seconds));
   const restore::ParallelMds mds{*client, restore_options.thread_count,
-                                 make_interruptible_worker(options).should_stop};
+                                 make_interruptible_worker(options).should_stop,
+                                 plan.job.get_parameters().settings.metadata_pool};
   restore::inspect_inodes(inodes, log, mds);
   for (const auto& source : sources) {
     fmt::print(stderr, "Source: {}.\n", source->describe_origin());
     restore::plan_changes(inodes, *source, mds);
   }
   restore::LostEntries entries;
-  // A partial backup lacks the names of the damaged dirfrags.
-  if (!backups.empty())
-    entries = restore::plan_entries(backups.back(), plan.job, *plan.datasets, inodes, log, mds);
+  if (!backups.empty()) entries = restore::plan_entries(backups, name_losses, inodes, log, mds);
   fmt::print(stderr, "{}{}", restore::format_plan(inodes),
              restore::format_entries(entries, /*lists_creations=*/false));
   if (!restore_options.is_dry_run) {
@@ -164,13 +192,17 @@ void run_restore_attributes(const CommonOptions& options, const RestoreOptions& 
       confirm_action("Change them?");
       make_interruptible_worker(options);  // The question has removed the signal handlers.
     }
+    restore::MtimeGuard mtime_guard(inodes, entries, mds);
     restore::apply_changes(inodes, log, mds);
     restore::apply_entries(entries, log, mds);
+    mtime_guard.raise_mtimes(entries);
   }
+  const std::string earlier_losses = describe_earlier_losses(plan.job);
+  if (options.is_json() || restore_options.is_dry_run) fmt::print(stderr, "{}", earlier_losses);
   if (options.is_json()) return print_json(restore::make_result_json(inodes, entries));
   if (restore_options.is_dry_run) return restore::print_csv(inodes, entries);
-  fmt::print("{}{}", restore::format_entries(entries, /*lists_creations=*/true),
-             restore::format_result(inodes));
+  fmt::print("{}{}{}", restore::format_entries(entries, /*lists_creations=*/true),
+             restore::format_result(inodes), earlier_losses);
 }
 
 }  // namespace
@@ -197,6 +229,10 @@ void register_restore_attributes_command(CLI::App& app, CommonOptions& options) 
       .add_option("--listing-time", restore_options->listing_time,
                   "When the listing was begun, as in 2026-01-31T14:30:00 (default: the file's mtime)")
       ->type_name("TIME")
+      ->needs(listing);
+  command
+      .add_flag("--listing-without-acls", restore_options->listing.has_no_acls,
+                "No listed file had an ACL, so apply the group bits of its modes")
       ->needs(listing);
   CLI::Option* infer =
       command.add_flag("--infer", restore_options->infers, "Use the owners and modes that survive nearby");

@@ -195,10 +195,11 @@ void JobCounter::raise_number(uint64_t number) const {
   notify_agents();
 }
 
-void JobCounter::record_deletion(uint64_t number) const {
+void JobCounter::record_deletion(uint64_t number, bool is_unwritten) const {
   try {
-    store_->write_object(
-        {.object = object_, .require_exists = true, .set_omap = {{format_deletion_key(number), ""}}});
+    store_->write_object({.object = object_,
+                          .require_exists = true,
+                          .set_omap = {{format_deletion_key(number), is_unwritten ? "unwritten" : ""}}});
   } catch (const store::StoreError& error) {
     if (!error.is_permission_error()) throw;  // The record only saves reads.
   }
@@ -206,6 +207,12 @@ void JobCounter::record_deletion(uint64_t number) const {
 
 bool JobCounter::has_deletion_record(uint64_t number) const {
   return !store_->read_object({.object = object_, .omap_keys = {format_deletion_key(number)}}).omap.empty();
+}
+
+bool JobCounter::was_deleted_unwritten(uint64_t number) const {
+  const store::ReadResult result =
+      store_->read_object({.object = object_, .omap_keys = {format_deletion_key(number)}});
+  return !result.omap.empty() && !result.omap.front().second.empty();
 }
 
 void JobCounter::notify_agents() const {

@@ -45,8 +45,9 @@ class JobCounter {
   void raise_number(uint64_t number) const;
   // Tells a deleted job from one that has lost its objects. A deletion by an earlier release has no record,
   // and the records are lost with the counter.
-  void record_deletion(uint64_t number) const;
+  void record_deletion(uint64_t number, bool is_unwritten) const;
   bool has_deletion_record(uint64_t number) const;
+  bool was_deleted_unwritten(uint64_t number) const;  // The job never wrote to the filesystem.
   void notify_agents() const;  // Calls each watcher's `on_change`. raise_number includes it.
   // `on_change` may be missed or repeated. `random_number` spreads the watchers over several objects.
   std::unique_ptr<store::Watch> watch_number(uint64_t random_number,

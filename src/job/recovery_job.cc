@@ -177,7 +177,11 @@ bool RecoveryJob::is_newest() const {
 }
 
 void RecoveryJob::delete_state() const {
-  counter_.record_deletion(number_);
+  const ControlObject control_object = get_control_object();
+  const Control control = control_object.is_record_corrupt() ? Control{} : control_object.read_control();
+  counter_.record_deletion(number_, /*is_unwritten=*/control.phase == Phase::kRetired &&
+                                        !control.is_recreated && !control.has_writes() &&
+                                        !control.has_reopened);
   engine_job_.delete_job(
       find_scratch_pool(backend_.cluster, parameters_.filesystem_name).value_or(engine::kNoPool));
   blocklist_registered_writers(*this, number_);

@@ -51,10 +51,6 @@ AclTraces::Sample AclTraces::get_sample(uint64_t directory) const {
 }
 
 std::string AclTraces::find_acl(const LostInode& lost) const {
-  if (const backup::InodeRecord* record = backup_ != nullptr ? backup_->find_record(lost.inode) : nullptr;
-      record != nullptr && record->xattrs.contains(kAccessAclXattr) &&
-      backup_->is_same_inode(lost, *record, client_))
-    return record->xattrs.at(kAccessAclXattr);
   for (const uint64_t ancestor : lost.ancestors ? *lost.ancestors : std::vector<uint64_t>()) {
     const bool is_intact = !inodes_.contains(ancestor);
     std::string acl = read_acl(ancestor, kDefaultAclXattr);

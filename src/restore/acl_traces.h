@@ -4,19 +4,16 @@
 #include <map>
 #include <mutex>
 
-#include "restore/backup_evidence.h"
+#include "restore/lost_inode.h"
 
 namespace nsrebuild::restore {
 
 // It is thread-safe.
 class AclTraces {
  public:
-  // `backup` may be null. Otherwise it has loaded the records of the inodes that find_acl gets.
-  AclTraces(const LostInodes& inodes, const BackupEvidence* backup, const store::MdsClient& client)
-      : inodes_(inodes), backup_(backup), client_(client) {}
+  AclTraces(const LostInodes& inodes, const store::MdsClient& client) : inodes_(inodes), client_(client) {}
 
-  // Returns the inode's access ACL in the backup, or else one that it has probably inherited or passed on.
-  // Empty if there is no trace of one.
+  // Returns an ACL that the inode has probably inherited or passed on. Empty if there is no trace of one.
   std::string find_acl(const LostInode& lost) const;
 
  private:
@@ -31,7 +28,6 @@ class AclTraces {
   Sample get_sample(uint64_t directory) const;
 
   const LostInodes& inodes_;
-  const BackupEvidence* backup_;
   const store::MdsClient& client_;
   mutable std::mutex mutex_;
   mutable std::map<uint64_t, Sample> samples_;

@@ -17,7 +17,8 @@ struct Proposal {
   Attributes attributes;
   std::string detail;  // Valid UTF-8, for example "line 12".
   std::string origin;  // For the log. Default: AttributeSource::describe_origin().
-  std::map<std::string, std::string> replaced_xattrs;  // The repair's guesses, as the MDS returns them.
+  std::map<std::string, std::string> replaced_xattrs;  // Each is removed if it still has this value.
+  uint64_t size = 0;                                   // Of a file in a backup.
 };
 
 using Decisions = std::map<uint64_t, std::variant<Reason, Proposal>>;
@@ -38,11 +39,12 @@ struct ListingOptions {
   std::string path;
   std::string prefix = "/";        // Where the listed paths have the filesystem's root.
   std::optional<int64_t> time_ns;  // When the listing was begun. Default: the file's mtime.
-  int64_t job_start_time_ns = 0;
+  bool has_no_acls = false;        // No listed inode had an ACL, so a mode's group bits are no mask.
 };
 
-// Throws Error(kUsage) if the listing has no time. `backup`, which may be null, shows the ACLs that it lacks.
-std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options, BackupEvidence* backup);
+// Throws Error(kUsage) if the listing has no time. `backups` show the ACLs that it lacks.
+std::unique_ptr<AttributeSource> make_listing_source(ListingOptions options, const job::RecoveryJob& job,
+                                                     std::span<BackupEvidence> backups);
 // `backups` are newest first. Each has only the inodes that the ones before it lack.
 std::unique_ptr<AttributeSource> make_backup_source(std::span<BackupEvidence> backups);
 std::unique_ptr<AttributeSource> make_inference_source(RepairedState repaired);

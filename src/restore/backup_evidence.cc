@@ -7,7 +7,9 @@
 #include "backup/selection.h"
 #include "cephfs/backtrace.h"
 #include "evidence/plausibility.h"
+#include "job/start_time.h"
 #include "restore/acl.h"
+#include "restore/repair_evidence.h"
 
 namespace nsrebuild::restore {
 namespace {
@@ -33,14 +35,16 @@ std::vector<backup::Manifest> select_manifests(const backup::BackupPool& pool, c
   return {std::move(manifest)};
 }
 
-// A deleted job may have been one.
+// A deleted job may have been one, unless it is known to have written nothing.
 bool has_repair_between(const backup::Manifest& manifest, const job::RecoveryJob& job) {
   // The numbers restart if the counter is lost.
   const bool is_same_series =
       manifest.job_series == job.get_counter().get_series() && manifest.job_number < job.get_number();
   for (uint64_t number = is_same_series ? manifest.job_number + 1 : 1; number < job.get_number(); ++number) {
     const auto earlier = job::RecoveryJob::find_by_number(job.get_backend(), job.get_counter(), number);
-    if (!earlier || earlier->get_control_object().read_control().has_ended_incident()) return true;
+    if (earlier ? earlier->get_control_object().read_control().has_ended_incident()
+                : !job.get_counter().was_deleted_unwritten(number))
+      return true;
   }
   return false;
 }
@@ -64,24 +68,53 @@ Attributes get_attributes(const backup::InodeRecord& record) {
   return attributes;
 }
 
-std::vector<BackupEvidence> BackupEvidence::open_backups(const job::RecoveryJob& job, const std::string& id) {
+std::vector<BackupEvidence> BackupEvidence::open_backups(const job::RecoveryJob& job, const std::string& id,
+                                                         const NameLosses& losses) {
   const backup::BackupPool pool =
       backup::open_backup_pool(job.get_backend(), job.get_counter().get_filesystem_name());
   std::vector<BackupEvidence> backups;
   for (backup::Manifest& manifest : select_manifests(pool, job, id))
-    backups.emplace_back(job, backup::BackupReader(pool, std::move(manifest)));
+    backups.emplace_back(job, backup::BackupReader(pool, std::move(manifest)), losses);
   return backups;
 }
 
-BackupEvidence::BackupEvidence(const job::RecoveryJob& job, backup::BackupReader reader)
-    : store_(job.get_backend().store),
-      data_pools_(job.get_parameters().settings.data_pools),
+BackupEvidence::BackupEvidence(const job::RecoveryJob& job, backup::BackupReader reader,
+                               const NameLosses& losses)
+    : job_(job),
+      job_start_time_ns_(job::read_start_time_ns(job).value_or(INT64_MAX)),
       reader_(std::move(reader)),
       journals_(job.read_plan_summary().value().journals),
       has_earlier_repair_(has_repair_between(reader_.get_manifest(), job)) {
   std::erase_if(journals_, [](const evidence::JournalReport& report) {
     return report.is_purge_queue || (!report.is_header_lost && report.lost_ranges.empty());
   });
+  if (!has_earlier_repair_) find_reset_journals(losses);
+}
+
+// A reset, by a stock tool or by a replaced job, leaves a journal without damage. An intact dirfrag that is
+// older than its record in the backup shows the loss.
+void BackupEvidence::find_reset_journals(const NameLosses& losses) {
+  constexpr size_t kMaxSampledInodeCount = 1024;  // Their keys are hashes.
+  std::vector<uint64_t> inodes;
+  reader_.for_each_record(backup::kJournaledTable, [&](uint64_t inode, std::string_view) {
+    if (inodes.size() < kMaxSampledInodeCount) inodes.push_back(inode);
+  });
+  std::map<uint64_t, backup::InodeRecord> newest_by_parent;
+  reader_.lookup_inodes(backup::kInodeTable, std::move(inodes), [&](uint64_t, std::string_view payload) {
+    auto record = deserialize<backup::InodeRecord>(payload);
+    if (record.names.empty() || !record.journal || !record.journal->update ||
+        losses.damaged_directories.contains(record.names.front().parent))
+      return;
+    backup::InodeRecord& newest = newest_by_parent[record.names.front().parent];
+    if (!newest.journal || newest.journal->version < record.journal->version) newest = std::move(record);
+  });
+  for (const auto& [parent, record] : newest_by_parent) {
+    const backup::JournalState& state = record.journal.value();
+    const uint32_t rank = state.update.value().rank;
+    if (std::ranges::count(journals_, rank, &evidence::JournalReport::rank) > 0) continue;
+    const uint64_t version = read_fnode_version(job_, job_start_time_ns_, record.names.front()).version;
+    if (version != 0 && version < state.version) journals_.push_back({.rank = rank, .is_header_lost = true});
+  }
 }
 
 std::string BackupEvidence::describe_origin() const {
@@ -148,6 +181,11 @@ bool BackupEvidence::is_lost(const std::optional<backup::JournalPosition>& posit
   });
 }
 
+bool BackupEvidence::is_lost_untrimmed(const backup::JournalPosition& position) const {
+  return is_lost(position) &&
+         !std::ranges::find(journals_, position.rank, &evidence::JournalReport::rank)->is_header_lost;
+}
+
 // The repair has set the btime to the newest mtime of the inode's objects.
 bool BackupEvidence::is_unwritten(const LostInode& lost) const {
   return lost.status.btime_ns <= reader_.get_manifest().start_time_ns;
@@ -157,12 +195,13 @@ bool BackupEvidence::is_unwritten(const LostInode& lost) const {
 // unflushed.
 bool BackupEvidence::has_only_new_backtrace(const LostInode& lost, const backup::InodeRecord& record) const {
   if (!record.journal) return false;
-  for (const store::PoolId pool : data_pools_) {
+  for (const store::PoolId pool : job_.get_parameters().settings.data_pools) {
     store::ReadResult object;
     try {
-      object = store_.read_object({.object = {pool, "", cephfs::format_object_name(lost.inode, 0)},
-                                   .xattrs = true,
-                                   .truncate_sequence = true});
+      object = job_.get_backend().store.read_object(
+          {.object = {pool, "", cephfs::format_object_name(lost.inode, 0)},
+           .xattrs = true,
+           .truncate_sequence = true});
     } catch (const store::StoreError& error) {
       if (error.get_error_number() != EPERM && error.get_error_number() != ENOENT) throw;
     }
@@ -183,10 +222,14 @@ bool BackupEvidence::is_same_inode(const LostInode& lost, const backup::InodeRec
   if (!lost.is_directory() && lost.status.btime_ns != 0 && is_unwritten(lost)) return true;
   if (record.journal && is_lost(record.journal->creation)) return true;
   if (has_earlier_repair_ && (lost.status.btime_ns == 0 || !is_unwritten(lost))) return false;
+  if (!lost.ancestors) return has_any_name(lost.inode, record, client);
+  return std::ranges::count(record.names, backup::DentryName{lost.ancestors->front(), lost.get_name()}) > 0;
+}
+
+bool has_any_name(uint64_t inode, const backup::InodeRecord& record, const store::MdsClient& client) {
   return std::ranges::any_of(record.names, [&](const backup::DentryName& name) {
-    if (lost.ancestors) return name == backup::DentryName{lost.ancestors->front(), lost.get_name()};
     const std::optional<store::MdsInode> parent = client.open_inode(name.parent);
-    return parent && parent->find_entry(name.name).value_or(store::InodeStatus{}).inode == lost.inode;
+    return parent && parent->find_entry(name.name).value_or(store::InodeStatus{}).inode == inode;
   });
 }
 

@@ -7,6 +7,7 @@
 #include "backup/segment.h"
 #include "job/recovery_job.h"
 #include "restore/lost_inode.h"
+#include "restore/name_losses.h"
 
 namespace nsrebuild::restore {
 
@@ -14,10 +15,13 @@ class BackupEvidence {
  public:
   // Returns the backup `id`, or those that "latest" means, newest first. Throws Error(kRefused) if the backup
   // is damaged, is another filesystem's or is from after the job began.
-  static std::vector<BackupEvidence> open_backups(const job::RecoveryJob& job, const std::string& id);
+  static std::vector<BackupEvidence> open_backups(const job::RecoveryJob& job, const std::string& id,
+                                                  const NameLosses& losses);
 
-  BackupEvidence(const job::RecoveryJob& job, backup::BackupReader reader);
+  BackupEvidence(const job::RecoveryJob& job, backup::BackupReader reader, const NameLosses& losses);
 
+  const job::RecoveryJob& get_job() const { return job_; }
+  int64_t get_job_start_time_ns() const { return job_start_time_ns_; }
   const backup::BackupReader& get_reader() const { return reader_; }
   std::string describe_origin() const;
 
@@ -31,8 +35,15 @@ class BackupEvidence {
   std::string format_path(const backup::DentryName& name) const;
 
   bool has_lost_journal() const;
+  bool may_have_lost_journal() const { return has_earlier_repair_ || has_lost_journal(); }
   // Whether the job has lost the journal entry at `position`.
   bool is_lost(const std::optional<backup::JournalPosition>& position) const;
+  // Whether it has, and the journal's header shows that the entry had not been trimmed.
+  bool is_lost_untrimmed(const backup::JournalPosition& position) const;
+  // Whether the job has lost it, or an earlier repair since the backup may have.
+  bool may_be_lost(const std::optional<backup::JournalPosition>& position) const {
+    return position && (has_earlier_repair_ || is_lost(position));
+  }
   // Whether no object of `lost` has been written since the backup.
   bool is_unwritten(const LostInode& lost) const;
   // Whether the newest write to the objects of `lost` is an MDS's, of the backtrace that `record` had
@@ -43,16 +54,20 @@ class BackupEvidence {
                      const store::MdsClient& client) const;
 
  private:
-  store::ObjectReader& store_;
-  std::vector<store::PoolId> data_pools_;
+  void find_reset_journals(const NameLosses& losses);
+
+  job::RecoveryJob job_;
+  int64_t job_start_time_ns_;  // INT64_MAX if it is unknown.
   backup::BackupReader reader_;
-  std::vector<evidence::JournalReport> journals_;
+  std::vector<evidence::JournalReport> journals_;  // Those with a loss.
   bool has_earlier_repair_;  // Since the backup. A repair can free the number of an inode that has left no
                              // trace.
   std::map<uint64_t, std::optional<backup::InodeRecord>> records_;
   std::set<uint64_t> unreadable_inodes_;
 };
 
+// Whether `inode` now has one of the names of `record`.
+bool has_any_name(uint64_t inode, const backup::InodeRecord& record, const store::MdsClient& client);
 // The mtime and the symlink target are set too.
 Attributes get_attributes(const backup::InodeRecord& record);
 int64_t count_nanoseconds(cephfs::Time time);

@@ -3,21 +3,44 @@
 #include <sys/stat.h>
 
 #include "restore/attribute_source.h"
-#include "restore/backup_evidence.h"
+#include "restore/lost_updates.h"
+#include "restore/repair_evidence.h"
 
 namespace nsrebuild::restore {
 namespace {
 
-Decisions::mapped_type decide_inode(const BackupEvidence& backup, const LostInode& lost,
-                                    const store::MdsClient& client) {
+using LostUpdates = std::map<uint64_t, LostUpdate>;
+
+// Whether the repaired path of `lost` may admit users whom its path in the backup kept out.
+bool has_outdated_path(const LostInode& lost, const backup::InodeRecord& record, const LostUpdates& updates,
+                       const store::MdsClient& client) {
+  if (!lost.ancestors) return false;
+  if (std::ranges::count(record.names, lost.ancestors->front(), &backup::DentryName::parent) == 0)
+    return !has_any_name(lost.inode, record, client);
+  return std::ranges::any_of(*lost.ancestors, [&](uint64_t ancestor) {
+    const auto found = updates.find(ancestor);
+    return found != updates.end() && found->second == LostUpdate::kAccess;
+  });
+}
+
+// The repair guesses a directory's layout from an old backtrace or from its files. One that an administrator
+// has set since stays.
+void replace_guessed_layout(const job::RecoveryJob& job, const LostInode& lost, Proposal& proposal) {
+  const std::optional<std::string> planned =
+      lost.ancestors ? read_planned_layout(job, {lost.ancestors->front(), lost.get_name()}) : std::nullopt;
+  if (planned.value_or(lost.layout) == lost.layout) proposal.replaced_xattrs[kLayoutXattr] = lost.layout;
+}
+
+Decisions::mapped_type decide_inode(const BackupEvidence& backup, const LostUpdates& updates,
+                                    const LostInode& lost, const store::MdsClient& client) {
   const backup::InodeRecord* record = backup.find_record(lost.inode);
   if (record == nullptr) return backup.explain_absence(lost.inode);
   if (!backup.is_same_inode(lost, *record, client)) return Reason::kOtherInode;
-  Proposal proposal{.attributes = get_attributes(*record), .origin = backup.describe_origin()};
-  // An earlier job may have lost it too, and nobody had restored it yet.
-  if (backup.get_reader().get_manifest().job_number > 0 && !S_ISLNK(record->mode) &&
-      lost.are_repair_defaults(proposal.attributes))
-    return Reason::kListedAsLocked;
+  if (has_outdated_path(lost, *record, updates, client)) return Reason::kUpdateLost;
+  Proposal proposal{
+      .attributes = get_attributes(*record), .origin = backup.describe_origin(), .size = record->size};
+  if (!lost.layout.empty() && lost.inode != cephfs::kRootInode)
+    replace_guessed_layout(backup.get_job(), lost, proposal);
   if (S_ISLNK(record->mode) && lost.can_become_symlink()) return proposal;
   if ((record->mode & S_IFMT) != lost.file_type) return Reason::kOtherType;
   proposal.attributes.symlink_target.clear();
@@ -65,13 +88,24 @@ class BackupSource : public AttributeSource {
       numbers.push_back(inode);
       decisions[inode];
     }
+    LostUpdates updates;
     for (BackupEvidence& backup : backups_) {
       backup.load_records(numbers);
+      std::set<uint64_t> ancestors;
+      for (const uint64_t inode : numbers) {
+        if (const auto& above = inodes.at(inode).ancestors) ancestors.insert(above->begin(), above->end());
+      }
+      updates.merge(find_lost_updates(backup, {ancestors.begin(), ancestors.end()}, inodes, mds));
       mds.for_each_index(numbers.size(), [&](size_t index) {
         const LostInode& lost = inodes.at(numbers[index]);
         Decisions::mapped_type& decision = decisions.at(lost.inode);
-        if (!try_mds_calls(lost.path, [&] { decision = decide_inode(backup, lost, mds.client); }))
+        if (!try_mds_calls(lost.path, [&] { decision = decide_inode(backup, updates, lost, mds.client); }))
           decision = Reason::kMdsError;
+        // An earlier job may have lost it too, and nobody had restored it yet.
+        if (auto* proposal = std::get_if<Proposal>(&decision);
+            proposal != nullptr && backup.get_reader().get_manifest().job_number > 0 &&
+            !S_ISLNK(lost.file_type) && lost.are_repair_defaults(proposal->attributes))
+          proposal->detail = kPossiblyLockedDetail;
       });
       std::erase_if(numbers, [&](uint64_t inode) {
         const Reason* reason = std::get_if<Reason>(&decisions.at(inode));

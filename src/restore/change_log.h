@@ -12,6 +12,9 @@ namespace nsrebuild::restore {
 
 constexpr uint32_t kChangeLogVersion = 1;
 
+// The detail of a record from a backup that has the repair's own values, and is from after an earlier job.
+constexpr char kPossiblyLockedDetail[] = "an earlier job may have left it like this";
+
 // Orders the sources, the weakest first.
 struct Precedence {
   enum Kind : uint8_t { kInference, kBackup, kListing };
@@ -56,7 +59,7 @@ struct ChangeRecord {
   bool is_guess = false;
   std::string detail;
   int64_t time_ns = 0;
-  Attributes prior;  // Its xattrs are the repair's, which the change removes.
+  Attributes prior;  // Its xattrs are those that the change removes.
   Attributes planned;
   Outcome outcome = kPending;
   int64_t prior_ctime_ns = 0;

@@ -5,9 +5,9 @@
 
 #include <mutex>
 
-#include "evidence/plausibility.h"
-#include "restore/name_losses.h"
+#include "restore/lost_updates.h"
 #include "restore/precedence.h"
+#include "restore/repair_evidence.h"
 
 namespace nsrebuild::restore {
 namespace {
@@ -16,19 +16,52 @@ using backup::DentryName;
 using backup::InodeRecord;
 using store::InodeStatus;
 
-// The MDS splits a dirfrag by 3 bits, so this allows 4 splits.
-constexpr uint32_t kMaxSearchedFragBits = 12;
+// Release 0.4.0 logged none.
+Reason get_skip_reason(const ChangeRecord& record) {
+  for (const Reason reason : {Reason::kParentMissing, Reason::kLinkUncounted}) {
+    if (record.detail == get_reason_info(reason).code) return reason;
+  }
+  return Reason::kNameTaken;
+}
 
 class EntryPlanner {
  public:
-  EntryPlanner(BackupEvidence& backup, const job::RecoveryJob& job, engine::DatasetReader& plan,
-               const LostInodes& inodes, const ParallelMds& mds)
-      : backup_(backup), job_(job), plan_(plan), inodes_(inodes), mds_(mds), losses_(plan) {}
+  EntryPlanner(std::span<BackupEvidence> backups, const NameLosses& losses, const LostInodes& inodes,
+               const ParallelMds& mds)
+      : backups_(backups), job_(backups.front().get_job()), inodes_(inodes), mds_(mds), losses_(losses) {}
 
   LostEntries plan_all(const ChangeLog& log) {
     read_log(log);
-    const std::vector<uint64_t> candidates = load_candidates();
-    reported_inodes_ = select_reported_inodes(plan_, candidates);
+    check_pending_links();
+    for (size_t index = 0; index < backups_.size(); ++index) plan_backup(index);
+    // A name that several backups have is listed once, with its change if it has one.
+    const auto get_name = [](const LostEntry& entry) {
+      return std::tie(entry.depth, entry.path, entry.inode);
+    };
+    std::ranges::stable_sort(
+        entries_, {}, [&](const LostEntry& entry) { return std::pair(get_name(entry), !entry.change); });
+    const auto is_same_name = [&](const LostEntry& left, const LostEntry& right) {
+      return get_name(left) == get_name(right);
+    };
+    entries_.erase(std::unique(entries_.begin(), entries_.end(), is_same_name), entries_.end());
+    return std::move(entries_);
+  }
+
+ private:
+  void plan_backup(size_t index) {
+    backup_ = &backups_[index];
+    std::vector<uint64_t> candidates = load_candidates();
+    for (BackupEvidence& newer : backups_.first(index)) {
+      newer.load_records(candidates);
+      std::erase_if(candidates, [&](uint64_t inode) {
+        // The ctime shows whether a file still has the older backup's links.
+        if (losses_.link_counts.contains(inode)) return false;
+        const uint64_t parent = get_record(inode).names.front().parent;
+        return newer.find_record(inode) != nullptr ||
+               !(losses_.damaged_directories.contains(parent) || counted_directories_.contains(parent));
+      });
+    }
+    reported_inodes_ = select_reported_inodes(*job_.get_engine_job().open_datasets(), candidates);
     std::map<size_t, std::vector<uint64_t>> absent_by_depth;
     std::vector<uint64_t> existing;
     for (const uint64_t inode : candidates) {
@@ -36,23 +69,26 @@ class EntryPlanner {
       if (statuses_.at(inode).link_count > 0) {
         existing.push_back(inode);
       } else if (!reported_inodes_.contains(inode) && !logged_inodes_.contains(inode)) {
-        absent_by_depth[backup_.list_ancestors(record.names.front()).size()].push_back(inode);
+        absent_by_depth[backup_->list_ancestors(record.names.front()).size()].push_back(inode);
       }
     }
-    for_each_inode(existing, &EntryPlanner::report_lost_update);
+    report_lost_updates(existing);
     for (const auto& [depth, absent] : absent_by_depth) for_each_inode(absent, &EntryPlanner::plan_creation);
     for_each_inode(existing, &EntryPlanner::plan_names);
-    std::ranges::sort(entries_, {},
-                      [](const LostEntry& entry) { return std::tie(entry.depth, entry.path, entry.inode); });
-    return std::move(entries_);
+    for (const LostEntry& entry : entries_) {
+      if (entry.change) logged_inodes_.insert(entry.inode);
+    }
   }
 
- private:
-  const InodeRecord& get_record(uint64_t inode) const { return *backup_.find_record(inode); }
+  const InodeRecord& get_record(uint64_t inode) const { return *backup_->find_record(inode); }
 
   void for_each_inode(const std::vector<uint64_t>& inodes, void (EntryPlanner::*action)(uint64_t)) {
     const size_t first_index = entries_.size();
-    mds_.for_each_index(inodes.size(), [&](size_t index) { (this->*action)(inodes[index]); });
+    mds_.for_each_index(inodes.size(), [&](size_t index) {
+      const DentryName& name = get_record(inodes[index]).names.front();
+      if (!try_mds_calls(backup_->format_path(name), [&] { (this->*action)(inodes[index]); }))
+        add_entry(inodes[index], name, Reason::kMdsError);
+    });
     for (const LostEntry& entry : std::span(entries_).subspan(first_index)) note_entry(entry);
   }
 
@@ -60,9 +96,6 @@ class EntryPlanner {
     if (entry.change && entry.change->entry.value().kind == EntryChange::kCreate &&
         entry.change->outcome != ChangeRecord::kSkipped)
       recreated_inodes_.insert(entry.inode);
-    const InodeRecord* record = backup_.find_record(entry.inode);
-    if (!entry.change && entry.reason == Reason::kUpdateLost && !has_same_ownership(entry.inode, *record))
-      outdated_directories_.insert(entry.inode);
   }
 
   // A logged change is finished as it was logged, and is never made again.
@@ -78,23 +111,57 @@ class EntryPlanner {
                                           .depth = record->entry->depth,
                                           .is_logged = true,
                                           .is_finished = record->outcome == ChangeRecord::kApplied,
-                                          .reason = Reason::kNameTaken});
+                                          .reason = get_skip_reason(*record)});
       entry.change = std::move(record);
       note_entry(entry);
     });
+  }
+
+  // An interrupted command may have made a link, and a user may have moved or removed it since. The file's
+  // ctime shows that, and its link count once the command's other links have set the ctime.
+  void check_pending_links() {
+    std::map<uint64_t, std::vector<LostEntry*>> links;
+    std::map<uint64_t, uint64_t> created_inodes;
+    for (LostEntry& entry : entries_) {
+      const EntryChange& change = entry.change.value().entry.value();
+      if (change.kind == EntryChange::kLink) links[entry.inode].push_back(&entry);
+      if (change.kind == EntryChange::kCreate) created_inodes[entry.inode] = change.created_inode;
+    }
+    for (const auto& [number, entries] : links) {
+      const auto is_pending = [](const LostEntry* entry) {
+        return entry->change.value().outcome == ChangeRecord::kPending;
+      };
+      const std::optional<store::MdsInode> inode =
+          std::ranges::any_of(entries, is_pending) ? mds_.client.open_inode(number) : std::nullopt;
+      if (!inode) continue;
+      const auto made_count = std::ranges::count_if(entries, [&](const LostEntry* entry) {
+        const EntryChange& change = entry->change.value().entry.value();
+        const auto created = created_inodes.find(change.parent);
+        const uint64_t parent = created == created_inodes.end() ? change.parent : created->second;
+        return entry->is_finished || is_held_by({parent, change.name}, entry->inode);
+      });
+      const InodeStatus status = inode->read_status(store::StatusFields::kAll);
+      const auto counts = losses_.link_counts.find(number);
+      const int64_t prior_ctime_ns = entries.front()->change.value().prior_ctime_ns;  // 0 from release 0.4.0.
+      const bool is_unchanged = counts != losses_.link_counts.end() &&
+                                status.link_count == counts->second.repaired + made_count &&
+                                (made_count > 0 || prior_ctime_ns == 0 || status.ctime_ns == prior_ctime_ns);
+      for (LostEntry* entry : entries) entry->may_be_withdrawn = !is_unchanged;
+    }
   }
 
   // Returns the inodes whose creation or newest change the backup has found in a part of a journal that is
   // lost.
   std::vector<uint64_t> list_inodes_with_lost_entries() {
     std::vector<uint64_t> inodes;
-    backup_.get_reader().for_each_record(backup::kJournaledTable,
-                                         [&](uint64_t inode, std::string_view) { inodes.push_back(inode); });
-    backup_.load_records(inodes);
+    backup_->get_reader().for_each_record(backup::kJournaledTable,
+                                          [&](uint64_t inode, std::string_view) { inodes.push_back(inode); });
+    backup_->load_records(inodes);
     std::erase_if(inodes, [&](uint64_t inode) {
-      const InodeRecord* record = backup_.find_record(inode);
+      const InodeRecord* record = backup_->find_record(inode);
       return record == nullptr || !record->journal ||
-             !(backup_.is_lost(record->journal->creation) || backup_.is_lost(record->journal->update));
+             !(backup_->may_be_lost(record->journal->creation) ||
+               backup_->may_be_lost(record->journal->update));
     });
     return inodes;
   }
@@ -102,22 +169,22 @@ class EntryPlanner {
   // Returns the inodes that may have lost a name, and reads their statuses.
   std::vector<uint64_t> load_candidates() {
     std::vector<uint64_t> pending;
-    const backup::BackupReader& reader = backup_.get_reader();
+    const backup::BackupReader& reader = backup_->get_reader();
     const auto add_children = [&](std::vector<uint64_t> directories) {
       reader.lookup_inodes(
           backup::kChildTable, std::move(directories),
           [&](uint64_t, std::string_view payload) { pending.push_back(deserialize<uint64_t>(payload)); });
     };
-    if (backup_.has_lost_journal()) pending = list_inodes_with_lost_entries();
+    if (backup_->may_have_lost_journal()) pending = list_inodes_with_lost_entries();
     add_children({losses_.short_directories.begin(), losses_.short_directories.end()});
     for (const auto& [inode, counts] : losses_.link_counts) pending.push_back(inode);
     for (const auto& [inode, path] : losses_.nameless_files) pending.push_back(inode);
     for (const auto& [inode, lost] : inodes_) pending.push_back(inode);
     std::set<uint64_t> candidates;
     while (!pending.empty()) {
-      backup_.load_records(pending);
+      backup_->load_records(pending);
       std::erase_if(pending, [&](uint64_t inode) {
-        const InodeRecord* record = backup_.find_record(inode);
+        const InodeRecord* record = backup_->find_record(inode);
         return record == nullptr || record->names.empty() || !candidates.insert(inode).second;
       });
       read_statuses(pending);
@@ -154,18 +221,13 @@ class EntryPlanner {
 
   // Whether the filesystem has the inode that the backup has under this number.
   bool is_present(uint64_t inode) const {
-    const InodeRecord* record = backup_.find_record(inode);
+    const InodeRecord* record = backup_->find_record(inode);
     const InodeStatus& status = statuses_.at(inode);
     if (record == nullptr || status.link_count == 0 || ((status.mode ^ record->mode) & S_IFMT) != 0)
       return false;
     const auto lost = inodes_.find(inode);
     return lost == inodes_.end() ? status.btime_ns == count_nanoseconds(record->btime)
-                                 : backup_.is_same_inode(lost->second, *record, mds_.client);
-  }
-
-  bool has_same_ownership(uint64_t inode, const InodeRecord& record) const {
-    const InodeStatus& status = statuses_.at(inode);
-    return status.uid == record.uid && status.gid == record.gid && status.mode == record.mode;
+                                 : backup_->is_same_inode(lost->second, *record, mds_.client);
   }
 
   // Returns the inode that has `name` now, or 0.
@@ -175,54 +237,38 @@ class EntryPlanner {
     return parent ? parent->find_entry(name.name).value_or(InodeStatus{}).inode : 0;
   }
 
+  bool is_held_by(const DentryName& name, uint64_t inode) const {
+    const std::optional<store::MdsInode> parent = mds_.client.open_inode(name.parent);
+    return parent && parent->find_entry(name.name).value_or(InodeStatus{}).inode == inode;
+  }
+
   // Returns why no entry may get `name`.
   std::optional<Reason> check_location(const DentryName& name, const InodeRecord& record) const {
     if (!recreated_inodes_.contains(name.parent) && !is_present(name.parent)) return Reason::kParentMissing;
-    if (record.has_encoded_name || backup_.find_record(name.parent) == nullptr ||
+    if (record.has_encoded_name || backup_->find_record(name.parent) == nullptr ||
         get_record(name.parent).has_encoded_name)
       return Reason::kEncodedName;
-    for (const uint64_t ancestor : backup_.list_ancestors(name)) {
-      if (outdated_directories_.contains(ancestor)) return Reason::kUpdateLost;
+    for (const uint64_t ancestor : backup_->list_ancestors(name)) {
+      if (const auto found = updates_.find(ancestor);
+          found != updates_.end() && found->second == LostUpdate::kAccess)
+        return Reason::kUpdateLost;
     }
     if (find_holder(name) != 0) return Reason::kNameTaken;
     return std::nullopt;
   }
 
-  // Returns the highest version of a stored dirfrag to which `name` may belong, or 0.
-  uint64_t read_fnode_version(const DentryName& name) const {
-    std::set<cephfs::Frag> frags;
-    for (const uint8_t dir_hash : {cephfs::kLinuxDirHash, cephfs::kJenkinsDirHash}) {
-      const cephfs::Frag leaf{cephfs::kFragHashBits << cephfs::kFragHashBits |
-                              (cephfs::hash_dentry_name(dir_hash, name.name) & cephfs::kFragHashMask)};
-      for (uint32_t bits = 1; bits <= kMaxSearchedFragBits; ++bits) frags.insert(leaf.get_ancestor(bits));
-    }
-    const auto read_highest_version = [&](const std::set<cephfs::Frag>& candidates) {
-      std::vector<store::ReadRequest> requests;
-      requests.reserve(candidates.size());
-      for (const cephfs::Frag frag : candidates) {
-        requests.push_back({.object = {job_.get_parameters().settings.metadata_pool, "",
-                                       cephfs::format_object_name(name.parent, frag.value)},
-                            .omap_header = true});
-      }
-      uint64_t version = 0;
-      for (const store::ReadResult& result : job_.get_store().read_batch(requests)) {
-        if (const auto fnode = evidence::try_decode_fnode(result.omap_header))
-          version = std::max(version, fnode->version);
-      }
-      return version;
-    };
-    const uint64_t version = read_highest_version({cephfs::Frag{}});
-    return version != 0 ? version : read_highest_version(frags);
-  }
-
   // Whether the loss of a journal entry explains that the first name of `record` is absent, and no newer
   // record of its directory lacks the name.
   bool is_lost_with_journal(const InodeRecord& record) const {
-    if (!record.journal || !backup_.is_lost(record.journal->creation)) return false;
+    if (!record.journal || !backup_->is_lost(record.journal->creation)) return false;
     const DentryName& name = record.names.front();
     if (recreated_inodes_.contains(name.parent)) return true;
-    if (!losses_.damaged_directories.contains(name.parent))
-      return read_fnode_version(name) < record.journal->version;
+    if (!losses_.damaged_directories.contains(name.parent)) {
+      // A version from users' later work shows nothing. A deletion then was in the lost journal too.
+      const FnodeVersion fnode = read_fnode_version(job_, backup_->get_job_start_time_ns(), name);
+      return fnode.version < record.journal->version ||
+             (fnode.is_after_repair && backup_->is_lost_untrimmed(record.journal->creation.value()));
+    }
     return losses_.short_directories.contains(name.parent) || inodes_.contains(name.parent) ||
            statuses_.at(name.parent).mtime_ns < count_nanoseconds(record.btime);
   }
@@ -233,14 +279,14 @@ class EntryPlanner {
     if (counted_directories_.contains(parent)) return S_ISDIR(record.mode);
     // A deletion in a lost journal has removed a file's object too. A directory's object is a dirfrag.
     return losses_.short_directories.contains(parent) && is_present(parent) &&
-           (S_ISDIR(record.mode) || !backup_.has_lost_journal()) &&
+           (S_ISDIR(record.mode) || !backup_->may_have_lost_journal()) &&
            statuses_.at(parent).mtime_ns == count_nanoseconds(get_record(parent).mtime);
   }
 
   void add_entry(uint64_t inode, const DentryName& name, std::variant<Reason, EntryChange::Kind> decision) {
     const InodeRecord& record = get_record(inode);
-    LostEntry entry{inode, record.mode & S_IFMT, backup_.format_path(name),
-                    backup_.list_ancestors(name).size()};
+    LostEntry entry{inode, record.mode & S_IFMT, backup_->format_path(name),
+                    backup_->list_ancestors(name).size()};
     if (const Reason* reason = std::get_if<Reason>(&decision)) {
       entry.reason = *reason;
     } else {
@@ -250,7 +296,7 @@ class EntryPlanner {
       entry.change = {
           .inode = inode,
           .path = entry.path,
-          .source = backup_.describe_origin(),
+          .source = backup_->describe_origin(),
           .detail = std::move(proposal.detail),
           .planned = kind == EntryChange::kCreate ? std::move(proposal.attributes) : Attributes{},
           .prior_ctime_ns = statuses_.at(inode).ctime_ns,
@@ -274,34 +320,27 @@ class EntryPlanner {
     add_entry(inode, name, kind);
   }
 
-  // The inode is older in the filesystem than in the backup. The job could not know, so it is only listed.
-  void report_lost_update(uint64_t inode) {
-    const InodeRecord& record = get_record(inode);
-    if (!record.journal || !backup_.is_lost(record.journal->update) || inodes_.contains(inode) ||
-        losses_.nameless_files.contains(inode) || !is_present(inode))
-      return;
-    const bool is_older = statuses_.at(inode).ctime_ns < count_nanoseconds(record.journal->ctime);
-    // Each new entry sets a directory's ctime.
-    if (S_ISDIR(record.mode)
-            ? !has_same_ownership(inode, record) || (is_older && !has_same_state(inode, record))
-            : is_older)
-      add_entry(inode, record.names.front(), Reason::kUpdateLost);
-  }
-
-  bool has_same_state(uint64_t directory, const InodeRecord& record) const {
-    const std::optional<store::MdsInode> inode = mds_.client.open_inode(directory);
-    return inode && find_holder(record.names.front()) == directory &&
-           std::ranges::all_of(record.xattrs, [&](const auto& xattr) {
-             // The MDS does not return these two in the form in which it accepts them.
-             return xattr.first == "ceph.dir.layout" || xattr.first == "ceph.dir.subvolume" ||
-                    inode->read_xattr(xattr.first.c_str()) == xattr.second;
-           });
+  // They are only listed.
+  void report_lost_updates(std::vector<uint64_t> existing) {
+    std::erase_if(existing, [&](uint64_t inode) { return losses_.nameless_files.contains(inode); });
+    existing.push_back(cephfs::kRootInode);
+    const std::map<uint64_t, LostUpdate> updates =
+        find_lost_updates(*backup_, std::move(existing), inodes_, mds_);
+    for (const auto& [inode, update] : updates) {
+      if (!updates_.emplace(inode, update).second) continue;
+      if (inode == cephfs::kRootInode) {
+        entries_.push_back(
+            {.inode = inode, .file_type = S_IFDIR, .path = "/", .reason = Reason::kUpdateLost});
+      } else {
+        add_entry(inode, get_record(inode).names.front(), Reason::kUpdateLost);
+      }
+    }
   }
 
   void plan_creation(uint64_t inode) {
     const InodeRecord& record = get_record(inode);
     const DentryName& name = record.names.front();
-    const bool has_lost_creation = record.journal && backup_.is_lost(record.journal->creation);
+    const bool has_lost_creation = record.journal && backup_->may_be_lost(record.journal->creation);
     if (!has_lost_creation && !losses_.short_directories.contains(name.parent) &&
         !counted_directories_.contains(name.parent))
       return;
@@ -313,14 +352,26 @@ class EntryPlanner {
   }
 
   void plan_names(uint64_t inode) {
-    if (logged_inodes_.contains(inode) || !is_present(inode)) return;
+    if (logged_inodes_.contains(inode)) return;
     const InodeRecord& record = get_record(inode);
     const auto lost = inodes_.find(inode);
     const bool is_nameless = losses_.nameless_files.contains(inode);
     const auto counts = losses_.link_counts.find(inode);
-    if (!is_nameless && counts == losses_.link_counts.end() &&
-        (lost == inodes_.end() || record.names.size() == 1))
+    const bool has_lost_links =
+        counts != losses_.link_counts.end() || (lost != inodes_.end() && record.names.size() > 1);
+    if (!is_present(inode) || !(is_nameless || has_lost_links)) {
+      // The lost update may have been a link or a rename.
+      if (!has_lost_links && !(record.journal && backup_->may_be_lost(record.journal->update))) return;
+      for (const DentryName& name : record.names) {
+        if (!is_held_by(name, inode))
+          add_entry(inode, name,
+                    &name == &record.names.front() ? Reason::kPossiblyDeleted : Reason::kLinkUncounted);
+      }
       return;
+    }
+    // A link, an unlink or a rename sets the ctime, and equal counts do not show equal names.
+    const bool has_same_names =
+        statuses_.at(inode).ctime_ns <= backup_->get_reader().get_manifest().start_time_ns;
     std::vector<DentryName> lost_names;
     for (const DentryName& name : record.names) {
       const bool is_explained = losses_.damaged_directories.contains(name.parent) ||
@@ -335,13 +386,13 @@ class EntryPlanner {
     }
     if (lost != inodes_.end() && is_nameless && !lost_names.empty()) {
       // No link count survives, but the file has had one name at least.
-      if (lost->second.find_known_attributes() != nullptr)
+      if (lost->second.find_known_attributes() != nullptr || lost->second.is_listed_as_locked())
         propose_entry(inode, lost_names.front(), EntryChange::kMove);
       lost_names.erase(lost_names.begin());
-    } else if (is_nameless && lost_names.size() == 1) {
+    } else if (is_nameless && has_same_names && lost_names.size() == 1) {
       return propose_entry(inode, lost_names.front(), EntryChange::kMove);
     }
-    const bool are_counted = !is_nameless && counts != losses_.link_counts.end() &&
+    const bool are_counted = has_same_names && !is_nameless && counts != losses_.link_counts.end() &&
                              statuses_.at(inode).link_count == counts->second.repaired &&
                              lost_names.size() <= counts->second.surviving - counts->second.repaired;
     for (const DentryName& name : lost_names) {
@@ -353,17 +404,17 @@ class EntryPlanner {
     }
   }
 
-  BackupEvidence& backup_;
+  std::span<BackupEvidence> backups_;
+  BackupEvidence* backup_ = nullptr;  // The one that plan_backup works on.
   const job::RecoveryJob& job_;
-  engine::DatasetReader& plan_;
   const LostInodes& inodes_;
   const ParallelMds& mds_;
-  const NameLosses losses_;
+  const NameLosses& losses_;
   std::set<uint64_t> reported_inodes_;
   std::set<uint64_t> logged_inodes_;
   std::set<uint64_t> counted_directories_;  // They are absent, and is_still_counted() holds.
   std::set<uint64_t> recreated_inodes_;
-  std::set<uint64_t> outdated_directories_;  // The backup has a newer owner or mode than the filesystem.
+  std::map<uint64_t, LostUpdate> updates_;
   std::map<uint64_t, InodeStatus> statuses_;
   std::mutex mutex_;  // For entries_.
   LostEntries entries_;
@@ -371,9 +422,9 @@ class EntryPlanner {
 
 }  // namespace
 
-LostEntries plan_entries(BackupEvidence& backup, const job::RecoveryJob& job, engine::DatasetReader& plan,
+LostEntries plan_entries(std::span<BackupEvidence> backups, const NameLosses& losses,
                          const LostInodes& inodes, const ChangeLog& log, const ParallelMds& mds) {
-  return EntryPlanner(backup, job, plan, inodes, mds).plan_all(log);
+  return EntryPlanner(backups, losses, inodes, mds).plan_all(log);
 }
 
 }  // namespace nsrebuild::restore

@@ -91,13 +91,17 @@ uint32_t parse_file_type(const std::string& text) {
 }
 
 int64_t parse_time(const std::string& text) {
-  // A shorter number is a date such as 20240131, or a spreadsheet's day number.
+  // A number in between is a year, a date such as 20240131, or a spreadsheet's day number.
+  constexpr size_t kMaxSmallDigitCount = 3;
   constexpr size_t kMinEpochDigitCount = 9;
   std::string normal = absl::StrReplaceAll(text, {{",", "."}, {"T", " "}});
   const size_t digit_count = std::min(normal.find_first_not_of("0123456789"), normal.size());
   std::optional<absl::Time> time;
-  if (absl::Duration duration;
-      digit_count >= kMinEpochDigitCount || normal == "0" || normal.starts_with("0.")) {
+  const std::string_view rest = std::string_view(normal).substr(digit_count);
+  const bool is_from_find = rest.size() == 11 && rest.front() == '.' && rest.back() == '0';
+  const bool is_small = digit_count > 0 && digit_count <= kMaxSmallDigitCount &&
+                        rest.find_first_not_of(".0123456789") == std::string::npos;
+  if (absl::Duration duration; digit_count >= kMinEpochDigitCount || is_from_find || is_small) {
     if (absl::ParseDuration(normal + "s", &duration)) time = absl::UnixEpoch() + duration;
   } else if (digit_count == 4) {
     for (const char* format : {"%Y-%m-%d %H:%M:%E*S %Ez", "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%d+%H:%M:%E*S",

@@ -177,6 +177,11 @@ void read_table(LineReader& reader, const Header& header, uint64_t& line_number,
   for (std::string line; reader.read_line(line);) {
     if (line_number == 0) line_number = reader.get_line_number();
     if (const std::optional<Row> row = parser.parse_line(std::move(line))) {
+      for (const std::string& field : *row) {
+        if (field.find('\n') != std::string::npos &&
+            std::cmp_greater_equal(std::ranges::count(field, header.delimiter) + 1, header.names.size()))
+          reject_line("a quote is closed only in a later row; quote the field, and double the quotes in it");
+      }
       parse_row(*row, header, line_number, consume);
       line_number = 0;
     }

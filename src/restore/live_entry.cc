@@ -78,10 +78,8 @@ std::optional<Reason> link_inode(const MdsInode& parent, const LostEntry& lost,
   const bool has_source = source && has_name(*source, source_name);
   if (!has_name(parent, entry.name)) {
     const std::optional<MdsInode> inode = client.open_inode(change.inode);
-    const InodeStatus status = inode ? inode->read_status(StatusFields::kAll) : InodeStatus{};
-    // An interrupted command may have made the link, and a user may have moved or removed it since.
-    if (entry.kind == EntryChange::kLink && lost.is_logged && status.ctime_ns != change.prior_ctime_ns)
-      return Reason::kLinkUncounted;
+    const InodeStatus status = inode ? inode->read_status(StatusFields::kOwnership) : InodeStatus{};
+    if (lost.may_be_withdrawn) return Reason::kLinkUncounted;
     if (!inode || status.link_count == 0 ||
         (entry.kind == EntryChange::kMove && (!has_source || status.link_count > 1)) ||
         !parent.link_entry(entry.name, *inode))
@@ -120,6 +118,7 @@ void apply_entry(LostEntry& lost, const std::map<uint64_t, const LostEntry*>& cr
       lost.has_failed || !try_mds_calls(lost.path, [&] { reason = send_entry(lost, parent_inode, client); });
   if (!lost.has_failed) change.outcome = reason ? ChangeRecord::kSkipped : ChangeRecord::kApplied;
   if (reason) lost.reason = *reason;
+  if (change.outcome == ChangeRecord::kSkipped) change.detail = get_reason_info(lost.reason).code;
   spdlog::debug("{} the entry of inode {:#x}", reason ? "skipped" : "sent", lost.inode);
 }
 

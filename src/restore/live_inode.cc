@@ -19,16 +19,13 @@ using store::StatusFields;
 
 constexpr char kNamespaceXattr[] = "ceph.dir.layout.pool_namespace";
 
-Attributes read_attributes(const MdsInode& inode, const InodeStatus& status) {
-  return {status.uid, status.gid, status.mode & ALLPERMS, inode.read_xattr(kAccessAclXattr),
-          S_ISDIR(status.mode) ? inode.read_xattr(kDefaultAclXattr) : ""};
-}
+const char* get_unset_value(const std::string& name) { return name == "ceph.dir.pin" ? "-1" : "0"; }
 
 // The MDS has no XATTR_CREATE for these.
 bool is_virtual_xattr_set(const MdsInode& inode, const std::string& name) {
   if (name == "ceph.dir.subvolume") return false;
   const std::string value = inode.read_xattr(name.c_str());
-  return !value.empty() && value != (name == "ceph.dir.pin" ? "-1" : "0");
+  return !value.empty() && value != get_unset_value(name);
 }
 
 void add_xattr(const MdsInode& inode, const std::string& name, const std::string& value) {
@@ -44,7 +41,12 @@ void add_xattr(const MdsInode& inode, const std::string& name, const std::string
 void change_xattrs(const MdsInode& inode, const Attributes& prior, const Attributes& planned) {
   try {
     for (const auto& [name, value] : prior.xattrs) {
-      if (inode.read_xattr(name.c_str()) == value) inode.remove_xattr(name.c_str());
+      if (inode.read_xattr(name.c_str()) != value) continue;
+      if (name.starts_with("ceph.") && name != kLayoutXattr) {
+        inode.write_xattr(name.c_str(), get_unset_value(name));
+      } else {
+        inode.remove_xattr(name.c_str());
+      }
     }
     for (const auto& [name, value] : planned.xattrs) {
       try {
@@ -54,6 +56,8 @@ void change_xattrs(const MdsInode& inode, const Attributes& prior, const Attribu
         const int number = error.get_error_number();
         if (number != EINVAL && number != ENOSPC && number != EOPNOTSUPP) throw;
         spdlog::warn("xattr {} is not restored: {}", escape_name(name), error.what());
+        if (const auto guess = prior.xattrs.find(name); guess != prior.xattrs.end())
+          add_xattr(inode, name, guess->second);
       }
     }
   } catch (const store::StoreError& error) {
@@ -86,6 +90,11 @@ void set_access(const MdsInode& inode, const Attributes& current, const Attribut
 
 }  // namespace
 
+Attributes read_attributes(const MdsInode& inode, const InodeStatus& status) {
+  return {status.uid, status.gid, status.mode & ALLPERMS, inode.read_xattr(kAccessAclXattr),
+          S_ISDIR(status.mode) ? inode.read_xattr(kDefaultAclXattr) : ""};
+}
+
 void initialize_inode(const MdsInode& inode, const InodeStatus& status, const Attributes& planned) {
   change_xattrs(inode, {}, planned);
   set_access(inode, read_attributes(inode, status), planned);
@@ -97,6 +106,7 @@ void change_directory(const MdsInode& directory, int64_t min_mtime_ns,
   const std::lock_guard lock(mutexes.at(directory.get_number() % mutexes.size()));
   const InodeStatus status = directory.read_status(StatusFields::kAll);
   change_entries();
+  spdlog::debug("changed the entries of inode {:#x}", directory.get_number());
   if (status.link_count > 0) directory.set_mtime(std::max(status.mtime_ns, min_mtime_ns));
 }
 
@@ -106,6 +116,7 @@ void inspect_inode(LostInode& lost, const store::MdsClient& client) {
   const bool exists = inode && lost.status.link_count > 0 && (lost.status.mode & S_IFMT) == lost.file_type;
   if (exists) {
     lost.current = read_attributes(*inode, lost.status);
+    if (lost.is_directory()) lost.layout = inode->read_xattr(kLayoutXattr);
     lost.file_count =
         lost.is_directory() ? std::strtoull(inode->read_xattr("ceph.dir.rfiles").c_str(), nullptr, 10) : 1;
   }

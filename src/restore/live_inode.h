@@ -6,6 +6,9 @@
 
 namespace nsrebuild::restore {
 
+// Reads the owner, group, mode and ACLs.
+Attributes read_attributes(const store::MdsInode& inode, const store::InodeStatus& status);
+
 // Sets the fields of `lost` that come from the MDS. It must have its records.
 void inspect_inode(LostInode& lost, const store::MdsClient& client);
 

@@ -13,10 +13,11 @@ struct LostEntry {
   uint32_t file_type = 0;  // The bits of S_IFMT.
   std::string path;
   size_t depth = 0;
-  std::optional<ChangeRecord> change;        // It has an `entry`.
-  bool is_logged = false;                    // An earlier command has logged `change`.
-  bool is_finished = false;                  // An earlier command has applied it.
-  bool has_failed = false;                   // `change` stays pending for the next command.
+  std::optional<ChangeRecord> change;  // It has an `entry`.
+  bool is_logged = false;              // An earlier command has logged `change`.
+  bool is_finished = false;            // An earlier command has applied it.
+  bool has_failed = false;             // `change` stays pending for the next command.
+  bool may_be_withdrawn = false;       // A user may have removed the link since an earlier command made it.
   Reason reason = Reason::kPossiblyDeleted;  // Without a change, or if that is skipped.
 };
 

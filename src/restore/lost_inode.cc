@@ -27,7 +27,8 @@ bool LostInode::are_repair_defaults(const Attributes& attributes) const {
 bool LostInode::is_listed_as_locked() const {
   return state != kExcluded && are_repair_defaults(change ? change->planned : current) &&
          std::ranges::any_of(list_effective_records(), [](const ChangeRecord* record) {
-           return record->get_precedence().kind == Precedence::kListing;
+           return record->get_precedence().kind == Precedence::kListing ||
+                  record->detail == kPossiblyLockedDetail;
          });
 }
 

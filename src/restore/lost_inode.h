@@ -38,12 +38,14 @@ struct LostInode {
   State state = kLocked;
   store::InodeStatus status;
   Attributes current;
+  std::string layout;       // A directory's own, as the MDS formats it.
   uint64_t file_count = 0;  // At or below it.
 
   // What this command does. `change` is pending until it is applied.
   std::optional<ChangeRecord> change;
   std::optional<ChangeRecord>
-      unfinished_change;               // The interrupted one, if `change` is another that follows it.
+      unfinished_change;  // The interrupted one, if `change` is another that follows it.
+  uint64_t backup_size = 0;
   Reason reason = Reason::kNotListed;  // For kExcluded, and for kLocked without a change.
 
   void exclude(Reason cause) {
@@ -56,7 +58,7 @@ struct LostInode {
   bool can_become_symlink() const;
   std::string get_name() const { return path.substr(path.rfind('/') + 1); }
   bool are_repair_defaults(const Attributes& attributes) const;
-  // Whether a listing has given it the repair's own values, which no other kind of source then replaces.
+  // Whether a source that may be from after a repair has given it the repair's own values.
   bool is_listed_as_locked() const;
   // Returns the applied records, and those that this command applies.
   std::vector<const ChangeRecord*> list_effective_records() const;

@@ -3,8 +3,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "report/audit_log.h"
-
 namespace nsrebuild::restore {
 namespace {
 
@@ -22,20 +20,24 @@ std::optional<NameLosses::LinkCounts> parse_link_counts(const std::string& detai
 
 }  // namespace
 
-NameLosses::NameLosses(engine::DatasetReader& plan) {
-  report::for_each_audit_record(plan, {}, [&](const rules::AuditRecord& record) {
-    if (!record.path.starts_with('/') || record.path.find("/.snap/") != std::string::npos) return;
-    const Finding finding = record.finding;
-    if (finding == Finding::kFragmentMissing || finding == Finding::kDentryCorrupt) {
-      damaged_directories.insert(record.inode);
-    } else if (finding == Finding::kEntriesMissing || finding == Finding::kEntriesUncertain) {
-      short_directories.insert(record.inode);
-    } else if (finding == Finding::kNoBacktrace || finding == Finding::kLinksLost) {
-      nameless_files[record.inode] = record.path;
-    } else if (finding == Finding::kLinkCount) {
-      if (const auto counts = parse_link_counts(record.detail)) link_counts[record.inode] = *counts;
-    }
-  });
+std::vector<Finding> NameLosses::list_relevant_findings() {
+  return {Finding::kFragmentMissing,  Finding::kDentryCorrupt, Finding::kEntriesMissing,
+          Finding::kEntriesUncertain, Finding::kNoBacktrace,   Finding::kLinksLost,
+          Finding::kLinkCount};
+}
+
+void NameLosses::add_record(const rules::AuditRecord& record) {
+  if (!record.path.starts_with('/') || record.path.find("/.snap/") != std::string::npos) return;
+  const Finding finding = record.finding;
+  if (finding == Finding::kFragmentMissing || finding == Finding::kDentryCorrupt) {
+    damaged_directories.insert(record.inode);
+  } else if (finding == Finding::kEntriesMissing || finding == Finding::kEntriesUncertain) {
+    short_directories.insert(record.inode);
+  } else if (finding == Finding::kNoBacktrace || finding == Finding::kLinksLost) {
+    nameless_files.emplace(record.inode, record.path);
+  } else if (finding == Finding::kLinkCount) {
+    if (const auto counts = parse_link_counts(record.detail)) link_counts.emplace(record.inode, *counts);
+  }
 }
 
 std::set<uint64_t> select_reported_inodes(engine::DatasetReader& plan, const std::vector<uint64_t>& inodes) {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "engine/task.h"
+#include "rules/audit_record.h"
 
 namespace nsrebuild::restore {
 
@@ -15,7 +16,8 @@ struct NameLosses {
     uint32_t repaired = 0;
   };
 
-  explicit NameLosses(engine::DatasetReader& plan);
+  static std::vector<audit::Finding> list_relevant_findings();
+  void add_record(const rules::AuditRecord& record);
 
   std::set<uint64_t> damaged_directories;  // They have lost a dirfrag or a dentry.
   std::set<uint64_t> short_directories;    // Their surviving counts exceed their entries.

@@ -12,10 +12,18 @@ void ParallelMds::check_interruption() const {
 }
 
 void ParallelMds::for_each_index(size_t count, const std::function<void(size_t)>& action) const {
+  if (count == 0) return;
+  const auto require_space = [&] {
+    if (client.is_pool_full(metadata_pool))
+      throw Error("the metadata pool is full; free space or raise its quota, and repeat the command",
+                  ExitCode::kPaused);
+  };
+  require_space();
   engine::for_each_index(engine::get_system_runtime(), thread_count, count, [&](size_t index) {
     check_interruption();
     action(index);
   });
+  require_space();
 }
 
 bool try_mds_calls(std::string_view path, const std::function<void()>& calls) {

@@ -18,18 +18,27 @@ bool has_supplement(const Proposal& proposal) {
          !proposal.replaced_xattrs.empty();
 }
 
-// An xattr is restored once, so one that a user has removed since stays removed.
-void remove_restored_values(const LostInode& lost, Proposal& proposal) {
+// An xattr is restored once, so one that a user has removed since stays removed. Only a newer backup replaces
+// it.
+void remove_restored_values(const LostInode& lost, const Precedence& precedence, Proposal& proposal) {
   Attributes& planned = proposal.attributes;
   if (planned.mtime_ns == lost.status.mtime_ns && planned.symlink_target.empty()) planned.mtime_ns.reset();
+  std::map<std::string, std::optional<std::string>> restored;  // With the value if it is an older backup's.
   for (const ChangeRecord* record : lost.list_effective_records()) {
     if (record->planned.mtime_ns == planned.mtime_ns && planned.symlink_target.empty())
       planned.mtime_ns.reset();
-    for (const auto* xattrs : {&record->prior.xattrs, &record->planned.xattrs}) {
-      for (const auto& [name, value] : *xattrs) {
-        planned.xattrs.erase(name);
-        proposal.replaced_xattrs.erase(name);
-      }
+    const bool is_older = precedence.kind == Precedence::kBackup && record->get_precedence() < precedence;
+    for (const auto& [name, value] : record->prior.xattrs) restored[name].reset();
+    for (const auto& [name, value] : record->planned.xattrs)
+      restored[name] = is_older && name != kLayoutXattr ? std::optional(value) : std::nullopt;
+  }
+  for (const auto& [name, older_value] : restored) {
+    const auto found = planned.xattrs.find(name);
+    if (older_value && (found == planned.xattrs.end() || found->second != *older_value)) {
+      proposal.replaced_xattrs[name] = *older_value;
+    } else {
+      planned.xattrs.erase(name);
+      proposal.replaced_xattrs.erase(name);
     }
   }
 }
@@ -69,7 +78,7 @@ void merge_proposal(LostInode& lost, Proposal proposal, bool is_guess) {
     proposal.detail = "the rest is from " + proposal.origin;
   }
   sanitize_attributes(lost.file_type, proposal);
-  remove_restored_values(lost, proposal);
+  remove_restored_values(lost, precedence, proposal);
   // A source that only confirms a lower one is logged, so that it keeps its precedence.
   if (highest >= precedence && planned.has_same_access(base) && !has_supplement(proposal)) return;
   if (lost.change && (lost.state != LostInode::kInterrupted || lost.unfinished_change)) {

@@ -48,7 +48,7 @@ ReasonInfo get_reason_info(Reason reason) {
       return {"possibly-deleted",
               "It was deleted or renamed since the backup, or nothing shows that it was not."};
     case Reason::kLinkUncounted:
-      return {"link-uncounted", "No surviving link count shows that the file still had this name."};
+      return {"link-uncounted", "No surviving link count and ctime show that the file still had this name."};
     case Reason::kParentMissing:
       return {"parent-missing", "Its directory does not exist, and does not return."};
     case Reason::kNameTaken:
@@ -56,7 +56,7 @@ ReasonInfo get_reason_info(Reason reason) {
     case Reason::kEncodedName:
       return {"encoded-name", "Its name is encrypted or case-folded."};
     case Reason::kUpdateLost:
-      return {"update-lost", "The backup has a change of it or of an ancestor that only a lost journal had."};
+      return {"update-lost", "The source has a change of it or of an ancestor that the filesystem has lost."};
     case Reason::kMdsError:
       return {"mds-error", "The MDS has refused it, as a warning says. A repetition tries again."};
     case Reason::kMovedAside:

@@ -101,12 +101,14 @@ void plan_changes(LostInodes& inodes, const AttributeSource& source, const Paral
     LostInode& lost = inodes.at(inode);
     if (!lost.accepts_proposal(source.is_guess())) continue;
     if (const Reason* reason = std::get_if<Reason>(&decision)) {
+      if (*reason == Reason::kListedAsLocked && lost.state == LostInode::kLocked) lost.exclude(*reason);
       // An earlier source that has rejected its own line has told the operator more.
       if (lost.reason == Reason::kNotListed || lost.reason == Reason::kNotInBackup) lost.reason = *reason;
       continue;
     }
     auto& proposal = std::get<Proposal>(decision);
     if (proposal.origin.empty()) proposal.origin = origin;
+    lost.backup_size = std::max(lost.backup_size, proposal.size);
     merge_proposal(lost, std::move(proposal), source.is_guess());
   }
 }

@@ -226,8 +226,16 @@ std::string format_result(const LostInodes& inodes) {
   const InodeList closed = list_inodes(inodes, is_closed);
   const InodeList left_alone = list_inodes(inodes, is_left_alone);
   const size_t changed_count = list_inodes(inodes, has_change).size();
-  std::string text = fmt::format("Inodes changed: {}. Restored earlier: {}.\n", changed_count,
-                                 inodes.size() - changed_count - closed.size() - left_alone.size());
+  std::string text;
+  for (const LostInode* lost : list_inodes(inodes, [](const LostInode& other) {
+         return has_change(other) && other.status.size < other.backup_size;
+       })) {
+    if (text.empty()) text = "Shorter than in the backup, so their ends may be lost (bytes now and then):\n";
+    text +=
+        fmt::format("  {:>10}  {:>18}  {}\n", lost->status.size, lost->backup_size, escape_name(lost->path));
+  }
+  text += fmt::format("Inodes changed: {}. Restored earlier: {}.\n", changed_count,
+                      inodes.size() - changed_count - closed.size() - left_alone.size());
   if (!left_alone.empty())
     text += fmt::format("Left alone: {}\n{}", left_alone.size(), format_reasons(left_alone));
   if (closed.empty()) return text + "No inode with lost attributes is still closed.\n";

@@ -13,8 +13,6 @@ namespace {
 using store::InodeStatus;
 using store::MdsInode;
 
-std::string get_temporary_name(const LostInode& lost) { return fmt::format(".nsrebuild-{:x}", lost.inode); }
-
 std::optional<MdsInode> open_parent(const LostInode& lost, const store::MdsClient& client) {
   return lost.ancestors ? client.open_inode(lost.ancestors->front()) : std::nullopt;
 }
@@ -43,14 +41,11 @@ std::optional<Reason> replace_entry(const MdsInode& parent, const LostInode& los
   const std::string temporary_name = get_temporary_name(lost);
   if (!parent.find_entry(temporary_name)) {
     if (parent.find_entry(name).value_or(InodeStatus{}).inode != lost.inode) return Reason::kChanged;
-    spdlog::debug("moving inode {:#x} aside", lost.inode);
     if (!parent.rename_entry(name, temporary_name)) return Reason::kChanged;
-    spdlog::debug("moved the name of inode {:#x} aside", lost.inode);
   }
   const std::optional<InodeStatus> moved = parent.find_entry(temporary_name);
   if (!moved) return Reason::kChanged;
   if (moved->inode != lost.inode) {
-    spdlog::debug("moving inode {:#x} back", moved->inode);
     if (move_entry_back(parent, lost, *moved, client)) return Reason::kChanged;
     spdlog::warn("{} was saved twice during its replacement; the earlier version stays beside it as {}",
                  escape_name(lost.path), temporary_name);
@@ -69,6 +64,8 @@ std::optional<Reason> replace_entry(const MdsInode& parent, const LostInode& los
 }
 
 }  // namespace
+
+std::string get_temporary_name(const LostInode& lost) { return fmt::format(".nsrebuild-{:x}", lost.inode); }
 
 bool has_temporary_name(const LostInode& lost, const store::MdsClient& client) {
   const std::optional<MdsInode> parent = open_parent(lost, client);

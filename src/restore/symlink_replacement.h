@@ -5,6 +5,7 @@
 
 namespace nsrebuild::restore {
 
+std::string get_temporary_name(const LostInode& lost);
 // Whether a replacement has begun, and has not ended.
 bool has_temporary_name(const LostInode& lost, const store::MdsClient& client);
 // Whether the name of `lost` is that of a symlink.

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <sys/xattr.h>
 
+#include <nlohmann/json.hpp>
 #include <system_error>
 
 #include "store/rados_client.h"
@@ -132,6 +133,12 @@ void MdsInode::set_attributes(uint32_t uid, uint32_t gid, uint32_t permissions,
 }
 
 void MdsInode::for_each_entry(StatusFields fields, const EntryConsumer& consume) const {
+  for_each_name(fields, [&](std::string_view, const InodeStatus& status) { return consume(status); });
+}
+
+void MdsInode::for_each_name(
+    StatusFields fields,
+    const std::function<bool(std::string_view name, const InodeStatus&)>& consume) const {
   ceph_dir_result* opened = nullptr;
   if (check_result(ceph_ll_opendir(mount_, handle_.get(), &opened, ceph_mount_perms(mount_)), "open",
                    ENOENT) < 0)
@@ -142,7 +149,7 @@ void MdsInode::for_each_entry(StatusFields fields, const EntryConsumer& consume)
   while (check_result(ceph_readdirplus_r(mount_, opened, &entry, &status, get_statx_mask(fields), 0, nullptr),
                       "list", ENOENT) > 0) {
     const std::string_view name = entry.d_name;
-    if (name != "." && name != ".." && !consume(convert_status(status))) return;
+    if (name != "." && name != ".." && !consume(name, convert_status(status))) return;
   }
 }
 
@@ -237,6 +244,15 @@ std::optional<MdsInode> MdsClient::open_inode(uint64_t number) const {
   if (result == -ESTALE || result == -ENOENT || result == -EINVAL) return std::nullopt;
   if (result < 0) throw_mds_error(result, fmt::format("look up inode {:#x}", number));
   return MdsInode(mount_.get(), handle, number);
+}
+
+bool MdsClient::is_pool_full(int64_t pool) const {
+  constexpr uint64_t kFullFlag = 1 << 1;
+  return std::ranges::any_of(rados_->run_monitor_query({{"prefix", "osd pool ls"}, {"detail", "detail"}}),
+                             [&](const nlohmann::json& entry) {
+                               return entry.at("pool_id") == pool &&
+                                      (entry.at("flags").get<uint64_t>() & kFullFlag) != 0;
+                             });
 }
 
 void MdsClient::sync_changes() const {

@@ -55,6 +55,8 @@ class MdsInode {
 
   // The others are for a directory.
   void for_each_entry(StatusFields fields, const EntryConsumer& consume) const;
+  void for_each_name(StatusFields fields,
+                     const std::function<bool(std::string_view name, const InodeStatus&)>& consume) const;
   std::optional<InodeStatus> find_entry(const std::string& name) const;
   // These two do nothing if `name` is absent. The first then returns false, and libcephfs 16 blocks forever
   // on a lookup of `new_name`.
@@ -88,6 +90,8 @@ class MdsClient {
   // Returns nullopt if the inode is purged, or `number` is 0. One that is only unlinked has a link_count of
   // 0.
   std::optional<MdsInode> open_inode(uint64_t number) const;
+  // While the metadata pool is, the MDS reports each inode that it has not cached as purged.
+  bool is_pool_full(int64_t pool) const;
   // Returns when the MDS has journaled every earlier change.
   void sync_changes() const;
 

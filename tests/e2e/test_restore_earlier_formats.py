@@ -23,7 +23,9 @@ def test_losses_of_an_earlier_format_are_restored(cluster, archive_name):
     ]
     assert restore_attributes(cluster, "--infer")[1]["/published/file"] == "not-private"
     rows = [{"path": "/published/file", "owner": ALICE, "group": GROUP, "mode": "640"}]
-    restore_attributes(cluster, "--listing", write_rows(cluster.directory / "rows.csv", rows))
+    restore_attributes(
+        cluster, "--listing", write_rows(cluster.directory / "rows.csv", rows), "--listing-without-acls"
+    )
     assert get_ownership(cluster.snapshot_tree()["/published/file"]) == (ALICE, GROUP, 0o640)
 
 

@@ -61,7 +61,7 @@ def test_path_applies_only_to_what_predates_the_listing(cluster):
         )
     lose_dirfrags(cluster, ["/d"])
 
-    assert restore_attributes(cluster, "--listing", by_path, listing_time)[1] == {
+    assert restore_attributes(cluster, "--listing", by_path, listing_time, "--listing-without-acls")[1] == {
         "/d/replaced": "newer-than-listing"
     }
     assert restore_attributes(cluster, "--listing", by_inode) == (set(), {"/d/replaced": "other-inode"})
@@ -200,7 +200,11 @@ def test_find_listing_gives_no_group_the_mask_of_an_acl_that_left_a_trace(cluste
     cluster.flush_journals()
     cluster.run_nsrebuild("backup")
     tree = lose_dirfrags(cluster, ["/top", "/top/nested", "/top/single"])
-    arguments = ("--listing", write_listing(cluster.directory / "listing.csv", tree))
+    arguments = (
+        "--listing",
+        write_listing(cluster.directory / "listing.csv", tree),
+        "--listing-without-acls",
+    )
 
     def read_modes(*options):
         rows = read_dry_run(cluster, *arguments, *options)
@@ -214,13 +218,13 @@ def test_find_listing_gives_no_group_the_mask_of_an_acl_that_left_a_trace(cluste
 
 
 def test_listing_from_after_the_repair_settles_nothing(cluster):
-    paths = [f"/d/f{index}" for index in range(10)]
+    paths = ["/d/f", "/d/g"]
     with cluster.mount_client() as client:
         client.call_function(
             create_entries, [("/d/", ALICE, GROUP, 0o700), *((path, ALICE, GROUP, 0o600) for path in paths)]
         )
     lose_dirfrags(cluster, ["/d"])
     listing_path = write_listing(cluster.directory / "listing.csv", cluster.snapshot_tree())
-    result = restore_attributes(cluster, "--listing", listing_path)
+    result = restore_attributes(cluster, "--listing", listing_path, "--infer")
     assert result == (set(), dict.fromkeys(paths, "listed-as-locked"))
     assert restore_attributes(cluster, "--infer") == (set(paths), {})

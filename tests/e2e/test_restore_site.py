@@ -71,7 +71,12 @@ def test_inference_opens_the_files_to_their_owners_only(start_cluster, incident)
     }
 
     # A listing replaces the guesses, and opens the rest.
-    restore_attributes(cluster, "--listing", write_listing(cluster.directory / "listing.csv", expected))
+    restore_attributes(
+        cluster,
+        "--listing",
+        write_listing(cluster.directory / "listing.csv", expected),
+        "--listing-without-acls",
+    )
     listed = assert_usable(cluster)
     assert list_gained_rights(listed, expected, site.ACCOUNTS) == []
     for path in expected.keys() & listed.keys():

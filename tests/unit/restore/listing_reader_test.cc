@@ -82,6 +82,8 @@ TEST(FieldValuesTest, TimesAreExactOrRejected) {
   for (const char* text : {"1500000000.25", "1500000000,2500000000", "2017-07-14T02:40:00.25Z",
                            "2017-07-14 04:40:00.250000000 +0200"})
     EXPECT_EQ(parse_time(text), 1'500'000'000'250'000'000) << text;
+  for (const char* text : {"1", "1.0000000000"}) EXPECT_EQ(parse_time(text), 1'000'000'000) << text;
+  EXPECT_EQ(parse_time("86400.0000000000"), 86'400'000'000'000);
   for (const char* text : {"01/02/2024", "45321.5", "20240131", "1.5E+09", "1500000000250", "", "17-07-14"})
     EXPECT_THROW(parse_time(text), Error) << text;
 }

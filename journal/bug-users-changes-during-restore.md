@@ -1,0 +1,22 @@
+# `restore-attributes` reverted its users' work
+
+**Found by** a tester, a model, with `test_access_live_users.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a kill, a repetition restored an ACL that its owner had removed | "Planned owner, no ACL" counted as a step of the change | The ACLs change only while the inode is root's alone, so no user can produce a step |
+| Likewise it made a link again that she had moved | A pending link was always made | The record has the file's ctime, which must be unchanged |
+| Ten new files in a directory made its lost names `possibly-deleted` | Today's fnode was taken for the incident's | The plan's fnode comes first. One that an MDS has stored since shows nothing, if the journal's header proves that the creation was not trimmed |
+| A directory's mtime was set back over a creation | It is reset after each change, with no condition | The directory is listed before and after, and gets the current time if another entry differs |
+
+The directory's change attribute was rejected for the last one: a fragmented directory has only the maximum of its dirfrags' counters.
+
+**Cost.** Two listings of each directory that gets a name or a symlink. A file that is written between a kill and the repetition may lose its pending link. A kill skips the second listing.
+
+**Tests.** `test_restore_live_users.py`, `PrecedenceTest`.
+
+## Open: a chmod between the check and the request
+
+No request of the MDS protocol changes an inode on a condition. Caps do not help, since libcephfs releases them between two calls and has no call that holds them, and its delegations
+end at the holder's own setattr. The change attribute would show the race only after the other value is gone. A change that adds only xattrs or an mtime no longer sends the
+owner and mode. `test_chown_between_the_check_and_the_request_is_kept` is an expected failure.
