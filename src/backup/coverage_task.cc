@@ -2,6 +2,8 @@
 // while the pool is listed, so a directory with a gap is read again by name.
 #include <dirent.h>
 
+#include <set>
+
 #include "backup/tasks.h"
 #include "engine/groups.h"
 #include "evidence/plausibility.h"
@@ -17,10 +19,16 @@ constexpr uint32_t kHashCount = uint32_t{1} << cephfs::kFragHashBits;
 constexpr uint32_t kMaxAttemptCount = 3;
 
 struct DirectoryState {
+  InodeNumber inode = 0;
   std::vector<Frag> frags;  // Those that have been read.
   std::vector<DirectoryDentry> dentries;
+  bool has_stored_dentry = false;
   bool was_uncovered = false;
   bool needs_no_dirfrag = false;  // It is deleted, or a journal has all its entries.
+
+  const DirectoryDentry& get_newest_dentry() const {
+    return *std::ranges::max_element(dentries, {}, &DirectoryDentry::version);
+  }
 
   // Returns the lowest hash that `frags` lack, or kHashCount.
   uint32_t find_gap() {
@@ -42,32 +50,73 @@ class CoverageChecker {
         coverage_(context, kCoverageDataset),
         journals_(context, Dataset<evidence::Evidence>(evidence::kEvidenceDataset)) {}
 
-  void check_directory(uint64_t key) {
-    const InodeNumber inode = evidence::get_key_inode(key);
-    DirectoryState state = read_state(key);
-    if (state.dentries.empty() || state.needs_no_dirfrag || state.find_gap() == kHashCount) return;
-    const InodeNumber parent = std::ranges::max(state.dentries, {}, &DirectoryDentry::version).name.parent;
-    if (cephfs::is_private_directory(inode) || cephfs::is_private_directory(parent)) return;
-    const bool is_covered = read_missing_dirfrags(inode, state);
+  void check_directories(std::span<const uint64_t> keys) {
+    std::vector<DirectoryState> states;
+    for (const uint64_t key : keys) {
+      DirectoryState state = read_state(key);
+      if (state.dentries.empty() || state.needs_no_dirfrag || state.find_gap() == kHashCount ||
+          cephfs::is_private_directory(state.inode) ||
+          cephfs::is_private_directory(state.get_newest_dentry().name.parent))
+        continue;
+      states.push_back(std::move(state));
+    }
+    remove_unlinked_directories(states);
+    for (DirectoryState& state : states) check_directory(state);
+  }
+
+ private:
+  // After an export, only the importer's journal has the removal of a dentry that is still stored.
+  void remove_unlinked_directories(std::vector<DirectoryState>& states) {
+    if (states.empty()) return;
+    std::set<uint64_t> keys;
+    std::map<DentryName, uint64_t> versions;
+    for (const DirectoryState& state : states) {
+      const DentryName& name = state.get_newest_dentry().name;
+      keys.insert(evidence::get_inode_key(name.parent));
+      versions.try_emplace(name);
+    }
+    context_.open_table(Dataset<evidence::Evidence>(evidence::kEvidenceDataset))
+        ->lookup_records(std::vector(keys.begin(), keys.end()),
+                         [&](uint64_t key, const evidence::Evidence& record) {
+                           const auto* change = std::get_if<evidence::JournalNull>(&record);
+                           if (change == nullptr) return;
+                           if (const auto found = versions.find({evidence::get_key_inode(key), change->name});
+                               found != versions.end())
+                             found->second = std::max(found->second, change->version);
+                         });
+    std::erase_if(states, [&](const DirectoryState& state) {
+      return versions.at(state.get_newest_dentry().name) > state.get_newest_dentry().version;
+    });
+  }
+
+  void check_directory(DirectoryState& state) {
+    // The root frag's object outlives a split, so one read spares most deleted directories the search.
+    const bool has_object =
+        !state.frags.empty() ||
+        context_.get_store().read_object({{pool_, "", cephfs::format_object_name(state.inode, 0)}}).exists;
+    if (!has_object && !state.has_stored_dentry) return;
+    const bool is_covered = has_object && read_missing_dirfrags(state);
+    const auto is_linked = [&](const DirectoryDentry& dentry) { return is_stored(dentry.name, state.inode); };
     if (is_covered || !state.was_uncovered) {
       // It may be newer than the journals' last pass, or deleted since. The next round decides that.
-      if (!is_covered) context_.get_output(kCoverageDataset).append_record(key, Coverage{UncoveredMark{}});
+      if (!is_covered)
+        context_.get_output(kCoverageDataset)
+            .append_record(evidence::get_inode_key(state.inode), Coverage{UncoveredMark{}});
       context_.add_counter(kRereadDirectoriesCounter, 1);
-    } else if (std::ranges::any_of(state.dentries, [&](const DirectoryDentry& dentry) {
-                 return is_stored(dentry.name, inode);
-               })) {
+    } else if (std::ranges::any_of(state.dentries, is_linked) &&
+               (has_object || !read_missing_dirfrags(state))) {
       context_.add_counter(kDamagedDirectoriesCounter, 1);
     }
   }
 
- private:
   DirectoryState read_state(uint64_t key) {
-    DirectoryState state;
+    DirectoryState state{evidence::get_key_inode(key)};
     coverage_.read_group(key, [&](Coverage&& record) {
       if (const auto* frag = std::get_if<Frag>(&record)) state.frags.push_back(*frag);
       if (auto* dentry = std::get_if<DirectoryDentry>(&record)) state.dentries.push_back(std::move(*dentry));
       state.was_uncovered |= std::holds_alternative<UncoveredMark>(record);
     });
+    state.has_stored_dentry = !state.dentries.empty();
     journals_.read_group(key, [&](evidence::Evidence&& record) {
       const auto* reference = std::get_if<evidence::ParentReference>(&record);
       state.needs_no_dirfrag |= std::holds_alternative<evidence::Deletion>(record) ||
@@ -95,7 +144,8 @@ class CoverageChecker {
   }
 
   // Returns false at the first hash that no readable dirfrag has.
-  bool read_missing_dirfrags(InodeNumber directory, DirectoryState& state) const {
+  bool read_missing_dirfrags(DirectoryState& state) const {
+    const InodeNumber directory = state.inode;
     for (uint32_t failure_count = 0; failure_count < kMaxAttemptCount;) {
       const uint32_t hash = state.find_gap();
       if (hash == kHashCount) return true;
@@ -139,9 +189,7 @@ class CoverageChecker {
 void check_coverage(engine::TaskContext& context) {
   CoverageChecker checker(context);
   engine::for_each_key_batch(context, {kCoverageDataset, evidence::kEvidenceDataset},
-                             [&](std::span<const uint64_t> keys) {
-                               for (const uint64_t key : keys) checker.check_directory(key);
-                             });
+                             [&](std::span<const uint64_t> keys) { checker.check_directories(keys); });
 }
 
 }  // namespace nsrebuild::backup

@@ -26,6 +26,7 @@ void complete_directories(engine::StageRunner& runner, const evidence::Settings&
     engine::StageSpec stage = make_repeated_stage(kCheckCoverageStage, index);
     stage.parameters = serialize(settings.metadata_pool);
     stage.inputs = {kCoverageDataset, evidence::kEvidenceDataset};
+    stage.side_inputs = {evidence::kEvidenceDataset};
     std::map<std::string, uint64_t> counters = runner.run_stage(stage).counters;
     manifest.corrupt_dentry_count += counters[kCorruptDentriesCounter];
     manifest.damaged_directory_count = counters[kDamagedDirectoriesCounter];

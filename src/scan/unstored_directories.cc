@@ -66,6 +66,10 @@ std::vector<cephfs::InodeNumber> UnstoredDirectories::list_subtree(
          child != children_.end() && child->first.first == dirfrag.inode; ++child) {
       const cephfs::InodeNumber inode = child->first.second;
       const cephfs::Frag frag = child->second;
+      const auto is_bound = [&](const cephfs::DirfragId& bound) {
+        return bound.inode == dirfrag.inode && bound.frag.contains(frag);
+      };
+      if (absl::c_any_of(bounds, is_bound)) continue;
       if ((frag.contains(dirfrag.frag) || dirfrag.frag.contains(frag)) && visited.insert(inode).second)
         pending.push_back({inode});
     }
