@@ -25,13 +25,15 @@ each ancestor of a change as a clean copy, which replay caches and never stores.
 | Part | It counts as replay only if |
 |---|---|
 | A name that the plan writes or removes | A journal of a rank that is in has a dirty record of that name. The name stage has those records already, so it needs no lookup (`unjournaled_changes`) |
+| A file whose objects look purged | A journal or a deleted directory has removed its name |
 | A missing backtrace | A journal asks for its write |
 | An inode table | No inode in use is free after the journal's allocations. Each inode is tested: with only the highest, a released and reused range would be missed |
 | The snap table | After its events, which must be contiguous, it lists every snapshot and covers every id in use, also the pools' |
 | A nameless file | It was written after the first entry of its rank's journal |
 | A journal | It starts a segment, continues the session map's version, its rank is in or has no subtree, and no dirfrag that it changed last has a later version and mtime |
 
-A table that replay brings up to date no longer has a finding. A plan of 0.4.0 without damage has the verdict `unknown`.
+A table that replay brings up to date no longer has a finding. A plan of 0.4.0 without damage has the verdict `unknown`. The advised step after "No damage" is now `publish`, which
+is right with or without damage.
 
 The reverse error had one cause that is fixed too. A rank that has exported a directory keeps its entries in the journal after another rank has purged them. Those
 that have no object and lie below a deleted directory now count as replay.

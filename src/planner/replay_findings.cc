@@ -20,6 +20,17 @@ bool may_be_unjournaled_creation(const rules::AuditRecord& record, const StagePa
          record.change_seconds >= start->second;
 }
 
+// Whether only the file's absent objects suggest its deletion, which is when that finding has a detail.
+// Replay then keeps the name.
+bool is_linked_purged_file(const rules::FindingGroup& findings) {
+  const std::optional<evidence::Claim>& winner = findings.record.winner;
+  return winner && !cephfs::is_stray_directory(winner->parent) &&
+         absl::c_linear_search(findings.record.claims, *winner) &&
+         absl::c_any_of(findings.notes, [](const rules::FindingNote& note) {
+           return note.finding == Finding::kDeleted && !note.detail.empty();
+         });
+}
+
 }  // namespace
 
 bool is_being_refragmented(const rules::Resolution& directory) {
@@ -39,7 +50,8 @@ bool is_replay_finding(const rules::FindingNote& note, const rules::FindingGroup
   if (findings.is_journal_only && !parameters.may_have_lost_renames &&
       (parent.is_in_deleted_subtree || has_finding(Finding::kUnlinked) || has_finding(Finding::kDeleted)))
     return true;
-  if (findings.has_unjournaled_change) return false;
+  if (findings.has_unjournaled_change || (!parent.is_in_deleted_subtree && is_linked_purged_file(findings)))
+    return false;
   const bool has_journal_winner = record.winner && is_journal_claim(*record.winner);
   const bool is_journaled = has_journal_winner || absl::c_any_of(record.claims, is_journal_claim);
   const bool has_no_lost_record = is_journaled || parameters.settings.incomplete_journal_ranks.empty();

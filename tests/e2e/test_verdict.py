@@ -3,7 +3,7 @@
 import pytest
 
 from harness import damage
-from harness.objects import format_object_name, read_object, read_omap
+from harness.objects import format_object_name, read_object, read_object_versions, read_omap
 from harness.process import wait_until
 
 FILE_COUNT = 20
@@ -189,6 +189,30 @@ def test_deleted_sparse_file_of_a_snapshot_is_no_damage(cluster):
     cluster.fail_flushed_filesystem()
 
     assert get_verdict(cluster) == "no-damage", "an undamaged filesystem has another verdict"
+
+
+@pytest.mark.parametrize("is_unlinked", [False, True])
+def test_file_of_which_only_a_clone_remains_is_damage_unless_it_was_unlinked(cluster, is_unlinked):
+    with cluster.mount_client() as client:
+        client.write_file("/file", b"data")
+        client.sync_fs()
+        cluster.flush_journals()
+        client.mkdir("/.snap/daily", 0o755)
+        client.write_file("/file", b"more")
+        object_name = format_object_name(client.get_inode("/file"))
+    cluster.fail_flushed_filesystem()
+    if is_unlinked:
+        cluster.replay_journals()
+        with cluster.mount_client() as client:
+            client.unlink("/file")
+        wait_until(
+            lambda: not read_object_versions(cluster, cluster.data_pool, [object_name]), "the file is purged"
+        )
+        cluster.fail_filesystem()
+    else:
+        damage.delete_objects(cluster, [object_name], cluster.data_pool)
+
+    assert get_verdict(cluster) == ("no-damage" if is_unlinked else "damaged")
 
 
 def test_lost_snapshot_dentry_is_restored_or_reported(cluster):
