@@ -73,6 +73,8 @@ unless the job still holds the interlock.
 
 If the writes stay:
 
+- If only a mount's writes prevent the rollback, each planned object is rolled back unless its directory is switched or a mount has claimed it. That
+  needs planner revision 5 or later, and the original control object.
 - The mount's interrupted operations are completed. If an MDS may have served clients, that includes no truncation
   and no object that has changed since. These operations were never acknowledged.
 - A half-done reset of the journals and purge queues is completed, except for a rank whose logs were written since.
@@ -99,6 +101,11 @@ the audit log they are journal claims with the source object `earlier job`.
 | An owner that an earlier release inferred | The inode becomes accessible to root only, with `attributes-lost` if its group or mode was set since. | It has another uid now or had one when a later job scanned, or a later job has published the revocation. |
 | A file with the finding `deleted` that has no object after an MDS has run | Its dentry in lost+found is removed, since the MDS has purged it. | A client or the mount has changed the inode since. |
 | An inode with that finding, if the mount has written | Its item in a purge queue applies only to its hard links and snapshots, so the mount's changes stay. | The job had not linked it, or an MDS has run. |
+| An inode with that finding, of which the job has written a dentry or a backtrace | Its journaled hard links do not return. | An MDS has run. |
+| The unwritten primary and snapshot dentries of an inode that gets a snapshot dentry | They count as journaled, if the job has written another dentry of the inode or its move is inherited. | An MDS has run, part of the plan is unreadable, or a later job has begun its own repair of the inode. |
+| A directory that is switched or committed, or that the mount changed | Its stored dentries keep their names against every other candidate. | An MDS has run. |
+| A directory with the finding `attributes-lost` | The rules for other inodes treat its attributes as lost. | It has group or other permissions now. |
+| The ranges of the data pools that have lost objects | They count as damaged PGs. | An MDS has run, or the job is of 0.4.0 or earlier. |
 | An inode that the mount unlinked | A surviving hard link becomes its primary dentry. With none, it goes to a stray directory, and the MDS purges it. | An MDS has changed the inode since. |
 | A directory that the mount changed | Its stored dentries outrank the journal's null dentries. | A journal has a newer copy of the inode. |
 | The finding `entries-uncertain` | The directory does not get `entries-missing`. | More entries are missing now, or an MDS has run. |

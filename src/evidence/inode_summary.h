@@ -115,6 +115,8 @@ struct InodeSummary {
     kExportPinned = 8192,       // A directory with `ceph.dir.pin`.
     kInvalidSnapshotFields =
         1 << 16,               // See evidence/snapshot_validation.h. The summary has corrected values.
+    // See InheritedDentry::kLostAttributes.
+    kSubstituteAttributes = 1 << 22,
     kAccessRecords = 1 << 23,  // A directory with an ACL, or with an old_inode that grants other access.
     kLostOwnership = 1 << 24,  // See InheritedDentry::has_lost_ownership.
   };

@@ -319,6 +319,7 @@ struct InheritedDentry {
     kUnlinkedByMount,  // In a stray directory.
     kLinkedByMount,    // A stored dentry whose name a journal had unlinked before the mount reused it.
     kCancelledPurge,   // It has no dentry. The job has linked the inode, but has not reset the purge queues.
+    kLostAttributes,   // It has no dentry. The job has planned a directory with substitute attributes.
   };
   Kind kind = kMoved;
   InodeNumber parent = 0;

@@ -6,6 +6,7 @@
 #include "planner/lost_objects.h"
 #include "planner/missing_entry_report.h"
 #include "planner/object_writers.h"
+#include "planner/published_directories.h"
 #include "planner/renumbering.h"
 #include "planner/snapshots/snapshot_records.h"
 #include "planner/stage_sequence.h"
@@ -61,7 +62,7 @@ const Stage kResolveNameConflicts{
     resolve_name_conflicts,
     {kNamesDataset},
     {kDirectoryRowsDataset, scan::kJournalCoverageDataset, scan::kJournalDiagnosesDataset},
-    {kResolutionsDataset, kDirectoryRowsDataset},
+    {kResolutionsDataset, kDirectoryRowsDataset, kPublishedDirectoriesDataset},
     10};
 const Stage kResolveListedNames{
     .name = "settle-listed-names",
@@ -69,7 +70,7 @@ const Stage kResolveListedNames{
     .function = resolve_listed_names,
     .inputs = {kListedNamesDataset},
     .side_inputs = {kDirectoryRowsDataset, scan::kJournalCoverageDataset, scan::kJournalDiagnosesDataset},
-    .joined_inputs = {kResolutionsDataset, kDirectoryRowsDataset},
+    .joined_inputs = {kResolutionsDataset, kDirectoryRowsDataset, kPublishedDirectoriesDataset},
     .record_cost_us = 10};
 const Stage kResolveDeferredNames{
     "settle-deferred-names", "resolve", resolve_deferred_names, {kDeferredNamesDataset}, {}, {}, 2};

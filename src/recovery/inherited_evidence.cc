@@ -4,10 +4,13 @@
 
 #include "evidence/records.h"
 #include "planner/object_writers.h"
+#include "recovery/inherited/damaged_ranges.h"
 #include "recovery/inherited/earlier_plan.h"
 #include "recovery/inherited/inferred_owners.h"
+#include "recovery/inherited/lost_attributes.h"
 #include "recovery/inherited/lost_objects.h"
 #include "recovery/inherited/mount_changes.h"
+#include "recovery/inherited/published_directories.h"
 #include "recovery/inherited/purged_files.h"
 #include "recovery/inherited/snapshot_repairs.h"
 #include "recovery/inherited/uncertain_entries.h"
@@ -24,6 +27,9 @@ constexpr char kNamesStage[] = "scan_mount_names";
 constexpr char kOwnersStage[] = "scan_inferred_owners";
 constexpr char kPurgesStage[] = "scan_purged_files";
 constexpr char kEntriesStage[] = "scan_uncertain_entries";
+constexpr char kAttributesStage[] = "scan_lost_attributes";
+constexpr char kRangesStage[] = "scan_damaged_ranges";
+constexpr char kPublishedStage[] = "scan_published_directories";
 // The parameter of its task is the number of the earlier job, or 0.
 constexpr char kWritersStage[] = "copy_writer_datasets";
 constexpr char kLostObjectsStage[] = "scan_lost_objects";
@@ -126,6 +132,11 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
   registry[kEntriesStage] = [job](engine::TaskContext& context) { scan_uncertain_entries(context, job); };
   registry[kWritersStage] = [job](engine::TaskContext& context) { copy_writer_datasets(context, job); };
   registry[kLostObjectsStage] = [job](engine::TaskContext& context) { scan_lost_objects(context, job); };
+  registry[kAttributesStage] = [job](engine::TaskContext& context) { scan_lost_attributes(context, job); };
+  registry[kPublishedStage] = [job](engine::TaskContext& context) {
+    scan_published_directories(context, job);
+  };
+  registry[kRangesStage] = scan_damaged_ranges;
   register_snapshot_repair_tasks(registry, job);
   register_mount_search_task(registry);
   registry[kOrphansStage] = scan_mount_orphans;
@@ -152,6 +163,9 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
   engine::StageSpec entries{.name = kEntriesStage};
   engine::StageSpec owners{.name = kOwnersStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
   engine::StageSpec purges{.name = kPurgesStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
+  engine::StageSpec attributes{.name = kAttributesStage};
+  engine::StageSpec ranges{.name = kRangesStage};
+  engine::StageSpec published{.name = kPublishedStage};
   std::vector<job::RecoveryJob> unserved_jobs;
   std::set<uint64_t> directory_keys;
   std::map<uint64_t, std::vector<job::CommitBand>> successors;
@@ -170,15 +184,19 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
     }
     if (!has_mds_run) {
       add_uncertain_entry_tasks(predecessor, entries.tasks);
+      add_damaged_range_task(predecessor, ranges.tasks);
+      add_published_directory_tasks(predecessor, published.tasks);
       unserved_jobs.push_back(predecessor);
     }
+    add_lost_attribute_tasks(predecessor, attributes.tasks);
     add_purge_tasks(predecessor, has_mds_run, purges.tasks);
     collect_mount_changes(runner, predecessor, directory_keys, orphans.tasks);
   }
   engine::StageSpec names{.name = kNamesStage,
                           .side_inputs = {std::string(evidence::kEvidenceDataset)},
                           .tasks = make_name_tasks(directory_keys)};
-  for (engine::StageSpec* stage : {&names, &orphans, &owners, &moves, &purges, &entries}) {
+  for (engine::StageSpec* stage :
+       {&names, &orphans, &owners, &moves, &purges, &entries, &attributes, &ranges, &published}) {
     stage->function = stage->name;
     stage->progress_label = "scan";
     stage->parameters = serialize(job.get_parameters().settings.metadata_pool);

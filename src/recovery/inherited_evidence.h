@@ -27,7 +27,8 @@ std::vector<std::string> list_writer_datasets();
 void inherit_writer_datasets(engine::StageRunner& runner, const job::RecoveryJob& job);
 
 // Appends the predecessors' unfinished moves and the effects of their mounts to evidence::kEvidenceDataset.
-// Also writes planner::kLostObjectsDataset. Runs after the scan.
+// Also restores the traces of damage that their writes have removed, and lists the directories that they have
+// published. Runs after the scan.
 void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::recovery

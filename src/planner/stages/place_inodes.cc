@@ -72,7 +72,7 @@ void emit_placement(const Resolution& resolution, Placement& placement, engine::
     emitter.emit_entry_change(inode, DirectoryMark{placement.repairs_objects, placement.is_relocated});
   }
   const DirectoryRow row = resolution.is_directory() ? make_directory_row(resolution) : DirectoryRow{};
-  if (row.has_lost_attributes && !cephfs::is_private_directory(inode) &&
+  if (row.has_lost_attributes && !resolution.summary && !cephfs::is_private_directory(inode) &&
       emitter.get_parameters().infers_attributes()) {
     context.get_output(kRebuiltDirectoriesDataset).append_key(get_inode_key(inode));
   }

@@ -10,6 +10,7 @@
 #include "planner/discarded_updates.h"
 #include "planner/emitter.h"
 #include "planner/outdated_copies.h"
+#include "planner/published_directories.h"
 #include "planner/renumbering.h"
 #include "planner/snapshots/snapshot_records.h"
 #include "planner/stages.h"
@@ -57,7 +58,8 @@ class NameConflictResolver {
         emitter_(context),
         names_(context.open_cursor(dataset, context.get_range())),
         resolutions_(context, kResolutionsDataset),
-        rows_(context, kDirectoryRowsDataset) {}
+        rows_(context, kDirectoryRowsDataset),
+        published_(context, kPublishedDirectoriesDataset) {}
 
   void resolve_range() {
     engine::for_each_key_batch(context_, {dataset_}, [&](std::span<const uint64_t> keys) {
@@ -147,6 +149,7 @@ class NameConflictResolver {
     const rules::Resolution resolution = resolutions_.read_last(key).value_or(rules::Resolution{});
     const rules::DirectoryState& directory = resolution.directory;
     directory_version_ = rules::find_current_version(resolution);
+    is_published_ = published_.read_last(key).has_value();
     std::vector<NameRecord> unnamed_records = read_unnamed_records(key);
     const auto read_records = [&](const auto& consume) {
       for (NameRecord& record : unnamed_records) consume(std::move(record));
@@ -211,6 +214,7 @@ class NameConflictResolver {
     state.conflict.is_parent_closed = !row.accepts_entries();
     state.conflict.is_spelling_lost = row.has_character_map() && !state.has_dentry_of_candidate();
     state.directory_version = directory_version_;
+    state.is_published = is_published_;
     rules::adopt_leaf_state(directory, leaf, state);
     if (leaf != nullptr && leaf->key_count > 0 &&
         (leaf->names.may_contain(state.name) || !are_shortcuts_enabled())) {
@@ -274,6 +278,7 @@ class NameConflictResolver {
     rules::NameConflict& conflict = state.conflict;
     if (has_snapshots()) emit_removals(rules::list_journaled_removals(state, emitter_.get_settings()));
     rules::discard_unreliable_leaf_state(state);
+    if (state.is_published) rules::prefer_stored_candidate(state);
     if (state.renumberings) return emit_name_decisions(resolve_renumbered_name(state), emitter_);
     conflict.has_incomplete_journal = !emitter_.get_settings().incomplete_journal_ranks.empty();
     const auto decisions = rules::resolve_name_conflict(conflict);
@@ -330,9 +335,11 @@ class NameConflictResolver {
   std::unique_ptr<engine::RecordCursor<NameRecord>> names_;
   engine::GroupReader<rules::Resolution> resolutions_;
   engine::GroupReader<DirectoryRow> rows_;
+  engine::GroupReader<NoPayload> published_;
   std::shared_ptr<std::vector<rules::Renumbering>>
       renumberings_;                // Of the directory that is being collected.
   uint64_t directory_version_ = 0;  // Likewise.
+  bool is_published_ = false;       // Likewise.
   DiscardedUpdateRestrictor discarded_updates_{context_, emitter_.get_settings()};
   OutdatedCopyCheck outdated_copies_{context_, emitter_};
   std::deque<NameState> waiting_;

@@ -70,6 +70,16 @@ void adopt_corrupt_orphan(const evidence::InheritedDentry& orphan, InodeEvidence
   primary.summary.flags |= InodeSummary::kLostOwnership;
 }
 
+// A repair gives no group or other permissions, so a client has set those of any other copy.
+void mark_substitute_attributes(InodeEvidence& evidence) {
+  const auto mark_summary = [](InodeSummary& summary) {
+    if (summary.directory && (summary.directory->ownership.permissions & (S_IRWXG | S_IRWXO)) == 0)
+      summary.flags |= InodeSummary::kSubstituteAttributes;
+  };
+  for (evidence::StoredPrimary& stored : evidence.stored_primaries) mark_summary(stored.summary);
+  if (evidence.journal_primary) mark_summary(evidence.journal_primary->summary);
+}
+
 }  // namespace
 
 void restrict_to_root(std::string& encoded_dentry) {
@@ -81,9 +91,11 @@ void restrict_to_root(std::string& encoded_dentry) {
 void adopt_inherited_dentries(InodeEvidence& evidence) {
   if (evidence.inherited_dentries.empty()) return;
   std::vector<evidence::InheritedDentry> records = std::exchange(evidence.inherited_dentries, {});
-  if (std::erase_if(records, [](const auto& record) {
-        return record.kind == evidence::InheritedDentry::kCancelledPurge;
-      }) > 0) {
+  const auto extract_kind = [&](evidence::InheritedDentry::Kind kind) {
+    return std::erase_if(records, [&](const auto& record) { return record.kind == kind; }) > 0;
+  };
+  const bool has_lost_attributes = extract_kind(evidence::InheritedDentry::kLostAttributes);
+  if (extract_kind(evidence::InheritedDentry::kCancelledPurge)) {
     evidence.is_deleted = false;
     evidence.has_cancelled_purge = true;
   }
@@ -127,6 +139,7 @@ void adopt_inherited_dentries(InodeEvidence& evidence) {
     evidence.add_record(std::move(primary));
   }
   if (corrupt_orphan) adopt_corrupt_orphan(*corrupt_orphan, evidence);
+  if (has_lost_attributes) mark_substitute_attributes(evidence);
 }
 
 }  // namespace nsrebuild::rules

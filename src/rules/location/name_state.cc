@@ -165,6 +165,24 @@ NameDecisions add_stored_candidates(const std::string* head, NameState& state) {
   return decisions;
 }
 
+void prefer_stored_candidate(NameState& state) {
+  NameConflict& conflict = state.conflict;
+  const auto stored = absl::c_find_if(conflict.candidates, [&](const Candidate& candidate) {
+    return candidate.claim.source == evidence::Source::kDentry ||
+           absl::c_any_of(state.obsolete, [&](const auto& entry) { return entry.inode == candidate.inode; });
+  });
+  if (stored == conflict.candidates.end()) return;
+  uint64_t newest_version = conflict.stored_fnode_version;
+  for (const std::optional<evidence::Claim>& claim : {conflict.null_dentry, conflict.replacement})
+    newest_version = std::max(newest_version, claim ? claim->version : 0);
+  for (const Candidate& candidate : conflict.candidates) {
+    newest_version = std::max(newest_version, candidate.claim.version);
+    conflict.stored_mtime = std::max(conflict.stored_mtime, candidate.rename_stamp.value_or(cephfs::Time{}));
+  }
+  stored->claim.version = newest_version + 1;
+  stored->rename_stamp.reset();
+}
+
 NameRemovals list_stored_removals(const NameState& state, uint64_t committed_version) {
   NameRemovals removals;
   for (const JournaledSource& source : state.journaled_sources) {

@@ -30,6 +30,7 @@ struct NameState {
   std::map<cephfs::SnapId, uint64_t>
       journaled_versions;  // The newest of the head dentries with each `first`.
   bool is_leaf_incomplete = false;
+  bool is_published = false;               // By a replaced job.
   cephfs::Time mtime_before_rename;        // A record with no later mtime precedes a peer's rename.
   std::optional<uint64_t> former_version;  // Of the newest FormerDentry.
   std::shared_ptr<const std::vector<Renumbering>> renumberings;  // Null if the parent has none.
@@ -67,6 +68,10 @@ bool needs_stored_head(const NameState& state);
 Candidate make_stored_candidate(const NameState& state, const StoredHead& stored);
 // Enters `head`, which may be null, and the misplaced dentries. Returns the decisions about the latter.
 NameDecisions add_stored_candidates(const std::string* head, NameState& state);
+
+// For a directory that a replaced job has published. Its stored dentry is later than all journaled ones,
+// although its version and its dirfrag's mtime need not show that. Call it after add_stored_candidates.
+void prefer_stored_candidate(NameState& state);
 
 // For the inodes that have left the name, if its dirfrag, stored at `committed_version`, includes that
 // change.

@@ -1,0 +1,26 @@
+# What a successor plans from
+
+A tester, a model, compared a replaced job with a resumed one: 22 of 208 damaged histories differed, with exposures and lost files. The successor scans a state that no MDS wrote:
+part of a repair, the mounts' changes, and all of the old journals.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Scan the state before the first job through its undo images, and apply the mounts' changes on top | Not built. A mount writes in place and keeps no prior values, and its log is cleared with each acknowledgment. A plan is a set of changes to the objects that it read, so the successor would need a three-way merge of dirfrags, statistics, link counts and the numbers of lost+found, and an overlay in all three scan paths. It is the only option that ends the kind. |
+| Complete the first plan before the next scan | Rejected. The plan is right only with the same planner, options and evidence, and then nobody needs to replace the job. Each real reason (an upgrade, another option, `pg repair`, an outside write, damaged state) would still take the old path, with all of its bugs. The differential load would pass without testing that path. And `--restart`, the remedy for a plan that the operator distrusts, would publish that plan and reset the journals. |
+| Roll back whatever no mount has shown, and pass on the rest by kind of evidence | Chosen. It applies whatever the reason for the replacement is. |
+
+The differences had four causes. Each has one mechanism, which names no decision rule:
+
+| Cause | Mechanism | Bug |
+|---|---|---|
+| A publication stopped in the middle of its writes | It is rolled back | [Unswitched writes](bug-unswitched-writes.md) |
+| A subtree has only part of an inode's snapshot repair | The other part is inherited | [Snapshot repairs](bug-partial-snapshot-repair.md) |
+| The repair removes a trace of damage | The conclusion is inherited: lost attributes, damaged PGs, purges | [Hidden damage](bug-damage-hidden-by-repair.md) |
+| The journals still have the dentries that lost | Published dentries keep their names | [Old journals](bug-old-journal-after-replacement.md) |
+
+## Cost
+
+The first job pays one write if a data pool has lost objects. A replacement reads the old plan up to three more times, and a few keys of each
+dirfrag that gets a snapshot dentry; that was not timed. A rule that draws a new conclusion from a trace that the repair removes still needs a row in the third mechanism.
