@@ -158,7 +158,7 @@ void inherit_writer_datasets(engine::StageRunner& runner, const job::RecoveryJob
 }
 
 void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job) {
-  engine::StageSpec moves{.name = kMovesStage};
+  engine::StageSpec moves{.name = kMovesStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};
   engine::StageSpec orphans{.name = kOrphansStage};
   engine::StageSpec entries{.name = kEntriesStage};
   engine::StageSpec owners{.name = kOwnersStage, .side_inputs = {std::string(evidence::kEvidenceDataset)}};

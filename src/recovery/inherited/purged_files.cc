@@ -48,8 +48,9 @@ void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job
     const rules::AttributeChoice newest = rules::choose_attributes(evidence);
     const uint64_t stored_version = newest.stored != nullptr ? newest.summary->version : 0;
     // Its backtrace creates an object, whose absence may have been the only trace of the purge.
-    const bool is_written = std::ranges::any_of(
-        evidence.claims, [&](const evidence::Claim& claim) { return claim.version >= version; });
+    const bool is_written =
+        !evidence.claims.empty() &&
+        std::ranges::max(evidence.claims, {}, &evidence::Claim::version).version >= version;
     if (task.has_mds_run) {
       if (stored_version == version && evidence.backtraces.empty() && evidence.data_objects.empty())
         write_record(inode, evidence::Deletion{});

@@ -111,6 +111,24 @@ std::vector<evidence::FragmentSummary> read_scanned_fragments(EarlierPlan& plan,
   return fragments;
 }
 
+// Whether the journals still name `inode`, and nothing has changed the dirfrags of those names since `plan`
+// was made. `table` has the evidence of the new job.
+bool has_unchanged_journaled_names(engine::Table& table, EarlierPlan& plan, InodeNumber inode) {
+  const auto list_states = [](const std::vector<evidence::FragmentSummary>& fragments) {
+    std::set<std::tuple<cephfs::Frag, uint64_t, uint64_t>> states;
+    for (const evidence::FragmentSummary& fragment : fragments)
+      states.emplace(fragment.frag, fragment.fnode ? fragment.fnode->version : 0, fragment.key_count);
+    return states;
+  };
+  const evidence::InodeEvidence current = read_inode_evidence(table, inode);
+  return current.backtraces.empty() && !current.journaled_names.empty() &&
+         std::ranges::all_of(current.journaled_names, [&](const evidence::JournaledName& name) {
+           return has_readable_evidence(plan, name.parent) &&
+                  list_states(read_scanned_fragments(plan, name.parent)) ==
+                      list_states(read_inode_evidence(table, name.parent).fragments);
+         });
+}
+
 // Returns the dirfrags of the parent that `plan` gives `directory`, or none if that is unknown.
 std::vector<cephfs::DirfragId> list_parent_dirfrags(EarlierPlan& plan, InodeNumber directory) {
   InodeNumber parent = 0;
@@ -247,6 +265,7 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
   const publish::CommitTable commits(context.get_store(), {task.shard.pool, task.shard.rados_namespace});
   EarlierPlan plan(job, task.job_number);
+  const std::unique_ptr<engine::Table> table = context.open_table(evidence::kEvidenceDataset);
   std::set<uint64_t> successors(task.current_successors.begin(), task.current_successors.end());
   successors.insert(task.writing_successors.begin(), task.writing_successors.end());
   std::map<std::pair<InodeNumber, cephfs::Frag>, bool> planned_dirfrags;
@@ -319,6 +338,9 @@ void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob&
       if (dentry.is_primary()) writer.write_record(inode, evidence::SnapshotReference{});
     } else if (inode != 0 && !is_committed_by_successor(inode, move)) {
       const bool is_lost = publish::is_lost_without_backtrace(move);
+      // The job has not begun this move, so the new job decides from the same evidence.
+      if (is_lost && !move.source && !task.has_mds_run && has_unchanged_journaled_names(*table, plan, inode))
+        return;
       // A tied source that remains is no newer copy.
       const uint64_t outdating_version = move.source_version + (move.tied_sources.empty() ? 0 : 1);
       InheritedDentry record{.kind = InheritedDentry::kMoved,

@@ -10,7 +10,7 @@ namespace nsrebuild::recovery {
 std::vector<engine::TaskSpec> make_move_tasks(const job::RecoveryJob& job,
                                               const job::RecoveryJob& predecessor, bool has_mds_run);
 
-// The stage's parameter is the metadata pool.
+// The stage's parameter is the metadata pool, and evidence::kEvidenceDataset must be a side input.
 void scan_unfinished_moves(engine::TaskContext& context, const job::RecoveryJob& job);
 
 }  // namespace nsrebuild::recovery
