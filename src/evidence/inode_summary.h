@@ -114,7 +114,7 @@ struct InodeSummary {
     kVersionAboveFnode = 4096,  // Of a stored dentry, whose dirfrag's fnode has a lower version.
     kExportPinned = 8192,       // A directory with `ceph.dir.pin`.
     kInvalidSnapshotFields =
-        1 << 16,               // See evidence/snapshot_validation.h. The summary has corrected values.
+        1 << 16,  // See evidence/snapshot_validation.h. The summary has corrected values.
     // See InheritedDentry::kLostAttributes.
     kSubstituteAttributes = 1 << 22,
     kAccessRecords = 1 << 23,  // A directory with an ACL, or with an old_inode that grants other access.

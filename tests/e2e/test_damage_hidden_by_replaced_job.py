@@ -5,6 +5,7 @@ import os
 from harness import damage
 from harness.findings import list_path_findings
 from harness.objects import format_object_name, read_fnode_version
+from harness.process import wait_until
 from harness.replacement import resumed_and_replaced, write_through_mount
 from harness.restore import restore_attributes, write_listing
 from test_forged_backtraces import ROOT_INODE, encode_backtrace
@@ -120,3 +121,34 @@ def test_file_without_objects_in_a_damaged_pg_keeps_its_name(start_cluster, opti
     cluster.recover_filesystem(*options)
 
     assert sorted(cluster.snapshot_tree("/project")) == ["/project", "/project/table"]
+
+
+@resumed_and_replaced
+def test_live_file_does_not_stay_in_a_deleted_directory(cluster, options):
+    """The lost journal had `mv job/result /results; rmdir job`, and the purge of `job` is still queued."""
+    cluster.run_mds_command(0, "config set", var="mds_max_purge_files", val=["0"])
+    with cluster.mount_client() as client:
+        for directory in ("/scratch/job", "/results"):
+            client.make_directories(directory)
+        client.write_file("/scratch/job/result", b"result")
+    cluster.flush_journals()
+    with cluster.mount_client() as client:
+        client.rename("/scratch/job/result", "/results/result")
+        client.rmdir("/scratch/job")
+
+    def is_purge_queued():
+        counters = cluster.run_mds_command(0, "perf dump")["mds_cache"]
+        return counters["strays_enqueued"] == 1 and not counters["num_strays"]
+
+    wait_until(is_purge_queued, "the purge of the directory is queued", timeout=60, interval=0.5)
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    damage.delete_journal(cluster, 0)
+    cluster.run_nsrebuild("plan")
+    cluster.run_nsrebuild("publish", "--yes", "--subtree", "/scratch")
+    write_through_mount(cluster, "/scratch/new")
+
+    cluster.recover_filesystem(*options)
+
+    (path,) = [path for path, entry in cluster.snapshot_tree().items() if entry.content == b"result"]
+    assert path.startswith("/lost+found/unlinked/"), path

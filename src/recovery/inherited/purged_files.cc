@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "publish/commit_table.h"
 #include "recovery/inherited/earlier_plan.h"
 #include "recovery/inherited/evidence_access.h"
 #include "rules/attributes.h"
@@ -21,8 +22,8 @@ struct PurgeTask {
   uint64_t job_number = 0;
   engine::KeyRange range;
   bool has_mds_run = false;
-  bool has_client_writes = false;
-  NSREBUILD_FIELDS(job_number, range, has_mds_run, has_client_writes)
+  job::Control control;
+  NSREBUILD_FIELDS(job_number, range, has_mds_run, control)
 };
 
 }  // namespace
@@ -42,6 +43,12 @@ void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job
   const auto write_record = [&](InodeNumber inode, const auto& record) {
     scan::EvidenceWriter(context.get_output(evidence::kEvidenceDataset)).write_record(inode, record);
   };
+  const publish::CommitTable commits(context.get_store(),
+                                     job.get_counter().get_job_location(task.job_number));
+  const auto is_uncommitted = [&](InodeNumber directory) {
+    return task.control.phase == job::Phase::kRetired && !task.control.has_complete_tree &&
+           !task.control.is_recreated && !commits.is_committed(task.control.commit_bands, directory);
+  };
   for (const auto& [inode, version] : planned_versions) {
     evidence::InodeEvidence evidence = read_inode_evidence(*table, inode);
     rules::adopt_inherited_dentries(evidence);
@@ -54,19 +61,23 @@ void scan_purged_files(engine::TaskContext& context, const job::RecoveryJob& job
     if (task.has_mds_run) {
       if (stored_version == version && evidence.backtraces.empty() && evidence.data_objects.empty())
         write_record(inode, evidence::Deletion{});
+    } else if (stored_version == version && newest.summary->directory && is_uncommitted(inode)) {
+      // No mount has changed it. Its entries may not be repaired yet, and depend on its deletion.
+      write_record(inode, evidence::Deletion{});
     } else if (evidence.is_unlinked_by_mount ||
-               (evidence.is_deleted ? task.has_client_writes && stored_version >= version : is_written)) {
+               (evidence.is_deleted ? task.control.has_client_writes && stored_version >= version
+                                    : is_written)) {
       write_record(inode, InheritedDentry{.kind = InheritedDentry::kCancelledPurge});
     }
   }
 }
 
 void add_purge_tasks(const job::RecoveryJob& job, bool has_mds_run, std::vector<engine::TaskSpec>& tasks) {
-  const bool has_client_writes = job.get_control_object().read_control().has_client_writes;
+  const job::Control control = job.get_control_object().read_control();
   if (!has_planned_finding(job, audit::Finding::kDeleted)) return;
   for (const engine::KeyRange range : list_task_ranges())
     tasks.push_back(make_predecessor_task(
-        job.get_number(), serialize(PurgeTask{job.get_number(), range, has_mds_run, has_client_writes})));
+        job.get_number(), serialize(PurgeTask{job.get_number(), range, has_mds_run, control})));
 }
 
 }  // namespace nsrebuild::recovery
