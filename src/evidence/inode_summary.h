@@ -114,11 +114,11 @@ struct InodeSummary {
     kVersionAboveFnode = 4096,  // Of a stored dentry, whose dirfrag's fnode has a lower version.
     kExportPinned = 8192,       // A directory with `ceph.dir.pin`.
     kInvalidSnapshotFields =
-        1 << 16,  // See evidence/snapshot_validation.h. The summary has corrected values.
-    // See InheritedDentry::kLostAttributes.
-    kSubstituteAttributes = 1 << 22,
+        1 << 16,               // See evidence/snapshot_validation.h. The summary has corrected values.
     kAccessRecords = 1 << 23,  // A directory with an ACL, or with an old_inode that grants other access.
     kLostOwnership = 1 << 24,  // See InheritedDentry::has_lost_ownership.
+    // See InheritedDentry::kLostAttributes.
+    kSubstituteAttributes = 1 << 25,
   };
   // From this bit on, `flags` has the 6 group and other bits of a directory's mode that its ACL denies to
   // some of those users.

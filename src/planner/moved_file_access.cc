@@ -31,9 +31,10 @@ rules::Ownerships MovedInodeRestrictor::collect_ownerships(InodeNumber directory
   for (const auto& [inode, row] : ancestry_->list_chain(directory)) {
     if (row == nullptr) break;
     std::vector<rules::DirectoryAccess>& states = ownerships[inode];
+    if (row->has_lost_attributes) continue;
     if (row->has_access_records) {
       states = rules::list_directory_access(read_directory(inode), includes_snapshots);
-    } else if (!row->has_lost_attributes && row->ownership) {
+    } else if (row->ownership) {
       states = {{*row->ownership}};
     }
   }
