@@ -10,10 +10,15 @@ A file with a lost object was called intact. With a lost journal, a live file we
 **Fix.** A directory with an earlier `attributes-lost` counts as having lost attributes in every rule for other inodes, until a client gives it group or other permissions.
 Each job stores the damaged ranges of listing positions, which survive a PG split, and a successor adds those of the jobs whose writes stayed.
 
-**Rejected.** Deriving the PGs from `nsrebuild.data_missing`. Purged files and earlier incidents have it too, and an empty PG leaves none.
+For a job of 0.4.0, the ranges are the PGs of the lost objects that its plan recreates.
+
+**Same kind, found by** the differential load (seed 5023) and by reading. A subtree linked a deleted directory in `lost+found/deleted` without writing its dirfrag. The successor took it for live, and left a
+moved-out file in it. Such a directory now stays deleted until it is committed.
+
+**Rejected.** Deriving the PGs from the stored `nsrebuild.data_missing`. Purged files and earlier incidents have it too, and an empty PG leaves none.
 
 **Cost.** One write for each job with a damaged PG, and one more pass over the old audit log. A sparse file that a mount creates in a damaged PG can get `data-uncertain` from the successor.
 
-**Limit.** Jobs of 0.4.0 stored no ranges.
+**Limit.** A PG that a job of 0.4.0 took for damaged only because it was empty is not inherited.
 
 **Test.** `test_damage_hidden_by_replaced_job.py`, with a directory that was always root-only, below which the file keeps its mode.

@@ -9,13 +9,17 @@ file that only the journal had was missing from a snapshot.
 In the second history the successor inherited a move to lost+found, with its new `first`, but not the snapshot copy of the former name.
 
 **Fix.** The successor groups the old plan's dentries by inode. If one of an inode's is written, or its move is inherited, the unwritten primary and snapshot dentries become evidence.
-It reads the plan itself, so it also applies to jobs of 0.4.0.
+It reads the plan itself, so it also applies to jobs of 0.4.0. A subtree's publication also writes the primary dentries of its remote snapshot dentries, which needs no readable plan later.
 
-**Rejected.** Joining those directories in the subtree's closure. A deleted directory's old_inode is in a stray directory, which would connect nearly all directories. Logging every snapshot copy as a move:
+The differential load (seed 5003) then showed wrong inferred entries for a file whose move to lost+found was inherited although nothing was written. Such a move is now ignored while the dirfrags of its journaled
+names are unchanged and no MDS has run.
+
+**Rejected.** Relying on the subtree's closure alone. A deleted directory's old_inode is in a stray directory, which would connect nearly all directories. Logging every snapshot copy as a move:
 an unbegun copy would be inherited without its old_inode.
 
 **Cost.** If the old plan has snapshots, one shuffle of its dentries, and one read of the keys of each inode that gets a snapshot dentry.
 
-**Limit.** It does not apply once an MDS has run, which takes an overridden interlock, or if part of the plan is unreadable.
+**Limit.** Nothing is inherited or rolled back once an MDS has run, which takes an overridden interlock, or if part of the plan is unreadable. A publisher that was killed between its passes then still costs a snapshot
+its entry: `test_snapshot_keeps_that_file_without_the_replaced_plan` is expected to fail. Storing the copy with the removal would fix that case, and was not built.
 
 **Test.** `test_snapshot_repair_of_replaced_job.py`.

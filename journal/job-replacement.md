@@ -105,7 +105,8 @@ the audit log they are journal claims with the source object `earlier job`.
 | The unwritten primary and snapshot dentries of an inode that gets a snapshot dentry | They count as journaled, if the job has written another dentry of the inode or its move is inherited. | An MDS has run, part of the plan is unreadable, or a later job has begun its own repair of the inode. |
 | A directory that is switched or committed, or that the mount changed | Its stored dentries keep their names against every other candidate. | An MDS has run. |
 | A directory with the finding `attributes-lost` | The rules for other inodes treat its attributes as lost. | It has group or other permissions now. |
-| The ranges of the data pools that have lost objects | They count as damaged PGs. | An MDS has run, or the job is of 0.4.0 or earlier. |
+| The ranges of the data pools that have lost objects | They count as damaged PGs. | An MDS has run. |
+| A directory with that finding that the job has linked and not committed | It still counts as deleted. | An MDS has run, or its dentry has changed. |
 | An inode that the mount unlinked | A surviving hard link becomes its primary dentry. With none, it goes to a stray directory, and the MDS purges it. | An MDS has changed the inode since. |
 | A directory that the mount changed | Its stored dentries outrank the journal's null dentries. | A journal has a newer copy of the inode. |
 | The finding `entries-uncertain` | The directory does not get `entries-missing`. | More entries are missing now, or an MDS has run. |

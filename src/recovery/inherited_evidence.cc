@@ -136,7 +136,7 @@ void register_inherited_evidence_tasks(engine::TaskRegistry& registry, const job
   registry[kPublishedStage] = [job](engine::TaskContext& context) {
     scan_published_directories(context, job);
   };
-  registry[kRangesStage] = scan_damaged_ranges;
+  registry[kRangesStage] = [job](engine::TaskContext& context) { scan_damaged_ranges(context, job); };
   register_snapshot_repair_tasks(registry, job);
   register_mount_search_task(registry);
   registry[kOrphansStage] = scan_mount_orphans;
@@ -184,7 +184,7 @@ void scan_predecessors(engine::StageRunner& runner, const job::RecoveryJob& job)
     }
     if (!has_mds_run) {
       add_uncertain_entry_tasks(predecessor, entries.tasks);
-      add_damaged_range_task(predecessor, ranges.tasks);
+      add_damaged_range_tasks(predecessor, ranges.tasks);
       add_published_directory_tasks(predecessor, published.tasks);
       unserved_jobs.push_back(predecessor);
     }

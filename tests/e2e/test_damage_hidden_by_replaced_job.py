@@ -2,9 +2,12 @@
 
 import os
 
+import rados
+
 from harness import damage
 from harness.findings import list_path_findings
-from harness.objects import format_object_name, read_fnode_version
+from harness.interrupted_jobs import STATE_POOL
+from harness.objects import format_object_name, read_fnode_version, read_omap
 from harness.process import wait_until
 from harness.replacement import resumed_and_replaced, write_through_mount
 from harness.restore import restore_attributes, write_listing
@@ -110,6 +113,20 @@ def test_absent_object_of_a_damaged_pg_is_reported(start_cluster, options):
     cluster = lose_objects_and_publish(start_cluster, file_size=3 * OBJECT_SIZE, lost_index=1)
 
     cluster.recover_filesystem(*options)
+
+    assert "data-uncertain" in cluster.run_nsrebuild("explain", "/project/table").stdout
+
+
+def test_damaged_pg_of_a_job_without_stored_ranges_is_inherited(start_cluster):
+    """Release 0.4.0 did not store the value."""
+    cluster = lose_objects_and_publish(start_cluster, file_size=3 * OBJECT_SIZE, lost_index=1)
+    pool = cluster.open_pool(STATE_POOL, cluster.query_nsrebuild("status")["rados_namespace"])
+    assert "value.damaged_ranges" in read_omap(pool, "job")
+    with rados.WriteOpCtx() as operation:
+        pool.remove_omap_keys(operation, ("value.damaged_ranges",))
+        pool.operate_write_op(operation, "job")
+
+    cluster.recover_filesystem("--restart")
 
     assert "data-uncertain" in cluster.run_nsrebuild("explain", "/project/table").stdout
 

@@ -3,17 +3,19 @@
 import pytest
 
 from harness import damage
-from harness.objects import format_object_name
+from harness.objects import format_object_name, read_omap
 from harness.replacement import resumed_and_replaced, write_through_mount
+from test_mount_damaged_replaced_plan import delete_runs
 from test_snapshot_access import OWNER_UID, read_as_other_user
 
 INFERRED_PATH = "/site/.snap/nightly/shared/study/file"
 
 
-def publish_shared_directory(start_cluster):
+def publish_shared_directory(start_cluster, keeps_prior_primary=False):
     """The history of test_directory_that_returns_under_a_wrong_name_is_root_only, below /site.
 
     The snapshot had `study` only in the private directory. The plan infers it at its former, public name.
+    With `keeps_prior_primary`, /site/archive is unwritten, as after release 0.4.0.
     """
     cluster = start_cluster(device_access=True)
     with cluster.mount_client() as client:
@@ -24,6 +26,7 @@ def publish_shared_directory(start_cluster):
         for path in ("/site/private", "/site/archive"):
             client.mkdir(path, 0o700)
         lost_inodes = [client.get_inode(path) for path in ("/site/shared", "/site/private")]
+        archive_object = format_object_name(client.get_inode("/site/archive"))
     cluster.flush_journals()
     with cluster.mount_client() as client:
         client.rename("/site/shared/study", "/site/private/study")
@@ -34,8 +37,11 @@ def publish_shared_directory(start_cluster):
     cluster.fail_flushed_filesystem()
     damage.delete_dirfrags(cluster, *lost_inodes)
     cluster.run_nsrebuild("plan")
+    prior_primary = read_omap(cluster.open_pool(cluster.metadata_pool), archive_object)["study_head"]
     cluster.run_nsrebuild("publish", "--yes", "--subtree", "/site/shared")
     write_through_mount(cluster, "/scratch/new")
+    if keeps_prior_primary:
+        damage.set_omap_value(cluster, archive_object, "study_head", prior_primary)
     return cluster
 
 
@@ -49,8 +55,18 @@ def test_inferred_directory_stays_root_only(start_cluster, options):
     assert read_as_other_user(cluster, INFERRED_PATH) is None
 
 
-def test_inferred_directory_stays_root_only_after_two_replacements(start_cluster):
+def test_inferred_directory_stays_root_only_without_the_replaced_plan(start_cluster):
     cluster = publish_shared_directory(start_cluster)
+    delete_runs(cluster, cluster.query_nsrebuild("status")["rados_namespace"])
+
+    cluster.recover_filesystem("--restart")
+
+    assert INFERRED_PATH in cluster.snapshot_tree("/site/.snap/nightly")
+    assert read_as_other_user(cluster, INFERRED_PATH) is None
+
+
+def test_unwritten_restriction_is_inherited_through_two_replacements(start_cluster):
+    cluster = publish_shared_directory(start_cluster, keeps_prior_primary=True)
     cluster.run_nsrebuild("plan", "--restart", "--yes", "--prefer-dentries")
     write_through_mount(cluster, "/scratch/second")
 

@@ -7,6 +7,7 @@ from harness.checks import assert_usable
 from harness.mount import Mount
 from harness.objects import format_object_name, read_omap
 from harness.replacement import kill_publisher_after_first_pass, resumed_and_replaced, write_through_mount
+from test_mount_damaged_replaced_plan import delete_runs
 
 
 def interrupt_exchange_of_files(start_cluster):
@@ -37,15 +38,28 @@ def interrupt_exchange_of_files(start_cluster):
     return cluster
 
 
+def assert_snapshot_has_table(cluster):
+    tree = cluster.snapshot_tree("/project/.snap/nightly")
+    files = {path: entry.content for path, entry in tree.items() if not entry.is_directory}
+    assert files == {"/project/.snap/nightly/table": b"data"}, f"the snapshot has {files}"
+
+
 @resumed_and_replaced
 def test_snapshot_keeps_a_file_whose_head_dentry_is_removed(start_cluster, options):
     cluster = interrupt_exchange_of_files(start_cluster)
 
     cluster.recover_filesystem(*options)
 
-    tree = cluster.snapshot_tree("/project/.snap/nightly")
-    files = {path: entry.content for path, entry in tree.items() if not entry.is_directory}
-    assert files == {"/project/.snap/nightly/table": b"data"}
+    assert_snapshot_has_table(cluster)
+
+
+def test_snapshot_keeps_that_file_without_the_replaced_plan(start_cluster):
+    cluster = interrupt_exchange_of_files(start_cluster)
+    delete_runs(cluster, cluster.query_nsrebuild("status")["rados_namespace"])
+
+    cluster.recover_filesystem("--restart")
+
+    assert_snapshot_has_table(cluster)
 
 
 def interrupt_move_to_private_directory(start_cluster):
