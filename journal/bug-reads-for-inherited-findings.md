@@ -9,6 +9,8 @@
 **Fix.** Records are handled in batches of 16,384. A batch looks its inodes up in the later audit logs at once, and walks its paths depth by depth, with one read for each dirfrag. The backtraces
 of inodes that have left their paths are read in the same way.
 
+**Result.** Measured on real Ceph 16 with those 1,000 files: `report` takes 71 to 73 operations, and `explain` of a missing path 55, against 29 and 27 without a replacement.
+
 **Cost.** Memory for one batch. The operations no longer grow with the findings of a directory, but still with the number of dirfrags that each batch touches. Those are read concurrently.
 
 **Test.** `test_reads_for_inherited_findings.py`.

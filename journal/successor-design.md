@@ -20,6 +20,18 @@ The differences had four causes. Each has one mechanism, which names no decision
 | The repair removes a trace of damage | The conclusion is inherited: lost attributes, damaged PGs, purges | [Hidden damage](bug-damage-hidden-by-repair.md) |
 | The journals still have the dentries that lost | Published dentries keep their names | [Old journals](bug-old-journal-after-replacement.md) |
 
+## Result
+
+With the four mechanisms, 3 of 36 new damaged histories still differed, on real Ceph 16. That sample cannot show an improvement on 22 of 208.
+
+| Seed | Difference | State |
+|---|---|---|
+| 5003 | Inferred snapshot entries, after an unbegun move was inherited | The cause is fixed. The load's crashes vary, and the seed was not repeated |
+| 5023 | A deleted, empty file returns inside a directory of `lost+found/deleted` | Fixed for an uncommitted directory. By reading, it remains in a committed one |
+| 5034 | A purged, empty file keeps its name | Not reduced. The successor had no finding for it, so the two first jobs may have seen different whiteouts |
+
+Treating every journal-only dentry of a published directory as obsolete would end 5023. It was rejected, because it would drop a symlink whose move to lost+found is unwritten.
+
 ## Cost
 
 The first job pays one write if a data pool has lost objects. A replacement reads the old plan up to three more times, and a few keys of each

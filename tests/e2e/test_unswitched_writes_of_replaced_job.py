@@ -142,6 +142,27 @@ def test_publication_of_the_root_writes_the_stray_directories(start_cluster):
     assert count_stray_entries(cluster) == 0
 
 
+def test_moved_directory_has_one_name_after_the_replacement(cluster):
+    with cluster.mount_client() as client:
+        for directory in ("/source/run", "/target", "/healthy"):
+            client.make_directories(directory)
+        client.write_file("/source/run/file", b"result")
+    cluster.flush_journals()
+    client = cluster.mount_client()
+    client.rename("/source/run", "/target/run")
+    client.sync_fs()
+    cluster.crash_mds_daemons()
+    cluster.fail_filesystem()
+    cluster.run_nsrebuild("plan")
+    write_through_mount(cluster, "/healthy/new")
+    kill_publisher_after_first_pass(cluster)
+
+    cluster.run_nsrebuild("plan", "--restart", "--yes")
+
+    with Mount(cluster) as mount:
+        assert [end for end in ("source", "target") if os.path.exists(mount / end / "run/file")] == ["source"]
+
+
 def test_only_the_unswitched_move_is_rolled_back(cluster):
     projects = ("published", "interrupted")
     with cluster.mount_client() as client:
@@ -149,6 +170,7 @@ def test_only_the_unswitched_move_is_rolled_back(cluster):
             client.make_directories(f"/{project}/source/run")
             client.make_directories(f"/{project}/target")
             client.write_file(f"/{project}/source/run/file", b"result")
+        source_object = format_object_name(client.get_inode("/interrupted/source"))
     cluster.flush_journals()
     client = cluster.mount_client()
     for project in projects:
@@ -159,10 +181,15 @@ def test_only_the_unswitched_move_is_rolled_back(cluster):
     cluster.run_nsrebuild("plan")
     cluster.run_nsrebuild("publish", "--yes", "--subtree", "/published")
     write_through_mount(cluster, "/published/target/run/new")
-    kill_publisher_after_first_pass(cluster)
+    publisher = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["publish"], "publish", "--yes")
+    publisher.kill()
+    publisher.wait()
+    pool = cluster.open_pool(cluster.metadata_pool)
+    assert not read_omap(pool, source_object)
 
     cluster.run_nsrebuild("plan", "--restart", "--yes")
 
+    assert list(read_omap(pool, source_object)) == ["run_head"]
     paths = [f"{project}/{end}/run/file" for project in projects for end in ("source", "target")]
     with Mount(cluster) as mount:
         visible_paths = [path for path in paths if os.path.exists(mount / path)]
