@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -74,13 +75,16 @@ Grants grant_pools(const RoleScope& scope, std::string_view permission) {
 // The monitors accept `fs set` and `mds repaired` only from a key with some `w` grant, here for the log.
 Grants grant_coordination(const std::string& filesystem_name) {
   const std::string condition = " with fs_name=" + quote_name(filesystem_name);
+  const auto format_role_condition = [&](std::string_view argument) {
+    return fmt::format(" with {} prefix {}", argument, quote_name(filesystem_name + ":"));
+  };
   return {"allow service log w",
           "allow command 'fs set'" + condition + " var=joinable",
           "allow command 'fs set'" + condition + " var=down val=false",
           "allow command 'fs set'" + condition + " var=max_mds",
           "allow command 'fs fail'" + condition,
-          "allow command 'mds fail'",
-          "allow command 'mds repaired' with role prefix " + quote_name(filesystem_name + ":"),
+          "allow command 'mds fail'" + format_role_condition("role_or_gid"),
+          "allow command 'mds repaired'" + format_role_condition("role"),
           "allow command sessions",
           "allow command 'mgr fail'"};
 }
@@ -128,6 +132,8 @@ std::vector<KeyRole> list_key_roles(const RoleScope& scope) {
 store::CapabilityMap add_grants(store::CapabilityMap capabilities, const KeyRole& role) {
   for (const auto& [service, grants] : role.grants) {
     std::string& text = capabilities[service];
+    // Release 0.4.0 granted it for every filesystem.
+    absl::StrReplaceAll({{", allow command 'mds fail',", ","}}, &text);
     for (const std::string& grant : grants) {
       const Grants existing = absl::StrSplit(text, absl::ByAnyChar(",;"));
       const auto is_grant = [&](const std::string& other) {

@@ -25,6 +25,7 @@ void require_access_to_new_pool(store::Cluster& cluster, const std::string& pool
     refuse(fmt::format("this Ceph client lacks the capability {} for the state pool",
                        format_pool_capability(pool_name)));
   }
+  require_capability(kMonitorCapability, [&] { cluster.probe_pool_creation(pool_name); });
 }
 
 void probe_write_capability(const job::Backend& backend, const store::ObjectId& object) {
@@ -49,6 +50,10 @@ void require_stopped(const store::FilesystemInfo& filesystem) {
         "`ceph fs fail {}` (Ceph 18 also needs --yes-i-really-mean-it if an MDS has a health warning)",
         holder.daemon_name, rank, filesystem.name, holder.state, filesystem.name));
   }
+  require_registered_rank(filesystem);
+}
+
+void require_registered_rank(const store::FilesystemInfo& filesystem) {
   // After a clean stop, the next MDS resumes the stopped rank 0.
   if (filesystem.count_registered_ranks() == 0) {
     refuse(fmt::format(

@@ -26,6 +26,7 @@ std::string format_pool_capability(const std::string& pool_name);
 
 // Refuses if an MDS holds a rank of `filesystem`, or it has never had one.
 void require_stopped(const store::FilesystemInfo& filesystem);
+void require_registered_rank(const store::FilesystemInfo& filesystem);
 
 // Refuses if the monitors would never give some rank of `filesystem` to an MDS.
 void require_assignable_ranks(const store::FilesystemInfo& filesystem);

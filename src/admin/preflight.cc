@@ -152,6 +152,7 @@ Preflight run_preflight(const job::Backend& backend, const store::FilesystemInfo
 
 Preflight inspect_cluster(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                           const std::string& state_pool_name) {
+  require_registered_rank(filesystem);
   require_assignable_ranks(filesystem);
   Preflight preflight{.refuses_client_sessions = filesystem.refuses_client_sessions};
   for (const store::PoolInfo& pool : backend.cluster.list_pools()) {

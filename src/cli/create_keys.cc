@@ -11,6 +11,8 @@
 #include "admin/key_roles.h"
 #include "base/text.h"
 #include "cli/commands.h"
+#include "job/backup_pool_name.h"
+#include "job/scratch_pool.h"
 #include "store/ceph_arguments.h"
 #include "store/key_type.h"
 #include "store/library_version.h"
@@ -68,12 +70,20 @@ void run_create_keys(const CommonOptions& options, const KeyOptions& key_options
     if (!cluster.find_pool(name))
       throw Error(fmt::format("--read-pool: pool '{}' does not exist", name), ExitCode::kRefused);
   }
+  const std::string& filesystem_name = options.selector.filesystem_name;
+  for (const std::string& name :
+       {options.selector.get_state_pool_name(), job::get_backup_pool_name(filesystem_name),
+        job::get_scratch_pool_name(filesystem_name)}) {
+    // It refuses a pool of any filesystem, whose files the keys could otherwise write.
+    if (const auto pool = cluster.find_pool(name)) connection.get_backend().open_state_store(pool->id);
+  }
   store::KeyDatabase database(options.connection);
   nlohmann::ordered_json keys = nlohmann::ordered_json::array();
   for (const admin::KeyRole& role : roles) {
     const auto [key, state] = ensure_key(database, role);
-    const std::string path = std::filesystem::path(key_options.output_directory) /
-                             fmt::format("{}.{}.keyring", store::get_cluster_name(), key.entity_name);
+    const std::string path =
+        std::filesystem::path(key_options.output_directory) /
+        fmt::format("{}.{}.keyring", store::get_cluster_name(options.connection.conf_path), key.entity_name);
     write_private_file(path, key.format_keyring());
     if (const auto problem = store::find_unsupported_key({.key = key.secret}, store::get_library_version()))
       spdlog::warn("{}: {}", key.entity_name, *problem);

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -10,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli/own_process.h"
 #include "cli/readiness_output.h"
+#include "cli/request.h"
 #include "store/session_labels.h"
 
 namespace nsrebuild::cli {
@@ -37,21 +39,25 @@ KeyStates query_key_states(store::Cluster& cluster, const store::FilesystemInfo&
 std::optional<backup::Manifest> find_newest_backup(const job::Backend& backend,
                                                    const std::string& filesystem_name) {
   std::optional<backup::Manifest> newest;
-  if (const auto pool = backup::find_backup_pool(backend, filesystem_name)) {
+  try {
+    const auto pool = backup::find_backup_pool(backend, filesystem_name);
+    if (!pool) return std::nullopt;
     for (backup::BackupListing& listing : pool->list_backups()) {
       if (listing.state == backup::BackupListing::kComplete && !listing.manifest.is_partial())
         newest = std::move(listing.manifest);
     }
+  } catch (const Error& error) {
+    spdlog::warn("the backups are not listed: {}", error.what());  // A recovery does not need them.
   }
   return newest;
 }
 
-void run_preflight(const CommonOptions& options) {
+void run_preflight(const CommonOptions& options, const recovery::JobOptions& job_options) {
   const Connection connection(options);
   const job::Backend backend = connection.get_backend();
   const store::FilesystemInfo filesystem = backend.cluster.get_filesystem(options.selector.filesystem_name);
   admin::Preflight preflight =
-      admin::inspect_cluster(backend, filesystem, options.selector.get_state_pool_name());
+      recovery::inspect_job_start(backend, options.selector, filesystem, job_options);
   const std::vector<admin::AgentAdvertisement> agents = admin::parse_agent_labels(admin::require_capability(
       admin::kMonitorCapability, [&] { return store::list_session_labels(options.connection); }));
   const admin::AgentAdvertisement own = describe_own_process(connection, options);
@@ -73,8 +79,10 @@ void register_preflight_command(CLI::App& app, CommonOptions& options) {
   CLI::App& command =
       add_command(app, options, "preflight",
                   "Check that a recovery could start, and estimate its time. It changes nothing");
+  const auto job_options = std::make_shared<recovery::JobOptions>();
+  add_plan_options(command, *job_options);
   add_worker_options(command, options);
-  command.callback([&options] { run_preflight(options); });
+  command.callback([&options, job_options] { run_preflight(options, *job_options); });
 }
 
 }  // namespace nsrebuild::cli

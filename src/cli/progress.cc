@@ -30,6 +30,12 @@ size_t get_terminal_width(FILE* stream) {
   return ioctl(fileno(stream), TIOCGWINSZ, &size) == 0 && size.ws_col > 1 ? size.ws_col : 80;
 }
 
+// It ignores errors: an exception would end the command while the agents continue its job.
+void write_text(std::FILE* stream, const std::string& text) {
+  std::fputs(text.c_str(), stream);
+  std::fflush(stream);
+}
+
 }  // namespace
 
 bool is_terminal(FILE* stream) {
@@ -128,8 +134,7 @@ void ProgressPrinter::redraw_display(const engine::Progress& progress, const std
       text += line.substr(offset, width) + "\033[K\n";
     }
   }
-  fmt::print(stream_, "\r{}\033[J\033[{}A", text, row_count);
-  std::fflush(stream_);
+  write_text(stream_, fmt::format("\r{}\033[J\033[{}A", text, row_count));
 }
 
 void ProgressPrinter::clear_display() const {
@@ -139,8 +144,8 @@ void ProgressPrinter::clear_display() const {
 
 void ProgressPrinter::print_line(const std::string& text) const {
   clear_display();
-  fmt::print(stream_, "[{:6.1f} s] {}\n", std::chrono::duration<double>(now_ - start_time_).count(), text);
-  std::fflush(stream_);
+  write_text(stream_, fmt::format("[{:6.1f} s] {}\n",
+                                  std::chrono::duration<double>(now_ - start_time_).count(), text));
 }
 
 }  // namespace nsrebuild::cli

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
@@ -109,8 +110,9 @@ void print_unpublished_subtrees(publish::UnpublishedSubtrees fenced) {
 void watch_job(const job::RecoveryJob& job, const CommonOptions& options, MetricsFile& metrics) {
   ProgressPrinter printer(stdout);
   std::optional<std::pair<job::Phase, engine::RequestState>> printed_state;
-  for (const auto should_stop = make_interruptible_worker(options).should_stop; !should_stop();
-       job.get_backend().runtime.sleep_for(kPollInterval)) {
+  const auto should_stop = make_interruptible_worker(options).should_stop;
+  std::signal(SIGPIPE, SIG_DFL);  // It has no job to pause.
+  for (; !should_stop(); job.get_backend().runtime.sleep_for(kPollInterval)) {
     try {
       const auto [status, control] = read_job_state(job);
       const job::Phase phase = control.phase;

@@ -1,3 +1,5 @@
+#include "recovery/undo.h"
+
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -37,6 +39,7 @@ void register_undo_command(CLI::App& app, CommonOptions& options) {
     const job::RecoveryJob job = job::open_own_job(connection.get_backend(), options.selector);
     admin::require_writable_job(job);
     recovery::require_control_object(job);
+    recovery::require_undoable_job(job);
     if (!*is_confirmed && isatty(STDIN_FILENO) == 1) {
       confirm_action(fmt::format("Return the filesystem to its state before job {}?", job.get_number()));
     }

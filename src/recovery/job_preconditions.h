@@ -33,9 +33,10 @@ store::FilesystemInfo require_preconditions(const job::RecoveryJob& job, Action 
 void require_write_preconditions(const job::RecoveryJob& job);
 
 // The part of require_preconditions that applies before a job is created in `series`, which is absent if its
-// state pool does not exist yet.
+// state pool does not exist yet. Without `restores_objects`, it changes nothing.
 void require_no_unfinished_job_elsewhere(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                                          const job::StatePointer& pointer,
-                                         const std::optional<job::JobSeries>& series);
+                                         const std::optional<job::JobSeries>& series,
+                                         bool restores_objects = true);
 
 }  // namespace nsrebuild::recovery

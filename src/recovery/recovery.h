@@ -27,6 +27,9 @@ struct JobOptions {
 // filesystem is unknown, the preflight fails, or the unfinished job has other options.
 job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& selector,
                            const JobOptions& options);
+// Makes the checks of start_job, except those for space and a running MDS, and changes nothing.
+admin::Preflight inspect_job_start(const job::Backend& backend, const job::JobSelector& selector,
+                                   const store::FilesystemInfo& filesystem, const JobOptions& options);
 
 // Does nothing if the pool exists. Call require_usable_state_pool first.
 store::PoolId create_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,

@@ -12,6 +12,7 @@
 #include "engine/state/job_salvage.h"
 #include "job/job_owner.h"
 #include "job/lost_state_pointer.h"
+#include "job/staleness.h"
 #include "recovery/abandon.h"
 #include "recovery/inherited_evidence.h"
 #include "recovery/job_preconditions.h"
@@ -33,6 +34,11 @@ struct PreviousJob {
   job::RecoveryJob job;
   Phase phase = Phase::kPlanning;
   std::optional<std::string> stale_reason;
+
+  bool may_be_stale(const store::FilesystemInfo& filesystem) const {
+    return !job::is_final_phase(phase) && (phase != Phase::kActivating || filesystem.up_ranks.empty());
+  }
+  bool is_unfinished() const { return !job::is_final_phase(phase) && !stale_reason; }
 };
 
 // A job with corrupt keys can run no request, not even its retirement. The log of an ended job is not needed.
@@ -61,22 +67,30 @@ bool has_outlived_activation(const job::RecoveryJob& job, const store::Filesyste
          !RankRegistration::is_pending(job) && !is_root_rank_read_only(job);
 }
 
-std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobCounter& counter,
-                                             const store::FilesystemInfo& filesystem,
-                                             const JobOptions& options) {
-  restore_lost_job_objects(backend, counter, filesystem);
-  if (options.restart) salvage_damaged_jobs(backend, counter, filesystem);
+// It changes nothing, and so finds no outside write.
+std::optional<PreviousJob> read_previous_job(const job::Backend& backend, const job::JobCounter& counter,
+                                             const store::FilesystemInfo& filesystem) {
   const std::vector<job::RecoveryJob> jobs = job::RecoveryJob::list_jobs(backend, counter);
   if (jobs.empty()) return std::nullopt;
   const job::RecoveryJob& job = jobs.front();
   job::require_own_job(job, filesystem);
   PreviousJob previous{job, job.get_control_object().read_control().phase};
+  if (previous.may_be_stale(filesystem)) previous.stale_reason = job.find_stale_reason(filesystem);
+  return previous;
+}
+
+std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const job::JobCounter& counter,
+                                             const store::FilesystemInfo& filesystem,
+                                             const JobOptions& options) {
+  restore_lost_job_objects(backend, counter, filesystem);
+  if (options.restart) salvage_damaged_jobs(backend, counter, filesystem);
+  std::optional<PreviousJob> found = read_previous_job(backend, counter, filesystem);
+  if (!found) return std::nullopt;
+  PreviousJob& previous = *found;
+  const job::RecoveryJob& job = previous.job;
   if (previous.phase == Phase::kActivating && has_outlived_activation(job, filesystem))
     previous.phase = job.get_control_object().advance_phase(Phase::kActivating, Phase::kFinished).phase;
-  if (job::is_final_phase(previous.phase) ||
-      (previous.phase == Phase::kActivating && !filesystem.up_ranks.empty()))
-    return previous;
-  previous.stale_reason = job.find_stale_reason(filesystem);
+  if (!previous.may_be_stale(filesystem)) return previous;
   // --restart replaces the job anyway. An outside write then decides only whether a complete repair is kept.
   if (options.restart && previous.phase != Phase::kRepaired) return previous;
   // The repair of another planner may be faulty, so it is refused, and not kept without --restart.
@@ -101,6 +115,8 @@ void require_resumable(const PreviousJob& previous, const JobOptions& options) {
                             number, previous.job.format_options()),
                 ExitCode::kRefused);
   }
+  // The request would refuse it too, but the job's own release could no longer open it then.
+  if (previous.phase != Phase::kActivating) job::require_current_format(previous.job);
   const evidence::Settings& settings = previous.job.get_parameters().settings;
   const auto require_option = [&](bool is_given, bool is_stored, std::string_view name) {
     if (!is_given || is_stored) return;
@@ -132,7 +148,7 @@ JobOptions inherit_options(const std::optional<PreviousJob>& previous,
   if (options.restart || !previous) return options;
   const evidence::Settings& settings = previous->job.get_parameters().settings;
   if ((!settings.prefer_dentries && !settings.infer_owners) || previous->job.has_mds_run(filesystem) ||
-      previous->job.get_parameters().format_version < job::kJobFormatVersion ||
+      !previous->job.get_parameters().has_current_planner() ||
       (!previous->stale_reason && !has_ended_by_fault(previous->job, filesystem)))
     return options;
   options.prefer_dentries |= settings.prefer_dentries;
@@ -298,7 +314,36 @@ void start_device_readers(const job::Backend& backend, const store::FilesystemIn
                                  backend.cluster.count_up_osds());
 }
 
+// Returns the counter, if its pool exists, and that pool's name.
+std::pair<std::optional<job::JobCounter>, std::string> find_job_counter(const job::Backend& backend,
+                                                                        const job::JobSelector& selector) {
+  std::optional<job::JobCounter> counter =
+      admin::require_capability(admin::format_pool_capability(selector.get_state_pool_name()),
+                                [&] { return job::JobCounter::find(backend, selector, true); });
+  return {counter, counter ? backend.cluster.get_pool(counter->get_series().state_pool).name
+                           : selector.get_state_pool_name()};
+}
+
 }  // namespace
+
+admin::Preflight inspect_job_start(const job::Backend& backend, const job::JobSelector& selector,
+                                   const store::FilesystemInfo& filesystem, const JobOptions& options) {
+  const auto [counter, state_pool_name] = find_job_counter(backend, selector);
+  admin::Preflight preflight = admin::inspect_cluster(backend, filesystem, state_pool_name);
+  std::optional<PreviousJob> previous =
+      counter ? read_previous_job(backend, *counter, filesystem) : std::nullopt;
+  if (previous && previous->is_unfinished()) previous->stale_reason = read_outside_write(previous->job);
+  if (previous && previous->is_unfinished() && !options.restart) {
+    require_resumable(*previous, options);
+    require_preconditions(previous->job, Action::kInspect);
+    return preflight;
+  }
+  admin::require_repaired_pgs(backend, filesystem, previous ? &previous->job : nullptr);
+  require_no_unfinished_job_elsewhere(backend, filesystem, {backend, filesystem.metadata_pool},
+                                      counter ? std::optional(counter->get_series()) : std::nullopt,
+                                      /*restores_objects=*/false);
+  return preflight;
+}
 
 store::PoolId create_state_pool(const job::Backend& backend, const store::FilesystemInfo& filesystem,
                                 const std::string& state_pool_name) {
@@ -314,16 +359,11 @@ job::RecoveryJob start_job(const job::Backend& backend, const job::JobSelector& 
   require_not_interrupted(options.worker);
   const store::FilesystemInfo filesystem = admin::require_capability(
       "mon 'allow r'", [&] { return backend.cluster.get_filesystem(selector.filesystem_name); });
-  const std::optional<job::JobCounter> counter =
-      admin::require_capability(admin::format_pool_capability(selector.get_state_pool_name()),
-                                [&] { return job::JobCounter::find(backend, selector, true); });
-  const std::string state_pool_name = counter
-                                          ? backend.cluster.get_pool(counter->get_series().state_pool).name
-                                          : selector.get_state_pool_name();
+  const auto [counter, state_pool_name] = find_job_counter(backend, selector);
   const std::optional<PreviousJob> previous =
       counter ? find_previous_job(backend, *counter, filesystem, options) : std::nullopt;
   const bool needs_restart = (previous && retire_predecessors(*previous, options.worker)) || options.restart;
-  if (previous && !job::is_final_phase(previous->phase) && !previous->stale_reason && !needs_restart) {
+  if (previous && previous->is_unfinished() && !needs_restart) {
     require_resumable(*previous, options);
     if (!previous->job.read_plan_summary()) restore_move_logs(previous->job, options.worker);
     return previous->job;

@@ -18,6 +18,7 @@ using job::Phase;
 using publish::WriteMode;
 
 constexpr char kPhase[] = "undo";
+constexpr std::string_view kCheckCountValue = "undo_check_count";
 constexpr std::string_view kWritersFencedValue = "publishers_fenced";
 
 void visit_dataset(engine::StageRunner& runner, const std::string& name, std::string_view dataset,
@@ -70,7 +71,10 @@ void revert_publication(engine::Coordinator& coordinator, const job::RecoveryJob
   // A job of format 1 has published without a move log.
   publish::write_move_log(coordinator, job, kPhase);
   if (initial_phase != Phase::kUndoing) {
-    visit_planned_objects(coordinator, "check_undo", WriteMode::kCheckRevert, initial_phase);
+    // Another program may have written since an interrupted check, so its commits do not count.
+    const uint64_t attempt = coordinator.increment_value(kCheckCountValue);
+    visit_planned_objects(coordinator, attempt == 1 ? "check_undo" : fmt::format("check_undo.{}", attempt),
+                          WriteMode::kCheckRevert, initial_phase);
   }
   job::disable_joinable(coordinator, job);
   if (initial_phase != Phase::kUndoing) require_usable_prior_journal(job);
@@ -99,6 +103,14 @@ void protect_earlier_mount_writes(engine::Coordinator& coordinator, const job::R
 }
 
 }  // namespace
+
+void require_undoable_job(const job::RecoveryJob& job) {
+  const job::Control control = job.get_control_object().read_control();
+  if (job.get_parameters().format_version > 1)
+    require_no_client_writes(control);  // See protect_earlier_mount_writes.
+  if (!control.has_writes() || control.has_client_writes || control.phase == Phase::kUndone) return;
+  if (const auto reason = job.query_stale_reason()) refuse_undo(*reason);
+}
 
 std::string undo_job(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
   const job::ControlObject control_object(coordinator.get_store(), job.get_location());

@@ -7,6 +7,9 @@
 
 namespace nsrebuild::recovery {
 
+// The refusals of undo_job that need no request, after which an earlier release could not open `job`.
+void require_undoable_job(const job::RecoveryJob& job);
+
 // Restores the prior contents of every planned object, or abandons a job that has written nothing. Returns
 // the outcome and the way back into service. Throws Error(kRefused), with nothing changed, if a mount has
 // written, or if an MDS has run since the job's first write.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <filesystem>
 #include <vector>
 
 namespace nsrebuild::store {
@@ -16,9 +17,20 @@ std::string find_ceph_argument(std::initializer_list<std::string_view> flags) {
   return words.end() - flag >= 2 ? *std::next(flag) : "";
 }
 
-std::string get_cluster_name() {
-  const std::string name = find_ceph_argument({"--cluster"});
-  return name.empty() ? "ceph" : name;
+std::string find_conf_path(const std::string& conf_option) {
+  const std::string path = conf_option.empty() ? find_ceph_argument({"--conf", "-c"}) : conf_option;
+  const char* const ceph_conf = std::getenv("CEPH_CONF");
+  return path.empty() && ceph_conf != nullptr ? ceph_conf : path;
+}
+
+std::string get_cluster_name(const std::string& conf_option) {
+  if (std::string name = find_ceph_argument({"--cluster"}); !name.empty()) return name;
+  const std::vector<std::string> paths =
+      absl::StrSplit(find_conf_path(conf_option), absl::ByAnyChar(",; \t"));
+  for (const std::filesystem::path path : paths) {
+    if (std::error_code error; exists(path, error)) return path.extension() == ".conf" ? path.stem() : "ceph";
+  }
+  return "ceph";
 }
 
 }  // namespace nsrebuild::store

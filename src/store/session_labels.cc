@@ -13,14 +13,21 @@ constexpr char kHostVariable[] = "NODE_NAME";
 
 }  // namespace
 
+const std::string& get_short_host_name() {
+  static const std::string short_name = [] {
+    const char* const variable = std::getenv(kHostVariable);
+    const std::string name = variable != nullptr ? variable : boost::asio::ip::host_name();
+    return name.substr(0, name.find('.'));
+  }();
+  return short_name;
+}
+
 void set_session_label(const std::string& label) {
+  get_short_host_name();  // It must read the variable first.
   setenv(kHostVariable, (kOwnHostPrefix + label).c_str(), /*replace=*/1);
 }
 
-void label_own_sessions() {
-  const char* const host = std::getenv(kHostVariable);
-  set_session_label(host != nullptr ? host : boost::asio::ip::host_name());
-}
+void label_own_sessions() { set_session_label(get_short_host_name()); }
 
 std::vector<std::string> list_session_labels(const ConnectionOptions& options) {
   RadosClient client(options);

@@ -11,6 +11,9 @@ namespace nsrebuild::store {
 
 constexpr char kOwnHostPrefix[] = "nsrebuild@";
 
+// The name that Ceph's tools would use, whatever the label.
+const std::string& get_short_host_name();
+
 // Applies to later connections. Call it while the process has none. `label` has no dot.
 void set_session_label(const std::string& label);
 

@@ -3,7 +3,9 @@
 Ceph's own classes parse the one, and the models of Kubernetes' Python client check the fields of the other.
 """
 
+import dataclasses
 import json
+import os
 import re
 import shlex
 import signal
@@ -22,6 +24,7 @@ from test_refusals import create_damaged_filesystem
 from test_runbook import SOURCE_DIRECTORY, configure_keyrings, run_section
 
 EXIT_USAGE = 2
+CEPH_USER_ID = 167
 IMAGE = "registry.example/nsrebuild:1"
 SCALAR_TYPES = {"str": str, "int": int, "bool": bool, "object": object}
 
@@ -65,13 +68,14 @@ def list_entrypoint_arguments(service):
 def parse_cephadm_container(text):
     service = ServiceSpec.from_json(yaml.safe_load(text))
     service.validate()
-    assert (service.image, service.privileged) == (IMAGE, False)
+    host_mounts = {path: mount for path, mount in service.volume_mounts.items() if path.startswith("/")}
+    assert (service.image, service.privileged) == (IMAGE, bool(host_mounts))
     assert f'ceph orch rm "{service.service_name()}"' in (
         (SOURCE_DIRECTORY / "docs/runbook.md").read_text().replace("$FS", "cephfs")
     )
     options = dict(argument.partition("=")[::2] for argument in service.args)
     assert (options["--net"], options["--cap-drop"], options["--read-only"]) == ("host", "ALL", "")
-    ((directory, mount),) = service.volume_mounts.items()
+    ((directory, mount),) = service.volume_mounts.items() - host_mounts.items()
     assert service.dirs == [directory]
     user_id, group_id = map(int, options["--user"].split(":"))
     return Container(
@@ -83,6 +87,7 @@ def parse_cephadm_container(text):
         files={path.removeprefix(f"{directory}/"): text for path, text in service.files.items()},
         file_owner=(service.uid, service.gid),
         file_mode=0o600,
+        osd_mount_path=host_mounts.get("/var/lib/ceph", "").removesuffix(":ro"),
     )
 
 
@@ -94,8 +99,8 @@ def parse_kubernetes_container(text):
     template = daemon_set["spec"]["template"]
     assert daemon_set["spec"]["selector"]["matchLabels"] == template["metadata"]["labels"]
     pod = template["spec"]
-    (container,), (volume,), rights = pod["containers"], pod["volumes"], pod["securityContext"]
-    (mount,), (variable,) = container["volumeMounts"], container["env"]
+    (container,), (volume, *_), rights = pod["containers"], pod["volumes"], pod["securityContext"]
+    (mount, *host_mounts), (variable,) = container["volumeMounts"], container["env"]
     assert (mount["name"], volume["secret"]["secretName"]) == (volume["name"], secret["metadata"]["name"])
     assert (container["image"], variable["valueFrom"]["fieldRef"]["fieldPath"]) == (IMAGE, "spec.nodeName")
     command = container["command"] + container["args"]
@@ -109,6 +114,7 @@ def parse_kubernetes_container(text):
         files=secret["stringData"],
         file_owner=(0, rights["fsGroup"]),
         file_mode=volume["secret"]["defaultMode"],
+        osd_mount_path=next((item["mountPath"] for item in host_mounts if item["readOnly"]), ""),
     )
 
 
@@ -138,6 +144,58 @@ def test_container_serves_a_recovery(cluster, tmp_path, format_name, consumers, 
     assert "serving job" in log and "warn" not in log
     assert format_name == "cephadm" or "node1-example-org" in log
     assert_trees_equal(assert_usable(cluster), expected, DATA_FIELDS)
+
+
+def create_osd_volume(cluster, osd_directory):
+    """Returns a stand-in for the host's /var/lib/ceph or /var/lib/rook, with one OSD."""
+    volume = cluster.directory / "osd-volume"
+    directory = volume / osd_directory
+    directory.mkdir(mode=0o700, parents=True)
+    for name in ("ceph_fsid", "whoami", "block"):
+        os.link((cluster.directory / "osd.0" / name).resolve(), directory / name)
+    (directory / "keyring").write_text("the key of osd.0")
+    for path in (directory, *directory.iterdir()):
+        os.chown(path, CEPH_USER_ID, CEPH_USER_ID)
+        path.chmod(0o700 if path.is_dir() else 0o600)
+    return volume
+
+
+def prepare_device_container(cluster, format_name):
+    """Returns the container, its OSD volume, and the OSD's directory in it."""
+    run_section(cluster, "Create the keys")
+    options = ("--format", format_name, "--image", IMAGE, "--threads", 2, "--device-access")
+    text = cluster.run_nsrebuild("agent-spec", *options).stdout
+    cluster_id = (cluster.directory / "osd.0/ceph_fsid").read_text().strip()
+    if format_name == "cephadm":
+        container, directory = parse_cephadm_container(text), f"{cluster_id}/osd.0"
+    else:
+        container, directory = parse_kubernetes_container(text), f"rook-ceph/{cluster_id}_0"
+    return container, create_osd_volume(cluster, directory), f"{container.osd_mount_path}/{directory}"
+
+
+@needs_root
+@pytest.mark.parametrize("format_name", ["cephadm", "kubernetes"])
+def test_container_with_device_access_reads_the_devices(cluster, tmp_path, format_name):
+    """The command itself has no device access. The OSD's device is a regular file."""
+    expected = create_damaged_filesystem(cluster)
+    container, volume, _ = prepare_device_container(cluster, format_name)
+    with run_container(container, tmp_path, volume) as agent:
+        wait_until(lambda: agent.poll() is not None or "is ready" in agent.log_path.read_text(), "it starts")
+        assert agent.poll() is None, agent.log_path.read_text()
+        cluster.recover_filesystem("--id", "nsrebuild", "--scan-path", "device")
+    assert cluster.query_nsrebuild("status")["scan"]["device_decoded_object_count"] > 0
+    assert_trees_equal(assert_usable(cluster), expected, DATA_FIELDS)
+
+
+@needs_root
+def test_container_with_device_access_cannot_read_the_key_of_an_osd(cluster, tmp_path):
+    container, volume, directory = prepare_device_container(cluster, "cephadm")
+    container = dataclasses.replace(container, command=["cat", f"{directory}/whoami", f"{directory}/keyring"])
+    with run_container(container, tmp_path, volume) as process:
+        process.wait(timeout=120)
+    output = process.log_path.read_text()
+    assert output.startswith("0")
+    assert "the key of osd.0" not in output, "the container has read the OSD's key"
 
 
 def test_options_reach_the_specification(cluster, tmp_path):

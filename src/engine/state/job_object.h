@@ -40,7 +40,7 @@ using OmapValues = std::map<std::string, std::string>;
 
 // The version of the engine's formats in docs/job-state.md. The release that wrote a job does not matter.
 constexpr std::string_view kEngineFormat = "engine format 2";
-// A job has this version until its log gets a batch of the current format.
+// A job has this version until a coordinator of the current format writes to it.
 constexpr std::string_view kEarlierEngineFormat = "engine format 1";
 inline bool is_known_format(std::string_view version) {
   return version == kEngineFormat || version == kEarlierEngineFormat;

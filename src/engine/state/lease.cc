@@ -53,11 +53,11 @@ void Lease::write_control(Control desired, OmapValues values, const Batch& batch
   if (is_lost_) throw Interrupted();
   ++desired.write_count;
   desired.worker_count = worker_count_;
-  if (batch.entry_count > 0) {
-    // 0.3.0 takes a version that differs from its copy for damage, and would drop the log.
+  // 0.3.0 takes a version that differs from its copy for damage, and would drop the log.
+  if (!std::exchange(has_stored_version_, true))
     values[kVersionKey] = values[kVersionCopyKey] = kEngineFormat;
+  if (batch.entry_count > 0)
     values[get_log_key(desired.log_length++)] = encode_log_batch(batch.entry_count, batch.entries);
-  }
   is_lost_ = true;
   while (true) {
     try {

@@ -50,6 +50,7 @@ class Lease {
   const std::unique_ptr<Mutex> write_mutex_;
   Control control_;
   bool is_lost_ = false;
+  bool has_stored_version_ = false;
 
   std::mutex entries_mutex_;
   std::deque<Batch> batches_;

@@ -14,7 +14,7 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a mou
 # The image is a read-only view of this host's root, with nsrebuild in /usr/local/bin. In a chroot, the
 # propagation of / cannot be changed, so each bind mount is made private before another one is put below it.
 START_SCRIPT = """
-root=$1 program=$2 volume=$3 mount_path=$4; shift 4
+root=$1 program=$2 volume=$3 mount_path=$4 osd_volume=$5 osd_mount_path=$6; shift 6
 mount --bind --make-private "$root" "$root"
 mount --bind --make-private / "$root"
 mount -t proc proc "$root/proc"
@@ -22,6 +22,11 @@ mount --rbind --make-rprivate /dev "$root/dev"
 mount -t tmpfs -o mode=755 tmpfs "$root/usr/local/bin"
 install -m 755 "$program" "$root/usr/local/bin"
 mount --bind -o ro "$volume" "$root$mount_path"
+if [ -n "$osd_volume" ]; then
+  mount -t tmpfs -o mode=755 tmpfs "$root$(dirname "$osd_mount_path")"
+  mkdir "$root$osd_mount_path"
+  mount --bind -o ro "$osd_volume" "$root$osd_mount_path"
+fi
 mount -o remount,bind,ro "$root"
 exec chroot "$root" "$@"
 """
@@ -39,10 +44,11 @@ class Container:
     files: dict  # The volume's contents, by name.
     file_owner: tuple  # The user id and the group id.
     file_mode: int
+    osd_mount_path: str = ""  # Where it has the host's OSD directories, read-only.
 
 
 @contextlib.contextmanager
-def run_container(container, directory):
+def run_container(container, directory, osd_volume=""):
     """Yields a Popen, whose output goes to its `log_path`. It uses this process's network."""
     root, volume, log_path = directory / "root", directory / "volume", directory / "container.log"
     root.mkdir()
@@ -57,7 +63,8 @@ def run_container(container, directory):
     with log_path.open("wb") as log_file:
         process = subprocess.Popen(
             ["unshare", "--mount", "--propagation=unchanged", "sh", "-ec", START_SCRIPT, "sh", root]
-            + [NSREBUILD, volume, container.mount_path, "setpriv", *rights, *container.command],
+            + [NSREBUILD, volume, container.mount_path, osd_volume, container.osd_mount_path]
+            + ["setpriv", *rights, *container.command],
             env={"PATH": "/usr/local/bin:/usr/sbin:/usr/bin", **container.environment},
             stdin=subprocess.DEVNULL,
             stdout=log_file,

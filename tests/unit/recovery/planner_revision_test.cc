@@ -26,13 +26,20 @@ class PlannerRevisionTest : public ReplacementTest, public ::testing::WithParamI
 INSTANTIATE_TEST_SUITE_P(Revisions, PlannerRevisionTest,
                          ::testing::Values(job::kPlannerRevision - 1, job::kPlannerRevision + 1));
 
-TEST_P(PlannerRevisionTest, JobWithoutAPlanIsReplacedWithItsOptions) {
+TEST_P(PlannerRevisionTest, JobWithoutAPlanIsReplacedWithoutItsOptions) {
   start_job({.prefer_dentries = true});
   change_stored_revision();
   expect_error(ExitCode::kRefused, "began its scan", [&] { run_request(RequestKind::kPlan); });
   recover_filesystem();
   EXPECT_EQ(open_job().get_number(), 2);
-  EXPECT_TRUE(open_job().get_parameters().settings.prefer_dentries);
+  EXPECT_FALSE(open_job().get_parameters().settings.prefer_dentries);
+}
+
+TEST_P(PlannerRevisionTest, RefusalRunsNoRequest) {
+  make_plan();
+  change_stored_revision();
+  expect_error(ExitCode::kRefused, "--restart", [&] { recover_filesystem(); });
+  EXPECT_EQ(open_job().get_engine_job().get_status().request, "plan");
 }
 
 TEST_P(PlannerRevisionTest, RepairIsUndone) {
