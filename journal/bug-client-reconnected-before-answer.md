@@ -5,8 +5,8 @@
 
 **Cause.** After the fence, a key for only this filesystem made a session merely ambiguous, and `ignore` covered whatever the list held by the time of the reopening.
 
-**Fix.** Every step blocklists such a session if it may precede the failure. `ignore` is stored with the addresses that were listed, and a new one stops the job with exit code 5.
-A repeated `plan` updates the list. An `ignore` that is given before any list exists still covers every session, since that operator has chosen not to see one.
+**Fix.** Every step blocklists such a session if it may precede the failure. An answer is stored with the addresses that were listed, and a new one stops the job with exit code 5.
+A repeated `plan` updates the list. An answer that is given before any list exists still covers every session, since that operator has chosen not to see one.
 
 **Cost.** A client that started after the failure and has since changed monitors cannot be told from a former one, and must mount again.
 

@@ -16,31 +16,16 @@ store::ObjectId get_answer_object(const job::RecoveryJob& job) {
   return {job.get_location().pool, job.get_location().rados_namespace, "client_answer"};
 }
 
-using Addresses = std::optional<std::set<std::string>>;  // std::nullopt stands for all.
-
-// The omap of the answer's object has the addresses that ClientAnswer::kIgnore covers.
-Addresses read_ignored_addresses(const job::RecoveryJob& job) {
-  std::set<std::string> keys;
-  store::for_each_omap_entry(job.get_store(), get_answer_object(job), "",
-                             [&](const std::string& key, std::string_view /*value*/) { keys.insert(key); });
-  return keys.erase(kLimitedAnswerKey) > 0 ? Addresses(keys) : std::nullopt;
-}
-
-bool is_ignored(const Addresses& ignored_addresses, const store::ClientInstance& client) {
-  return !ignored_addresses || ignored_addresses->contains(client.address);
-}
-
-std::vector<store::ClientInstance> list_unsettled_clients(const job::RecoveryJob& job, ClientAnswer answer) {
-  const Addresses ignored_addresses =
-      answer == ClientAnswer::kIgnore ? read_ignored_addresses(job) : std::set<std::string>{};
-  if (!ignored_addresses) return {};
+std::vector<store::ClientInstance> list_uncovered_clients(const job::RecoveryJob& job) {
+  const AnswerScope scope = read_answer_scope(job);
+  if (!scope) return {};
   std::vector<store::ClientInstance> clients = list_ambiguous_clients(job);
-  std::erase_if(clients, std::bind_front(is_ignored, std::cref(ignored_addresses)));
+  std::erase_if(clients, std::bind_front(is_in_scope, std::cref(scope)));
   return clients;
 }
 
 std::string describe_new_session(const store::ClientInstance& client) {
-  return fmt::format("The answer `ignore` does not cover client.{} at {}, which was not listed then.",
+  return fmt::format("The answer does not cover client.{} at {}, which was not listed then.",
                      client.global_id, client.address);
 }
 
@@ -61,8 +46,8 @@ std::string describe_reopening_command(const job::RecoveryJob& job) {
 void store_client_answer(const job::RecoveryJob& job, ClientAnswer answer) {
   store::WriteRequest request{.object = get_answer_object(job), .replace_data = serialize(answer)};
   // The repeated command of a resumed job still means any session.
-  const bool is_unlimited = read_client_answer(job) == ClientAnswer::kIgnore && !read_ignored_addresses(job);
-  if (const Addresses shown_addresses = read_ambiguous_addresses(job); shown_addresses && !is_unlimited) {
+  const bool is_unlimited = read_client_answer(job) == answer && !read_answer_scope(job);
+  if (const AnswerScope shown_addresses = read_ambiguous_addresses(job); shown_addresses && !is_unlimited) {
     request.set_omap[kLimitedAnswerKey];
     for (const std::string& address : *shown_addresses) request.set_omap[address];
   }
@@ -77,10 +62,20 @@ ClientAnswer read_client_answer(const job::RecoveryJob& job) {
   return ClientAnswer::kNone;  // Also for corrupt bytes.
 }
 
+// The omap of the answer's object has the addresses that the answer covers.
+AnswerScope read_answer_scope(const job::RecoveryJob& job) {
+  std::set<std::string> keys;
+  store::for_each_omap_entry(job.get_store(), get_answer_object(job), "",
+                             [&](const std::string& key, std::string_view /*value*/) { keys.insert(key); });
+  return keys.erase(kLimitedAnswerKey) > 0 ? AnswerScope(keys) : std::nullopt;
+}
+
 bool needs_client_answer(const job::RecoveryJob& job) {
   if (job.get_control_object().read_control().phase >= job::Phase::kActivating) return false;
   const ClientAnswer answer = read_client_answer(job);
-  return answer == ClientAnswer::kNone || !list_unsettled_clients(job, answer).empty();
+  return answer == ClientAnswer::kNone ||
+         !(answer == ClientAnswer::kBlocklist ? list_ambiguous_clients(job) : list_uncovered_clients(job))
+              .empty();
 }
 
 std::string describe_client_check(std::string_view unlisted_reason) {
@@ -94,11 +89,8 @@ std::string describe_client_check(std::string_view unlisted_reason) {
 
 void require_client_answer(const job::RecoveryJob& job) {
   if (!needs_client_answer(job)) return;
-  std::string new_session;
-  if (read_client_answer(job) == ClientAnswer::kIgnore) {
-    if (const auto clients = list_unsettled_clients(job, ClientAnswer::kIgnore); !clients.empty())
-      new_session = describe_new_session(clients.front()) + " ";
-  }
+  const std::vector<store::ClientInstance> clients = list_uncovered_clients(job);
+  const std::string new_session = clients.empty() ? "" : describe_new_session(clients.front()) + " ";
   throw Error(
       fmt::format("the filesystem is repaired but not reopened: a former client that is not blocklisted can "
                   "overwrite newer data. {}{} {}",
@@ -107,11 +99,11 @@ void require_client_answer(const job::RecoveryJob& job) {
       ExitCode::kPaused);
 }
 
-void fence_clients_for_mount(const job::RecoveryJob& job, ClientAnswer answer, Addresses shown_addresses) {
+void fence_clients_for_mount(const job::RecoveryJob& job, ClientAnswer answer, AnswerScope shown_addresses) {
   const std::vector<store::MonitorSession> sessions = query_unfenced_sessions(job);
   if (answer == ClientAnswer::kNone) {
     answer = read_client_answer(job);
-    shown_addresses = read_ignored_addresses(job);
+    shown_addresses = read_answer_scope(job);
   }
   const auto refuse_writes = [&](const std::string& reason) {
     throw Error(
@@ -125,9 +117,10 @@ void fence_clients_for_mount(const job::RecoveryJob& job, ClientAnswer answer, A
   if (answer == ClientAnswer::kNone) refuse_writes("`nsrebuild status` lists the ambiguous sessions.");
   std::set<std::string> addresses;
   for (const store::MonitorSession& session : sessions) {
-    if (session.is_confined || answer == ClientAnswer::kBlocklist) {
+    if (session.is_confined ||
+        (answer == ClientAnswer::kBlocklist && is_in_scope(shown_addresses, session.client))) {
       addresses.insert(session.client.address);
-    } else if (!is_ignored(shown_addresses, session.client)) {
+    } else if (!is_in_scope(shown_addresses, session.client)) {
       refuse_writes(describe_new_session(session.client) + " `nsrebuild plan` updates the list.");
     }
   }

@@ -10,10 +10,17 @@ namespace nsrebuild::admin {
 enum class ClientAnswer : uint8_t { kNone, kBlocklist, kIgnore };
 
 // Replaces an earlier answer. A running coordinator sees it too. Once the job has a list of ambiguous
-// sessions, ClientAnswer::kIgnore covers only those that are listed now. Before that, the operator means any
+// sessions, it covers only those that are listed now. Before that, the operator means any
 // session.
 void store_client_answer(const job::RecoveryJob& job, ClientAnswer answer);
 ClientAnswer read_client_answer(const job::RecoveryJob& job);
+
+// The addresses that an answer covers. std::nullopt stands for all.
+using AnswerScope = std::optional<std::set<std::string>>;
+AnswerScope read_answer_scope(const job::RecoveryJob& job);
+inline bool is_in_scope(const AnswerScope& scope, const store::ClientInstance& client) {
+  return !scope || scope->contains(client.address);
+}
 
 // Whether the job has yet to reopen, and has no answer or an ambiguous session that the answer has not
 // settled.
@@ -25,7 +32,6 @@ void require_client_answer(const job::RecoveryJob& job);
 
 // Carries out `answer`, or else the job's, before a mount may write. `shown_addresses` is the result of
 // read_ambiguous_addresses at the time of `answer`. Throws Error(kRefused) unless that settles every session.
-void fence_clients_for_mount(const job::RecoveryJob& job, ClientAnswer answer,
-                             std::optional<std::set<std::string>> shown_addresses);
+void fence_clients_for_mount(const job::RecoveryJob& job, ClientAnswer answer, AnswerScope shown_addresses);
 
 }  // namespace nsrebuild::admin

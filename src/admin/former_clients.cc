@@ -17,21 +17,30 @@ namespace {
 
 constexpr char kFormerClientsValue[] = "client_fence";
 constexpr char kIdWatermarksValue[] = "id_watermarks";
+constexpr char kLaterSessionsValue[] = "later_sessions";
 
 FormerClients decode_former_clients(const std::optional<std::string>& value) {
   return value ? deserialize<FormerClients>(*value) : FormerClients{};
 }
 
-// Omits the sessions that are known to have begun after the failure.
+std::set<std::string> decode_addresses(const std::optional<std::string>& value) {
+  return value ? deserialize<std::set<std::string>>(*value) : std::set<std::string>{};
+}
+
+// Omits the sessions that are known to have begun after the failure, and adds them to `later_addresses`: once
+// a client has reconnected, its id no longer shows that.
 std::vector<store::MonitorSession> query_older_sessions(store::Cluster& cluster,
                                                         const store::FilesystemInfo& filesystem,
-                                                        std::string_view stored_watermarks) {
+                                                        std::string_view stored_watermarks,
+                                                        std::set<std::string>& later_addresses) {
   const auto watermarks = deserialize<store::IdWatermarks>(stored_watermarks);
   std::vector<store::MonitorSession> sessions = cluster.list_possible_clients(filesystem);
   std::erase_if(sessions, [&](const store::MonitorSession& session) {
     if (session.client.global_id == 0) return true;  // It has yet to authenticate.
     const auto watermark = watermarks.find(session.allocating_monitor);
-    return watermark != watermarks.end() && session.client.global_id > watermark->second;
+    if (watermark != watermarks.end() && session.client.global_id > watermark->second)
+      later_addresses.insert(session.client.address);
+    return later_addresses.contains(session.client.address);
   });
   return sessions;
 }
@@ -43,10 +52,14 @@ std::vector<store::MonitorSession> query_sessions(engine::Coordinator& coordinat
   store::Cluster& cluster = job.get_backend().cluster;
   const store::FilesystemInfo filesystem = job::require_not_stale(job);
   try {
+    std::set<std::string> later_addresses = decode_addresses(coordinator.get_value(kLaterSessionsValue));
+    const size_t stored_count = later_addresses.size();
+    const std::string watermarks = coordinator.memoize_value(
+        kIdWatermarksValue, [&] { return serialize(cluster.query_id_watermarks(filesystem)); });
     std::vector<store::MonitorSession> sessions =
-        query_older_sessions(cluster, filesystem, coordinator.memoize_value(kIdWatermarksValue, [&] {
-          return serialize(cluster.query_id_watermarks(filesystem));
-        }));
+        query_older_sessions(cluster, filesystem, watermarks, later_addresses);
+    if (later_addresses.size() > stored_count)
+      coordinator.set_value(kLaterSessionsValue, serialize(later_addresses));
     for (const std::string& name : cluster.get_unreachable_monitors()) {
       const std::string reason = fmt::format("mon.{} is in the quorum but did not list its sessions", name);
       spdlog::log(level, "{}; check this host's connection to it", reason);
@@ -83,7 +96,12 @@ void classify_clients(const job::RecoveryJob& job, const scan::RecordedClients& 
     const bool is_former = former.contains(session.client.address) || is_former_client(session);
     (is_former ? former : ambiguous)[session.client.address] = session.client;
   }
-  if (read_client_answer(job) == ClientAnswer::kBlocklist) former.merge(ambiguous);
+  if (read_client_answer(job) == ClientAnswer::kBlocklist) {
+    const AnswerScope scope = read_answer_scope(job);
+    for (const auto& [address, client] : ambiguous) {
+      if (is_in_scope(scope, client)) former.try_emplace(address, client);
+    }
+  }
   for (const auto& [address, client] : former) ambiguous.erase(address);
   for (const store::ClientInstance& client : fence.blocklisted) {
     former.erase(client.address);
@@ -175,9 +193,11 @@ std::vector<store::MonitorSession> query_unfenced_sessions(const job::RecoveryJo
   store::Cluster& cluster = job.get_backend().cluster;
   const store::FilesystemInfo filesystem = job::require_not_stale(job);
   std::vector<store::MonitorSession> sessions;
+  std::set<std::string> later_addresses =
+      decode_addresses(job.get_engine_job().get_value(kLaterSessionsValue));
   try {
     if (const std::optional<std::string> watermarks = job.get_engine_job().get_value(kIdWatermarksValue))
-      sessions = query_older_sessions(cluster, filesystem, *watermarks);
+      sessions = query_older_sessions(cluster, filesystem, *watermarks, later_addresses);
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != EPERM) throw;
     spdlog::warn(

@@ -22,8 +22,8 @@ void register_plan_command(CLI::App& app, CommonOptions& options) {
     const Connection connection(options);
     start_and_run_job(connection, options, *job_options, [&](const job::RecoveryJob& job) {
       if (!*is_confirmed) confirm_blocklisting(job, options, *client_answer);
-      client_answer->store_if_given(job);
-      print_outcome(job, run_with_progress(job, {recovery::RequestKind::kPlan}, options), options, true);
+      print_outcome(job, run_with_progress(job, {recovery::RequestKind::kPlan}, options, *client_answer),
+                    options, true);
     });
   });
 }

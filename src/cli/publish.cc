@@ -24,8 +24,7 @@ void run_publish(const CommonOptions& options, const PublishCommandOptions& own)
   if (request.kind == recovery::RequestKind::kRecover)
     own.client_answer.announce_missing_answer(job, own.publish.is_confirmed);
   if (!own.publish.is_confirmed) confirm_publication(job, request, own.client_answer);
-  own.client_answer.store_if_given(job);
-  print_outcome(job, run_with_progress(job, request, options), options, false);
+  print_outcome(job, run_with_progress(job, request, options, own.client_answer), options, false);
 }
 
 }  // namespace

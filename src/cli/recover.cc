@@ -24,15 +24,13 @@ void recover_job(const job::RecoveryJob& job, const CommonOptions& options, cons
         fmt::print(stderr, "{}", format_ambiguous_clients(job));
         ask_client_answer(job, "answer after the scan");
       }
-      recover.client_answer.store_if_given(job);
-      run_with_progress(job, {recovery::RequestKind::kPlan}, options);
+      run_with_progress(job, {recovery::RequestKind::kPlan}, options, recover.client_answer);
     }
     confirm_publication(job, recover.publish.make_request(), recover.client_answer);
   }
-  recover.client_answer.store_if_given(job);
   std::string outcome;
   try {
-    outcome = run_with_progress(job, recover.publish.make_request(), options);
+    outcome = run_with_progress(job, recover.publish.make_request(), options, recover.client_answer);
   } catch (const Error& error) {
     // No later command shows the losses of a repair that has stopped for the client check.
     if (recover.publish.is_confirmed && error.get_exit_code() == ExitCode::kPaused &&

@@ -30,9 +30,10 @@ struct PublishOptions {
 
 void add_publish_options(CLI::App& command, PublishOptions& publish_options);
 
-// Runs `request` with progress on stderr, and returns its outcome.
+// Runs `request` with progress on stderr, and returns its outcome. It stores `client_answer`, unless the
+// request is refused because another one runs.
 std::string run_with_progress(const job::RecoveryJob& job, const recovery::Request& request,
-                              const CommonOptions& options);
+                              const CommonOptions& options, const ClientAnswerOption& client_answer = {});
 
 // If stdin is a terminal and the job has yet to blocklist clients, names them on stderr and asks whether to.
 // Returns whether it has asked.

@@ -48,7 +48,15 @@ std::vector<std::unique_ptr<restore::AttributeSource>> make_sources(
 }
 
 restore::ChangeLog open_change_log(const job::RecoveryJob& job) {
-  return {job.get_store(), job.get_location().pool, job.get_location().rados_namespace};
+  const auto is_retired = [job] {
+    return job.get_control_object().read_control().phase == job::Phase::kRetired;
+  };
+  const auto require_job = [job, is_retired, was_retired = is_retired()] {
+    if ((was_retired || !is_retired()) && job.get_engine_job().get_value(job::kPlanValue)) return;
+    throw Error(fmt::format("`cleanup` has deleted job {}, so no change can be logged", job.get_number()),
+                ExitCode::kRefused);
+  };
+  return {job.get_store(), job.get_location().pool, job.get_location().rados_namespace, require_job};
 }
 
 void require_served_repair(const job::RecoveryJob& job, const std::string& filesystem_name) {

@@ -67,7 +67,9 @@ void ChangeLog::write_records(std::span<const ChangeRecord> records, bool requir
   }
   // The marker is written before and after the records, since an export may run in between.
   creations.push_back({.object = get_marker_object()});
+  if (require_job_) require_job_();
   store_.write_batch(creations);
+  if (require_job_) require_job_();  // `cleanup` may have missed the marker.
   if (!std::ranges::all_of(store_.write_batch(requests), &store::WriteResult::applied))
     throw Error(
         "another restore-attributes has changed the same inodes; repeat the command when it has ended");
@@ -77,14 +79,22 @@ void ChangeLog::write_records(std::span<const ChangeRecord> records, bool requir
 bool ChangeLog::needs_export() const { return store_.read_object({get_marker_object()}).exists; }
 
 void ChangeLog::export_records(const std::function<void()>& write_out) const {
+  const auto write_marker = [&](const store::WriteRequest& request) {
+    try {
+      store_.write_object(request);
+    } catch (const store::StoreError& error) {
+      if (error.get_error_number() != EPERM) throw;  // A read-only client may read the log too.
+    }
+  };
+  std::vector<store::ReadRequest> shards;
+  for (uint64_t index = 0; index < kShardCount; ++index) shards.push_back({get_shard_object(index)});
+  // The shell may already have truncated an earlier export.
+  if (std::ranges::any_of(store_.read_batch(shards), &store::ReadResult::exists))
+    write_marker({.object = get_marker_object(), .require_absent = true, .ignores_full_flag = true});
   const store::ReadResult marker = store_.read_object({get_marker_object()});
   write_out();
-  if (!marker.exists) return;
-  try {
-    store_.write_object({.object = get_marker_object(), .require_version = marker.version, .remove = true});
-  } catch (const store::StoreError& error) {
-    if (error.get_error_number() != EPERM) throw;  // A read-only client may read the log too.
-  }
+  if (marker.exists)
+    write_marker({.object = get_marker_object(), .require_version = marker.version, .remove = true});
 }
 
 }  // namespace nsrebuild::restore

@@ -72,8 +72,13 @@ struct ChangeRecord {
 
 class ChangeLog {
  public:
-  ChangeLog(store::ObjectStore& store, store::PoolId pool, std::string rados_namespace)
-      : store_(store), pool_(pool), rados_namespace_(std::move(rados_namespace)) {}
+  // `require_job` precedes each write of records, and throws if the log's job has been deleted.
+  ChangeLog(store::ObjectStore& store, store::PoolId pool, std::string rados_namespace,
+            std::function<void()> require_job = nullptr)
+      : store_(store),
+        pool_(pool),
+        rados_namespace_(std::move(rados_namespace)),
+        require_job_(std::move(require_job)) {}
 
   // An inode's records come in order. A damaged one is nullopt. Throws Error(kRefused) for a newer version.
   void for_each_record(const std::function<void(uint64_t inode, std::optional<ChangeRecord>)>& consume) const;
@@ -94,6 +99,7 @@ class ChangeLog {
   store::ObjectStore& store_;
   store::PoolId pool_;
   std::string rados_namespace_;
+  std::function<void()> require_job_;
 };
 
 }  // namespace nsrebuild::restore

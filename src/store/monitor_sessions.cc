@@ -50,12 +50,31 @@ std::map<std::string, uint64_t> query_last_rank_holders(RadosClient& client,
 
 bool has_cephx_status(const Json& session) { return session.value("global_id_status", "none") != "none"; }
 
+bool have_members_changed(RadosClient& client, const Json& monitor_map) {
+  const auto list_names = [](const Json& map) {
+    std::vector<std::string> names;  // By rank.
+    for (const Json& member : map.at("mons")) names.push_back(member.at("name"));
+    return names;
+  };
+  for (uint64_t epoch = monitor_map.at("epoch").get<uint64_t>(); epoch-- > 1;) {
+    try {
+      if (list_names(client.run_monitor_query({{"prefix", "mon dump"}, {"epoch", epoch}})) !=
+          list_names(monitor_map))
+        return true;
+    } catch (const StoreError& error) {
+      if (error.get_error_number() != ENOENT) throw;
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 // Without cephx, only the remainder of the id names its monitor.
 bool MonitorSessions::has_allocated_id(const Json& session) const {
   if (has_cephx_status(session)) return session.at("global_id_status").get<std::string>().starts_with("new_");
-  return session.at("global_id").get<uint64_t>() % monitor_count == rank;
+  return has_stable_rank && session.at("global_id").get<uint64_t>() % monitor_count == rank;
 }
 
 // Only the C API can address one monitor, and it needs a connection of its own.
@@ -84,8 +103,9 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
     char* output = nullptr;
     size_t size = 0;
     const absl::Cleanup free_output = [&output] { rados_buffer_free(output); };
-    int result = rados_mon_command_target(connection, monitor.name.c_str(), &command, 1, "", 0, &output,
-                                          &size, nullptr, nullptr);
+    // librados would take a numeric name for a rank.
+    int result = rados_mon_command_target(connection, std::to_string(monitor.rank).c_str(), &command, 1, "",
+                                          0, &output, &size, nullptr, nullptr);
     if (result == -ENXIO) result = -ETIMEDOUT;  // librados has used up mon_client_directed_command_retry.
     // The clients of a monitor that has left the quorum move to the others, where a retry finds them.
     if (result == -ETIMEDOUT && absl::c_linear_search(query_quorum().at("quorum_names"), monitor.name)) {
@@ -93,6 +113,7 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
       monitors.push_back(std::move(monitor));
       continue;
     }
+    if (result == -ENOENT) result = -ETIMEDOUT;  // The monitor map has changed.
     check_result(result, "mon." + monitor.name);
     for (Json& session : parse_ceph_json(std::string(output, size))) {
       // The command has a session of its own, with another global id.
@@ -101,6 +122,12 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
       (is_own ? monitor.query_sessions : monitor.sessions).push_back(std::move(session));
     }
     monitors.push_back(std::move(monitor));
+  }
+  const auto lacks_cephx = [](const MonitorSessions& monitor) {
+    return !absl::c_all_of(monitor.query_sessions, has_cephx_status);
+  };
+  if (absl::c_any_of(monitors, lacks_cephx) && have_members_changed(client, quorum.at("monmap"))) {
+    for (MonitorSessions& monitor : monitors) monitor.has_stable_rank = false;
   }
   return monitors;
 }

@@ -9,6 +9,7 @@ import pytest
 
 from harness import damage, faults
 from harness.mount import Mount, is_fuse_accessible
+from harness.objects import format_object_name
 from harness.process import wait_until
 
 pytestmark = pytest.mark.skipif(not is_fuse_accessible(), reason="this user cannot open /dev/fuse")
@@ -157,3 +158,17 @@ def test_client_that_reconnects_before_the_writing_mount(start_cluster, key):
         overwrite_through_mount(mount, former_client)
     cluster.recover_filesystem()
     assert read_file(cluster) == b"fresh"
+
+
+def test_overwrite_of_the_mounts_write_has_a_finding(cluster):
+    """The write through librados stands for a former client that the operator has wrongly ignored."""
+    with cluster.mount_client() as client:
+        client.write_file("/file", b"first")
+        object_name = format_object_name(client.get_inode("/file"))
+    cluster.fail_flushed_filesystem()
+    cluster.run_nsrebuild("plan")
+    with Mount(cluster, "--read-write") as mount, (mount / "file").open("r+b", buffering=0) as file:
+        file.write(b"fresh")
+    cluster.open_pool(cluster.data_pool).write(object_name, b"stale")
+    assert object_name in cluster.recover_filesystem().stderr
+    assert "/file" in [record.get("path") for record in cluster.read_audit_log()], "no finding names the file"
