@@ -9,6 +9,6 @@
 
 **Rejected.** Bounding the id by the monitor's newest one: the ranges of two monitors can overlap.
 
-**Cost.** Without cephx, each query reads the earlier monitor maps. If the members have ever changed, sessions from after the failure are listed as ambiguous too.
+**Cost.** Each query reads the earlier monitor maps. Without cephx, if the members have ever changed, sessions from after the failure are listed as ambiguous too.
 
 **Tests.** `test_removed_monitor.py` and `test_numeric_monitor_name.py`.

@@ -12,6 +12,8 @@ only cleared the objects' digests, and each deep scrub stores them again. A hole
 - Any other inode gets a `truncate_from`, and a key in the job's control object. The reopening adds those files to the journal's truncation event, and the MDS sends
   the sequence to their last objects. A successor needs no key, because it schedules every inode with a `truncate_from`.
 
+The first version stored no key for a hard-linked file whose primary name the mount had removed. A second tester showed that with `test_mount_truncation_in_stray.py`.
+
 **Rejected.**
 
 | Option | Why |

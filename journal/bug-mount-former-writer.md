@@ -12,6 +12,9 @@ or their key condemns, and records them in the job. It restores missing blocklis
 **A mistake on the way.** A session that has yet to authenticate has global id 0 and no label, so two mounts refused to start in one run of the tests, taking a
 connection that was just being opened for a new client. Such sessions are now omitted everywhere.
 
+**A regression of the first fix,** which a second tester showed with `test_mount_key_and_unrelated_clients.py`. The mount's key may not read other keys, so it took an RGW client that the job had found unrelated for an
+ambiguous one, and refused to start or blocklisted it. The job now stores the unrelated sessions, and `blocklist` covers only the listed ones.
+
 **Cost.** `mount --read-write` needs another option, and its key the command `sessions`. A writing mount reads the blocklist every second.
 
 **Test.** `test_mount_former_clients.py`.

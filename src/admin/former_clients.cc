@@ -17,7 +17,7 @@ namespace {
 
 constexpr char kFormerClientsValue[] = "client_fence";
 constexpr char kIdWatermarksValue[] = "id_watermarks";
-constexpr char kLaterSessionsValue[] = "later_sessions";
+constexpr char kExcludedSessionsValue[] = "excluded_sessions";
 
 FormerClients decode_former_clients(const std::optional<std::string>& value) {
   return value ? deserialize<FormerClients>(*value) : FormerClients{};
@@ -27,20 +27,39 @@ std::set<std::string> decode_addresses(const std::optional<std::string>& value) 
   return value ? deserialize<std::set<std::string>>(*value) : std::set<std::string>{};
 }
 
-// Omits the sessions that are known to have begun after the failure, and adds them to `later_addresses`: once
-// a client has reconnected, its id no longer shows that.
+// Returns the value of `job` or, until it has one, that of the latest job that it has replaced with no MDS in
+// between.
+std::optional<std::string> find_incident_value(const job::RecoveryJob& job, std::string_view name) {
+  if (std::optional<std::string> value = job.get_engine_job().get_value(name)) return value;
+  const job::JobParameters& parameters = job.get_parameters();
+  if (job.get_number() == 1 ||
+      job.get_backend().cluster.get_filesystem(parameters.filesystem_name).is_recreated)
+    return std::nullopt;
+  for (const job::RecoveryJob& earlier : job::RecoveryJob::list_jobs(job.get_backend(), job.get_counter())) {
+    if (earlier.get_number() >= job.get_number()) continue;
+    if (earlier.get_parameters().last_failure_id != parameters.last_failure_id ||
+        earlier.get_control_object().read_control().has_reopened)
+      break;
+    if (std::optional<std::string> value = earlier.get_engine_job().get_value(name)) return value;
+  }
+  return std::nullopt;
+}
+
+// Omits the sessions that are unrelated or have begun after the failure, and adds them to
+// `excluded_addresses`: a later query may not read their keys, or tell their monitor.
 std::vector<store::MonitorSession> query_older_sessions(store::Cluster& cluster,
                                                         const store::FilesystemInfo& filesystem,
                                                         std::string_view stored_watermarks,
-                                                        std::set<std::string>& later_addresses) {
+                                                        std::set<std::string>& excluded_addresses) {
   const auto watermarks = deserialize<store::IdWatermarks>(stored_watermarks);
   std::vector<store::MonitorSession> sessions = cluster.list_possible_clients(filesystem);
   std::erase_if(sessions, [&](const store::MonitorSession& session) {
     if (session.client.global_id == 0) return true;  // It has yet to authenticate.
     const auto watermark = watermarks.find(session.allocating_monitor);
-    if (watermark != watermarks.end() && session.client.global_id > watermark->second)
-      later_addresses.insert(session.client.address);
-    return later_addresses.contains(session.client.address);
+    if (session.is_unrelated ||
+        (watermark != watermarks.end() && session.client.global_id > watermark->second))
+      excluded_addresses.insert(session.client.address);
+    return excluded_addresses.contains(session.client.address);
   });
   return sessions;
 }
@@ -52,14 +71,17 @@ std::vector<store::MonitorSession> query_sessions(engine::Coordinator& coordinat
   store::Cluster& cluster = job.get_backend().cluster;
   const store::FilesystemInfo filesystem = job::require_not_stale(job);
   try {
-    std::set<std::string> later_addresses = decode_addresses(coordinator.get_value(kLaterSessionsValue));
-    const size_t stored_count = later_addresses.size();
-    const std::string watermarks = coordinator.memoize_value(
-        kIdWatermarksValue, [&] { return serialize(cluster.query_id_watermarks(filesystem)); });
+    std::set<std::string> excluded_addresses =
+        decode_addresses(find_incident_value(job, kExcludedSessionsValue));
+    const size_t stored_count = excluded_addresses.size();
+    const std::string watermarks = coordinator.memoize_value(kIdWatermarksValue, [&] {
+      const std::optional<std::string> inherited = find_incident_value(job, kIdWatermarksValue);
+      return inherited ? *inherited : serialize(cluster.query_id_watermarks(filesystem));
+    });
     std::vector<store::MonitorSession> sessions =
-        query_older_sessions(cluster, filesystem, watermarks, later_addresses);
-    if (later_addresses.size() > stored_count)
-      coordinator.set_value(kLaterSessionsValue, serialize(later_addresses));
+        query_older_sessions(cluster, filesystem, watermarks, excluded_addresses);
+    if (excluded_addresses.size() > stored_count)
+      coordinator.set_value(kExcludedSessionsValue, serialize(excluded_addresses));
     for (const std::string& name : cluster.get_unreachable_monitors()) {
       const std::string reason = fmt::format("mon.{} is in the quorum but did not list its sessions", name);
       spdlog::log(level, "{}; check this host's connection to it", reason);
@@ -181,7 +203,7 @@ FormerClients read_former_clients(const job::RecoveryJob& job) {
 }
 
 std::optional<std::set<std::string>> read_ambiguous_addresses(const job::RecoveryJob& job) {
-  const std::optional<std::string> value = job.get_engine_job().get_value(kFormerClientsValue);
+  const std::optional<std::string> value = find_incident_value(job, kFormerClientsValue);
   if (!value) return std::nullopt;
   std::set<std::string> addresses;
   for (const store::ClientInstance& client : decode_former_clients(value).ambiguous)
@@ -193,11 +215,11 @@ std::vector<store::MonitorSession> query_unfenced_sessions(const job::RecoveryJo
   store::Cluster& cluster = job.get_backend().cluster;
   const store::FilesystemInfo filesystem = job::require_not_stale(job);
   std::vector<store::MonitorSession> sessions;
-  std::set<std::string> later_addresses =
-      decode_addresses(job.get_engine_job().get_value(kLaterSessionsValue));
+  std::set<std::string> excluded_addresses =
+      decode_addresses(find_incident_value(job, kExcludedSessionsValue));
   try {
     if (const std::optional<std::string> watermarks = job.get_engine_job().get_value(kIdWatermarksValue))
-      sessions = query_older_sessions(cluster, filesystem, *watermarks, later_addresses);
+      sessions = query_older_sessions(cluster, filesystem, *watermarks, excluded_addresses);
   } catch (const store::StoreError& error) {
     if (error.get_error_number() != EPERM) throw;
     spdlog::warn(

@@ -32,7 +32,8 @@ struct FormerClients {
 
 // It is empty before find_former_clients, and for a job of format 1.
 FormerClients read_former_clients(const job::RecoveryJob& job);
-// Those of FormerClients::ambiguous, or std::nullopt before find_former_clients.
+// Those of FormerClients::ambiguous, or before find_former_clients those of the job that `job` has replaced,
+// if any.
 std::optional<std::set<std::string>> read_ambiguous_addresses(const job::RecoveryJob& job);
 // For a process that does not coordinate. Returns the connected sessions that may precede the failure and
 // FormerClients::ambiguous, which may repeat them, without the blocklisted ones.

@@ -193,8 +193,11 @@ uint64_t Transaction::set_dentry(const Node& directory, const std::string& name,
   const std::string key = cephfs::format_dentry_key(name);
   std::optional<cephfs::Dentry>& stored = fragment.dentries.at(key);
   if (stored) count_dentry(fnode, *stored, -1);
-  if (needs_truncation(dentry) && !is_orphan_directory(directory.inode)) {
-    record_.scheduled_truncations[dentry->get_inode_number()] = {directory.inode, name};
+  if (needs_truncation(dentry)) {
+    // An orphan may have other links. It keeps its name in the stray directory.
+    const InodeNumber inode = dentry->get_inode_number();
+    record_.scheduled_truncations[inode] = {
+        is_orphan_directory(directory.inode) ? get_orphan_stray_directory(inode) : directory.inode, name};
   } else if (needs_truncation(stored) && !needs_truncation(dentry) && dentry &&
              dentry->get_inode_number() == stored->get_inode_number()) {
     record_.scheduled_truncations[dentry->get_inode_number()] = std::nullopt;

@@ -123,10 +123,7 @@ std::vector<MonitorSessions> query_monitor_sessions(RadosClient& client) {
     }
     monitors.push_back(std::move(monitor));
   }
-  const auto lacks_cephx = [](const MonitorSessions& monitor) {
-    return !absl::c_all_of(monitor.query_sessions, has_cephx_status);
-  };
-  if (absl::c_any_of(monitors, lacks_cephx) && have_members_changed(client, quorum.at("monmap"))) {
+  if (have_members_changed(client, quorum.at("monmap"))) {
     for (MonitorSessions& monitor : monitors) monitor.has_stable_rank = false;
   }
   return monitors;

@@ -13,7 +13,7 @@ struct MonitorSessions {
   std::vector<nlohmann::json> sessions;        // As in the command `sessions`.
   std::vector<nlohmann::json> query_sessions;  // Those that the query itself opened.
   bool is_unreachable = false;  // From this host, although it is in the quorum. Its sessions are unknown.
-  bool has_stable_rank = true;  // The monitor map has always had the same members. Only needed without cephx.
+  bool has_stable_rank = true;  // The monitor map has always had the same members.
 
   // Whether this monitor allocated the global id of `session`. A client keeps its id when it reconnects.
   bool has_allocated_id(const nlohmann::json& session) const;

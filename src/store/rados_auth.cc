@@ -30,6 +30,18 @@ std::optional<KeyCapabilities> query_capabilities(RadosClient& client, const std
   }
 }
 
+// The remainder of an id names its monitor, also after the client has reconnected. The ids start again in a
+// rebuilt monitor store.
+std::string find_allocating_monitor(const FilesystemInfo& filesystem,
+                                    std::span<const MonitorSessions> monitors,
+                                    const MonitorSessions& connected_monitor, const Json& session) {
+  if (connected_monitor.has_allocated_id(session)) return connected_monitor.name;
+  if (filesystem.is_recreated || !connected_monitor.has_stable_rank) return "";
+  const uint64_t rank = session.at("global_id").get<uint64_t>() % connected_monitor.monitor_count;
+  const auto monitor = std::ranges::find(monitors, rank, &MonitorSessions::rank);
+  return monitor == monitors.end() ? "" : monitor->name;
+}
+
 }  // namespace
 
 void probe_monitor_command(RadosClient& client, const Json& command) {
@@ -76,7 +88,6 @@ std::vector<MonitorSession> list_possible_clients(RadosClient& client, const Fil
                                                : classify_monitor_capabilities(
                                                      session.at("caps").value("text", ""), filesystem.name);
       }
-      if (key_scopes[entity_name] == KeyScope::kUnrelated) continue;
       for (const Json& address : session.at("addrs").at("addrvec")) {
         // With nonce 0, a blocklist entry would cover every client at that IP address.
         const auto nonce = address.at("nonce").get<uint32_t>();
@@ -84,7 +95,8 @@ std::vector<MonitorSession> list_possible_clients(RadosClient& client, const Fil
         const std::string text = fmt::format("{}/{}", address.at("addr").get<std::string>(), nonce);
         possible_clients.push_back({{session.at("global_id"), text, entity_name, host},
                                     key_scopes[entity_name] == KeyScope::kConfined,
-                                    monitor.has_allocated_id(session) ? monitor.name : ""});
+                                    find_allocating_monitor(filesystem, monitors, monitor, session),
+                                    key_scopes[entity_name] == KeyScope::kUnrelated});
       }
     }
   }
