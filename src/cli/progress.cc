@@ -32,7 +32,7 @@ size_t get_terminal_width(FILE* stream) {
 
 // It ignores errors: an exception would end the command while the agents continue its job.
 void write_text(std::FILE* stream, const std::string& text) {
-  std::fputs(text.c_str(), stream);
+  std::fwrite(text.data(), 1, text.size(), stream);
   std::fflush(stream);
 }
 
