@@ -15,7 +15,7 @@ checksum error by reading the same copy through librados. The planner's reads th
 | Each dirfrag with fewer entries than its fnode counts is counted on all replicas | Every path, also if the scanned OSD has since failed |
 
 The statistics come from the primary if the key may query it, and otherwise from ceph-mgr, for which a deficit must last 20 s. A PG counts only if its version is
-that of the scan's start, so nothing is listed twice. Reading a replica's device instead was rejected: the planner's reads would still reach the bad primary.
+that of the scan's start, so nothing is listed twice. A device reader counts at one version, so its deficit always refuses. Reading a replica's device instead was rejected: the planner's reads would still reach the bad primary.
 
 The first check needed another fix (`test_device_partitioned_index.py`): RocksDB reads all partitions of an index at once, and the reader took those bytes for one
 block with a wrong checksum. If they start with a valid block, the reason is now `unknown_format`.

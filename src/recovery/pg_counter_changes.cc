@@ -40,15 +40,20 @@ CounterChanges update_counters(store::PoolCounters& recorded, const store::PoolC
   for (uint32_t index = 0; index < pg_count; ++index) {
     const store::PgCounters before = get_pg_counters(recorded, index);
     const store::PgCounters after = get_pg_counters(current, index);
-    bool is_changed = before.is_uncertain != after.is_uncertain || before.repair_count != after.repair_count;
-    if (scope == CounterScope::kLossesAndRepairs) {
-      changes.has_uncertain_pg |= after.is_uncertain;
+    const bool is_lost = !before.is_uncertain && after.is_uncertain;
+    const bool is_repaired = before.repair_count != after.repair_count;
+    if (scope != CounterScope::kLossesAndRepairs) {
+      if (before.is_uncertain || is_lost || is_repaired || before.object_count != after.object_count ||
+          (compares_writes && before.write_count != after.write_count))
+        changes.pg_indexes.insert(index);
+    } else if (current.pgs.contains(index) && (is_lost || (is_repaired && !before.is_uncertain))) {
+      changes.pg_indexes.insert(index);
     } else {
-      is_changed |= after.is_uncertain || before.object_count != after.object_count ||
-                    (compares_writes && before.write_count != after.write_count);
+      // A ceph-mgr that fails during the publication must not cause a comparison of every PG.
+      changes.has_uncertain_pg |= before.is_uncertain || after.is_uncertain;
+      continue;
     }
-    if (is_changed) changes.pg_indexes.insert(index);
-    if (is_changed || scope != CounterScope::kLossesAndRepairs) recorded.pgs[index] = after;
+    recorded.pgs[index] = after;
   }
   if (scope != CounterScope::kLossesAndRepairs) recorded.is_current = current.is_current;
   return changes;

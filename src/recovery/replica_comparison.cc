@@ -274,7 +274,8 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) cons
       {.name = kReportFunction,
        .function = kReportFunction,
        .progress_label = "plan",
-       .parameters = has_earlier_failure + coordinator_.get_value(kUndersizedStartValue).value(),
+       .parameters =
+           has_earlier_failure + coordinator_.get_value(kUndersizedStartValue).value_or(serialize(true)),
        .joined_inputs = {kUnreadReplicasDataset},
        .tasks = {{.description = "unread copies"}}});
   if (const uint64_t count = result.record_counts[std::string(rules::kAuditDataset)])

@@ -7,6 +7,7 @@
 #include "recovery/pg_counter_changes.h"
 #include "scan/manifest.h"
 #include "scan/scan_counts.h"
+#include "scan/scan_paths.h"
 #include "store/placement.h"
 
 namespace nsrebuild::recovery {
@@ -121,7 +122,7 @@ void require_complete_listings(engine::Coordinator& coordinator, const job::Reco
       are_all_counted &= !pg.is_uncertain;
     }
   }
-  if (are_all_counted && counted_object_count == listed_object_count) return;
+  if (are_all_counted && counted_object_count == listed_object_count) pools.clear();
 
   std::vector<std::string> omissions;
   for (auto& [pool, counters] : pools) {
@@ -143,6 +144,12 @@ void require_complete_listings(engine::Coordinator& coordinator, const job::Reco
                                       scanned.pgs[index].primary_osd, listed_counts[index],
                                       store::format_pg_id(pool, index), count_listable_objects(pg)));
     }
+  }
+  // A device reader counts at one version, so it also covers a PG that was written, and needs no capability.
+  for (auto cursor = coordinator.open_cursor(scan::kIncompleteCopiesDataset, {}); cursor->is_valid();
+       cursor->advance()) {
+    if (const auto [pg_id, osd] = cursor->get_record(); !skipped_pg_ids.contains(pg_id))
+      omissions.push_back(fmt::format("the devices of osd.{} lack objects of PG {}", osd, pg_id));
   }
   if (!omissions.empty()) refuse_job(job, std::move(omissions));
 }

@@ -71,12 +71,13 @@ std::optional<std::vector<PgStats>> query_primaries(RadosClient& client, PoolId 
 
 }  // namespace
 
-std::optional<std::vector<PgStats>> query_pg_stats(RadosClient& client, PoolId pool) {
+std::optional<std::vector<PgStats>> query_pg_stats(RadosClient& client, PoolId pool,
+                                                   bool waits_for_overdue_reply) {
   const Json manager =
       parse_ceph_json(client.run_monitor_command({{"prefix", "mgr stat"}, {"format", "json"}}));
   if (!manager.at("available").get<bool>()) return std::nullopt;
-  const std::optional<CommandReply> listing =
-      client.run_manager_command({{"prefix", "pg ls"}, {"pool", pool}, {"format", "json"}});
+  const std::optional<CommandReply> listing = client.run_manager_command(
+      {{"prefix", "pg ls"}, {"pool", pool}, {"format", "json"}}, waits_for_overdue_reply);
   if (!listing || listing->result != 0) return std::nullopt;
   // Each PG is discarded once it is parsed, because it has over 100 fields.
   std::vector<PgStats> pgs;
@@ -99,7 +100,7 @@ PoolCounters query_pg_counters(RadosClient& client, const PoolInfo& pool,
   PoolCounters counters;
   if (prefers_primaries) pgs = query_primaries(client, pool.id, pg_indexes);
   if (!pgs) {
-    pgs = query_pg_stats(client, pool.id);
+    pgs = query_pg_stats(client, pool.id, /*waits_for_overdue_reply=*/false);
     counters.is_current = !pgs;
   }
   if (!pgs && !prefers_primaries) pgs = query_primaries(client, pool.id, pg_indexes);

@@ -16,7 +16,8 @@ struct PgStats {
 };
 
 // Returns nullopt if no ceph-mgr has listed the PGs. Without a manager capability, that can take a timeout.
-std::optional<std::vector<PgStats>> query_pg_stats(RadosClient& client, PoolId pool);
+std::optional<std::vector<PgStats>> query_pg_stats(RadosClient& client, PoolId pool,
+                                                   bool waits_for_overdue_reply = true);
 
 // See Cluster::query_pg_counters.
 PoolCounters query_pg_counters(RadosClient& client, const PoolInfo& pool,

@@ -103,6 +103,15 @@ def test_object_that_only_the_primary_lacks_is_noticed_with_the_operator_key(sta
     assert_recovered_without_osd(cluster, osd, expected, "--id", "nsrebuild")
 
 
+def test_object_that_only_the_primary_lacks_is_noticed_on_its_devices_without_statistics(start_cluster):
+    cluster, expected = create_filesystem(start_cluster, {"/lost": 6}, cephx=True)
+    configure_keyrings(cluster)
+    run_section(cluster, "Create the keys")
+    osd = remove_copy(cluster, expected, copy_index=0)
+    refusal = cluster.recover_filesystem("--id", "nsrebuild", expected_code=EXIT_REFUSED).stderr
+    assert f"the devices of osd.{osd} lack objects" in refusal, refusal
+
+
 def test_object_that_only_a_replica_lacks_causes_no_refusal(start_cluster):
     cluster, expected = create_filesystem(start_cluster, {"/lost": 6})
     osd = remove_copy(cluster, expected, copy_index=1)

@@ -39,7 +39,9 @@ def test_file_has_its_last_object_after_a_repair_between_plan_and_publish(start_
     wait_until_reported_clean(cluster)
 
     # Another application's write during the scan keeps the job from counting the PG's objects.
-    command = faults.start_until_logged(cluster, faults.PHASE_LOG_LINES["resolve"], "plan")
+    command = faults.start_until_logged(
+        cluster, faults.PHASE_LOG_LINES["resolve"], "plan", "--scan-path", "agent"
+    )
     cluster.open_pool(cluster.data_pool, "other").write_full("object", b"data")
     faults.resume_until_exit(command)
     repair_pg_in_place(cluster, pg_id)
