@@ -17,6 +17,8 @@ checksum error by reading the same copy through librados. The planner's reads th
 The statistics come from the primary if the key may query it, and otherwise from ceph-mgr, for which a deficit must last 20 s. A PG counts only if its version is
 that of the scan's start, so nothing is listed twice. A device reader counts at one version, so its deficit always refuses. Reading a replica's device instead was rejected: the planner's reads would still reach the bad primary.
 
+Wrong guess: that the objects can be counted after the comparison of the replicas. Its probes raise the PGs' versions, so the check skipped those PGs.
+
 The first check needed another fix (`test_device_partitioned_index.py`): RocksDB reads all partitions of an index at once, and the reader took those bytes for one
 block with a wrong checksum. If they start with a valid block, the reason is now `unknown_format`.
 
@@ -26,4 +28,6 @@ block with a wrong checksum. If they start with a valid block, the reason is now
 that lacks an OSD since before the job, a filesystem without replicas, a key with neither ceph-mgr nor `allow *`, or the loss of only snapshot dentries.
 `verify` has only the first check, and `backup` none.
 
-**Tests.** `test_damaged_tables.py`.
+**Tests.** `test_damaged_tables.py`, and `test_random_bit_flips.py`, which flips a bit of a random backtrace, dentry or base inode on one OSD. With `--bit-flip-seeds 0:100` on Ceph 16,
+half on each scan path, all 100 gave the fault-free tree: 67 at once, and 33 after a refusal and its step. In 11 the damaged primary aborted, all through librados, whose reads are a stock client's.
+No replica aborted, but by reading one does if the comparison reads an onode from its damaged block.

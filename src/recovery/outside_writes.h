@@ -15,11 +15,11 @@ namespace nsrebuild::recovery {
 scan::PoolStates query_pool_states(const job::Backend& backend, const evidence::Settings& settings);
 
 // Records the PG versions, unless an earlier call has. Then runs `read_filesystem`, which includes the scan,
-// `check_scan` with the recorded states, and require_no_outside_write. The checks also run if a stage has
+// `check_scan`, and require_no_outside_write. The checks also run if a stage has
 // failed.
 void read_without_outside_writes(engine::Coordinator& coordinator, const job::RecoveryJob& job,
                                  const std::function<void()>& read_filesystem,
-                                 const std::function<void(const scan::PoolStates&)>& check_scan);
+                                 const std::function<void()>& check_scan);
 
 // Records the state of the pools after the last write of a repair that stays offline.
 void record_repaired_pools(engine::Coordinator& coordinator, const job::RecoveryJob& job);

@@ -260,6 +260,8 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) cons
   const uint64_t request_count = select_replica_requests(coordinator_, settings, pools_);
   const std::string has_earlier_failure =
       coordinator_.memoize_value("has_earlier_osd_failure", [&] { return serialize(wait_for_down_osds()); });
+  // The probes of the comparison count as writes. Its refusal comes first, because it names the objects.
+  find_omitted_objects();
   for (const store::PoolId pool : pools_) comparator_->require_readable_replicas(pool);
   std::map<store::PoolId, uint32_t> copy_counts;
   if (const store::PoolId pool = settings.metadata_pool; pools_.contains(pool)) {
@@ -282,18 +284,25 @@ void ReplicaComparison::compare_planned_objects(plan::PlanSummary& summary) cons
     summary.finding_counts[audit::Finding::kReplicaUnreadable] = count;
 }
 
-void ReplicaComparison::require_complete_scan(const scan::PoolStates& scanned_states) const {
-  const std::optional<std::string> totals = coordinator_.get_value(job::kScanTotalsValue);
-  if (pools_.empty() || !totals) return;
+std::vector<std::string> ReplicaComparison::find_omitted_objects() const {
+  return deserialize<std::vector<std::string>>(coordinator_.memoize_value("omitted_objects", [&] {
+    // Such a PG cannot be repaired, and has the finding replica-unreadable for the objects that the plan
+    // creates.
+    std::set<std::string> skipped_pg_ids;
+    if (!down_osds_.empty())
+      skipped_pg_ids =
+          list_undersized_pgs(job_.get_backend().cluster, job_.get_parameters().settings.metadata_pool);
+    const auto totals = deserialize<scan::ScanTotals>(coordinator_.get_value(job::kScanTotalsValue).value());
+    return serialize(list_omitted_objects(coordinator_, job_, totals.listed_object_count, skipped_pg_ids));
+  }));
+}
+
+void ReplicaComparison::require_complete_scan() const {
+  if (pools_.empty() || !coordinator_.get_value(job::kScanTotalsValue)) return;
   admin::require_no_stored_refusal(job_);
-  const store::PoolId metadata_pool = job_.get_parameters().settings.metadata_pool;
-  // Such a PG cannot be repaired, and has the finding replica-unreadable for the objects that the plan
-  // creates.
-  std::set<std::string> skipped_pg_ids;
-  if (!down_osds_.empty()) skipped_pg_ids = list_undersized_pgs(job_.get_backend().cluster, metadata_pool);
-  require_complete_listings(coordinator_, job_, scanned_states,
-                            deserialize<scan::ScanTotals>(*totals).listed_object_count, skipped_pg_ids);
-  if (pools_.contains(metadata_pool)) require_complete_dirfrags(coordinator_, job_);
+  require_no_omission(job_, find_omitted_objects());
+  if (pools_.contains(job_.get_parameters().settings.metadata_pool))
+    require_complete_dirfrags(coordinator_, job_);
 }
 
 void require_equal_replicas(engine::Coordinator& coordinator, const job::RecoveryJob& job) {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "job/recovery_job.h"
-#include "scan/pool_state.h"
 
 namespace nsrebuild::recovery {
 
@@ -25,11 +24,12 @@ class ReplicaComparison {
   // unread copies to the audit log and to `summary`.
   void compare_planned_objects(plan::PlanSummary& summary) const;
 
-  // Refuses likewise if the scan, which began at `scanned_states`, has omitted objects or dentries.
-  void require_complete_scan(const scan::PoolStates& scanned_states) const;
+  // Refuses likewise if the scan has omitted objects or dentries.
+  void require_complete_scan() const;
 
  private:
   bool wait_for_down_osds() const;
+  std::vector<std::string> find_omitted_objects() const;
 
   engine::Coordinator& coordinator_;
   const job::RecoveryJob& job_;

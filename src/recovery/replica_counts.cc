@@ -4,8 +4,10 @@
 
 #include "admin/pool_conditions.h"
 #include "engine/groups.h"
+#include "job/own_writes.h"
 #include "recovery/pg_counter_changes.h"
 #include "scan/manifest.h"
+#include "scan/pool_state.h"
 #include "scan/scan_counts.h"
 #include "scan/scan_paths.h"
 #include "store/placement.h"
@@ -19,19 +21,6 @@ constexpr Dataset<std::string> kOmissionsDataset{"omitted_dentries"};
 constexpr int kMaxReportPollCount = 20;
 constexpr std::chrono::seconds kReportPollInterval{1};
 constexpr size_t kMaxDescribedCount = 10;
-
-[[noreturn]] void refuse_job(const job::RecoveryJob& job, std::vector<std::string> omissions) {
-  if (omissions.size() > kMaxDescribedCount) {
-    omissions[kMaxDescribedCount] = "and others";
-    omissions.resize(kMaxDescribedCount + 1);
-  }
-  const std::string message = fmt::format(
-      "the scan is incomplete ({}). Stop each primary OSD whose disk is damaged, or else repair the PGs; {}",
-      fmt::join(omissions, "; "), admin::kPgRepairAdvice);
-  admin::InconsistentPgsError(message, {}).store_refusal(job);
-  admin::require_no_stored_refusal(job);
-  throw Error(message, ExitCode::kRefused);
-}
 
 void count_replica_keys(engine::TaskContext& context, store::ReplicaComparator& comparator) {
   const auto pool = deserialize<store::PoolId>(context.get_stage_parameters());
@@ -108,9 +97,24 @@ void register_replica_count_task(engine::TaskRegistry& registry, store::Cluster&
   };
 }
 
-void require_complete_listings(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                               const scan::PoolStates& scanned_states, uint64_t listed_object_count,
-                               const std::set<std::string>& skipped_pg_ids) {
+void require_no_omission(const job::RecoveryJob& job, std::vector<std::string> omissions) {
+  if (omissions.empty()) return;
+  if (omissions.size() > kMaxDescribedCount) {
+    omissions[kMaxDescribedCount] = "and others";
+    omissions.resize(kMaxDescribedCount + 1);
+  }
+  const std::string message = fmt::format(
+      "the scan is incomplete ({}). Stop each primary OSD whose disk is damaged, or else repair the PGs; {}",
+      fmt::join(omissions, "; "), admin::kPgRepairAdvice);
+  admin::InconsistentPgsError(message, {}).store_refusal(job);
+  admin::require_no_stored_refusal(job);
+}
+
+std::vector<std::string> list_omitted_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                              uint64_t listed_object_count,
+                                              const std::set<std::string>& skipped_pg_ids) {
+  const scan::PoolStates scanned_states =
+      deserialize<scan::PoolBaseline>(coordinator.get_value(job::kScanBaselineValue).value()).states;
   store::Cluster& cluster = job.get_backend().cluster;
   FilesystemCounters pools = query_filesystem_counters(job);
   uint64_t counted_object_count = 0;
@@ -151,7 +155,7 @@ void require_complete_listings(engine::Coordinator& coordinator, const job::Reco
     if (const auto [pg_id, osd] = cursor->get_record(); !skipped_pg_ids.contains(pg_id))
       omissions.push_back(fmt::format("the devices of osd.{} lack objects of PG {}", osd, pg_id));
   }
-  if (!omissions.empty()) refuse_job(job, std::move(omissions));
+  return omissions;
 }
 
 void require_complete_dirfrags(engine::Coordinator& coordinator, const job::RecoveryJob& job) {
@@ -168,7 +172,7 @@ void require_complete_dirfrags(engine::Coordinator& coordinator, const job::Reco
        cursor->is_valid() && omissions.size() <= kMaxDescribedCount; cursor->advance()) {
     omissions.push_back(cursor->get_record());
   }
-  if (!omissions.empty()) refuse_job(job, std::move(omissions));
+  require_no_omission(job, std::move(omissions));
 }
 
 }  // namespace nsrebuild::recovery

@@ -3,17 +3,19 @@
 #pragma once
 
 #include "job/recovery_job.h"
-#include "scan/pool_state.h"
 
 namespace nsrebuild::recovery {
 
 void register_replica_count_task(engine::TaskRegistry& registry, store::Cluster& cluster);
 
-// Compares each PG's listed objects with its statistics, unless it has been written since `scanned_states`,
-// or is among `skipped_pg_ids`. Refuses `job` until it is replaced.
-void require_complete_listings(engine::Coordinator& coordinator, const job::RecoveryJob& job,
-                               const scan::PoolStates& scanned_states, uint64_t listed_object_count,
-                               const std::set<std::string>& skipped_pg_ids);
+// Compares each PG's listed objects with its statistics, unless it has been written since the scan began, or
+// is among `skipped_pg_ids`. Returns a description of each deficit.
+std::vector<std::string> list_omitted_objects(engine::Coordinator& coordinator, const job::RecoveryJob& job,
+                                              uint64_t listed_object_count,
+                                              const std::set<std::string>& skipped_pg_ids);
+
+// Unless `omissions` is empty, refuses `job` until it is replaced.
+void require_no_omission(const job::RecoveryJob& job, std::vector<std::string> omissions);
 
 // Compares the key count of each scan::IncompleteDirfrag with its copies, and refuses likewise.
 void require_complete_dirfrags(engine::Coordinator& coordinator, const job::RecoveryJob& job);

@@ -112,6 +112,16 @@ def test_object_that_only_the_primary_lacks_is_noticed_on_its_devices_without_st
     assert f"the devices of osd.{osd} lack objects" in refusal, refusal
 
 
+def test_probes_of_the_comparison_do_not_hide_an_object_that_the_primary_lacks(start_cluster):
+    """After peering, the replicas refuse to read the deleted object until the job has written to its PG."""
+    cluster, expected = create_filesystem(start_cluster, {"/lost": 6, "/intact": 1})
+    name = format_object_name(expected["/intact/sample-00000"].inode)
+    damage.delete_objects(cluster, [name], cluster.data_pool)
+    primary = remove_copy(cluster, expected, copy_index=0)
+    refusal = cluster.run_nsrebuild("plan", "--scan-path", "agent", expected_code=EXIT_REFUSED).stderr
+    assert f"osd.{primary} listed" in refusal, refusal
+
+
 def test_object_that_only_a_replica_lacks_causes_no_refusal(start_cluster):
     cluster, expected = create_filesystem(start_cluster, {"/lost": 6})
     osd = remove_copy(cluster, expected, copy_index=1)
