@@ -8,7 +8,7 @@ import re
 import pytest
 
 from harness import damage
-from harness.devices import is_osd_running, restart_with_flipped_bit
+from harness.devices import UNCOMPRESSED_CONF, is_osd_running, restart_with_flipped_bit
 from harness.faults import EXIT_REFUSED, generate_damaged_filesystem
 from harness.objects import format_object_name, read_omap
 from harness.pgs import stop_osd, wait_until_peered, wait_until_reported_clean
@@ -30,7 +30,9 @@ def write_files(filesystem, file_counts):
 
 def create_filesystem(start_cluster, file_counts, **parameters):
     """Returns the cluster and its tree. The dirfrag of /lost is deleted."""
-    cluster = start_cluster(osds=3, replicas=3, pgs=1, device_access=True, **parameters)
+    cluster = start_cluster(
+        osds=3, replicas=3, pgs=1, device_access=True, conf=UNCOMPRESSED_CONF, **parameters
+    )
     with cluster.mount_client() as client:
         client.call_function(write_files, file_counts)
         expected = client.snapshot_tree()

@@ -6,7 +6,7 @@ The recovery must give the fault-free tree, or a refusal whose step then leads t
 import random
 
 from harness import damage
-from harness.devices import compact_tables, flip_bit_in_value, is_osd_running
+from harness.devices import UNCOMPRESSED_CONF, compact_tables, flip_bit_in_value, is_osd_running
 from harness.faults import EXIT_REFUSED
 from harness.objects import format_object_name, read_object, read_omap
 from harness.osd_stress import wait_until_clean
@@ -33,7 +33,7 @@ def choose_value(cluster, tree, generator):
 
 def test_recovery_gives_the_fault_free_tree(start_cluster, bit_flip_seed):
     generator = random.Random(bit_flip_seed)
-    cluster = start_cluster(osds=4, replicas=3, pgs=1, device_access=True)
+    cluster = start_cluster(osds=4, replicas=3, pgs=1, device_access=True, conf=UNCOMPRESSED_CONF)
     with cluster.mount_client() as client:
         client.call_function(write_files, {"/lost": 100, "/large": 200, "/small": 5})
         expected = client.snapshot_tree()

@@ -6,6 +6,9 @@ import os
 from harness.pgs import query_pg, stop_osd, wait_until_peered
 from harness.process import wait_until
 
+# Ceph 18 compresses its tables by default, so flip_bit_in_value would not find a value in them.
+UNCOMPRESSED_CONF = {"bluestore_rocksdb_options_annex": "compression=kNoCompression"}
+
 
 def get_device_path(cluster, osd):
     return cluster.directory / f"osd.{osd}" / "block"
