@@ -34,6 +34,9 @@ A PG whose counters are estimates or unknown is always compared. The counters ha
 cover the metadata PGs that have peered, and each PG whose counters show a loss or a repair. Phase `activating` is checked until an MDS has held a rank. The manifests are kept until then too;
 they were deleted at the first poll, so a successor missed a lost object (`test_record_manifests_after_activation.py`).
 
+Wrong guess: that `stats_invalid` lasts. A tester showed that Ceph scrubs such a PG at once, which the lab's clusters disable (`test_loss_before_scrub.py`). So these checks also cover
+the peered PGs of each data pool in which any count has changed. After an OSD's failure, that compares the PGs of its peers. A loss without peering is still missed here once it is scrubbed.
+
 ## Whiteouts
 
 **Cause.** If the filesystem might have clones, any later data object that vanished was taken for a trimmed whiteout.

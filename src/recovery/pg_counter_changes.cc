@@ -50,7 +50,11 @@ CounterChanges update_counters(store::PoolCounters& recorded, const store::PoolC
       changes.pg_indexes.insert(index);
     } else {
       // A ceph-mgr that fails during the publication must not cause a comparison of every PG.
-      changes.has_uncertain_pg |= before.is_uncertain || after.is_uncertain;
+      // A scrub ends the uncertainty of a loss, and leaves a lower count, which the job's own writes may
+      // offset.
+      changes.may_hide_loss |= before.is_uncertain || after.is_uncertain ||
+                               before.object_count != after.object_count ||
+                               before.write_count != after.write_count;
       continue;
     }
     recorded.pgs[index] = after;

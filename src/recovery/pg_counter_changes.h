@@ -22,8 +22,8 @@ enum class CounterScope : uint8_t {
 
 struct CounterChanges {
   std::set<uint32_t> pg_indexes;
-  // With kLossesAndRepairs: the counters of some other PG would not show a loss.
-  bool has_uncertain_pg = false;
+  // With kLossesAndRepairs: some other PG may have lost an object, if it has peered.
+  bool may_hide_loss = false;
 };
 
 // Compares the counters of a pool with `pg_count` PGs, and updates those of `recorded` that `scope` covers.

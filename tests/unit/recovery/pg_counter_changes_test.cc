@@ -45,7 +45,7 @@ TEST(PgCounterChangesTest, ReopeningSelectsLossesAndRepairsAndLeavesWritesToALat
   const CounterChanges changes =
       update_counters(recorded, kCurrent, kPgCount, CounterScope::kLossesAndRepairs);
   EXPECT_THAT(changes.pg_indexes, ElementsAre(3, 4));
-  EXPECT_TRUE(changes.has_uncertain_pg);
+  EXPECT_TRUE(changes.may_hide_loss);
   EXPECT_THAT(update_counters(recorded, kCurrent, kPgCount, CounterScope::kLossesAndRepairs).pg_indexes,
               IsEmpty());
   EXPECT_THAT(update_counters(recorded, kCurrent, kPgCount, CounterScope::kAllChanges).pg_indexes,
