@@ -109,6 +109,9 @@ void StageExecutor::execute_stage(const Stage& stage, StageLaunch launch,
   wait_until([&] { return !running_stages_.contains(stage.index); }, check_interruption);
   if (stage.is_complete()) return;
   const bool allows_compaction = launch.allows_compaction;
+  launch.has_revoked_run = [this](const Commit& commit) {
+    return catalog_.is_revoked(CommitAccepted{.commit = commit});
+  };
   StageScheduler& scheduler = scheduler_.add_stage(stage, std::move(launch), [&](Commit commit) {
     spdlog::debug("phase {}: stage {} accepts a commit", stage.definition.progress_label,
                   stage.definition.name);

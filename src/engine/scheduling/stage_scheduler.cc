@@ -124,6 +124,8 @@ bool StageScheduler::adopt_attempt(WorkerState& worker, AttemptReport& report, D
   const auto is_queued = [&](const TaskRange& task_range) {
     return queue_.get_queued_keys(task_range.task_index).contains_range(task_range.range);
   };
+  // Each later replay of the log would omit such a commit.
+  if (launch_.has_revoked_run && absl::c_any_of(report.commits, launch_.has_revoked_run)) return false;
   size_t logged_count = 0;
   for (; logged_count < report.commits.size() &&
          absl::c_all_of(report.commits[logged_count].task_ranges, is_covered);

@@ -30,6 +30,8 @@ struct StageLaunch {
   uint32_t loaded_host_count = 0;  // See StageSpec.
   bool is_urgent = false;          // It takes threads from other stages, whatever its size.
   std::vector<int32_t> task_osds;  // By task, if the stage has StageSpec::get_task_osd.
+  // An attempt of an earlier coordinator is not adopted if this is true for one of its commits.
+  std::function<bool(const Commit&)> has_revoked_run;
 };
 
 // Not thread-safe.
