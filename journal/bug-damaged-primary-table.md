@@ -22,7 +22,7 @@ Wrong guess: that the objects can be counted after the comparison of the replica
 The first check needed another fix (`test_device_partitioned_index.py`): RocksDB reads all partitions of an index at once, and the reader took those bytes for one
 block with a wrong checksum. If they start with a valid block, the reason is now `unknown_format`.
 
-**Cost.** One query of the statistics for each job with replicas, and one record for each batch of the scan. A PG whose statistics count too many objects needs `ceph pg repair`.
+**Cost.** One query of the statistics for each job with replicas, and one record for each batch of the scan. A PG whose statistics count too many objects needs `ceph pg repair`, and so all of its OSDs: a data PG is refused until an OSD that is down is back or replaced, since that one may have the object.
 
 **Limits.** Without device access, no count covers a PG that another application writes during the scan, a PG that has split since its last scrub, a metadata PG
 that lacks an OSD since before the job, a filesystem without replicas, a key with neither ceph-mgr nor `allow *`, or the loss of only snapshot dentries.

@@ -104,7 +104,8 @@ void require_no_omission(const job::RecoveryJob& job, std::vector<std::string> o
     omissions.resize(kMaxDescribedCount + 1);
   }
   const std::string message = fmt::format(
-      "the scan is incomplete ({}). Stop each primary OSD whose disk is damaged, or else repair the PGs; {}",
+      "the scan is incomplete ({}). Stop each primary OSD whose disk is damaged, or else repair the PGs, "
+      "after starting or replacing their OSDs that are down; {}",
       fmt::join(omissions, "; "), admin::kPgRepairAdvice);
   admin::InconsistentPgsError(message, {}).store_refusal(job);
   admin::require_no_stored_refusal(job);
