@@ -9,6 +9,9 @@
 | Ten new files in a directory made its lost names `possibly-deleted` | Today's fnode was taken for the incident's | The plan's fnode comes first. One that an MDS has stored since shows nothing, if the journal's header proves that the creation was not trimmed |
 | A directory's mtime was set back over a creation | It is reset after each change, with no condition | The directory is listed before and after, and gets the current time if another entry differs |
 
+The random test, `test_restore_random.py`, found two more. A listing's 0700 was logged, the command was killed, and a new entry set the directory's ctime: the backup's 0755 then stayed
+as `changed` (seed 143). An unconfirmed change that only removes access is now made again. And a repetition did not list the other names of an inode with a logged one.
+
 The directory's change attribute was rejected for the last one: a fragmented directory has only the maximum of its dirfrags' counters.
 
 **Cost.** Two listings of each directory that gets a name or a symlink. A file that is written between a kill and the repetition may lose its pending link. A kill skips the second listing.

@@ -352,15 +352,14 @@ class EntryPlanner {
   }
 
   void plan_names(uint64_t inode) {
-    if (logged_inodes_.contains(inode)) return;
     const InodeRecord& record = get_record(inode);
     const auto lost = inodes_.find(inode);
     const bool is_nameless = losses_.nameless_files.contains(inode);
     const auto counts = losses_.link_counts.find(inode);
     const bool has_lost_links =
         counts != losses_.link_counts.end() || (lost != inodes_.end() && record.names.size() > 1);
-    if (!is_present(inode) || !(is_nameless || has_lost_links)) {
-      // The lost update may have been a link or a rename.
+    if (logged_inodes_.contains(inode) || !is_present(inode) || !(is_nameless || has_lost_links)) {
+      // The absent names are only listed. A lost update may have been a link or a rename.
       if (!has_lost_links && !(record.journal && backup_->may_be_lost(record.journal->update))) return;
       for (const DentryName& name : record.names) {
         if (!is_held_by(name, inode))

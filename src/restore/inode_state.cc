@@ -25,6 +25,15 @@ bool is_step_of_change(const Attributes& current, const ChangeRecord& change) {
           have_same_entries(current.access_acl, planned.access_acl));
 }
 
+// Such a change is safe to repeat, and omitting it would leave an older source's wider mode.
+bool only_removes_access(const ChangeRecord& change) {
+  const Attributes& prior = change.prior;
+  const Attributes& planned = change.planned;
+  const bool is_owner_only = (planned.permissions & (S_IRWXG | S_IRWXO)) == 0;
+  return planned.uid == prior.uid && (planned.permissions & ~prior.permissions) == 0 &&
+         (is_owner_only || (planned.gid == prior.gid && !have_different_acls(prior, planned)));
+}
+
 }  // namespace
 
 bool is_root_only(const Attributes& attributes) {
@@ -52,7 +61,7 @@ std::optional<LostInode::State> classify_attributes(LostInode& lost) {
     if (&record != &lost.records.back() || record.outcome != ChangeRecord::kPending) continue;
     if (!has_prior_access) {
       if (is_step_of_change(lost.current, record)) return LostInode::kInterrupted;
-    } else if (changes_access && record.prior.uid != 0 && !has_prior_ctime) {
+    } else if (changes_access && record.prior.uid != 0 && !has_prior_ctime && !only_removes_access(record)) {
       return std::nullopt;  // The change may have been applied, and reverted by the owner.
     }
   }

@@ -65,6 +65,15 @@ TEST(PrecedenceTest, RemovalOfTheRestoredAclIsNoStepOfAnInterruptedChange) {
   EXPECT_EQ(classify_attributes(lost), std::nullopt);
 }
 
+TEST(PrecedenceTest, UnconfirmedChangeOfAUsedDirectoryIsRepeatedOnlyIfItRemovesAccess) {
+  for (const uint32_t permissions : {0700, 0755}) {
+    LostInode lost = make_locked_directory();
+    ASSERT_TRUE(apply_proposal(lost, {.attributes = {kUser, 2, 0750}, .origin = "backup 1 "}));
+    lost.records.push_back({.prior = lost.current, .planned = {kUser, 2, permissions}});
+    EXPECT_EQ(classify_attributes(lost).has_value(), permissions == 0700);
+  }
+}
+
 TEST(PrecedenceTest, OnlyThePriorCtimeShowsThatAJournalLossHasRevertedAChange) {
   LostInode lost = make_locked_directory();
   const LostInode repaired = lost;
