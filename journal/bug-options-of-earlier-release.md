@@ -6,4 +6,6 @@
 
 **Fix.** It compares both. An existing unit test had expected the options to be kept, against the manual. The manual's behavior is the one that gives nobody access unasked.
 
+The script's own job, which only an outside write has made stale, is now [refused before that write is looked for](bug-refusal-converts-job.md).
+
 **Test.** `PlannerRevisionTest.JobWithoutAPlanIsReplacedWithoutItsOptions`.

@@ -6,7 +6,10 @@
 
 **Fix.** `recover`, `plan` and `undo` refuse before they run a request. A coordinator raises the version with its first write.
 
-**What remains.** If a PG has changed since the scan, the search for an outside write is a request, because a stale job is replaced without `--restart`. If it finds none, the earlier release
-can no longer continue the job, and says so. `--restart` and `undo` still work. The same holds for an `undo` that its check of the objects refuses.
+**The first fix was incomplete.** It passed with release 0.1.0, but the original script still failed for a plan of 0.3.0: the search for an outside write is a request too. It is now omitted for a job of engine format 1.
+
+**Cost.** Such a job needs `--restart` even if an outside write has made it stale.
+
+**What remains.** An `undo` that its check of the objects refuses has run a request.
 
 **Tests.** `test_mixed_releases.py`, and `PlannerRevisionTest.RefusalRunsNoRequest`.

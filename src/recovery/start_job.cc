@@ -9,6 +9,7 @@
 #include "admin/pool_conditions.h"
 #include "admin/pool_snapshots.h"
 #include "admin/preconditions.h"
+#include "engine/state/job_object.h"
 #include "engine/state/job_salvage.h"
 #include "job/job_owner.h"
 #include "job/lost_state_pointer.h"
@@ -67,6 +68,12 @@ bool has_outlived_activation(const job::RecoveryJob& job, const store::Filesyste
          !RankRegistration::is_pending(job) && !is_root_rank_read_only(job);
 }
 
+bool has_earlier_engine_format(const job::RecoveryJob& job) {
+  const engine::JobContext context{job.get_store(), job.get_backend().runtime, job.get_location()};
+  return engine::read_job_keys(context, {engine::kVersionKey})[engine::kVersionKey] ==
+         engine::kEarlierEngineFormat;
+}
+
 // It changes nothing, and so finds no outside write.
 std::optional<PreviousJob> read_previous_job(const job::Backend& backend, const job::JobCounter& counter,
                                              const store::FilesystemInfo& filesystem) {
@@ -96,6 +103,11 @@ std::optional<PreviousJob> find_previous_job(const job::Backend& backend, const 
   // The repair of another planner may be faulty, so it is refused, and not kept without --restart.
   if (!options.restart && previous.phase == Phase::kRepaired && !job.get_parameters().has_current_planner())
     return previous;
+  // The search is a request, after which the job's own release could not continue it.
+  if (!options.restart && has_earlier_engine_format(job)) {
+    if (!previous.stale_reason) previous.stale_reason = read_outside_write(job);
+    return previous;
+  }
   try {
     if (!previous.stale_reason) previous.stale_reason = find_outside_write(job, options.worker);
   } catch (const Error& error) {
